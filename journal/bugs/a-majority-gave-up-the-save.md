@@ -10,7 +10,8 @@ And on real processes, a newcomer took over a wiped ledger while the others were
 It waits for as long as the work since the last checkpoint took, from two failure timeouts up to 120 s, and never into a leaver's last moments.
 A leaver would not come back, so one that may have the only copy is not put out meanwhile. Nodes that only the history remembers are waited for too. After a link heals, every node gets a failure timeout to answer.
 
-**Still open.** No wait can cover every partition, since the job must also outlive a real loss. A node that comes back just after the wait has ended is too late, and one that was leaving as the ledger forgot it does not come back.
+**Still open.** No wait can cover every partition, since the job must also outlive a real loss. Until a node is back, a cut looks the same as its death, so whenever the wait ends some cut lasts longer. To wait for good would need an operator after every real loss of two nodes.
+[Leavers now come back too.](a-leaver-that-was-counted-as-lost-took-its-copies-along.md) A `suspend`, and a deadline that is shorter than the job's own, wait as long as the recovery does: to end the wait for them would give up the save.
 
 **Test.** `LastCopy.AMajorityWaitsForTheOnlyCopiesToComeBack` and the three after it, `ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers`, and `test_the_larger_side_waits_for_the_only_copies_of_the_save`.
 `OpenBugs.ALongPartitionCostsNoSave` is expected to fail.

@@ -59,7 +59,7 @@ class Node::Parts {
   Copies copies_;
   Specimens::Kept specimen_;
   DiskWork::Checkpoint checkpoint_;
-  Exit exit_{context_, contacts_};
+  Exit exit_{context_, contacts_, [this] { return copies_.inventory(); }};
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -70,7 +70,8 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
   if (context_.has_stopped() || from.id == context_.self()) return;
   contacts_.note_running();
   if (!from.address.empty()) contacts_.heard(from.id);
-  const bool expects_answer = message.has_order() || message.has_tally() || message.has_join() ||
+  const bool asks_to_join = message.has_join() && !message.join().is_for_reserve();
+  const bool expects_answer = message.has_order() || message.has_tally() || asks_to_join ||
                               message.has_suspicion() || message.has_ack();
   // Its probes are answered even so: a ledger that went back may have made it the coordinator.
   const bool is_turned_away = expects_answer && turn_away_if_departed(from);
@@ -162,8 +163,8 @@ void Node::Parts::follow_view() {
   const auto& record = context_.record();
   if (has_ended(record) || context_.view().member(context_.self()) == nullptr) {
     const auto* self = previous ? previous->member(context_.self()) : nullptr;
-    const bool stays = dismissal_of(record, context_.self()).in_reserve_until() > 0;
-    if (self != nullptr && self->has_deadline() && !stays) demand_release(0);
+    if (self != nullptr && is_wanted_back(previous->record(), *self))
+      demand_release(self->deadline() - context_.job_time());
     return exit_.leave(record);
   }
   if (!exit_.is_taken_back()) return;
@@ -213,7 +214,7 @@ void Node::Parts::advance_parts() {
   follow_view();
   if (exit_.is_in_reserve()) return wait_in_reserve();
   exit_.advance(coordinator_.has_value(), election_ && election_->is_awaited());
-  exit_.hold_deadline([this] { return copies_.inventory(); });
+  exit_.hold_deadline();
   if (context_.has_stopped()) return;
   context_.watch_calls();
   if (context_.has_view()) {

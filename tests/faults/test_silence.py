@@ -67,6 +67,20 @@ def test_the_larger_side_of_a_partition_wins(new_job, victim):
     assert_goes_on_without(job, side, job.faults.partition(side))
 
 
+def test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history(new_job):
+    job = new_job(mbit=MBIT, pace=0.2, failure_timeout=TIMEOUT_S).start(5, "--release-within", 20)
+    job.client.wait("saved")
+    job.checkpoint()
+    followers = job.followers()
+    pair = next(names for names in job.layout()["holders"] if {*names} <= {*followers})
+    job.client.wait("saved")
+    heal = job.faults.partition(pair, from_core=True)
+    for name in pair:
+        job.sigterm(name)
+    job.client.wait_until(lambda: not {*pair} & {*job.alive()}, "the leavers to exit")
+    heal()
+
+
 def test_the_larger_side_waits_for_the_only_copies_of_the_save(new_job):
     job = new_job(pace=0.2, failure_timeout=TIMEOUT_S).start(5, "--checkpoint-every", 0)
     job.client.wait("saved")

@@ -85,6 +85,33 @@ TEST_P(Absentees, OneThatIsBackAloneWritesTheSaveBeforeTheJobSuspends) {
   for (const int number : {0, 1}) start(number);
 }
 
+TEST_P(Absentees, OldCopiesThatComeBackDoNotUndoALaterCheckpoint) {
+  begin(2);
+  run_for(0.13 * GetParam());
+  node(1).pause(60);
+  run_for(50);
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  node(0).crash();
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+}
+
+TEST_P(Absentees, NorDoesASaveThatIsMinutesBehindIt) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(100'000); };
+  begin(3);
+  run_for(200);
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  node(GetParam() % 3).crash();
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+}
+
 // The layout names a second holder, but the repair has not got so far.
 TEST_P(Absentees, ANewCoordinatorWaitsForALeaverThatHasTheOnlyCopies) {
   adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 80; };

@@ -18,6 +18,21 @@ class Exits : public Script {
 
   bool is_gone(int number) { return machine(number).process == nullptr; }
 
+  /// The two holders of some tile, neither of which coordinates.
+  std::pair<std::vector<int>, std::vector<int>> holders_and_others(int nodes) {
+    const auto& layout = cluster().record().layout();
+    TileId tile = 0;
+    const auto holds = [&](int number) {
+      return protocol::owner_of(layout, tile) == node(number).id() ||
+             protocol::keeper_of(layout, tile) == node(number).id();
+    };
+    while (holds(0)) ++tile;
+    std::pair<std::vector<int>, std::vector<int>> sides;
+    for (int number = 0; number < nodes; ++number)
+      (holds(number) ? sides.first : sides.second).push_back(number);
+    return sides;
+  }
+
   Step last_step_of(const std::string& kind) {
     Step step = 0;
     for (const auto& event : cluster().whole_history()) {
@@ -69,6 +84,7 @@ TEST_P(Exits, LeaversDoNotCountOnEachOthersCopies) {
 
 TEST_P(Exits, ALeaverStaysIfTheOtherCopyIsOutOfReach) {
   begin_checked(2);
+  fill_disk(3 * kWithin);
   take_ledger_away(3 * kWithin);
   cut({0}, {1}, 2 * kWithin);
   node(1).demand_release(kWithin);
@@ -126,19 +142,75 @@ TEST_P(Exits, AnEvictionThatTheLedgerHoldsUpIsJudgedAgain) {
   EXPECT_GE(last_step_of("rollback"), saved);
 }
 
-struct ExitsExpectedToFail : Exits {};
-INSTANTIATE_TEST_SUITE_P(Seeds, ExitsExpectedToFail, ::testing::Values(1));
-
-TEST_P(ExitsExpectedToFail, ALeaverThatReachesNothingStaysIfItsPartnerHasDiedSince) {
-  expect_to_fail("cut-off-leaver-took-the-last-copy.md", "was lost when n2 stopped");
+// It cannot tell that from a job that has no need of it.
+TEST_P(Exits, ALeaverThatReachesNothingStaysIfItsPartnerHasDiedSince) {
   begin_checked(3);
   run_for(3);
+  const Step saved = last_step_of("saved");
+  fill_disk(2 * kWithin);
   take_ledger_away(2 * kWithin);
   cut({2}, {0, 1}, 2 * kWithin);
   node(2).demand_release(kWithin);
   run_for(kWithin / 2);
   node(1).crash();
   run_until_event("rollback");
+  EXPECT_GE(last_step_of("rollback"), saved);
+}
+
+// Each has the other's second copies, so only the history can tell them that they may go.
+TEST_P(Exits, LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem) {
+  begin_checked(5);
+  const auto [pair, others] = holders_and_others(5);
+  cut(pair, others, 200);
+  for (const int number : pair) {
+    ++machine(number).ledger_cuts;
+    node(number).demand_release(kWithin);
+  }
+  run_until_event("rollback");
+  run_for(kWithin);
+  for (const int number : pair) {
+    EXPECT_TRUE(is_gone(number));
+    --machine(number).ledger_cuts;
+  }
+}
+
+// The job never heard that they were asked for, and waits for them as for any others.
+TEST_P(Exits, LeaversThatAreCountedAsLostBringTheirCopiesBack) {
+  begin_checked(5);
+  run_for(130);
+  const Step saved = last_step_of("saved");
+  const auto [pair, others] = holders_and_others(5);
+  const Seconds cut_for = kWithin + (GetParam() % 2 == 0 ? -5 : 15);
+  cut(pair, others, cut_for);
+  for (const int number : pair) {
+    ++machine(number).ledger_cuts;
+    node(number).demand_release(kWithin);
+  }
+  run_for(cut_for);
+  for (const int number : pair) --machine(number).ledger_cuts;
+  run_until_event("rollback");
+  EXPECT_GE(last_step_of("rollback"), saved);
+  run_until([&, both = pair] { return is_gone(both[0]) && is_gone(both[1]); });
+}
+
+TEST_P(Exits, SoDoLeaversThatTheLedgerHasForgotten) {
+  checks_last_copy_ = true;
+  begin(4, 1);
+  run_for(120);
+  const Step saved = last_step_of("saved");
+  wire::Request request;
+  const auto pair = holders_and_others(4).first;
+  for (const int number : pair) request.mutable_release()->add_names(machine(number).name);
+  request.mutable_release()->set_within_s(120);
+  client().ask(request);
+  run_until_event("release_requested");
+  run_for(0.1);
+  for (int number = 0; number < 4; ++number) node(number).pause(30);
+  cluster().ledger().wipe();
+  start(4);
+  run_until_event("rollback");
+  EXPECT_GE(last_step_of("rollback"), saved);
+  run_until([&] { return is_gone(pair[0]) && is_gone(pair[1]); });
 }
 
 }  // namespace

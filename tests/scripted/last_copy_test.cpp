@@ -254,6 +254,41 @@ TEST_P(LastCopy, ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers) {
   expect_no_rollback_behind(saved);
 }
 
+TEST_P(LastCopy, AndSoDoesASuspensionThatItIsAskedFor) {
+  begin(4, 1);
+  run_for(120);
+  const Step saved = saved_step();
+  for (int number = 0; number < 4; ++number) node(number).pause(40 + 10 * GetParam());
+  cluster().ledger().wipe();
+  start(4);
+  run_until_event("lost");
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return cluster().alive().empty(); });
+  for (int number = 0; number < 4; ++number) start(number);
+  run_until([&] { return cluster().record().state() == wire::RUNNING; });
+  EXPECT_GE(cluster().record().restore().cursor().step(), saved);
+}
+
+// On a full disk, the history does not even name the last coordinator.
+TEST_P(LastCopy, ANewcomerThatFindsNoTraceOfTheMembersLetsThemGoFirst) {
+  begin(5, 1);
+  fill_disk(80);
+  node(0).demand_release(120);
+  run_until([&] { return is_gone(0); });
+  run_for(10 + 0.13 * GetParam());
+  start(5);
+  const NodeId newcomer = node(5).id();
+  cluster().process(cluster().record().coordinator()).cut_power();
+  cluster().ledger().wipe();
+  for (Process* process : cluster().alive()) {
+    if (process->id() != newcomer) process->pause(kTimeout);
+  }
+  run_until([&, term = cluster().record().term()] { return cluster().record().term() > term; });
+  EXPECT_NE(cluster().record().coordinator(), newcomer);
+}
+
 // The history cannot be told that the job has gone back, so it ends with a save that is no more.
 TEST_P(LastCopy, AForgottenSaveDoesNotHideTheOneThatIsKept) {
   begin(4);

@@ -59,6 +59,17 @@ TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
   require_release_without_rollback(3, 4);
 }
 
+TEST_P(OpenBugs, ALeaverThatCanLearnNothingGoesOnTime) {
+  expect_to_fail("a-leaver-that-is-cut-off-stays.md", "a leaver was late");
+  begin(4);
+  fill_disk(200);
+  ++machine(3).ledger_cuts;
+  cut({3}, {0, 1, 2}, 200);
+  reclaim(3, 4);
+  run_for(120);
+  require(is_gone(3), "a leaver was late");
+}
+
 TEST_P(OpenBugs, LeaversGoThoughTheCoordinatorAndTheLedgerAreGone) {
   expect_to_fail("leavers-stay-if-the-save-cannot-be-written.md", "a leaver was late");
   begin(6);

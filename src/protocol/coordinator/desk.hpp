@@ -42,6 +42,7 @@ class Desk {
   };
 
   void refuse(const wire::Peer& from, std::string why);
+  void hear_offer(const wire::Join& join);
   void call(const wire::Peer& from, const Applicant& applicant);
   void admit(const wire::Peer& from);
   bool is_name_free(const wire::Peer& from, const std::string& name);

@@ -255,8 +255,11 @@ inline constexpr double kTimeLeftForAudits = 0.75;
 inline constexpr std::size_t kMaxWaiting = 4096;
 /// Of disputes, evicted names, or news that is held back: enough for several racks.
 inline constexpr std::size_t kMaxRemembered = 256;
-/// Requests to release whose retries are still known. Every node is sent them.
+/// Requests to release that nobody can be waiting for, or that made no new leaver. Every node is
+/// sent them.
 inline constexpr int kMaxReceipts = 16;
+/// Any other is kept while its leavers are members, and for longer than a client goes on asking.
+inline constexpr Seconds kReceiptLife = 600;
 /// Events that wait for a failing disk: some tens of megabytes.
 inline constexpr std::size_t kMaxPendingEvents = 100'000;
 /// Events after which the history is synced, though nobody waits for it.

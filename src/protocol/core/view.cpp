@@ -115,9 +115,10 @@ wire::Dismissal dismissal_of(const wire::Record& record, NodeId node) {
   dismissal.set_version(record.version());
   dismissal.set_why(why_departed(record, node).value_or(wire::Departure::LOST));
   dismissal.set_evidence(evidence_against(record, node));
+  if (has_ended(record)) return dismissal;
+  dismissal.set_is_taking_stock(!record.has_restore());
   for (const auto& departure : record.departures()) {
-    if (departure.id() == node && !has_ended(record))
-      dismissal.set_in_reserve_until(departure.reserve().until());
+    if (departure.id() == node) dismissal.set_is_in_reserve(departure.has_reserve());
   }
   return dismissal;
 }

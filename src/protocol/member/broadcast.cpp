@@ -51,7 +51,7 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
 void Broadcast::dismiss_reserves(const wire::Record& previous) {
   for (const auto& was : previous.departures()) {
     if (was.has_reserve() && why_departed(context_.record(), was.id()) &&
-        dismissal_of(context_.record(), was.id()).in_reserve_until() == 0)
+        !dismissal_of(context_.record(), was.id()).is_in_reserve())
       dismiss(peer_of(was.reserve().member()));
   }
 }

@@ -10,6 +10,15 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// For a coordinator to answer a knock or, if it is dead, for its members to replace it. They may
+/// hold a save that neither the ledger nor the history tells of.
+Seconds time_for_the_unknown(const Context& context) {
+  return tuning::kKnockPatience + 3 * context.failure_timeout();
+}
+
+}  // namespace
 
 Election::Election(Context& context, Contacts& contacts, Hooks hooks)
     : context_(context), contacts_(contacts), hooks_(std::move(hooks)), tasks_(context.world()) {
@@ -130,7 +139,7 @@ void Election::decide(const Files& files) {
   } else if (is_joining() && hearsay_.highest_term() <= context_.settings().bygone_term()) {
     claim();  // No coordinator so far was one of this job as it is now.
   } else if (head.term == 0 && hearsay_.highest_term() > 0 &&
-             context_.now() < knocked_at_ + tuning::kKnockPatience) {
+             context_.now() < knocked_at_ + time_for_the_unknown(context_)) {
     knocked_at_ == kNever ? knock()
                           : wait(tuning::kElectionRound);  // There was one, and nothing names it.
   } else if (head.term == 0 || head.coordinator.id == context_.self() ||

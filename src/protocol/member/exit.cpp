@@ -42,7 +42,7 @@ Seconds Exit::own_deadline() {
   return std::max(named, asked_at_ + wire::release_within(context_.settings()));
 }
 
-void Exit::hold_deadline(const std::function<wire::Inventory()>& list_copies) {
+void Exit::hold_deadline() {
   const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
   if (context_.has_stopped() || !context_.due(last_moment - tuning::kFarewell)) return;
   if (!context_.every(tuning::kProbeInterval, next_look_)) return;
@@ -50,7 +50,7 @@ void Exit::hold_deadline(const std::function<wire::Inventory()>& list_copies) {
     next_look_ = std::min(next_look_, last_moment);
     context_.wake_at(next_look_);
   }
-  const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies()) : std::nullopt;
+  const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies_()) : std::nullopt;
   if (!context_.has_passed(last_moment)) return;
   if (!reason) {
     // One that is late already can spare a moment, in which the job will usually release it.
@@ -89,30 +89,71 @@ void Exit::receive(const wire::Dismissal& dismissal) {
 
 void Exit::obey(const wire::Dismissal& dismissal) {
   if (reserve_ && is_newer(*reserve_, dismissal)) return;
-  if (dismissal.in_reserve_until() == 0 || !context_.has_view())
+  if (!context_.has_view()) return leave_as(dismissal.why(), dismissal.evidence());
+  note_request();
+  if (!dismissal.is_in_reserve() && !has_copies_to_offer(dismissal))
     return leave_as(dismissal.why(), dismissal.evidence());
-  if (!std::exchange(reserve_, dismissal))
-    context_.world().log("this node is out, and stays until the job has copied its saved tiles");
   context_.again();
+  if (std::exchange(reserve_, dismissal)) return;
+  in_reserve_since_ = context_.now();
+  context_.world().log(
+      "this node is out of the job, but stays while its saved tiles may be needed");
+}
+
+/// The record will not tell of it any more.
+void Exit::note_request() {
+  const auto* self = context_.view().member(context_.self());
+  if (self != nullptr && is_wanted_back(context_.record(), *self))
+    demand_release(self->deadline() - context_.job_time());
+}
+
+/// Any other node that is counted as lost joins again with its copies. A leaver offers them only
+/// once, or it could keep a recovery from ever ending.
+bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
+  const bool is_lost =
+      dismissal.why() == wire::Departure::LOST || dismissal.why() == wire::Departure::RECLAIMED;
+  const auto is_not_on_disk = [&](const wire::Inventory::Save& save) {
+    return !save.tiles().empty() && save.step() > context_.order().checkpoint_step();
+  };
+  return is_lost && leave_by_ != kNever && dismissal.is_taking_stock() && !was_taken_back_ &&
+         std::ranges::any_of(list_copies_().saves(), is_not_on_disk);
+}
+
+void Exit::offer_copies(const wire::Record& record) {
+  const auto* coordinator = find_member(record, record.coordinator());
+  if (coordinator == nullptr) return;
+  wire::Message message;
+  *message.mutable_join()->mutable_info() = context_.config().info;
+  message.mutable_join()->set_amendments(context_.settings().amendments());
+  message.mutable_join()->set_is_for_reserve(true);
+  context_.send_once(peer_of(*coordinator), message);
 }
 
 void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
-  const wire::Dismissal& word = reserve_.value();
-  const Seconds until = word.in_reserve_until() - context_.job_time() + context_.now();
-  if (context_.due(std::min(until, own_deadline() - tuning::kExitMargin)))
-    return leave_as(word.why(), word.evidence());
+  // One that hears of it only at its deadline has stayed for these very copies. The job is given
+  // the time to ask for them.
+  const Seconds until =
+      std::clamp(own_deadline() - tuning::kExitMargin,
+                 in_reserve_since_ + std::min(context_.failure_timeout(), tuning::kLongestReserve),
+                 in_reserve_since_ + tuning::kLongestReserve);
+  if (context_.due(until)) return leave_as(reserve_.value().why(), reserve_.value().evidence());
   if (!context_.due(next_ledger_look_)) return;
   next_ledger_look_ = kNever;
   context_.world().read_ledger(tasks_.guard([this, adopt](const std::optional<LedgerEntry>& entry) {
     next_ledger_look_ = context_.after(tuning::kElectionRound);
     auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
-    if (!record || !reserve_ || !is_newer(*record, *reserve_)) return;
-    find_member(*record, context_.self()) != nullptr ? adopt(std::move(*record)) : leave(*record);
+    if (!record || !reserve_ || is_newer(*reserve_, *record)) return;
+    if (find_member(*record, context_.self()) != nullptr) return adopt(std::move(*record));
+    leave(*record);
+    if (!reserve_->is_in_reserve()) offer_copies(*record);
   }));
 }
 
 bool Exit::is_taken_back() {
-  if (reserve_ && is_newer(context_.record(), *reserve_)) reserve_.reset();
+  if (reserve_ && is_newer(context_.record(), *reserve_)) {
+    reserve_.reset();
+    was_taken_back_ = true;
+  }
   return !reserve_;
 }
 

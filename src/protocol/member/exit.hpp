@@ -15,16 +15,19 @@ inline constexpr const char* kLeftUnreleased =
 /// A node's way out of the job: it asks to be released, and stops with the right outcome.
 class Exit {
  public:
-  Exit(Context& context, const Contacts& contacts)
-      : context_(context), farewell_(context, contacts), tasks_(context.world()) {}
+  Exit(Context& context, const Contacts& contacts, std::function<wire::Inventory()> list_copies)
+      : context_(context),
+        list_copies_(std::move(list_copies)),
+        farewell_(context, contacts),
+        tasks_(context.world()) {}
 
   /// The scheduler wants this node back within so many seconds.
   void demand_release(Seconds within);
   /// `is_awaited`: it has asked to join, so the record may name it.
   void advance(bool is_coordinating, bool is_awaited);
   /// No release may come, if this node is cut off or the ledger is away. So at its deadline it goes
-  /// by itself, with an error, unless the last save may need one of the copies that it lists.
-  void hold_deadline(const std::function<wire::Inventory()>& list_copies);
+  /// by itself, with an error, unless the last save may need one of its copies.
+  void hold_deadline();
 
   /// The record says that this node is out, or that the job is over.
   void leave(const wire::Record& record);
@@ -40,18 +43,24 @@ class Exit {
 
  private:
   void obey(const wire::Dismissal& dismissal);
+  bool has_copies_to_offer(const wire::Dismissal& dismissal) const;
+  void offer_copies(const wire::Record& record);
+  void note_request();
   Seconds own_deadline();
   void leave_as(wire::Departure::Why why, const std::string& evidence);
 
   Context& context_;
+  std::function<wire::Inventory()> list_copies_;
   Farewell farewell_;
   Tasks tasks_;
   std::optional<wire::Dismissal> reserve_;  ///< The newest, while it says to stay.
+  bool was_taken_back_ = false;
   // By this node's own clock.
   Seconds leave_by_ = kNever;
   Seconds asked_at_ = kNever;
   Seconds next_look_ = 0;
   Seconds next_ledger_look_ = 0;
+  Seconds in_reserve_since_ = 0;
   Seconds needed_at_ = -kNever;  ///< When it last had to stay, past its deadline.
 };
 

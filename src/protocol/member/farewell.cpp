@@ -5,7 +5,56 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/history/history_reader.hpp"
+
 namespace bellows::protocol {
+
+/// What the history tells of the job since this node last heard from it.
+class Farewell::Story {
+ public:
+  explicit Story(const Context& context)
+      : disk_(context.config().job_disk),
+        name_(context.config().info.name()),
+        version_(context.record().version()),
+        kept_step_(context.order().kept().step()),
+        checkpoint_step_(context.order().checkpoint_step()) {}
+
+  /// Returns whether the job has since written its last save, or has gone on without this node.
+  bool read_on() {
+    const auto now = store::summarise(*disk_);
+    const Step saved = std::max(kept_step_, now.saved.value_or(0));
+    if (now.checkpoint > checkpoint_step_ && now.checkpoint >= saved) return true;
+    if (now.version <= version_) return false;
+    reader_.read_new([this](std::string_view line) {
+      // Most lines are of supersteps, and too many to parse.
+      if (!is_out_ && line.find("\"version\"") == std::string_view::npos) return;
+      if (const auto event = store::parse_event(line)) follow(*event);
+    });
+    return has_gone_on_;
+  }
+
+ private:
+  /// That it is counted as lost is not enough: the job may be waiting for it to come back.
+  void follow(const wire::Event& event) {
+    const auto& kind = event.event();
+    if (event.node() == name_ && event.version() > version_) {
+      is_out_ = is_out_ || kind == "lost" || kind == "set_aside";
+      has_gone_on_ = has_gone_on_ || kind == "released";
+    }
+    const bool goes_on = kind == "restoring" || kind == "saved" || kind == "suspended" ||
+                         kind == "failed" || kind == "finished";
+    has_gone_on_ = has_gone_on_ || (is_out_ && goes_on);
+  }
+
+  const std::shared_ptr<store::Disk> disk_;
+  const std::string name_;
+  const std::uint64_t version_;
+  const Step kept_step_;
+  const Step checkpoint_step_;
+  store::HistoryReader reader_{*disk_};
+  bool is_out_ = false;
+  bool has_gone_on_ = false;
+};
 
 std::optional<std::string> Farewell::reason_to_stay(const wire::Inventory& held) {
   const auto& order = context_.order();
@@ -13,16 +62,10 @@ std::optional<std::string> Farewell::reason_to_stay(const wire::Inventory& held)
       !(order.has_cursor() && has_fresh_checkpoint(order, context_.job_time())) &&
       context_.view().is_working(context_.self()))
     return "its tiles have not been saved";
-  const std::set<NodeId> holders = second_holders(held);
-  if (holders.contains(0)) return "it may have the last copy of a saved tile";
-  if (holders.empty()) return std::nullopt;
-  ask(holders);
-  if (has_heard_nobody(context_.now() - tuning::kProbePatience)) ask_ledger();
-  const bool hears_nobody = is_cut_off();
-  for (const NodeId holder : holders) {
-    if (auto doubt = doubt_about(holder, hears_nobody)) return doubt;
-  }
-  return std::nullopt;
+  if (has_job_let_go_) return std::nullopt;
+  auto doubt = doubt_about(second_holders(held));
+  if (doubt) read_history();
+  return doubt;
 }
 
 void Farewell::hear(NodeId node, const wire::Farewell& answer) {
@@ -58,7 +101,21 @@ NodeId Farewell::second_holder(const wire::SaveOrder& save, TileId tile) const {
   return keeper_has_it && save.replicate() && keeper != context_.self() ? keeper : 0;
 }
 
-std::optional<std::string> Farewell::doubt_about(NodeId holder, bool is_cut_off) const {
+std::optional<std::string> Farewell::doubt_about(const std::set<NodeId>& holders) {
+  if (holders.contains(0)) return "it may have the last copy of a saved tile";
+  wire::Message question;
+  question.mutable_farewell()->set_asked_at(context_.now());
+  std::optional<std::string> doubt;
+  for (const NodeId holder : holders) {
+    if (const auto* member = context_.view().member(holder))
+      context_.send_once(peer_of(*member), question);
+    if (!doubt) doubt = doubt_about(holder);
+  }
+  return doubt;
+}
+
+/// To a node that is cut off, a holder that has died looks the same as one that is well.
+std::optional<std::string> Farewell::doubt_about(NodeId holder) const {
   const auto* member = context_.view().member(holder);
   if (member == nullptr) return "the node that had the other copy of a saved tile has gone";
   const auto answer = answers_.find(holder);
@@ -71,61 +128,19 @@ std::optional<std::string> Farewell::doubt_about(NodeId holder, bool is_cut_off)
     return because("is leaving too");
   const bool is_there =
       has_answered && answer->second.asked_at() >= context_.now() - tuning::kProbePatience;
-  if (contacts_.is_gone(holder) || (!is_there && !is_cut_off)) return because("does not answer");
+  if (contacts_.is_gone(holder) || !is_there) return because("does not answer");
   return std::nullopt;
 }
 
-/// A few others are asked as well, to tell a holder's silence from a fault of this node's own link.
-void Farewell::ask(std::set<NodeId> nodes) {
-  asking_since_ = std::min(asking_since_, context_.now());
-  const std::size_t enough = nodes.size() + tuning::kRollCallSize;
-  for (const auto& member : context_.record().members()) {
-    if (nodes.size() < enough && member.info().id() != context_.self())
-      nodes.insert(member.info().id());
-  }
-  wire::Message question;
-  question.mutable_farewell()->set_asked_at(context_.now());
-  for (const NodeId node : nodes) {
-    if (const auto* member = context_.view().member(node))
-      context_.send_once(peer_of(*member), question);
-  }
-}
-
-void Farewell::ask_ledger() {
-  if (std::exchange(is_asking_ledger_, true)) return;
-  context_.world().read_ledger(tasks_.guard([this](const std::optional<LedgerEntry>& entry) {
-    is_asking_ledger_ = false;
-    if (entry) ledger_answered_at_ = context_.now();
-  }));
-}
-
-bool Farewell::has_heard_nobody(Seconds since) const {
-  if (since < std::max(asking_since_, contacts_.running_since())) return false;
-  return std::ranges::none_of(context_.record().members(), [&](const wire::Member& member) {
-    return contacts_.heard_at(member.info().id()) >= since;
+void Farewell::read_history() {
+  if (!context_.due(next_read_)) return;
+  next_read_ = kNever;
+  if (!story_) story_ = std::make_shared<Story>(context_);
+  const auto read = [story = story_] { return story->read_on(); };
+  tasks_.run(Pool::kHistory, "farewell", {}, read, [this](const Result<bool>& found) {
+    next_read_ = context_.now() + tuning::kProbeInterval;
+    has_job_let_go_ = found.value.value_or(false);
   });
-}
-
-/// They are one node, or share a host or a rack that is not this node's.
-bool Farewell::could_all_others_fail_as_one() const {
-  const auto& own = context_.config().info;
-  std::set<std::string> hosts;
-  std::set<std::string> racks;
-  for (const auto& member : context_.record().members()) {
-    if (member.info().id() == context_.self()) continue;
-    hosts.insert(member.info().host());
-    racks.insert(member.info().rack());
-  }
-  return context_.record().members_size() <= 2 ||
-         (hosts.size() == 1 && !hosts.contains(own.host())) ||
-         (racks.size() == 1 && !racks.contains(own.rack()));
-}
-
-/// Only if nothing but a fault of its own link would explain the silence. A node that reaches the
-/// ledger will read there that it has been counted as lost, if the others can do without it.
-bool Farewell::is_cut_off() const {
-  const Seconds since = context_.now() - tuning::kFarewell + tuning::kProbePatience;
-  return has_heard_nobody(since) && ledger_answered_at_ < since && !could_all_others_fail_as_one();
 }
 
 }  // namespace bellows::protocol

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,7 +14,8 @@ namespace bellows::protocol {
 
 /// Whether a leaver can go with nobody's leave: each saved copy that it holds must be on disk, or
 /// on a second node that stays. The last order says where they are. The second nodes are asked too,
-/// since without a ledger the record tells of neither their deaths nor their deadlines.
+/// since without a ledger the record tells of neither their deaths nor their deadlines. If
+/// they do not answer, only the history can show that the job does without this node.
 class Farewell {
  public:
   Farewell(Context& context, const Contacts& contacts)
@@ -24,22 +26,22 @@ class Farewell {
   void hear(NodeId node, const wire::Farewell& answer);
 
  private:
+  class Story;
+
   /// Has a zero if some copy has no second holder that is known.
   std::set<NodeId> second_holders(const wire::Inventory& held) const;
   NodeId second_holder(const wire::SaveOrder& save, TileId tile) const;
-  std::optional<std::string> doubt_about(NodeId holder, bool is_cut_off) const;
-  void ask(std::set<NodeId> nodes);
-  void ask_ledger();
-  bool has_heard_nobody(Seconds since) const;
-  bool could_all_others_fail_as_one() const;
-  bool is_cut_off() const;
+  /// It asks them too.
+  std::optional<std::string> doubt_about(const std::set<NodeId>& holders);
+  std::optional<std::string> doubt_about(NodeId holder) const;
+  void read_history();
 
   Context& context_;
   const Contacts& contacts_;
-  Seconds asking_since_ = kNever;
   std::map<NodeId, wire::Farewell> answers_;
-  Seconds ledger_answered_at_ = -kNever;
-  bool is_asking_ledger_ = false;
+  std::shared_ptr<Story> story_;  ///< Read by one task at a time.
+  Seconds next_read_ = 0;
+  bool has_job_let_go_ = false;
   Tasks tasks_;
 };
 

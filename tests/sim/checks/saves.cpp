@@ -155,7 +155,9 @@ class SaveCheck : public Watcher {
     const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step()) ||
                               (is_said_to_overflow_ && may_overflow) || is_exposed_;
     is_said_to_overflow_ = false;
-    if (saved_ && one_loss_at_most() && !(survived && is_that_save)) {
+    // A checkpoint that is further on loses nothing either.
+    const bool is_further = saved_ && event.step() > *saved_;
+    if (saved_ && one_loss_at_most() && !(survived && is_that_save) && !is_further) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
                     *saved_, losses_.size(), event.step(), event.source());
     }

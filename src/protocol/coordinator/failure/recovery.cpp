@@ -210,7 +210,7 @@ void Recovery::write_save_first(NodeId node) {
 
 void Recovery::review() {
   const auto& record = office_.draft();
-  if (!is_short_of_copies()) office_.changes.dismiss_reserves();
+  if (!is_short_of_copies() || reserves().empty()) office_.changes.dismiss_reserves();
   if (record.restore().packed() && office_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
@@ -231,7 +231,8 @@ void Recovery::review() {
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
   if (lacks_save && (take_back_reserves() || waits_for_absentees())) return;
   if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
-  if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor))) {
+  if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor)) &&
+      !is_outdone_by_disk(save->cursor.step())) {
     restore_from_memory(std::move(situation), std::move(*save));
   } else if (!enlist_everyone()) {
     restore_from_disk(save ? save->cursor.step() : 0);
@@ -313,6 +314,20 @@ bool Recovery::waits_for_absentees() {
                     still[0].name(), still[0].awaited_until() - office_.context.job_time()));
   }
   return true;
+}
+
+/// A save is quicker to go back to than a checkpoint that is a little further on. But not one that
+/// the job had long stopped keeping, or that would cost more work than may ever be at risk.
+bool Recovery::is_outdone_by_disk(Step save) const {
+  const auto& order = office_.order();
+  const auto& record = office_.draft();
+  if (order.checkpoint_step() <= save || has_read_failed_ || has_open_dispute(record)) return false;
+  const auto keeps_it = [&](const wire::Member& member) {
+    const Step kept = office_.report_of(member.info().id()).inventory().kept_step();
+    return kept > 0 && kept <= save;
+  };
+  const Seconds work = static_cast<double>(order.checkpoint_step() - save) * order.step_s();
+  return work > tuning::kMostAtRisk || std::ranges::none_of(record.members(), keeps_it);
 }
 
 /// What an earlier coordinator reported may have been found damaged since, or be gone.

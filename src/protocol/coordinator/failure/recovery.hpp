@@ -95,6 +95,7 @@ class Recovery {
   template <class Work>
   void commit_when_planned(wire::Restore restore, Work work);
   bool is_on_disk(const wire::Cursor& cursor) const;
+  bool is_outdone_by_disk(Step save) const;
   void cannot_fit();
 
   Office& office_;

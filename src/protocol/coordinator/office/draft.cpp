@@ -1,6 +1,8 @@
 #include "protocol/coordinator/office/draft.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 #include <utility>
 
 #include "base/check.hpp"
@@ -29,6 +31,25 @@ void note_worker(wire::Record& record, const std::string& name) {
   if (std::ranges::count(workers, name) > 0) return;
   if (std::cmp_greater_equal(workers.size(), tuning::kMaxWaiting)) workers.DeleteSubrange(0, 1);
   record.add_workers(name);
+}
+
+/// A retry of one that is forgotten would be granted afresh. That does no harm if it only names
+/// nodes that an earlier one has, so there are never more to keep than nodes have been asked for.
+void forget_spent_receipts(wire::Record& record, Seconds now) {
+  std::set<NodeId> members;
+  for (const auto& member : record.members()) members.insert(member.info().id());
+  std::set<NodeId> named;
+  std::vector<std::uint64_t> spent;
+  for (const auto& receipt : record.receipts()) {
+    const bool is_recent = std::abs(now - receipt.at()) < tuning::kReceiptLife;
+    bool is_open = false;
+    for (const NodeId node : receipt.ids())
+      is_open = (named.insert(node).second && (is_recent || members.contains(node))) || is_open;
+    if (!is_open) spent.push_back(receipt.request());
+  }
+  spent.resize(std::max<std::ptrdiff_t>(0, std::ssize(spent) - tuning::kMaxReceipts));
+  erase_if(*record.mutable_receipts(),
+           [&](const auto& receipt) { return std::ranges::count(spent, receipt.request()) > 0; });
 }
 
 /// What every version keeps to, and every step from one to the next.
@@ -185,6 +206,9 @@ void Draft::await_nobody() {
 }
 
 void Draft::hold_in_reserve(const wire::Member& departed, Seconds until) {
+  // A ledger that went back may never have heard of it.
+  if (!why_departed(record_, departed.info().id()))
+    note_departure(edit(), departed.info(), wire::Departure::LOST);
   for (auto& departure : *edit().mutable_departures()) {
     if (departure.id() != departed.info().id()) continue;
     *departure.mutable_reserve()->mutable_member() = departed;
@@ -206,8 +230,8 @@ void Draft::refuse(NodeId departed) {
 void Draft::keep(wire::Receipt receipt) {
   auto& kept = *edit().mutable_receipts();
   erase_if(kept, [&](const auto& earlier) { return earlier.request() == receipt.request(); });
-  if (kept.size() >= tuning::kMaxReceipts) kept.DeleteSubrange(0, 1);
   *kept.Add() = std::move(receipt);
+  if (kept.size() > tuning::kMaxReceipts) forget_spent_receipts(record_, context_.job_time());
 }
 
 void Draft::vouch_for_save(Step step) {

@@ -44,7 +44,7 @@ class Draft {
   /// One that has gone may come back with its saved copies, until that job time.
   void await(NodeId departed, Seconds until);
   void await_nobody();
-  /// One that has just been removed is to stay with its saved copies, until that job time at most.
+  /// One that is out is to stay with its saved copies, until that job time at most.
   void hold_in_reserve(const wire::Member& departed, Seconds until);
   void dismiss_reserves();
   /// One that has gone turns out to have been sick.

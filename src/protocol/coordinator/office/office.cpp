@@ -203,7 +203,8 @@ void Office::warn_of_unwritten(const std::string& what, const std::string& error
 }
 
 void Office::suspend(const std::string& why) {
-  if (!draft().has_layout()) return end_job(wire::SUSPENDED, why);
+  // A ledger that was wiped has no layout either, though nodes may still hold a save.
+  if (!draft().has_layout() && is_save_on_disk()) return end_job(wire::SUSPENDED, why);
   if (!draft().suspending()) changes.set_suspending(why);
 }
 

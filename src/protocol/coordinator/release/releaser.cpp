@@ -50,6 +50,7 @@ void Releaser::prepare_last_resort() {
   const auto& order = office_.order();
   if (!office_.is_running() || order.cursor().finished() || office_.draft().restore().packed())
     return;
+  provide_for_the_silent();
   const Leavers leavers = working_leavers();
   if (leavers.count == 0 || office_.context.record().suspending()) return;
   const Seconds now = office_.context.job_time();
@@ -76,6 +77,19 @@ void Releaser::prepare_last_resort() {
   if (may_be_late || office_.is_a_leaver_due() || predates_dispute ||
       (is_at_risk && !office_.is_save_on_disk()))
     checkpointer_.write_kept(std::max(tuning::kExitMargin, within));
+}
+
+/// A node may have been asked for as it fell silent. Without a ledger it cannot be put out, and
+/// only a checkpoint can then show it that it may go.
+void Releaser::provide_for_the_silent() {
+  auto& context = office_.context;
+  const auto& order = office_.order();
+  const Seconds since = std::min(silent_since_, context.now() - context.failure_timeout());
+  silent_since_ = office_.silent.empty() ? kNever : since;
+  const Seconds by = silent_since_ + release_within(context.settings());
+  if (office_.scribe.is_ledger_away() && context.has_passed(by - time_for_last_resort()) &&
+      order.kept().step() > order.checkpoint_step())
+    checkpointer_.write_kept(tuning::kExitMargin);
 }
 
 Releaser::Leavers Releaser::working_leavers() const {

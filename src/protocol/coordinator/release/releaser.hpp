@@ -36,6 +36,7 @@ class Releaser {
 
   Leavers working_leavers() const;
   Seconds time_for_last_resort() const;
+  void provide_for_the_silent();
   void release(const wire::Member& leaver);
   void dismiss(const wire::Member& leaver);
   void write_tiles(Seconds deadline);
@@ -58,6 +59,7 @@ class Releaser {
   Checkpointer& checkpointer_;
   Recovery& recovery_;
   LastCopy& last_copy_;
+  Seconds silent_since_ = kNever;
   Seconds next_try_ = 0;                            ///< At writing the tiles.
   std::map<NodeId, std::uint64_t> awaited_shapes_;  ///< The first in which each does not work.
 };
