@@ -279,5 +279,62 @@ TEST_P(LastResort, LeaversGoOnTimeThoughTheirTilesCannotCross) {
   for (Seconds& each : cluster().scenario().kernel_s) each /= 10;  // The replay is a long one.
 }
 
+TEST_P(Releases, ALeaverThatWaitsOnlyForTheLedgerIsWarnedOf) {
+  begin(4);
+  wire::Request request;
+  request.mutable_release()->add_names("n3");
+  request.mutable_release()->set_within_s(40);
+  client().ask(request);
+  run_until([&] { return !cluster().member(node(3).id())->working(); });
+  take_ledger_away(60);
+  run_for(50);
+  EXPECT_THAT(events("warning"), ElementsAre("n3"));
+}
+
+// One comes and one goes, so the plan gives it all the leaver's tiles.
+TEST_P(Releases, ADrainDoesWithoutItsOnlyReceiverIfThatCrawls) {
+  begin_slowly(4, 1, 0.2);
+  cluster().network().crawl(machine(4).port, 100'000);
+  node(3).demand_release(120);
+  start(4);
+  const Seconds began = cluster().now();
+  run_until([&] { return is_gone(3); });
+  EXPECT_LT(cluster().now() - began, 60);
+  EXPECT_THAT(events("rollback"), IsEmpty());
+  cluster().network().crawl(machine(4).port, 0);
+}
+
+// It is suspected for longer than the notice, which is the coordinator's in every other run.
+TEST_P(Releases, OrIfThatHangs) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_failure_timeout_s(40);
+    scenario.settings.set_release_within_s(30);
+    scenario.fabric.timeout = 40;
+  };
+  begin(4, 1);
+  const int leaver = GetParam() % 2 == 0 ? 0 : 3;
+  start(4);
+  run_until_event("joined");
+  node(4).pause(100);
+  run_for(GetParam() % 4 < 2 ? 0 : 41);
+  node(leaver).demand_release(30);
+  run_for(20);
+  EXPECT_TRUE(is_gone(leaver));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
+// While the ledger is away no request is answered, so each is sent again and again.
+TEST_P(Releases, ManyRequestsThatWaitForTheLedgerAreGrantedOnceEach) {
+  constexpr int kRequests = 20;
+  begin(32);
+  take_ledger_away(8);
+  wire::Request request;
+  request.mutable_release()->set_any(1);
+  request.mutable_release()->set_within_s(120);
+  for (int i = 0; i < kRequests; ++i) client().ask(request);
+  run_for(100);
+  EXPECT_EQ(events("release_requested").size(), kRequests);
+}
+
 }  // namespace
 }  // namespace bellows::sim

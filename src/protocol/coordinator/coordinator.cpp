@@ -360,7 +360,8 @@ bool Coordinator::is_time_to_hand_over() const {
 
 /// This node goes on stepping the job until the ledger has the successor's name.
 void Coordinator::hand_over_if_due() {
-  if (!office_.scribe.has_published_all() || !detector_.is_idle() || !is_time_to_hand_over())
+  if (!office_.scribe.has_published_all() || !detector_.is_idle_but_for_newcomers() ||
+      !is_time_to_hand_over())
     return;
   const auto* successor = choose_successor(office_);
   if (successor == nullptr) return;

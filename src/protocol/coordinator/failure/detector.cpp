@@ -108,6 +108,14 @@ void Detector::review() {
   std::erase_if(verdicts_, [&](const Verdict& verdict) { return review(verdict); });
 }
 
+bool Detector::is_idle_but_for_newcomers() const {
+  const auto works = [&](const auto& entry) {
+    const auto* member = find_member(office_.draft(), entry.first);
+    return member != nullptr && member->working();
+  };
+  return std::ranges::none_of(cases_, works) && verdicts_.empty() && links_.is_idle();
+}
+
 void Detector::note_the_silent() {
   office_.silent.clear();
   for (const auto& [node, open_case] : cases_) {

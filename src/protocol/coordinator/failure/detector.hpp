@@ -38,6 +38,8 @@ class Detector {
 
   void review();
   bool is_idle() const { return cases_.empty() && verdicts_.empty() && links_.is_idle(); }
+  /// Nothing waits for a newcomer, and a successor will hear of its silence again.
+  bool is_idle_but_for_newcomers() const;
 
  private:
   struct Case {

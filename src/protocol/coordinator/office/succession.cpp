@@ -44,6 +44,7 @@ const wire::Member* choose_successor(const Office& office) {
   const auto is_fit = [&](const wire::Member& member) {
     const NodeId node = member.info().id();
     if (node == self || is_to_be_lost(record, node)) return false;
+    if (!member.working() && office.silent.contains(node)) return false;
     // It would only hand the role back.
     if (member.cannot_write() && (stands_still || !is_leaving)) return false;
     if (anyone_will_do) return member.working() || !member.has_deadline();

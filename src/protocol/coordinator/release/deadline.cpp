@@ -81,15 +81,19 @@ void Deadline::review(bool are_more_coming) {
   const auto* leaver = first_due(office_.draft());
   if (leaver == nullptr) {
     expected_at_.reset();
-    std::erase_if(warned_of_,
-                  [&](NodeId node) { return find_member(office_.draft(), node) == nullptr; });
+    std::erase_if(warned_of_, [&](NodeId node) {
+      return find_member(office_.draft(), node) == nullptr &&
+             office_.context.view().member(node) == nullptr;
+    });
   } else if (!expected_at_ && !are_more_coming) {
     drain_s_ = time_to_drain().value_or(0);
     seeded_s_ = new_step_s_ = 0;
     expected_at_ = office_.context.job_time() + drain_s_;
   }
   // Signals that were sent together are heard of one by one.
-  if (!are_more_coming) warn_if_at_risk();
+  if (!are_more_coming) warn_if_at_risk(office_.draft());
+  // One that is out of the draft still waits for the ledger to take that.
+  if (office_.scribe.is_ledger_away()) warn_if_at_risk(office_.context.record());
   if (!office_.is_running()) return;
   const bool hurry = leaver != nullptr && is_at_risk(leaver->deadline());
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
@@ -130,13 +134,13 @@ bool Deadline::has_time_to_spare(Seconds deadline) const {
   return !office_.order().hurry() && office_.context.job_time() + needed < deadline;
 }
 
-void Deadline::warn_if_at_risk() {
+void Deadline::warn_if_at_risk(const wire::Record& record) {
   // No leaver at all is released without the ledger, however little it holds.
   const bool is_ledger_away = office_.scribe.is_ledger_away();
-  const auto* leaver = first_due(office_.draft(), is_ledger_away, warned_of_);
+  const auto* leaver = first_due(record, is_ledger_away, warned_of_);
   if (leaver == nullptr) return;
   const bool is_near = office_.context.job_time() > leaver->deadline() - office_.last_moments();
-  if (is_at_risk(leaver->deadline()) || (is_ledger_away && is_near)) warn(*leaver);
+  if (is_at_risk(leaver->deadline()) || (is_ledger_away && is_near)) warn(record, *leaver);
 }
 
 /// An estimate that has passed says nothing more.
@@ -150,9 +154,9 @@ bool Deadline::is_at_risk(Seconds deadline) const {
 }
 
 /// Once for all who are in the same danger, and naming each.
-void Deadline::warn(const wire::Member& leaver) {
+void Deadline::warn(const wire::Record& record, const wire::Member& leaver) {
   std::string others;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : record.members()) {
     if (!member.has_deadline() || member.deadline() >= leaver.deadline() + office_.last_moments())
       continue;
     if (warned_of_.insert(member.info().id()).second && &member != &leaver)

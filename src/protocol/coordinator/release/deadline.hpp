@@ -28,8 +28,8 @@ class Deadline {
  private:
   Seconds time_in_its_turn() const;
   bool is_at_risk(Seconds deadline) const;
-  void warn_if_at_risk();
-  void warn(const wire::Member& leaver);
+  void warn_if_at_risk(const wire::Record& record);
+  void warn(const wire::Record& record, const wire::Member& leaver);
   void review_stalls(const wire::Member* leaver);
   bool has_time_to_spare(Seconds deadline) const;
 

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "plan/planner.hpp"
+#include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -18,6 +20,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
   const Seconds now = office_.context.job_time();
   const double due_bytes = bytes_due(resize, ruling);
   const auto stuck = find_stuck(resize, ruling);
+  const auto hindrances = find_hindrances(resize, ruling);
   std::optional<std::string> why;
   for (int i = 0; i < resize.nodes_size(); ++i) {
     const NodeId node = resize.nodes(i);
@@ -31,6 +34,9 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
       // Only once, since the tiles may not fit without it.
       set_aside(node);
       why = fmt::format("there is no time to check node {}", name);
+    } else if (hindrances.contains(node)) {
+      set_aside(node);
+      why = fmt::format("node {} would make the leavers late", name);
     } else if (!view.is_working(node) && !seeding.seeded() && seeding.bytes_done() < due_bytes &&
                (ruling.may_seed_again || ruled.verdict == Verdict::kSilent)) {
       set_aside(node);
@@ -78,6 +84,56 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   const Seconds step_s = std::max(office_.order().step_s(), race.longest_step_s);
   const Seconds patience = tuning::kStepsWithoutGain * (step_s + budget);
   return now > best.at + patience ? std::optional(node) : std::nullopt;
+}
+
+/// In job time, at its rate so far. Never, if it has been silent for as long as it takes to tell.
+Seconds Laggards::seeded_at(const wire::Resize& resize, int index, const Ruling::Each& ruled) {
+  const NodeId node = resize.nodes(index);
+  const Seconds now = office_.context.job_time();
+  Seconds& heard_at = races_[resize.id()].heard_at.try_emplace(node, now).first->second;
+  if (ruled.verdict != Verdict::kSilent) heard_at = now;
+  const Seconds long_enough =
+      std::max(office_.last_moments(), 3 * office_.context.heartbeat_interval());
+  if (now > heard_at + long_enough) return kNever;
+  const auto& seeding = office_.seeding_of(resize, node);
+  const Seconds age = now - resize.began_at();
+  if (seeding.seeded() || age < long_enough) return now;
+  const double each = static_cast<double>(resize.bytes()) / resize.tiles_size();
+  const auto tiles = std::ranges::count(resize.to(), static_cast<std::uint32_t>(index));
+  // One seed is half way, and is not counted yet.
+  const double done = static_cast<double>(seeding.bytes_done()) + each / 2;
+  return resize.began_at() + age * each * static_cast<double>(tiles) / done;
+}
+
+/// Newcomers that would make a drain's leavers late, while it should be far quicker without them.
+/// That needs no other receiver to compare with. The fault may be the leavers', so it is tried
+/// once.
+std::set<NodeId> Laggards::find_hindrances(const wire::Resize& resize, const Ruling& ruling) {
+  auto& context = office_.context;
+  const Seconds deadline = first_deadline(context.view(), context.record().layout());
+  if (resize.wave() || deadline == kNever || deadline == tried_for_) return {};
+  const Seconds now = context.job_time();
+  const Seconds by = deadline - tuning::kTimeInHand * release_within(context.settings());
+  std::set<NodeId> late;
+  Seconds last = now;
+  for (int i = 0; i < resize.nodes_size(); ++i) {
+    const NodeId node = resize.nodes(i);
+    if (context.view().is_working(node) || has_a_past(node)) continue;
+    const Seconds at = seeded_at(resize, i, ruling.followers[i]);
+    if (at > std::max(now, by)) late.insert(node);
+    last = std::max(last, at);
+  }
+  if (late.empty() || !context.every(tuning::kPause, next_estimate_)) return {};
+  // Only saves have shown what the links of working nodes carry, so the hope rests on those.
+  const auto without = survey_.situation([&](const wire::Member& member) {
+    const NodeId node = member.info().id();
+    return member.working() || (last == kNever && !late.contains(node) && !is_set_aside(node));
+  });
+  if (!plan::fits(without.problem)) return {};
+  const Seconds needed = plan::estimate_release(without.problem, survey_.pulse()).released;
+  if (tuning::kCrawlingSlowdown * needed >= last - now) return {};
+  if (last != kNever) tried_for_ = deadline;
+  return late;
 }
 
 /// What a newcomer should have received by now. Links differ, so once half are ready the rest are

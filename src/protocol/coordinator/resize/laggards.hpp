@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -42,6 +43,7 @@ class Laggards {
   struct Race {
     Best best;
     std::map<NodeId, Doubt> doubts;
+    std::map<NodeId, Seconds> heard_at;
     std::optional<Seconds> half_ready_after;
     Seconds longest_step_s = 0;  ///< So far, since phases differ.
   };
@@ -52,6 +54,8 @@ class Laggards {
 
   bool stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled);
   std::optional<NodeId> find_stuck(const wire::Resize& resize, const Ruling& ruling);
+  Seconds seeded_at(const wire::Resize& resize, int index, const Ruling::Each& ruled);
+  std::set<NodeId> find_hindrances(const wire::Resize& resize, const Ruling& ruling);
   double bytes_due(const wire::Resize& resize, const Ruling& ruling);
   void give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling);
 
@@ -62,6 +66,8 @@ class Laggards {
   /// those who keep their shadows are ready at once in the next.
   Seconds seeding_s_ = 0;
   std::map<NodeId, Aside> aside_;
+  Seconds next_estimate_ = 0;
+  Seconds tried_for_ = kNever;  ///< The deadline for which a drain last did without slow newcomers.
 };
 
 }  // namespace bellows::protocol
