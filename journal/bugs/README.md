@@ -25,7 +25,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
-- [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
 - [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
@@ -55,10 +54,12 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A kernel that only compared undeclared corners passed every check](a-compared-corner-passed-every-check.md)
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
+- [A leaver that was cut off exited a moment after its deadline](a-cut-off-leaver-exited-a-moment-late.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
 - [A node that did not find a deck computed with the defaults](a-deck-that-a-node-did-not-find.md)
 - [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
+- [A drain waited for a newcomer that crawled or hung](a-drain-waited-for-its-only-newcomer.md)
 - [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
 - [A warning said that the history lacked supersteps which it had](a-false-gap-in-the-history.md)
 - [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
@@ -74,7 +75,9 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
+- [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
+- [A leaver that was counted as lost took its copies along](a-leaver-that-was-counted-as-lost-took-its-copies-along.md)
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)
@@ -98,6 +101,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)
+- [A save was reported after one of its holders had left](a-save-was-reported-after-its-holder-had-left.md)
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
 - [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)
 - [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
@@ -119,6 +123,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
 - [A recovery waited for a node that was lost long before](an-old-loss-holds-up-a-later-recovery.md)
+- [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [Leavers were late because another checkpoint kept the save off the disk](another-checkpoint-kept-the-save-off-the-disk.md)
 - [After an upgrade of Bellows, neither version could resume a job](another-version-spoilt-the-job.md)
 - [Audits took a node with large tiles over its memory](audits-took-nodes-over-their-memory.md)
@@ -139,6 +144,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Copies of large tiles took a node over its memory, now and then](copies-of-large-tiles-took-a-node-over-its-memory.md)
 - [The copy of a program loaded a library from beside the job](copy-of-a-program-loaded-a-library-beside-the-job.md)
 - [A copy of a running job lost output and snapshots](copy-of-a-running-job-lost-output.md)
+- [A leaver that heard nobody left with the last copy of a save](cut-off-leaver-took-the-last-copy.md)
 - [Damage to the history was silent, and damage to the final status locked the job](damage-to-the-history-was-silent.md)
 - [Newcomers that had crashed long ago made one later loss stop the job](dead-newcomers-failed-the-job.md)
 - [A snapshot was given up because a deputy and its owner both wrote a part](deputy-and-owner-wrote-different-files.md)
@@ -185,6 +191,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that nobody could release stayed for ever](leaver-outlived-its-deadline.md)
 - [Leavers stayed for as long as a recovery waited for the ledger](leavers-stayed-while-a-recovery-waited.md)
 - [Leavers took the last copy of a save](leavers-took-the-last-copy.md)
+- [Leavers waited for the end of a long iteration](leavers-waited-for-the-end-of-an-iteration.md)
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
 - [Tile lists counted for nothing when a job was fitted onto fewer nodes](lists-counted-for-nothing.md)
@@ -196,6 +203,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Two copies of a time loop could get each other's exception](loops-swapped-their-exceptions.md)
 - [Bytes that were lost while the job stood still were never asked for again](lost-chunks-were-not-asked-for-while-the-job-stood.md)
 - [A node that was lost during `suspend` resumed the job by itself](lost-node-undoes-suspend.md)
+- [Many requests to release were granted again and again](many-releases-were-granted-twice.md)
 - [A job waited for good once about half of its nodes were sick](many-sick-nodes-stop-the-job.md)
 - [Fortran's MATMUL gave other bits on another make of processor](matmul-differs-by-processor.md)
 - [Moving tiles took the kernels' processor time, and nothing bounded that](moving-bytes-stalls-supersteps.md)

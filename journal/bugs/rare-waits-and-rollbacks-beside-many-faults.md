@@ -3,7 +3,7 @@
 **How it showed.** In the simulator's harshest mixes, about one run in a thousand comes to no end in the time allowed, or has a rollback or an eviction that no fault explains. The answers are right, and no save is lost.
 
 **Cause.** Only some were traced. In those, kernels hung on every working node, or on every node that could judge the last audit, and the job waited with a warning. In others a new node gave up because its mount failed.
-Once a job suspended because both its nodes misread a sound checkpoint, and once `layout` showed a save with one holder.
+In others again, no more nodes could be retired for ten minutes, and the job, though computing, had not made up for that time when the run ended.
 
 **Still open.** A call that hangs everywhere cannot be told from a long one, so the job is slow to give it up. The rest have not been examined. `bellows suspend` writes the save in such a wait.
 
