@@ -667,6 +667,8 @@ def test_padding_is_cleared_under_clang(version):
         "perhaps": "x.......xxxxxxxxx.......",
         "sealed": 16 * "x",
         "greedy": 16 * "x",
+        "duals": 33 * "x" + 7 * ".",
+        "overlong": 1032 * "x",
         "anonymous": "xx......xxxxxxxx",
     }
     left = bytes_left_by_clang(version)

@@ -92,6 +92,37 @@ struct WithGreedy : Greedy {
   std::complex<float> wave;
 };
 
+/// Made from any number, and so from one that stands for the mask of a number.
+template <bool kForwards>
+struct Dual {
+  Dual() = default;
+  template <class Number>
+    requires(kForwards && std::is_convertible_v<Number, double>)
+  Dual(Number&& number) : value(std::forward<Number>(number)), slope(0) {}  // NOLINT
+  template <class Number>
+    requires(!kForwards && std::is_convertible_v<Number, double>)
+  Dual(Number number) : value(number), slope(0) {}  // NOLINT
+  double value;
+  double slope;
+};
+
+struct WithDuals {
+  Dual<true> heat;
+  Dual<false> mass;
+  char kind;
+};
+
+struct Metres {
+  explicit Metres(double length = 0) : value(length) {}
+  double value;
+};
+
+/// Its last member is left to its initialiser.
+struct Overlong {
+  char marks[1024];
+  Metres depth{1.0};
+};
+
 struct Anonymous {
   short kind;
   union {
@@ -130,6 +161,8 @@ int main() {
   show<Perhaps>("perhaps");
   show<Sealed>("sealed");
   show<WithGreedy>("greedy");
+  show<WithDuals>("duals");
+  show<Overlong>("overlong");
   show<Anonymous>("anonymous");
   show<SealedWithGap>("gap");
 }

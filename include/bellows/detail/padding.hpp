@@ -140,22 +140,30 @@ constexpr std::array<std::byte, sizeof(T)> constant_mask() {
   return mask;
 }
 
-/// Initialises a member or a base of any type with that type's mask. A value that is returned in
-/// registers would get other padding.
+/// Initialises a member or a base of any type with ones where that type holds values, and `padding`
+/// elsewhere. A value that is returned in registers would get other padding.
 template <std::size_t>
 struct Filler {
   template <class Member>
   operator const Member&() && {
+    return fill<Member>();
+  }
+  /// For a constructor that takes any number, and has given this a name.
+  operator double() const& { return fill<double>(); }
+
+  template <class Member>
+  const Member& fill() const {
     // NOLINTNEXTLINE(bugprone-sizeof-expression)
     mask.resize(sizeof(Member) / sizeof(std::max_align_t) + 1);
     auto* const bytes = reinterpret_cast<std::byte*>(mask.data());
-    std::memset(bytes, 0, mask.size() * sizeof(std::max_align_t));
-    mark_values(bytes, std::type_identity<std::remove_cv_t<Member>>());
+    std::memset(bytes, padding, mask.size() * sizeof(std::max_align_t));
+    if (padding == 0) mark_values(bytes, std::type_identity<std::remove_cv_t<Member>>());
     if constexpr (std::is_same_v<std::remove_cv_t<Member>, bool>) *bytes = std::byte{1};
     return *std::launder(reinterpret_cast<const Member*>(bytes));
   }
 
-  std::vector<std::max_align_t> mask;
+  int padding = 0;
+  mutable std::vector<std::max_align_t> mask = {};
 };
 
 template <class T, std::size_t... kEach>
@@ -187,14 +195,23 @@ concept Fillable = std::is_class_v<T> && std::is_aggregate_v<T> &&
                    is_filled_by<T>(std::make_index_sequence<filler_count<T>()>());
 
 template <class T, std::size_t... kEach>
-void mark_by_filling(std::byte* mask, std::index_sequence<kEach...>) {
+std::vector<std::byte> filled(int padding, std::index_sequence<kEach...>) {
   std::vector<std::max_align_t> storage(sizeof(T) / sizeof(std::max_align_t) + 1);
-  std::memset(static_cast<void*>(storage.data()), 0, sizeof(T));
+  auto* const bytes = reinterpret_cast<std::byte*>(storage.data());
+  std::memset(bytes, padding, sizeof(T));
 #pragma clang diagnostic push
 #pragma clang diagnostic ignored "-Wmissing-braces"
-  ::new (storage.data()) T{Filler<0 * kEach>()...};
+  ::new (bytes) T{Filler<0 * kEach>{padding}...};
 #pragma clang diagnostic pop
-  std::memcpy(mask, storage.data(), sizeof(T));
+  return {bytes, bytes + sizeof(T)};
+}
+
+/// Only padding follows what is put there. A member's own constructor may write zeros too.
+template <class T, class Each>
+void mark_by_filling(std::byte* mask, Each each) {
+  const std::vector<std::byte> amid_zeros = filled<T>(0, each);
+  const std::vector<std::byte> amid_ones = filled<T>(0xff, each);
+  for (std::size_t at = 0; at < sizeof(T); ++at) mask[at] = amid_zeros[at] | ~amid_ones[at];
 }
 
 template <class T>
