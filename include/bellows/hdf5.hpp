@@ -21,7 +21,7 @@ struct Hdf5Dataset {
 namespace hdf5 {
 
 /// What the template below does, for a field that the definition has.
-void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset);
+void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset, bool is_bool = false);
 
 /// For a program that calls HDF5 itself; both arguments are a `hid_t`. HDF5 gives zeros, and no
 /// error, for cells that should lie in another file which is absent or short. This opens the files
@@ -39,7 +39,7 @@ std::vector<Index> extent_of(const Hdf5Dataset& dataset);
 template <class Globals, class T>
 void load(Program<Globals>& program, Field<T> field, const Hdf5Dataset& dataset) {
   static_assert(std::is_arithmetic_v<T> && sizeof(T) <= 8, "only a field of numbers can be loaded");
-  hdf5::load(detail::definition_of(program), field.id, dataset);
+  hdf5::load(detail::definition_of(program), field.id, dataset, std::is_same_v<T, bool>);
 }
 
 }  // namespace bellows

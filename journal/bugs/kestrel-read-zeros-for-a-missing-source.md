@@ -7,4 +7,6 @@
 **Fix.** That reader makes the same check, which is now in `bellows/hdf5.hpp`: of every source as it opens a dataset, which makes each an input of the job, and of those that it has used after each read.
 A virtual dataset that may grow without limit is refused.
 
+**Cost.** With its shots in 400 files, a short run took 8.0 s of processor time, against 3.3 s before (one run each).
+
 **Test.** `missing source`, `short storage` and `test_the_file_behind_a_dataset_is_kept_by_the_job`, in `tests/e2e/test_kestrel_inputs.py`.

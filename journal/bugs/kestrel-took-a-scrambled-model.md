@@ -6,4 +6,6 @@
 
 **Fix.** Each trace's inline and crossline must be those of its place, in even steps from the first. `create` reads the whole model, and so refuses such a file. It costs one more small read for each trace.
 
+A tester of that fix found that a line with all its traces at one place still passed. It is now refused. Lines whose numbers fall are taken in the file's order, as was meant, and the documents now say so.
+
 **Test.** `lines swapped` and `trace twice`, in `tests/e2e/test_kestrel_inputs.py`.

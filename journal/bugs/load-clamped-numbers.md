@@ -6,4 +6,6 @@
 
 **Fix.** Such a number fails the start kernel, with the file's name. Numbers are still rounded, and infinities and NaNs pass. `create` does not read the cells, so it does not notice.
 
+A tester of that fix found two more: HDF5 wraps a big-endian integer of the other sign without telling, and a mask of 0 and 255 went raw into a field of `bool`. Both are now refused.
+
 **Test.** `Load.ANumberThatDoesNotFitTheFieldIsRefused`.

@@ -80,8 +80,27 @@ H5T_conv_ret_t note_overflow(H5T_conv_except_t trouble, hid_t from, hid_t /*to*/
   return H5T_CONV_UNHANDLED;
 }
 
+/// Whether a byte of any own cell has one of these bits.
+bool has_bits(const grid::RawView& cells, std::size_t cell_bytes, std::size_t byte, int bits) {
+  bool has_any = false;
+  cells.box.for_each([&](Index i, Index j, Index k) {
+    has_any |= (std::to_integer<int>(cells.first[cells.offset({i, j, k}) * cell_bytes + byte]) & bits) != 0;
+  });
+  return has_any;
+}
+
+/// Between integers of one size and opposite byte order, HDF5 only swaps bytes, whatever their signs.
+bool has_wrapped(hid_t data, hid_t wanted, const grid::RawView& cells) {
+  const Handle stored(H5Dget_type(data));
+  const std::size_t bytes = H5Tget_size(wanted);
+  if (H5Tget_class(wanted) != H5T_INTEGER || H5Tget_class(*stored) != H5T_INTEGER ||
+      H5Tget_size(*stored) != bytes || H5Tget_sign(*stored) == H5Tget_sign(wanted))
+    return false;
+  return has_bits(cells, bytes, H5Tget_order(wanted) == H5T_ORDER_LE ? bytes - 1 : 0, 0x80);
+}
+
 /// Reads the cells of `box`, and no others.
-void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type,
+void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type, bool is_bool,
               const grid::RawView& cells) {
   with_dataset(dataset, [&](hid_t data) {
     const Handle in_file(H5Dget_space(data));
@@ -95,15 +114,17 @@ void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& typ
     bool has_overflowed = false;
     const Handle transfer(H5Pcreate(H5P_DATASET_XFER));
     checked(H5Pset_type_conv_cb(*transfer, note_overflow, &has_overflowed));
-    checked(H5Dread(data, number_type(type).value(), *in_memory, *in_file, *transfer, cells.first));
-    if (has_overflowed) throw Error("it holds a number that does not fit a field of {}", type);
+    const hid_t wanted = number_type(type).value();
+    checked(H5Dread(data, wanted, *in_memory, *in_file, *transfer, cells.first));
+    if (has_overflowed || has_wrapped(data, wanted, cells) || (is_bool && has_bits(cells, 1, 0, 0xfe)))
+      throw Error("it holds a number that does not fit a field of {}", is_bool ? "bool" : type);
     check_sources(data, *in_file);
   });
 }
 
 }  // namespace
 
-void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset) {
+void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset, bool is_bool) {
   const grid::FieldSpec& spec = definition.fields.at(field);
   std::vector<Index> extent = definition.grid.extent;
   for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] += spec.staggered[d] ? 1 : 0;
@@ -111,7 +132,7 @@ void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& 
       [=, type = spec.type] { check_dataset(dataset, extent, type); });
   definition.starts.emplace_back([=, type = spec.type](grid::KernelContext& tile) {
     const grid::RawView cells = tile.write(field);
-    read_box(dataset, cells.box, type, cells);
+    read_box(dataset, cells.box, type, is_bool, cells);
   });
 }
 

@@ -40,7 +40,7 @@ class SegyModel : public ModelFile {
     const int fast = 1 - slow;
     Index line = 1;
     while (line < traces && lines_of(line)[slow] == first[slow]) ++line;
-    if (line == traces || traces % line != 0 ||
+    if (line == traces || traces % line != 0 || lines_of(1) == first ||
         lines_of(traces - 1)[fast] != lines_of(line - 1)[fast]) {
       throw std::runtime_error(fmt::format(
           "{} is truncated, or its {} traces are not a whole cube sorted by inline or crossline",

@@ -90,6 +90,15 @@ TEST_F(Load, ANumberThatDoesNotFitTheFieldIsRefused) {
     EXPECT_NO_THROW(starting(float{})());
     store(is_big_endian ? H5T_STD_I64BE : H5T_STD_I64LE, -1);
     EXPECT_THAT(starting(std::uint32_t{}), throws_error("does not fit"));
+    EXPECT_THAT(starting(std::uint64_t{}), throws_error("does not fit"));
+    store(is_big_endian ? H5T_STD_U32BE : H5T_STD_U32LE, 3e9);
+    EXPECT_THAT(starting(std::int32_t{}), throws_error("does not fit"));
+    store(is_big_endian ? H5T_STD_U32BE : H5T_STD_U32LE, 2e9);
+    EXPECT_NO_THROW(starting(std::int32_t{})());
+    store(H5T_STD_U8LE, is_big_endian ? 1 : 0);
+    EXPECT_NO_THROW(starting(bool{})());
+    store(H5T_STD_U8LE, 255);
+    EXPECT_THAT(starting(bool{}), throws_error("does not fit a field of bool"));
     const hid_t real = is_big_endian ? H5T_IEEE_F64BE : H5T_IEEE_F64LE;
     store(real, 1e300);
     EXPECT_THAT(starting(float{}), throws_error("does not fit"));
