@@ -95,7 +95,7 @@ class Loop {
   }
 
   grid::LoopContext& context_;
-  Globals globals_;
+  alignas(grid::kCacheLine) alignas(Globals) Globals globals_;
 };
 
 }  // namespace bellows

@@ -103,7 +103,7 @@ class Tile {
 
  private:
   grid::KernelContext& context_;
-  Globals globals_;
+  alignas(grid::kCacheLine) alignas(Globals) Globals globals_;
 };
 
 }  // namespace bellows

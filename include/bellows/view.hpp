@@ -127,7 +127,7 @@ class ArrayView : public detail::ViewBase<T> {
 template <class T>
 class ListView {
  public:
-  explicit ListView(std::vector<std::byte>& bytes) : bytes_(&bytes) {}
+  explicit ListView(grid::AlignedBytes& bytes) : bytes_(&bytes) {}
 
   std::size_t size() const { return bytes_->size() / sizeof(T); }
   bool empty() const { return bytes_->empty(); }
@@ -145,7 +145,7 @@ class ListView {
   }
 
  private:
-  std::vector<std::byte>* bytes_;
+  grid::AlignedBytes* bytes_;
 };
 
 }  // namespace bellows

@@ -33,6 +33,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [On thin links, a job that grew and shrank made no save for minutes](no-saves-on-thin-links.md)
 - [If one tile needs most of the notice to cross a link, a release costs a rollback](one-huge-seed-is-waited-for-too-late.md)
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
+- [In C, the padding of a struct that is assigned whole gets into the digest](padding-in-c-is-hashed.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
 - [Beside many faults, a job can wait too long or go back for nothing](rare-waits-and-rollbacks-beside-many-faults.md)
 - [A leaver can be late if a survivor falls behind after all its tiles have come](seeds-that-are-sent-again-wait-behind-a-save.md)
@@ -133,6 +134,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
+- [clang++ 14 took a zero that a member's constructor wrote for padding](clang-took-a-constructors-zero-for-padding.md)
 - [Built by g++ 12, a struct with a long array in it lost real values](clearing-padding-zeroed-real-values.md)
 - [A colleague could still have code run, and files replaced or renamed, as the job's owner](colleague-still-had-three-ways-in.md)
 - [A colleague could swap a job's folders, and read its grid or choose its result](colleague-swapped-a-folder.md)
@@ -195,6 +197,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
 - [Tile lists counted for nothing when a job was fitted onto fewer nodes](lists-counted-for-nothing.md)
+- [A library's sum over a tile list gave other bits in every run](lists-were-not-aligned-alike.md)
 - [Commands took a live job for a stopped one](live-job-taken-for-a-stopped-one.md)
 - [`bellows::load` put the field's largest number in place of any that was larger](load-clamped-numbers.md)
 - [bellows::load read zeros for a missing part of an HDF5 dataset](load-read-zeros-for-a-missing-source.md)

@@ -18,15 +18,15 @@ class Globals {
   /// Keeps its address, if the size is the same.
   void assign(std::string_view bytes) {
     size_ = bytes.size();
-    words_.resize(size_ / sizeof(std::max_align_t) + 1);
+    room_.resize(size_ + 1);  // So that even none have an address.
     bytes.copy(static_cast<char*>(data()), size_);
   }
 
-  void* data() { return words_.data(); }
-  std::string bytes() const { return {reinterpret_cast<const char*>(words_.data()), size_}; }
+  void* data() { return room_.data(); }
+  std::string bytes() const { return {reinterpret_cast<const char*>(room_.data()), size_}; }
 
  private:
-  std::vector<std::max_align_t> words_;
+  grid::AlignedBytes room_;
   std::size_t size_ = 0;
 };
 

@@ -100,14 +100,14 @@ void bellows_check_bounds(const bellows_view* view, int64_t i, int64_t j, int64_
 
 const void* bellows_read_list(const bellows_tile* tile, bellows_field list, int64_t* count) {
   const KernelCall& call = call_of(tile);
-  const std::vector<std::byte>& bytes = call.context.read_list(list.id);
+  const grid::AlignedBytes& bytes = call.context.read_list(list.id);
   *count = static_cast<int64_t>(bytes.size() / call.definition.fields[list.id].element_bytes);
   return bytes.data();
 }
 
 void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t count) {
   const KernelCall& call = call_of(tile);
-  std::vector<std::byte>& bytes = call.context.write_list(list.id);
+  grid::AlignedBytes& bytes = call.context.write_list(list.id);
   if (count < 0 || count > INT32_MAX) throw Error("it gave a list {} items", count);
   bytes.resize(count * call.definition.fields[list.id].element_bytes);
   return bytes.data();

@@ -96,8 +96,8 @@ def with_a_trace_twice(path):
     return reordered(model_in(path), lambda traces: np.where(traces == 100, 99, traces))
 
 
-def with_every_trace_at_one_crossline(path):
-    return reordered(model_in(path), lambda traces: np.repeat(traces[:, :1], SHAPE[2], axis=1))
+def with_many_traces_at_each_place(path):
+    return reordered(model_in(path), lambda traces: traces // SHAPE[2])
 
 
 def in_two_files(path, kind="virtual"):
@@ -129,7 +129,7 @@ def with_short_storage(path):
 BAD_FILES = {
     "lines swapped": ("--model", ".sgy", with_lines_swapped, "trace 48 is at inline"),
     "trace twice": ("--model", ".sgy", with_a_trace_twice, "trace 100 is at inline"),
-    "one crossline": ("--model", ".sgy", with_every_trace_at_one_crossline, "not a whole cube"),
+    "gathers": ("--model", ".sgy", with_many_traces_at_each_place, "not a whole cube"),
     "missing source": ("--observed", ".h5", without_its_source, "bad.part"),
     "short storage": ("--observed", ".h5", with_short_storage, "truncated"),
     "missing model": ("--model", ".h5", lambda path: path, "missing"),

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "bellows/detail/aligned.hpp"
 #include "bellows/geometry.hpp"
 #include "bellows/handles.hpp"
 #include "bellows/snapshot.hpp"
@@ -47,8 +48,8 @@ class KernelContext {
  public:
   virtual RawView read(std::uint32_t field) = 0;
   virtual RawView write(std::uint32_t field) = 0;
-  virtual const std::vector<std::byte>& read_list(std::uint32_t field) = 0;
-  virtual std::vector<std::byte>& write_list(std::uint32_t field) = 0;
+  virtual const AlignedBytes& read_list(std::uint32_t field) = 0;
+  virtual AlignedBytes& write_list(std::uint32_t field) = 0;
   virtual std::byte* partial(std::uint32_t reduction) = 0;
   virtual void emit(std::string_view line) = 0;
 

@@ -36,7 +36,7 @@ void for_each_field(const Definition& definition, const PhaseSpec& phase, Kernel
     const FieldSpec& spec = definition.fields[field];
     if (access[field] == Access::kNone) continue;
     if (spec.per_tile) {
-      const std::vector<std::byte>& list = real.read_list(field);
+      const AlignedBytes& list = real.read_list(field);
       visit(FieldHead{.field = field, .is_list = true, .bytes = list.size()}, list.data());
       continue;
     }

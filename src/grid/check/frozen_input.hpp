@@ -30,15 +30,15 @@ class FrozenInput final : public KernelContext {
 
   RawView read(std::uint32_t field) override { return views_.at(field); }
   RawView write(std::uint32_t field) override { return views_.at(field); }
-  const std::vector<std::byte>& read_list(std::uint32_t field) override { return lists_.at(field); }
-  std::vector<std::byte>& write_list(std::uint32_t field) override { return lists_.at(field); }
+  const AlignedBytes& read_list(std::uint32_t field) override { return lists_.at(field); }
+  AlignedBytes& write_list(std::uint32_t field) override { return lists_.at(field); }
   std::byte* partial(std::uint32_t) override { return nullptr; }
   void emit(std::string_view) override {}
 
  private:
   Bytes bytes_;
   std::map<std::uint32_t, RawView> views_;
-  std::map<std::uint32_t, std::vector<std::byte>> lists_;
+  std::map<std::uint32_t, AlignedBytes> lists_;
 };
 
 }  // namespace bellows::grid

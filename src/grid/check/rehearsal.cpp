@@ -25,7 +25,7 @@ constexpr std::array<Index, 3> kSpareLayers{64, 16, 8};
 // But no more than these bytes of them, or a flat tile's copy would be many times its size.
 constexpr Index kMostSpareBytes = Index{4} << 20;
 
-Bytes as_text(const std::vector<std::byte>& bytes) {
+Bytes as_text(const AlignedBytes& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
@@ -186,12 +186,12 @@ RawView Rehearsal::write(std::uint32_t field) {
   return view(field, destination(field, copies_.at(field)), true);
 }
 
-const std::vector<std::byte>& Rehearsal::read_list(std::uint32_t field) {
+const AlignedBytes& Rehearsal::read_list(std::uint32_t field) {
   real_.read_list(field);
   return copies_.at(field).list_input;
 }
 
-std::vector<std::byte>& Rehearsal::write_list(std::uint32_t field) {
+AlignedBytes& Rehearsal::write_list(std::uint32_t field) {
   real_.write_list(field);
   Copy& copy = copies_.at(field);
   return access_[field] >= Access::kWrite ? copy.list_output : copy.list_input;

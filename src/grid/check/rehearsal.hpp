@@ -68,26 +68,14 @@ class Rehearsal final : public KernelContext {
 
   RawView read(std::uint32_t field) override;
   RawView write(std::uint32_t field) override;
-  const std::vector<std::byte>& read_list(std::uint32_t field) override;
-  std::vector<std::byte>& write_list(std::uint32_t field) override;
+  const AlignedBytes& read_list(std::uint32_t field) override;
+  AlignedBytes& write_list(std::uint32_t field) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 
  private:
-  /// Aligned as a real tile's are. A library's sums can depend on that, and would seem impure.
-  template <class T>
-  struct OnCacheLine {
-    using value_type = T;  // NOLINT(readability-identifier-naming)
-    static constexpr std::align_val_t kLine{64};
-
-    T* allocate(std::size_t count) {
-      return static_cast<T*>(operator new(count * sizeof(T), kLine));
-    }
-    void deallocate(T* items, std::size_t) { operator delete(items, kLine); }
-    bool operator==(const OnCacheLine&) const = default;
-  };
-  using Cells = std::vector<std::byte, OnCacheLine<std::byte>>;
-  using List = std::vector<std::byte>;
+  using Cells = AlignedBytes;
+  using List = AlignedBytes;
 
   /// The outputs are unused if the field is updated in place.
   struct Copy {

@@ -125,7 +125,7 @@ void Tripwire::inspect(KernelContext& real) const {
     if (access[field] <= Access::kRead) continue;
     const std::string number = number_of(spec);
     if (spec.per_tile) {
-      const std::vector<std::byte>& list = real.write_list(field);
+      const AlignedBytes& list = real.write_list(field);
       is_reached |= has_payload(number, list.data(), list.size());
       continue;
     }

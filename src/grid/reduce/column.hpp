@@ -12,7 +12,7 @@
 namespace bellows::grid {
 
 /// A reduction's elements as a program sees them: doubles or 64-bit integers.
-using ReductionValues = std::vector<std::byte>;
+using ReductionValues = AlignedBytes;
 
 /// What a tile's partial holds before its kernel runs.
 ReductionValues identity_of(const ReductionSpec& spec);

@@ -30,10 +30,10 @@ class EdgeContext final : public KernelContext {
     if (field != ghosts_.rule->field) refuse();
     return ghosts_.view;
   }
-  const std::vector<std::byte>& read_list(std::uint32_t field) override {
+  const AlignedBytes& read_list(std::uint32_t field) override {
     return real_.read_list(field);
   }
-  std::vector<std::byte>& write_list(std::uint32_t) override { refuse(); }
+  AlignedBytes& write_list(std::uint32_t) override { refuse(); }
   std::byte* partial(std::uint32_t) override { refuse(); }
   void emit(std::string_view) override { refuse(); }
 

@@ -68,12 +68,12 @@ RawView KernelRun::write(std::uint32_t field) {
   return view(field, destination(field), true);
 }
 
-const std::vector<std::byte>& KernelRun::read_list(std::uint32_t field) {
+const AlignedBytes& KernelRun::read_list(std::uint32_t field) {
   require(field, true, Access::kRead);
   return fields_[field].list;
 }
 
-std::vector<std::byte>& KernelRun::write_list(std::uint32_t field) {
+AlignedBytes& KernelRun::write_list(std::uint32_t field) {
   require(field, true, Access::kUpdate);
   return destination(field).list;
 }

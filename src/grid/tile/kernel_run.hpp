@@ -18,7 +18,7 @@ namespace bellows::grid {
 /// One field of one tile: its cells with their margin, or its list.
 struct FieldData {
   Buffer cells;
-  std::vector<std::byte> list;
+  AlignedBytes list;
 };
 
 /// One run of a kernel on one tile. It lends the kernel what its phase declared, and nothing else.
@@ -30,8 +30,8 @@ class KernelRun final : public KernelContext {
 
   RawView read(std::uint32_t field) override;
   RawView write(std::uint32_t field) override;
-  const std::vector<std::byte>& read_list(std::uint32_t field) override;
-  std::vector<std::byte>& write_list(std::uint32_t field) override;
+  const AlignedBytes& read_list(std::uint32_t field) override;
+  AlignedBytes& write_list(std::uint32_t field) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 

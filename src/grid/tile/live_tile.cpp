@@ -16,7 +16,7 @@
 namespace bellows::grid {
 namespace {
 
-std::string_view as_text(const std::vector<std::byte>& bytes) {
+std::string_view as_text(const AlignedBytes& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 

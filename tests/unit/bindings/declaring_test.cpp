@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -6,6 +7,7 @@
 #include <limits>
 
 #include "bindings/c_program.hpp"
+#include "support/programs.hpp"
 
 namespace bellows::bindings {
 namespace {
@@ -24,6 +26,36 @@ TEST(Declaring, RefusesAnOutsideValueThatMayHaveLostItsDigits) {
   EXPECT_THAT(mistake_with(BELLOWS_INT32, 0x1p31), testing::HasSubstr("does not fit"));
   EXPECT_EQ(mistake_with(BELLOWS_INT32, -0x1p31), "");
   EXPECT_EQ(mistake_with(BELLOWS_DOUBLE, kGreatest), "");
+}
+
+struct Particle {
+  int id;
+  double x;
+};
+
+/// As if the whole struct had been copied from a stack that held `stack`.
+std::string digest_with_padding(int stack) {
+  const std::array<std::int64_t, 1> extent{8};
+  const std::unique_ptr<bellows_program> program(bellows_create(1, extent.data(), nullptr));
+  bellows_add_field(program.get(), "u", BELLOWS_DOUBLE, nullptr);
+  const bellows_field list = bellows_add_list(program.get(), "list", BELLOWS_BYTE, sizeof(Particle));
+  program->definition.starts.emplace_back([=](grid::KernelContext& tile) {
+    grid::AlignedBytes& bytes = tile.write_list(list.id);
+    bytes.assign(sizeof(Particle), static_cast<std::byte>(stack));
+    auto* const particle = reinterpret_cast<Particle*>(bytes.data());
+    particle->id = 1;
+    particle->x = 2;
+  });
+  program->definition.phases.push_back({.name = "idle", .kernel = [](grid::KernelContext&) {}});
+  program->definition.loop = [](grid::LoopContext&) { return false; };
+  const auto definition = std::make_shared<const grid::Definition>(program->definition);
+  return grid::run_to_end(grid::engine_of(definition)).digest();
+}
+
+// Expected to fail: see journal/bugs/padding-in-c-is-hashed.md.
+TEST(Padding, IsStillHashedInC) {
+  ASSERT_EQ(digest_with_padding(1), digest_with_padding(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(digest_with_padding(1), digest_with_padding(2)), "digest");
 }
 
 }  // namespace

@@ -1,0 +1,10 @@
+# In C, the padding of a struct that is assigned whole gets into the digest
+
+**How it showed.** A tester's C program assigned whole structs to its globals and list items. Its numbers were right, but each run had another digest, and some jobs were stopped as impure.
+
+**Cause.** Such an assignment may copy whatever the stack held into the struct's padding. In C++ Bellows knows the type, and clears that. From C and Fortran it hears only the size.
+
+**Still open.** Nothing tells padding from values in plain bytes, so a fix needs a new call with which the program describes its structs, and would not help a program that does not use it. None was added.
+Assign the members one by one, as `bellows.h` now says, or give the struct no padding.
+
+**Test.** `Padding.IsStillHashedInC` in `tests/unit/bindings/declaring_test.cpp` is expected to fail.
