@@ -122,7 +122,9 @@ void* bellows_add_globals(bellows_program* program, size_t bytes);
 bellows_field bellows_add_field(bellows_program* program, const char* name, bellows_type type,
                                 const bellows_field_options* options);
 
-/* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. If it has padding, assign its members one by one and not the whole, so that the padding stays zero. The same goes for the globals. */
+/* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. If it has
+ * padding, assign its members one by one and not the whole, so that the padding stays zero. The
+ * same goes for the globals. */
 bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
                                int64_t width);
 

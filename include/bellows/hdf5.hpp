@@ -21,7 +21,8 @@ struct Hdf5Dataset {
 namespace hdf5 {
 
 /// What the template below does, for a field that the definition has.
-void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset, bool is_bool = false);
+void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset,
+          bool is_bool = false);
 
 /// For a program that calls HDF5 itself; both arguments are a `hid_t`. HDF5 gives zeros, and no
 /// error, for cells that should lie in another file which is absent or short. This opens the files

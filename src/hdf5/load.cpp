@@ -84,12 +84,14 @@ H5T_conv_ret_t note_overflow(H5T_conv_except_t trouble, hid_t from, hid_t /*to*/
 bool has_bits(const grid::RawView& cells, std::size_t cell_bytes, std::size_t byte, int bits) {
   bool has_any = false;
   cells.box.for_each([&](Index i, Index j, Index k) {
-    has_any |= (std::to_integer<int>(cells.first[cells.offset({i, j, k}) * cell_bytes + byte]) & bits) != 0;
+    has_any |= (std::to_integer<int>(cells.first[cells.offset({i, j, k}) * cell_bytes + byte]) &
+                bits) != 0;
   });
   return has_any;
 }
 
-/// Between integers of one size and opposite byte order, HDF5 only swaps bytes, whatever their signs.
+/// Between integers of one size and opposite byte order, HDF5 only swaps bytes, whatever their
+/// signs.
 bool has_wrapped(hid_t data, hid_t wanted, const grid::RawView& cells) {
   const Handle stored(H5Dget_type(data));
   const std::size_t bytes = H5Tget_size(wanted);
@@ -116,7 +118,8 @@ void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& typ
     checked(H5Pset_type_conv_cb(*transfer, note_overflow, &has_overflowed));
     const hid_t wanted = number_type(type).value();
     checked(H5Dread(data, wanted, *in_memory, *in_file, *transfer, cells.first));
-    if (has_overflowed || has_wrapped(data, wanted, cells) || (is_bool && has_bits(cells, 1, 0, 0xfe)))
+    if (has_overflowed || has_wrapped(data, wanted, cells) ||
+        (is_bool && has_bits(cells, 1, 0, 0xfe)))
       throw Error("it holds a number that does not fit a field of {}", is_bool ? "bool" : type);
     check_sources(data, *in_file);
   });
@@ -124,7 +127,8 @@ void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& typ
 
 }  // namespace
 
-void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset, bool is_bool) {
+void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& dataset,
+          bool is_bool) {
   const grid::FieldSpec& spec = definition.fields.at(field);
   std::vector<Index> extent = definition.grid.extent;
   for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] += spec.staggered[d] ? 1 : 0;

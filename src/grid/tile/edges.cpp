@@ -30,9 +30,7 @@ class EdgeContext final : public KernelContext {
     if (field != ghosts_.rule->field) refuse();
     return ghosts_.view;
   }
-  const AlignedBytes& read_list(std::uint32_t field) override {
-    return real_.read_list(field);
-  }
+  const AlignedBytes& read_list(std::uint32_t field) override { return real_.read_list(field); }
   AlignedBytes& write_list(std::uint32_t) override { refuse(); }
   std::byte* partial(std::uint32_t) override { refuse(); }
   void emit(std::string_view) override { refuse(); }

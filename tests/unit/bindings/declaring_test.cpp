@@ -38,7 +38,8 @@ std::string digest_with_padding(int stack) {
   const std::array<std::int64_t, 1> extent{8};
   const std::unique_ptr<bellows_program> program(bellows_create(1, extent.data(), nullptr));
   bellows_add_field(program.get(), "u", BELLOWS_DOUBLE, nullptr);
-  const bellows_field list = bellows_add_list(program.get(), "list", BELLOWS_BYTE, sizeof(Particle));
+  const bellows_field list =
+      bellows_add_list(program.get(), "list", BELLOWS_BYTE, sizeof(Particle));
   program->definition.starts.emplace_back([=](grid::KernelContext& tile) {
     grid::AlignedBytes& bytes = tile.write_list(list.id);
     bytes.assign(sizeof(Particle), static_cast<std::byte>(stack));
