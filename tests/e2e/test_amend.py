@@ -38,6 +38,16 @@ def test_a_finished_job_goes_on_as_if_it_had_not_stopped(job, workload):
     assert len(list(job.path.glob("program/*"))) == 1
 
 
+@pytest.mark.parametrize("dt", [1, 0.25])
+def test_the_clock_of_a_finished_job_goes_with_its_cells(job, dt):
+    job.run(1, program("pacer", 1, 10))
+    job.digest()
+    job.command("amend", "--", *program("pacer", dt, 20))
+    digest = go_on(job, 2)
+    assert output_of(job)[-1] == "20.000000 20.000000"
+    assert dt != 1 or digest == solo(program("pacer", 1, 20))[1]
+
+
 def test_a_finished_job_with_between_goes_on_under_a_scheduler(job):
     job.start(["a", "b"], program("recipe", 20))
     job.digest()

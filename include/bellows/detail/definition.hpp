@@ -165,6 +165,8 @@ struct Definition {
   Phase first_phase{0};
   bool is_in_check_mode = false;  ///< The loop is run twice.
   bool marks_debuts = false;      ///< See KernelContext::is_debut.
+  /// An amendment may have changed them since they made the cells that this program takes over.
+  bool has_new_kernels = false;
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;

@@ -85,6 +85,12 @@ void check_reductions_fit(const wire::Settings& before, const wire::Settings& af
       *kernel);
 }
 
+/// The checkpoint may be that of a still earlier program.
+bool has_new_kernels(const wire::Settings& before, const wire::Settings& after) {
+  return !node::are_phases_alike(before.computation().probe(), after.computation().probe()) ||
+         (before.computation().has_new_kernels() && before.amended_step() == after.amended_step());
+}
+
 std::string changes(const Job& job, const wire::Settings& after) {
   const wire::Settings& before = job.settings;
   const node::Contents earlier(job.disk, before.computation());
@@ -204,6 +210,8 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
     check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
   }
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
+  amended.settings.mutable_computation()->set_has_new_kernels(
+      has_new_kernels(job.settings, amended.settings));
   amended.settings.set_bygone_term(term);
   const std::string what = changes(job, amended.settings);
   store::replace_file(*job.disk, amended.untold_amendment_path(), "new", what);

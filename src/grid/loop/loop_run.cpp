@@ -67,7 +67,7 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
     throw Error("the globals are not this program's");
   step = trail_.first_step();
   iteration = trail_.iteration();
-  globals = trail_.globals();
+  globals = globals_seen_ = trail_.globals();
   planned = definition.first_phase;
   if (!definition.uses_between || trail_.planned().empty()) return;
   const auto named = std::ranges::find(definition.phases, trail_.planned(), &PhaseSpec::name);
@@ -171,6 +171,7 @@ void LoopRun::iterate() {
 
 bool LoopRun::run_body() {
   const bool goes_on = call_body();
+  restore_final_globals();
   if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
     const std::uint64_t next = goes_on ? std::uint64_t{planned.id} + 1 : 0;
     at_return(hash_bytes(globals, phases_hash_ + 31 * globals_hash_ + next));
@@ -240,7 +241,13 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
       globals = amendment.globals();
   }
   const bool is_done_already = is_replaying();
+  if (is_done_already) globals_seen_ = globals;
   if (!is_done_already) {
+    if (restore_final_globals()) {
+      wire::Trail::Amendment& amendment = *trail_.add_amendments();
+      amendment.set_step(step);
+      amendment.set_globals(globals);
+    }
     decision_.phase = phase;
     decision_.globals = globals;
     decision_.globals += after_globals;
@@ -267,6 +274,25 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   }
   take_results();
   if (has_strayed_) fiber_.pause();  // For good.
+}
+
+/// Gives whether any had to be. The globals' members are not known, so they are compared in pieces
+/// that keep two small numbers apart, and restored in pieces that tear no large one.
+bool LoopRun::restore_final_globals() {
+  constexpr std::size_t kSmall = sizeof(float);
+  constexpr std::size_t kLarge = sizeof(double);
+  if (final_globals_.empty()) return false;
+  const Bytes earlier = std::exchange(final_globals_, {});
+  const Bytes now = globals;
+  for (std::size_t at = 0; at < std::min(earlier.size(), now.size()); at += kSmall) {
+    const auto differ = [&](const Bytes& one, const Bytes& other) {
+      return one.compare(at, kSmall, other, at, kSmall) != 0;
+    };
+    const std::size_t whole = at - at % kLarge;
+    if (differ(earlier, globals_seen_) && differ(now, globals_seen_) && differ(earlier, now))
+      globals.replace(whole, kLarge, earlier, whole, kLarge);
+  }
+  return globals != now;
 }
 
 /// Those of a phase must be the ones that it declares, in that order. Nothing else tells two of a

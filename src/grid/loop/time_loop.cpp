@@ -189,6 +189,7 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
           "part",
           step - trail.first_step());
     }
+    if (definition_.has_new_kernels) run->hold_to(globals);
     if (!run->replay(step, true)) {
       wire::Trail next;
       next.set_iteration(trail.iteration() + 1);

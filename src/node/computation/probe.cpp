@@ -258,6 +258,7 @@ wire::Probe try_kernels(const grid::Definition& definition, const TileCounts& ti
   wire::Probe probe;
   *probe.mutable_tiles() = tiles;
   probe.set_machine(describe_machine());
+  probe.set_phases(definition.phases.size());
   const Seconds until = steady_seconds() + limits.all;
   for (const Trial& trial : trials_of(definition, tiles)) {
     if (steady_seconds() > until) break;
@@ -338,6 +339,15 @@ wire::Probe repeat_probe(const grid::Definition& definition, const wire::Probe& 
       results, google::protobuf::RepeatedFieldBackInserter(second.mutable_unlike()), differs);
   results.erase(std::remove_if(results.begin(), results.end(), differs), results.end());
   return second;
+}
+
+bool are_phases_alike(const wire::Probe& before, const wire::Probe& after) {
+  const auto is_as_before = [&](const Ingredient& result) {
+    const Ingredient* const earlier = find(before, result.name());
+    return result.name().starts_with("what phase ") && earlier != nullptr &&
+           earlier->hash() == result.hash();
+  };
+  return std::ranges::count_if(after.results(), is_as_before) == after.phases();
 }
 
 std::optional<std::string> find_traded_reductions(const wire::Probe& before,

@@ -37,6 +37,9 @@ bool is_machine_alike(const wire::Probe& job);
 std::optional<wire::Ingredient> find_other_result(const grid::Definition& definition,
                                                   const wire::Probe& job);
 
+/// Whether each phase of an amended program is known to give what it gave before.
+bool are_phases_alike(const wire::Probe& before, const wire::Probe& after);
+
 /// Names a kernel in which an amended program has swapped two reductions of one kind, if `trail`
 /// has a result of one. The declarations do not show that, but what the kernel gives for each does.
 std::optional<std::string> find_traded_reductions(const wire::Probe& before,

@@ -442,6 +442,30 @@ TEST_F(TimeLoop, NorDoesOneWhoseBodyHadReturnedHalfWay) {
   }
 }
 
+TEST_F(TimeLoop, NewKernelsKeepWhatTheLastIterationMadeOfTheGlobals) {
+  for (const bool has_new_kernels : {false, true}) {
+    for (const bool runs_more : {false, true}) {
+      detail::definition_of(program).has_new_kernels = has_new_kernels;
+      const auto counting = [=, this](std::int64_t stride, std::uint64_t iterations) {
+        return engine([=, this](Loop<Globals>& loop) {
+          loop.run(add).globals().rounds += stride;
+          if (loop.iteration() + 1 >= iterations) return false;
+          loop.globals().gain = 7;
+          if (runs_more) loop.run(add);
+          return true;
+        });
+      };
+      Job job(counting(100, 1));
+      job.finish();
+      job.amend(counting(3, 2));
+      EXPECT_EQ(job.globals().gain, 7);
+      job.engine = counting(3, 2);  // As on another node, which replays.
+      job.finish();
+      EXPECT_EQ(job.globals().rounds, has_new_kernels ? 103 : 6);
+    }
+  }
+}
+
 TEST_F(TimeLoop, AProgramIsRefusedTilesThatItsLimitsForbid) {
   program.loop(intricate(1));
   const wire::Schema schema = describe(*program.definition(), Triple{3, 2, 1});
