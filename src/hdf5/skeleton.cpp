@@ -34,9 +34,13 @@ Handle space_of(const Shape& shape) {
 /// The type of a cell's items. Its dimensions are added to `shape`.
 Handle type_of(const wire::CellType& cell, Shape& shape) {
   shape.insert(shape.end(), cell.dims().begin(), cell.dims().end());
+  const auto as_bytes = [&] {
+    shape.push_back(cell.bytes());
+    return Handle(H5Tcopy(H5T_NATIVE_UINT8));
+  };
   if (cell.members().empty()) {
-    if (cell.number() == "opaque") shape.push_back(cell.bytes());
-    const auto number = cell.number() == "opaque" ? H5T_NATIVE_UINT8 : number_type(cell.number());
+    if (cell.number() == "opaque") return as_bytes();
+    const auto number = number_type(cell.number());
     if (!number) throw Error("a field has the unknown type '{}'", cell.number());
     return Handle(H5Tcopy(*number));
   }
@@ -46,7 +50,8 @@ Handle type_of(const wire::CellType& cell, Shape& shape) {
     const Handle item = type_of(member, dims);
     const Handle type(dims.empty() ? H5Tcopy(*item)
                                    : H5Tarray_create2(*item, dims.size(), dims.data()));
-    checked(H5Tinsert(*compound, member.name().c_str(), member.offset(), *type));
+    // An empty member may lie where another does, which HDF5 cannot express.
+    if (H5Tinsert(*compound, member.name().c_str(), member.offset(), *type) < 0) return as_bytes();
   }
   return compound;
 }

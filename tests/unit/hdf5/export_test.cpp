@@ -124,6 +124,20 @@ TEST_F(Export, PutsUnevenTilesInTheirPlaces) {
   EXPECT_THAT(*store::read_file(*disk_, "out.xdmf"), HasSubstr(R"("3 4 7">out.h5:/index<)"));
 }
 
+TEST_F(Export, WritesAStructWhoseMembersOverlapAsBytes) {
+  Numbered checkpoint({7, 4, 3});
+  wire::CellType& cell = *checkpoint.manifest().mutable_schema()->mutable_fields(1)->mutable_cell();
+  cell.set_bytes(3);
+  for (const char* name : {"empty", "red"}) {
+    wire::CellType& member = *cell.add_members();
+    member.set_name(name);
+    member.set_number("u8");
+    member.set_bytes(1);
+  }
+  export_checkpoint(checkpoint, path_);
+  EXPECT_EQ(read("rgb").values, up_to(252));
+}
+
 TEST_F(Export, HasOneIndexForEachDimension) {
   Numbered line({9});
   export_checkpoint(line, path_);
