@@ -12,16 +12,16 @@ HDF5 load parts of themselves that way. A file that a kernel fails to open, and 
 
 So is one that it only asks for, with `stat`, `access`, `std::filesystem::exists` or `INQUIRE`: the record then says whether it was there.
 To fail on another answer was tried first, and stopped a correct program, which took such files as cues to wait. So the process now splits at that question. A confined copy hears the first answer,
-both run the kernel to its end, and the kernel fails if their results differ. That is done at the first such question in a process, and at the second, fourth, eighth and so on. A file that the job has read may not go, nor may one be read that was absent.
+both run the kernel to its end, and the kernel fails if their results differ. If the copy agrees, every later run of that kernel is first rehearsed in the process itself, with the first answer, and compared, until the file is as it was. At first only the second, fourth, eighth... questions were tried, which missed a file that mattered in one superstep. A file that the job has read may not go, nor may one be read that was absent.
 A node looks again once it has put its own answer on record, since two may ask at once. Files that the program makes itself are left out. And a thread that `main()`, the loop or a kernel has started is watched as its parent is, also between `run()` and the door.
 
 A kernel may also ask once, and keep the answer for a later superstep. So each thread's first question gets the job's first answer, as does the first of any thread that the program has started. The next eight in that run of the kernel get it too, since one `INQUIRE` is several questions, and only a later one gives its result. A cue is asked for again, and is heard then.
 
-**Still open.** A file's mere presence is missed if kernels ask again and again, and it bears only on other runs than those that are split. Until that run it cannot be told from a cue, and to split at every question costs a `fork` for each kernel.
-The case `rare-switch` is expected to fail.
+**Still open.** A kernel cannot be rehearsed if, on the first answer, it does more than compute: it opens a file, say, or waits for this one, or takes ten times as long. A rehearsal would do that for real, which the user has changed the file to prevent.
+Such a kernel is split at the second, fourth, eighth... question alone, and the copy ends at its first such call. So the file is missed if it also bears on the results. The case `busy-rare-switch` is expected to fail.
 
 **Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` `...found_may_not_vanish`, `test_a_fortran_kernel_that_inquires_once...` and `test_nodes_that_ask_at_once_may_not_find_otherwise`, in `tests/e2e/test_one_computation.py`.
 
 **Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
 open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must [a changing file that one of the program's threads keeps reading](a-watching-thread-stops-the-job.md).
-Each split costs a `fork`, and if the copy spins, 5 s or more.
+Each split costs a `fork`, and if the copy spins, 5 s or more. While a file that a kernel asks for is not as it was at first, that kernel runs twice, once on a copy of its tile, and its own prints may appear twice. `--unchecked` spares that.

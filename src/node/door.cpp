@@ -72,9 +72,10 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
   const auto declared = std::make_shared<const grid::Definition>(grid::Definition{
       .grid = definition.grid, .fields = definition.fields, .reductions = definition.reductions});
   const auto watched = [=](const grid::PhaseSpec& phase) -> grid::Kernel {
-    return [=](grid::KernelContext& tile) {
+    return [=, cues = std::make_shared<Cues>()](grid::KernelContext& tile) {
       try {
-        Twin twin(*watch);
+        Twin twin(*watch, *cues);
+        twin.rehearse(*declared, phase, tile);
         phase.kernel(tile);
         twin.compare(*declared, phase, tile);
       } catch (...) {

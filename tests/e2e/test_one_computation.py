@@ -448,7 +448,8 @@ def test_a_fortran_kernel_that_inquires_once_hears_the_first_answer(job, tmp_pat
         "pool",
         "late-switch",
         "late-thread",
-        pytest.param("rare-switch", marks=still_open("opened-only-inside-a-kernel.md")),
+        "rare-switch",
+        pytest.param("busy-rare-switch", marks=still_open("opened-only-inside-a-kernel.md")),
     ],
 )
 def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
@@ -456,7 +457,7 @@ def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
     expect_the_first_answer_or_a_stop(job, command, lambda: write(tmp_path / "table", "0.6"))
 
 
-@pytest.mark.parametrize("way", ["exists", "optional", "switch", "late-switch"])
+@pytest.mark.parametrize("way", ["exists", "optional", "switch", "late-switch", "rare-switch"])
 def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
     table = write(tmp_path / "table", "0.5")
     expect_the_first_answer_or_a_stop(

@@ -162,7 +162,8 @@ int main(int argc, char** argv) {
     static const bool was_there =
         (lazy[0] == "late-switch" && is_there()) ||
         (lazy[0] == "late-thread" && std::async(std::launch::async, is_there).get());
-    const bool is_switched_late = was_there || (lazy[0] == "rare-switch" && is_there());
+    const bool is_switched_late = was_there || (lazy[0].ends_with("rare-switch") && is_there());
+    if (lazy[0] == "busy-rare-switch") close(open("/dev/null", O_WRONLY));
     const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
                          (is_switched ? 1 : 0) + (*mapped - '0');
     const auto in = tile.read(u);

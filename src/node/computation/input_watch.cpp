@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <bit>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -97,17 +96,15 @@ std::optional<Answer> InputWatch::find_other_answer(const std::string& name, boo
   return std::nullopt;  // It cannot pass through the C library's callers. check() will meet it too.
 }
 
-bool InputWatch::is_worth_a_twin(const std::string& name, bool exists) try {
+bool InputWatch::contradicts(const std::string& name, bool exists) try {
   const std::lock_guard lock(mutex_);
   auto known = contradictions_.find({name, exists});
   if (known == contradictions_.end()) {
     const bool counts =
         !is_exempt(input_named(name), settings_) && contents_.contradicts(name, exists);
-    known = contradictions_.emplace(std::pair(name, exists), std::nullopt).first;
-    if (counts) known->second = 0;
+    known = contradictions_.emplace(std::pair(name, exists), counts).first;
   }
-  std::optional<std::uint64_t>& times = known->second;
-  return times && std::has_single_bit(++*times);
+  return known->second;
 } catch (const Error&) {
   return false;  // It cannot pass through the C library's callers. check() will meet it too.
 }

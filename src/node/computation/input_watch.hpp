@@ -35,9 +35,8 @@ class InputWatch {
 
   /// What the job first heard of a file, if that was otherwise.
   std::optional<Answer> find_other_answer(const std::string& name, bool exists);
-  /// A kernel has asked whether a file exists. Gives true if the job has had the other answer: the
-  /// first time, and then ever more seldom. See Twin.
-  bool is_worth_a_twin(const std::string& name, bool exists);
+  /// A kernel has asked whether a file exists. Gives true if the job has had the other answer.
+  bool contradicts(const std::string& name, bool exists);
   [[noreturn]] void fail_for_presence(const std::string& name);
 
  private:
@@ -71,8 +70,8 @@ class InputWatch {
   std::map<std::string, Version> files_;         ///< Those that are settled.
   std::multimap<std::string, Version> pending_;  ///< They wait here if JOB's disk fails.
   std::map<std::string, Watched> watched_;
-  /// By name and answer, how often that was given. None if it is what the job has had.
-  std::map<std::pair<std::string, bool>, std::optional<std::uint64_t>> contradictions_;
+  /// By name and answer, whether the job has had the other.
+  std::map<std::pair<std::string, bool>, bool> contradictions_;
   bool may_watch_too_many_ = false;
   Seconds next_weeding_ = 0;
 };

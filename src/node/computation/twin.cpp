@@ -5,6 +5,7 @@
 
 #include "base/clock.hpp"
 #include "base/hash.hpp"
+#include "grid/check/rehearsal.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "grid/tile/blueprint.hpp"
 
@@ -51,7 +52,7 @@ std::uint64_t hash_results(const grid::Definition& definition, const grid::Phase
 
 }  // namespace
 
-Twin::Twin(InputWatch& watch) : watch_(watch) {
+Twin::Twin(InputWatch& watch, Cues& cues) : watch_(watch), cues_(cues) {
   own_twin = this;
 }
 
@@ -63,9 +64,42 @@ Twin* Twin::of_thread() {
   return own_twin;
 }
 
+void Twin::rehearse(const grid::Definition& definition, const grid::PhaseSpec& phase,
+                    grid::KernelContext& tile) {
+  rehearsed_ = cues_.to_rehearse();
+  if (rehearsed_.empty()) return;
+  last_lie_ = rehearsed_.begin()->first;
+  const Seconds began = steady_seconds();
+  is_rehearsing_ = true;
+  try {
+    grid::Rehearsal copies(definition, phase, tile, {}, {.guard_cells = 0});
+    phase.kernel(copies);
+    rehearsed_hash_ = hash_results(definition, phase, copies);
+  } catch (...) {
+    lies_ = kMostLies + 1;
+  }
+  is_rehearsing_ = false;
+  if (std::exchange(lies_, 0) > kMostLies) {
+    for (const auto& [name, existed] : std::exchange(rehearsed_, {})) cues_.distrust(name);
+  }
+  rehearsed_at_ = steady_seconds();
+  rehearsal_s_ = rehearsed_at_ - began;
+}
+
+bool Twin::answer_in_rehearsal(const std::string& name, bool exists) {
+  const auto first = rehearsed_.find(name);
+  if (first == rehearsed_.end()) return exists;
+  if (first->second == exists) cues_.forget(name);
+  if (first->second == exists || ++lies_ > kMostLies) return exists;
+  last_lie_ = name;
+  return first->second;
+}
+
 bool Twin::answer(const std::string& name, bool exists) {
   const Inside inside;
-  if (!copy_ && watch_.is_worth_a_twin(name, exists)) {
+  if (is_rehearsing_) return answer_in_rehearsal(name, exists);
+  if (!copy_ && !rehearsed_.contains(name) && watch_.contradicts(name, exists) &&
+      cues_.is_worth_a_split(name)) {
     name_ = name;
     existed_ = !exists;
     split_at_ = steady_seconds();
@@ -77,11 +111,24 @@ bool Twin::answer(const std::string& name, bool exists) {
 
 void Twin::compare(const grid::Definition& definition, const grid::PhaseSpec& phase,
                    grid::KernelContext& tile) {
-  if (!copy_) return;
-  const Words ours{hash_results(definition, phase, tile)};
-  if (copy_->is_inside()) copy_->leave(ours);
+  if (!copy_ && rehearsed_.empty()) return;
+  const std::uint64_t ours = hash_results(definition, phase, tile);
+  if (copy_) compare_with_copy(ours);
+  if (!rehearsed_.empty()) compare_with_rehearsal(ours);
+}
+
+void Twin::compare_with_copy(std::uint64_t ours) {
+  if (copy_->is_inside()) copy_->leave({ours, static_cast<std::uint64_t>(lies_)});
   const Seconds patience = kPatience + 4 * (steady_seconds() - split_at_);
-  if (copy_->wait(patience).value_or(ours) != ours) watch_.fail_for_presence(name_);
+  const std::optional<Words> its = copy_->wait(patience);
+  if (its && its->front() != ours) watch_.fail_for_presence(name_);
+  its && its->back() <= kMostLies ? cues_.trust(name_, existed_) : cues_.distrust(name_);
+}
+
+void Twin::compare_with_rehearsal(std::uint64_t ours) {
+  constexpr Seconds kUnnoticed = 0.05;
+  if (rehearsed_hash_ != ours) watch_.fail_for_presence(last_lie_);
+  cues_.note_pace(rehearsal_s_ > kUnnoticed + 10 * (steady_seconds() - rehearsed_at_));
 }
 
 }  // namespace bellows::node

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "bellows/detail/definition.hpp"
+#include "node/computation/cues.hpp"
 #include "node/computation/input_watch.hpp"
 #include "node/computation/sandbox.hpp"
 
@@ -15,10 +16,13 @@ namespace bellows::node {
 ///
 /// So the process splits at the question. A confined copy hears what the job first heard, and both
 /// run the kernel to its end. A rehearsal would not do, since a kernel may keep the
-/// answer. One of these lives on its thread's stack for one run of a kernel.
+/// answer. But a fork for every run would cost too much. So once a copy has shown that the kernel
+/// only computes on that answer, each later run is rehearsed with it in this process.
+///
+/// One of these lives on its thread's stack for one run of a kernel.
 class Twin {
  public:
-  explicit Twin(InputWatch& watch);
+  Twin(InputWatch& watch, Cues& cues);
   Twin(const Twin&) = delete;
   Twin& operator=(const Twin&) = delete;
   ~Twin();
@@ -28,16 +32,33 @@ class Twin {
 
   bool has_split() const { return copy_.has_value(); }
 
+  /// Before the kernel runs. It does nothing while no file has come or gone.
+  void rehearse(const grid::Definition& definition, const grid::PhaseSpec& phase,
+                grid::KernelContext& tile);
+
   /// The kernel has asked whether a file exists. Gives what it is to be told.
   bool answer(const std::string& name, bool exists);
 
-  /// The kernel has returned. Throws Error if the copy got other results. If that failed, or ran
-  /// out of time, nothing is proved.
+  /// The kernel has returned. Throws Error if the copy or the rehearsal got other results. If that
+  /// failed, or ran out of time, nothing is proved.
   void compare(const grid::Definition& definition, const grid::PhaseSpec& phase,
                grid::KernelContext& tile);
 
  private:
+  bool answer_in_rehearsal(const std::string& name, bool exists);
+  void compare_with_copy(std::uint64_t ours);
+  void compare_with_rehearsal(std::uint64_t ours);
+
   InputWatch& watch_;
+  Cues& cues_;
+
+  Cues::Answers rehearsed_;
+  bool is_rehearsing_ = false;
+  std::string last_lie_;
+  std::uint64_t rehearsed_hash_ = 0;
+  Seconds rehearsal_s_ = 0;
+  Seconds rehearsed_at_ = 0;
+
   std::optional<Sandbox> copy_;
   std::string name_;
   bool existed_ = false;
