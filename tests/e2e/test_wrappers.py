@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from harness import GAUNTLET, children_of, is_alive, wait_until
+from harness import GAUNTLET, Job, children_of, is_alive, program, wait_until
 
 
 def wrapped(job, shell, command):
@@ -39,3 +39,18 @@ def test_wrapped_nodes_end_with_run_and_the_job_resumes(job, reference):
     job.command("amend", "--", *wrapped(job, "sh", GAUNTLET.command(5)))
     job.run(2)
     assert job.digest() == reference(GAUNTLET.command(5))
+
+
+def test_a_wrapper_that_closes_the_way_to_the_jobs_copies_changes_no_answer(tmp_path):
+    (project := tmp_path / "project").mkdir()
+    project.chmod(0o2770)  # Only here is the way a descriptor.
+    script, switch = tmp_path / "start.sh", tmp_path / "switch"
+    script.write_text('#!/bin/bash\nexec "$@" 47<&-\n')
+    script.chmod(0o700)
+    with Job(tmp_path, project / "job") as job:
+        job.create(1, (str(script), *program("recipe", 5, "brief", switch)))
+        switch.touch()
+        assert "descriptor" in job.refused("run", nodes=1)
+        switch.unlink()
+        job.run(1)
+        assert job.events.wait("finished")["step"] == 5

@@ -78,6 +78,11 @@ std::optional<std::string> find_other_behaviour(const grid::Definition& definiti
   std::vector<std::string> files;
   if (inputs != nullptr) files = contents.other_answers(inputs->asked_by_main());
   std::erase_if(files, [&](const std::string& name) { return is_exempt(input_named(name), job); });
+  if (!files.empty() && !inputs->has_first_answers()) {
+    return explain(input_named(files.front()),
+                   "has come or gone, and a wrapper has closed the descriptor, 47, through which "
+                   "main() would hear what it first heard");
+  }
   if (inputs != nullptr) {
     const bool has_reason = !files.empty() || has_read_unchecked(*inputs, job);
     for (const std::string& name : inputs->missed_by_main(job.computation())) {

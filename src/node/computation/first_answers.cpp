@@ -41,6 +41,11 @@ std::optional<Answer> FirstAnswers::find_other(const std::string& name, bool exi
   return first->second;
 }
 
+bool FirstAnswers::are_within_reach() const {
+  std::error_code unknown;
+  return std::filesystem::is_directory(folder_, unknown);
+}
+
 bool FirstAnswers::is_owned(const std::string& name) const {
   std::error_code unknown;
   return std::filesystem::exists(mark_of(name), unknown) || unknown;

@@ -39,6 +39,9 @@ class FirstAnswers {
   bool is_owned(const std::string& name) const;
   void mark_as_owned(const std::string& name) const;
 
+  /// False if the way to them is a descriptor that a wrapper has closed.
+  bool are_within_reach() const;
+
  private:
   std::string mark_of(const std::string& name) const;
 

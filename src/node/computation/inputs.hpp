@@ -93,6 +93,7 @@ class Inputs {
   bool is_in_main() const { return is_noting_; }
   /// main() has asked for a file, and this is the truth. Gives what it is to hear.
   Answer answer_main(int folder, const char* path, const Answer& truth);
+  bool has_first_answers() const { return first_answers_.are_within_reach(); }
   /// Gives what the job first heard of a file, if it has had another answer than this.
   using Recall = std::function<std::optional<Answer>(const std::string& name, bool exists)>;
   void recall_with(Recall recall);
