@@ -383,6 +383,14 @@ def test_a_leader_takes_over_without_the_controller(job, slurm, before):
     job.events.wait("rollback")
 
 
+def test_submit_waits_for_the_scripts_of_a_job_that_has_just_been_suspended(job, slurm):
+    submit(job, extras=0)
+    job.wait_steady(2)
+    job.command("suspend")
+    job.command("submit", nodes=2)
+    job.events.wait("rollback", source="checkpoint")
+
+
 def test_suspend_holds_while_the_core_gathers(job, slurm):
     submit(job, extras=0)
     job.wait_steady(2)

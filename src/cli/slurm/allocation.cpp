@@ -53,7 +53,7 @@ std::string machine_name() {
 }
 
 std::string node_name() {
-  return fmt::format("{}-{}", machine_name(), allocation_id());
+  return node_name(machine_name(), allocation_id());
 }
 
 std::string machine_of(const std::string& node_name) {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cli/slurm/allocation.hpp"
-
 namespace bellows::cli::slurm {
 namespace {
 
@@ -19,8 +17,7 @@ void Attendance::hear(const wire::Event& event, Seconds now) {
   if (kind == "lost") absences_[event.node()] = {now, now + kReturnPatience};
   if (kind != "joined") return;
   std::erase_if(absences_, [&](const auto& entry) {
-    return machine_of(entry.first) == machine_of(event.node()) ||
-           entry.second.since < now - kMemory;
+    return entry.first == event.node() || entry.second.since < now - kMemory;
   });
 }
 
@@ -41,17 +38,17 @@ std::vector<Request> Attendance::idle(const std::vector<Request>& requests,
   if (status.state() != wire::STARTING && status.state() != wire::RUNNING) return found;
   for (const Request& request : requests) {
     const auto is_there = [&](const wire::NodeStatus& node) {
-      return machine_of(node.info().name()) == request.machine;
+      return node.info().name() == request.node;
     };
-    // A younger allocation is the replacement, on the same machine.
+    // A younger allocation is the same one, requeued.
     const auto has_left = [&](const auto& entry) {
-      return machine_of(entry.first) == request.machine && now >= entry.second.overdue_at &&
+      return entry.first == request.node && now >= entry.second.overdue_at &&
              request.time_used >= now - entry.second.since;
     };
     if (request.is_pending || request.is_preempted || request.machines > 1) continue;
     if (std::ranges::any_of(status.nodes(), is_there)) continue;
     const auto is_excused = [&](const auto& entry) {
-      return machine_of(entry.first) == request.machine && now < entry.second.overdue_at;
+      return entry.first == request.node && now < entry.second.overdue_at;
     };
     if (std::ranges::any_of(absences_, is_excused)) continue;
     if (std::ranges::any_of(absences_, has_left) ||

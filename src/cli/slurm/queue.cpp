@@ -244,7 +244,7 @@ void cancel(Words command, const std::vector<Request>& requests) {
 std::vector<Request> list_requests(const Job& job, const std::string& states) {
   const std::string columns =
       "JobArrayID: ,StateCompact: ,PreemptTime: ,NumNodes: ,BatchHost: ,TimeLimit: ,TimeUsed: ,"
-      "WorkDir:";
+      "JobID: ,WorkDir:";
   std::vector<Request> requests;
   for (const std::string& line : ask({"squeue", "--me", "--all", "--array", "--noheader",
                                       "--states=" + states, "--Format=" + columns})) {
@@ -255,8 +255,11 @@ std::vector<Request> list_requests(const Job& job, const std::string& states) {
     std::string machines;
     std::string limit;
     std::string used;
+    std::string allocation;
     std::string directory;
     fields >> request.id >> state >> preempted_at >> machines >> request.machine >> limit >> used;
+    fields >> allocation;
+    request.node = node_name(request.machine, allocation);
     std::getline(fields >> std::ws, directory);
     request.is_core = directory == working_directory(job, true);
     if (!request.is_core && directory != working_directory(job, false)) continue;
@@ -271,6 +274,10 @@ std::vector<Request> list_requests(const Job& job, const std::string& states) {
 }
 
 }  // namespace
+
+std::string node_name(const std::string& machine, const std::string& allocation) {
+  return fmt::format("{}-{}", machine, allocation);
+}
 
 std::vector<Request> list_requests(const Job& job) {
   return list_requests(job, "PD,CF,R,S");
@@ -287,8 +294,10 @@ void wait_for_last_scripts(const Job& job) {
   constexpr Seconds kPatience = 60;  // Twice Slurm's usual KillWait.
   constexpr Seconds kLookGap = 1;
   const auto are_only_stragglers_left = [&] {
+    // After `suspend`, the core's scripts still run for some seconds.
+    const bool is_clearing_up = !is_wanted(job) && job.final_status();
     return !list_requests(job, "CF,R,S,CG").empty() &&
-           std::ranges::none_of(list_requests(job), &Request::is_core);
+           (is_clearing_up || std::ranges::none_of(list_requests(job), &Request::is_core));
   };
   if (!are_only_stragglers_left()) return;
   print_line("waiting for the job's last allocations to end");

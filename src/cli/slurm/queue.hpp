@@ -20,9 +20,12 @@ struct Request {
   bool is_preempted = false;  ///< It still runs, in its grace time.
   std::uint32_t machines = 1;
   std::string machine;  ///< Where its batch script runs.
+  std::string node;     ///< The name of its node there. Several may share a machine.
   Seconds time_limit = 0;
   Seconds time_used = 0;
 };
+
+std::string node_name(const std::string& machine, const std::string& allocation);
 
 /// They are known by their working directory, so no list of ids can go stale, and the user is free
 /// to name them.

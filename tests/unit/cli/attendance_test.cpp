@@ -25,8 +25,8 @@ class AttendanceTest : public ::testing::Test {
   /// The gate was opened at time zero, when n1 was granted.
   std::vector<std::string> idle_at(Seconds now, Seconds n2_granted_at = 0) const {
     const std::vector<Request> requests{
-        {.id = "7", .machine = "n1", .time_used = now},
-        {.id = "8", .machine = "n2", .time_used = now - n2_granted_at},
+        {.id = "7", .machine = "n1", .node = "n1-7", .time_used = now},
+        {.id = "8", .machine = "n2", .node = "n2-8", .time_used = now - n2_granted_at},
         {.id = "9", .is_pending = true}};
     std::vector<std::string> ids;
     for (const Request& request : attendance_.idle(requests, status_, now, now))
@@ -48,6 +48,17 @@ TEST_F(AttendanceTest, ItsReplacementOnTheSameMachineHasTimeToJoin) {
   hear("lost", 1000);
   EXPECT_THAT(idle_at(1500, 1010), IsEmpty());
   EXPECT_THAT(idle_at(1700, 1010), ElementsAre("8"));
+}
+
+TEST_F(AttendanceTest, ANeighbourOnItsMachineDoesNotStandInForIt) {
+  hear("lost", 1000);
+  status_.add_nodes()->mutable_info()->set_name("n2-5");
+  wire::Event joined;
+  joined.set_event("joined");
+  joined.set_node("n2-5");
+  attendance_.hear(joined, 1010);
+  EXPECT_THAT(idle_at(1050), IsEmpty());
+  EXPECT_THAT(idle_at(1070), ElementsAre("8"));
 }
 
 TEST_F(AttendanceTest, NoMachineIsGivenUpDuringARecovery) {
