@@ -3,11 +3,13 @@
 import filecmp
 import os
 import re
+import signal
 import subprocess
+import time
 
 import h5py
 import pytest
-from harness import program, wait_until
+from harness import GAUNTLET, children_of, program, wait_until
 
 KESTREL = program("kestrel", "--state-mib", 250, "--noise", 1, "--steps", 10**6, "--pace", 1)
 
@@ -88,3 +90,21 @@ def test_a_disk_that_fills_keeps_the_older_export_and_nothing_else(small_disk, j
     assert sorted(os.listdir(folder)) == ["out.h5", "out.xdmf"] and out.read_bytes() == older
     job.command("suspend")
     assert job.runner.wait() == 0 and not job.events.all("lost")
+
+
+@pytest.mark.parametrize("wakes", [True, False])
+def test_a_job_that_is_silent_is_not_taken_for_one_that_has_stopped(job, wakes):
+    ledger = job.start(["a"], GAUNTLET.command(pace=0.1), failure_timeout=10 if wakes else 1)
+    job.events.wait("step")
+    old = int(job.command("checkpoint").split()[-1])
+    wait_until(lambda: job.status()["step"] > old + 2, "more supersteps")
+    pids = job.nodes["a"].pid, *children_of(ledger.pid)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    export = job.spawn("export", job.folder / "out.h5")
+    time.sleep(6) if wakes else export.wait()
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    assert export.wait() == (0 if wakes else 1)
+    assert (f"wrote step {old} " in export.stdout) != wakes
+    assert wakes or f"may be beyond step {old}" in export.stderr

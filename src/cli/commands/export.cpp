@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
@@ -15,6 +16,7 @@
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
+#include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history.hpp"
 
@@ -98,18 +100,33 @@ bool is_inside_iteration(const wire::Manifest& manifest) {
   return manifest.cursor().inside_iteration();
 }
 
+/// By the signs in JOB, which need no answer from anyone.
+bool seems_to_run(const Job& job) {
+  return !job.is_copy && !job.final_status() &&
+         !node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess().empty();
+}
+
 /// The job aims for the end of an iteration, but can miss it if it has to begin a checkpoint anew.
-void checkpoint_if_running(const Job& job, bool anywhere) {
+/// Gives what kept it from asking a job that seems to run.
+std::optional<std::string> checkpoint_if_running(const Job& job, bool anywhere) {
   CoordinatorClient coordinator(job);
   wire::Request request;
   request.mutable_checkpoint()->set_between_iterations(!anywhere);
-  while (look_at(job, coordinator).nodes_answer) {
+  for (Seconds heard_at = steady_seconds();;) {
+    const Sighting sighting = look_at(job, coordinator);
+    if (!sighting.nodes_answer) {
+      if (!seems_to_run(job)) return std::nullopt;
+      if (steady_seconds() > heard_at + coordinator.recovery_patience()) return sighting.note;
+      continue;
+    }
     const auto reply = coordinator.request(request);
-    if (!reply || anywhere) return;
+    if (!reply || anywhere) return std::nullopt;
+    heard_at = steady_seconds();
     const auto has_missed = [&](const wire::Manifest& manifest) {
       return manifest.cursor().step() == reply->step() && is_inside_iteration(manifest);
     };
-    if (std::ranges::none_of(store::Checkpoints(job.disk).list().manifests, has_missed)) return;
+    if (std::ranges::none_of(store::Checkpoints(job.disk).list().manifests, has_missed))
+      return std::nullopt;
   }
 }
 
@@ -149,7 +166,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       .invite = [&](const auto& folder) { return invite_writers(job, folder, options.launcher); },
       .is_interrupted = [] { return stop_signal() != 0; }};
   if (const auto what = find_later_program(job)) throw Error("{}", *what);
-  checkpoint_if_running(job, anywhere);
+  const std::optional<std::string> silence = checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
   const auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.
   const store::Checkpoints checkpoints(job.disk);
@@ -181,9 +198,13 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
     if (const double by_others = std::get<double>(outcome); by_others > 0)
       print_line(fmt::format("other processes wrote {:.0f}% of it", 100 * by_others));
     add_doubts(end, manifest, warnings);
-    return tell_of_trouble(manifest, damage, has_met_damage, warnings);
+    tell_of_trouble(manifest, damage, has_met_damage, warnings);
+    if (silence)
+      throw Error("the job may be beyond step {}: {}", manifest.cursor().step(), *silence);
+    return;
   }
   if (!failures.empty()) throw Error("{}", failures.rbegin()->second);
+  if (silence) throw Error("{} has no checkpoint to export: {}", job.name, *silence);
   if (damage.empty()) throw Error("{} has no checkpoint to export, and is not running", job.name);
   throw Error("no checkpoint verifies: {}", damage.front());
 }
