@@ -11,6 +11,7 @@ import sys
 
 import pytest
 from harness import GAUNTLET, HEAT, Job, program, wait_until
+from harness.known import still_open
 
 NOBODY = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -159,6 +160,49 @@ def test_a_copy_must_not_share_its_checkpoints(job, new_job):
     (job.folder / "elsewhere").mkdir()
     (job.path / "checkpoints").symlink_to(job.folder / "elsewhere")
     assert "cp -aL" in copy_of(job, new_job).refused("run", nodes=1)
+
+
+def test_nor_may_the_copy_of_a_job_that_has_been_renamed(job, new_job):
+    job.create(1, HEAT.command(5))
+    (job.folder / "elsewhere").mkdir()
+    (job.path / "checkpoints").symlink_to(job.folder / "elsewhere")
+    moved = new_job()
+    job.path.rename(moved.path)
+    copy = copy_of(moved, new_job)
+    assert "may share 'checkpoints'" in copy.refused("run", nodes=1)
+    (copy.path / "links-are-its-own").touch()
+    assert copy.run(1).wait() == 0
+    assert not (copy.path / "links-are-its-own").exists()
+
+
+# Fresh mounts of tmpfs number their files alike, as a volume and its snapshot do.
+VOLUMES = """set -e; cd "$1"; mkdir a b c
+for each in a b; do mount -t tmpfs -o mode=700 none $each; cp -a job $each; done
+[ "$(stat -c %i a/job)" = "$(stat -c %i b/job)" ] || exit 77
+for each in a b; do
+  sed -i -E "s|\\"$PWD/job\\"|\\"$PWD/a/job\\"|
+    s|(\\"inode\\": *\\")[0-9]+|\\1$(stat -c %i a/job)|" $each/job/settings.json
+done
+mount --bind a c; $3; "$2" status c/job --json; "$2" status b/job --json"""
+
+
+@pytest.mark.parametrize(
+    "then",
+    ["true", pytest.param("umount a", marks=still_open("a-volumes-snapshot-was-the-original.md"))],
+)
+def test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not(job, then):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    job.create(1, HEAT.command(5))
+    command = "unshare", "-rm", "sh", "-c", VOLUMES, "sh", job.folder, *program("bellows"), then
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode == 77:
+        pytest.skip("this kernel numbers the files of all mounts together")
+    assert result.returncode == 0, result.stderr
+    mount, snapshot = (json.loads(line)["note"] for line in result.stdout.splitlines())
+    assert "a copy" not in mount
+    if "a copy" not in snapshot:
+        pytest.fail("it would steer the original")
 
 
 def test_a_job_can_be_reached_by_a_link_and_moved(running, new_job, assert_exact):

@@ -20,6 +20,8 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kNanoseconds = 1'000'000'000;
 constexpr const char* kKey = "credentials/key.pem";
+/// The user's word for one copy, and so removed once that is a job of its own.
+constexpr const char* kOwnLinksMark = "links-are-its-own";
 
 struct stat status_of(const fs::path& path) {
   struct stat status{};
@@ -33,6 +35,45 @@ bool has_same_key(const wire::Home& now, const wire::Home& then) {
   const std::int64_t b = then.key_changed_ns();
   const bool is_coarse = a % kNanoseconds == 0 || b % kNanoseconds == 0;
   return a == 0 || b == 0 || a == b || (is_coarse && a / kNanoseconds == b / kNanoseconds);
+}
+
+/// Two jobs would delete each other's checkpoints. If the original has been moved, nothing tells
+/// whether a link that leads out of the copy is also the original's.
+void refuse_shared_parts(const Job& copy) {
+  const wire::Home& home = copy.settings.home();
+  const bool is_original_there =
+      copy.path != home.path() && status_of(home.path()).st_ino == home.inode();
+  if (!is_original_there && copy.disk->size(kOwnLinksMark)) return;
+  for (const fs::directory_entry& part : fs::directory_iterator(copy.path)) {
+    std::error_code absent;
+    const fs::path name = part.path().filename();
+    if (!part.is_symlink()) continue;
+    if (copy.path != home.path() && fs::equivalent(part, home.path() / name, absent)) {
+      throw Error("{} shares '{}' with {}, through a link; copy the job with `cp -aL`", copy.name,
+                  name.string(), home.path());
+    }
+    const bool leads_out =
+        part.is_directory(absent) &&
+        !fs::canonical(part, absent).native().starts_with(copy.path.native() + "/");
+    if (is_original_there || !leads_out) continue;
+    throw Error(
+        "{0} may share '{1}', through a link, with the job that was at {2}; copy the job with `cp "
+        "-aL`, or if no other job uses that folder, say so with `touch {0}/{3}`",
+        copy.name, name.string(), home.path(), kOwnLinksMark);
+  }
+}
+
+/// A snapshot of a volume keeps every inode, just as a second mount does. But what is made in it
+/// does not show in the other.
+bool are_one_folder(const fs::path& one, const fs::path& other) {
+  if (status_of(one).st_dev == status_of(other).st_dev) return true;
+  const std::string mark = ".mark-" + unique_name();
+  std::error_code error;
+  if (!fs::create_directory(one / mark, error)) return false;
+  const fs::directory_iterator makes_nfs_look_afresh(other, error);
+  const bool shows = fs::exists(other / mark, error);
+  fs::remove(one / mark, error);
+  return shows;
 }
 
 /// They can be had from the original, but this job will not write them again.
@@ -56,14 +97,7 @@ void warn_of_missing_snapshots(const Job& copy) {
 
 void make_own(Job& copy, const JobLock& lock) {
   const std::string original = copy.settings.home().path();
-  for (const fs::directory_entry& part : fs::directory_iterator(copy.path)) {
-    std::error_code absent;
-    const fs::path name = part.path().filename();
-    if (part.is_symlink() && fs::equivalent(part, original / name, absent)) {
-      throw Error("{} shares '{}' with {}, through a link; copy the job with `cp -aL`", copy.name,
-                  name.string(), original);
-    }
-  }
+  refuse_shared_parts(copy);
   if (const auto runner = find_runner(copy)) {
     throw Error("{} is the running job {}, seen another way: {}; name it by that path", copy.name,
                 original, *runner);
@@ -86,6 +120,7 @@ void make_own(Job& copy, const JobLock& lock) {
   *copy.settings.mutable_home() = home_of(copy.path);
   // The older Bellows could not read what we write. An amendment that succeeds writes it all.
   if (copy.settings.format() == store::kFormat) lock.write_settings(copy);
+  copy.disk->remove(kOwnLinksMark);
   copy.is_copy = false;
 }
 
@@ -109,7 +144,7 @@ bool is_copy(const fs::path& folder, const wire::Settings& settings) {
   if (folder == home.path()) return false;
   const ino_t originals = status_of(home.path() / fs::path(kKey)).st_ino;
   return status_of(home.path()).st_ino == home.inode() && originals != 0 &&
-         originals != status_of(folder / kKey).st_ino;
+         (originals != status_of(folder / kKey).st_ino || !are_one_folder(folder, home.path()));
 }
 
 std::string unique_name() {
