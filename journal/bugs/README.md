@@ -20,6 +20,8 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
 - [If the loop's body works for long in one iteration, releasing the coordinator stalls the job](a-successor-replays-the-loop-in-one-stall.md)
+- [`cancel` in a snapshot of the volume cancelled the original](a-volumes-snapshot-was-the-original.md)
+- [A shell that waits, and then becomes a node, does not resume the job](a-waiting-shell-counts-as-an-old-node.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
@@ -54,6 +56,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Tiles were committed to a newcomer that was already suspected dead](a-commit-went-to-a-suspect.md)
 - [A kernel that only compared undeclared corners passed every check](a-compared-corner-passed-every-check.md)
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
+- [A copy of a job that had been renamed deleted the original's checkpoints](a-copy-of-a-renamed-job-shared-its-checkpoints.md)
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
 - [A leaver that was cut off exited a moment after its deadline](a-cut-off-leaver-exited-a-moment-late.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
@@ -89,6 +92,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node that could reach nobody gave up everybody's save](a-minority-gave-up-the-save.md)
 - [On a full disk, a node that misread was believed](a-misreader-was-believed-on-a-full-disk.md)
 - [A node whose mount took small files, but no part, was never named](a-mount-that-failed-only-parts-was-kept.md)
+- [Under Slurm, a hung node was never replaced if another shared its machine](a-neighbour-stood-in-for-a-hung-node.md)
 - [A newcomer whose connections were refused deposed a healthy coordinator](a-newcomer-deposed-a-healthy-coordinator.md)
 - [A healthy newcomer was sent away after a drain](a-newcomer-was-blamed-for-a-drains-pace.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
@@ -117,11 +121,13 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A program that checked its log was called impure](a-trial-in-a-copy-blamed-a-correct-program.md)
 - [A want of memory in the compressor was taken for a bug, or for damage](a-want-of-memory-in-zstd-was-taken-for-a-bug.md)
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
+- [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
+- [A struct with an empty member could not be written to a file](an-empty-member-stopped-snapshots.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
 - [A recovery waited for a node that was lost long before](an-old-loss-holds-up-a-later-recovery.md)
@@ -132,6 +138,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Both copies of a tile could be in one rack, or on one host, unannounced](both-copies-in-one-place.md)
 - [A moment's failure of Slurm's controller stalled a job, or ended it](busy-slurm-controller-ended-the-job.md)
 - [`cancel` dropped the decisions that only the ledger had](cancel-dropped-what-only-the-ledger-had.md)
+- [With the ledger away, `cancel` stopped the supersteps and let no node go](cancel-without-the-ledger-froze-the-job.md)
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
@@ -162,6 +169,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An eviction that had waited for the ledger took the last copy](eviction-outwaited-the-other-copy.md)
 - [`export` broke its word in three ways](export-broke-its-word.md)
 - [`export` and `report` passed over damage, and exited with 0](export-past-damage-succeeded.md)
+- [`export` took a job that was silent for a moment for one that had stopped](export-took-a-silent-job-for-a-stopped-one.md)
 - [A very large halo killed the node that had to send it](face-too-large-to-send.md)
 - [An `amend` that failed was half done](failed-amend-was-half-done.md)
 - [Suspensions that failed one after another stopped saves](failing-suspensions-stopped-saves.md)
@@ -265,7 +273,9 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A stopping job trusted a checkpoint that it had condemned](stop-trusted-a-condemned-checkpoint.md)
 - [Whoever could write to a site's etcd could forge a job's answer](stranger-forged-the-answer-in-etcd.md)
 - [Another user could keep a job from being resumed on a machine](stranger-took-the-tether.md)
+- [`submit` was refused just after `suspend`](submit-was-refused-just-after-suspend.md)
 - [A new coordinator took a written part for lost, and rolled back](successor-took-a-written-part-for-lost.md)
+- [`suspend` did not hold a job that had stopped already](suspend-did-not-hold-a-job-that-had-stopped.md)
 - [`suspend` never returned while a job waited for nodes](suspend-hung-while-waiting-for-nodes.md)
 - [During an audit, the coordinator's traffic grew with the number of nodes](the-audits-cost-grew-with-the-job.md)
 - [The job's end was written only once](the-end-was-written-only-once.md)

@@ -25,8 +25,9 @@ struct Options {
   bool preemptible = false;
   std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
   std::string trace;    ///< A file or folder for a Chrome trace.
-  std::uint64_t resumes_term = 0;  ///< As in protocol::NodeConfig.
-  double patience_s = 0;           ///< wire::joiners_patience(), for before JOB has been read.
+  std::uint64_t resumes_term = 0;  ///< As in protocol::NodeConfig, and so is the next.
+  std::uint64_t resumes_holds = 0;
+  double patience_s = 0;  ///< wire::joiners_patience(), for before JOB has been read.
 };
 
 /// Whether Options::metrics is HOST:PORT, and not a path.

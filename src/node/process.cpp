@@ -127,6 +127,7 @@ class Process {
                                 shelf_,    transport->carrier()};
     config.snapshot_format = hdf5::lay_out;
     config.resumes_term = options_.resumes_term;
+    config.resumes_holds = options_.resumes_holds;
     config.is_rejoining = is_rejoining;
     config.age_s = process_age();
     ProcessWorld world(

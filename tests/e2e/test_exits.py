@@ -7,7 +7,8 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import GAUNTLET, program, wait_until
+from harness import GAUNTLET, children_of, program, wait_until
+from harness.known import still_open
 
 
 @pytest.fixture
@@ -160,3 +161,71 @@ def test_leavers_do_not_wait_for_the_end_of_a_long_iteration(job):
     assert [node.wait() for node in nodes.values()] == [0, 0]
     for released in job.events.all("released"):
         assert released["t"] < released["deadline"]
+
+
+def stop(job, by_user):
+    job.events.wait("step")
+    job.command("suspend") if by_user else job.nodes["a"].signal(signal.SIGTERM)
+    assert job.nodes["a"].wait() == 0
+
+
+def has_resumed(job, node):
+    wait_until(lambda: not node.running or job.events.all("rollback"), "its choice")
+    return node.running or node.wait() != 0
+
+
+@pytest.mark.parametrize("by_user", [True, False])
+def test_a_stopped_job_can_be_suspended_against_a_node_that_is_in_its_main(job, tmp_path, by_user):
+    gate, script = tmp_path / "gate", tmp_path / "start.sh"
+    wait = f"while [ -e {gate} ]; do touch {gate}.met; sleep 0.05; done"
+    script.write_text(f'#!/bin/sh\n{wait}\nexec "$@"\n')
+    script.chmod(0o700)
+    job.start(["a"], (str(script), *GAUNTLET.command(pace=0.1)))
+    stop(job, by_user)
+    gate.touch()
+    joiner = job.node("joiner")
+    wait_until(gate.with_suffix(".met").exists, "its program to be started")
+    job.command("suspend")
+    gate.unlink()
+    assert not has_resumed(job, joiner)
+    assert has_resumed(job, job.node("b"))
+
+
+def test_or_against_one_that_has_read_its_status_and_waits_for_the_ledger(job):
+    ledger = job.start(["a"], GAUNTLET.command(pace=0.1), failure_timeout=30)
+    stop(job, by_user=False)
+    (status,) = job.path.glob("final-status/*")
+    before = status.read_bytes()
+    for pid in children_of(ledger.pid):
+        os.kill(pid, signal.SIGSTOP)
+    joiner = job.node("joiner")
+    wait_until(lambda: list(job.path.glob("runners/*")), "it to pass the door")
+    time.sleep(0.3)
+    suspend = job.spawn("suspend")
+    wait_until(lambda: status.read_bytes() != before, "the hold")
+    for pid in children_of(ledger.pid):
+        os.kill(pid, signal.SIGCONT)
+    assert suspend.wait() == 0
+    assert joiner.wait() == 0 and job.status()["state"] == "suspended"
+
+
+@still_open("a-waiting-shell-counts-as-an-old-node.md")
+def test_a_shell_that_waits_by_itself_may_become_the_node_that_resumes_a_job(job, tmp_path):
+    os.mkfifo(cue := tmp_path / "cue")
+    job.start(["a"], GAUNTLET.command(pace=0.1))
+    node = job.node("b", launcher=("sh", "-c", f'read x < {cue}; exec "$@"', "sh"))
+    time.sleep(0.2)  # More than the clocks' slack.
+    stop(job, by_user=True)
+    cue.write_text("go\n")
+    if not has_resumed(job, node):
+        pytest.fail("it left, as one that was launched before the suspension")
+
+
+def test_cancel_needs_no_ledger_to_end_every_node(job):
+    ledger = job.start(["a", "b", "c"], GAUNTLET.command(pace=0.1), failure_timeout=5)
+    job.events.wait("step")
+    for pid in ledger.pid, *children_of(ledger.pid):
+        os.kill(pid, signal.SIGKILL)
+    assert "cancel" in job.command("cancel")
+    assert [node.wait() for node in job.nodes.values()] == [1, 1, 1]
+    assert job.status()["state"] == "failed"

@@ -34,6 +34,11 @@ std::optional<wire::JobStatus> end_of(const Job& job) try {
   return std::nullopt;  // The job needs its ledger most when its disk fails.
 }
 
+void let_resume(const wire::JobStatus& stop, node::Options& node) {
+  node.resumes_term = stop.term();
+  node.resumes_holds = stop.holds();
+}
+
 // Equal nodes get equal shares of the grid, which is what a user who adds some expects.
 void imitate_local_node(const wire::JobStatus& status, node::Options& node) {
   const std::string host = node.host_id.empty() ? node::host_name() : node.host_id;
@@ -73,7 +78,7 @@ void add_nodes(const std::string& folder, std::uint32_t count, node::Options nod
   check_node_options(node);
   check_program(job.folder, job.settings);
   const wire::JobStatus status = status_for_joining(job);
-  if (status.state() == wire::SUSPENDED) node.resumes_term = status.term();
+  if (status.state() == wire::SUSPENDED) let_resume(status, node);
   imitate_local_node(status, node);
   share_machine(node, std::max(count, job.settings.nodes()));
 
@@ -99,7 +104,7 @@ void watch_over_node_start() {
 
 void start_node(const std::string& folder, node::Options node) {
   watch_over_node_start();
-  node.resumes_term = term_of_stop_at_launch(Job::open_to_run(folder));
+  if (const auto stop = stop_at_launch(Job::open_to_run(folder))) let_resume(*stop, node);
   const Job job = open_to_start(folder);
   const auto last = job.final_status();
   if (last && last->state() == wire::FAILED && is_over(*last))

@@ -125,20 +125,32 @@ wire::JobStatus suspend_and_wait(const Job& job) {
   return last;
 }
 
-/// For a job that had suspended itself before it heard the request, and that any node which is
-/// joining would resume. Returns false if one has been quicker.
-bool hold(const Job& job, const wire::JobStatus& last) try {
+/// For a job that had stopped before it heard the request, and that a node which is joining would
+/// resume. Returns false if one has been quicker.
+bool hold(const Job& job, wire::JobStatus last) try {
+  const auto is_resumed = [&] {
+    const auto now = job.final_status();
+    return !now || now->term() != last.term();
+  };
+  last.set_holds(last.holds() + 1);
   store::hold_suspension(*job.disk, last);
-  const auto now = job.final_status();
-  return now && now->term() == last.term();
+  // A node that has read the earlier status shows in JOB until it has left or taken office.
+  node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
+  const Seconds give_up = steady_seconds() + job.settings.failure_timeout_s();
+  for (;; sleep_for(kPollGap)) {
+    const std::vector<node::Lookout::Other> others = lookout.look();
+    if (is_resumed()) return false;
+    if (others.empty()) return true;
+    if (steady_seconds() > give_up) throw Error("{} has not left", others.front().who);
+  }
 } catch (const Error& error) {
   complain(
       fmt::format("warning: a node that is still joining could resume the job: {}", error.what()));
   return true;
 }
 
-/// For a job with no node to ask. Taking the next term deposes a coordinator that was only slow,
-/// and any node that comes later reads the final status and leaves.
+/// For a job with no node or no ledger to ask. Taking the next term deposes a coordinator that was
+/// only slow, and any node that comes later reads the final status and leaves.
 void cancel_in_history(const Job& job, wire::JobStatus status, const wire::Record& record) {
   const store::Head head = store::read_head(*job.disk).value_or(store::Head());
   status.set_term(std::max(status.term(), head.term) + 1);
@@ -163,7 +175,9 @@ void cancel_in_history(const Job& job, wire::JobStatus status, const wire::Recor
 wire::JobStatus cancel_and_wait(const Job& job) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
-  if (!sighting.nodes_answer && !is_over(sighting.status)) {
+  // Without the ledger a coordinator would stop computing, but could let no node go.
+  const bool can_ask = sighting.nodes_answer && (coordinator.read_record() || job.final_status());
+  if (!can_ask && !is_over(sighting.status)) {
     // Of a job that has stopped, the history is whole. An earlier program's output is not the
     // job's.
     const bool may_lack_events = !has_ended(sighting.status) && !sighting.status.ledger_away();
@@ -242,8 +256,12 @@ void checkpoint_job(const Job& job) {
 
 void suspend_job(const Job& job) {
   slurm::withdraw(job);
+  const std::optional<wire::JobStatus> before = job.final_status();
+  const auto has_heard = [&](const wire::JobStatus& last) {
+    return wire::awaits_user(last) && !(before && before->term() == last.term());
+  };
   wire::JobStatus last = suspend_and_wait(job);
-  while (!wire::awaits_user(last) && !hold(job, last)) last = suspend_and_wait(job);
+  while (!has_heard(last) && !hold(job, last)) last = suspend_and_wait(job);
   print_line(job.explain_end(last));
 }
 

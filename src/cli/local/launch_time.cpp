@@ -39,14 +39,14 @@ std::optional<Seconds> age_of(const Job& job, const std::string& name) {
 
 }  // namespace
 
-std::uint64_t term_of_stop_at_launch(const Job& job) {
-  const auto last = job.final_status();
-  if (!last) return 0;
+std::optional<wire::JobStatus> stop_at_launch(const Job& job) {
+  auto last = job.final_status();
+  if (!last) return std::nullopt;
   // Taken first, so that a slow disk can only make the stop seem older.
   const Seconds own_age = node::process_age();
-  if (own_age < kSlack || has_run_other_programs()) return last->term();
+  if (own_age < kSlack || has_run_other_programs()) return last;
   const auto age = age_of(job, store::final_status_path(last->term()));
-  return age && *age + kSlack < own_age ? 0 : last->term();
+  return age && *age + kSlack < own_age ? std::nullopt : last;
 }
 
 }  // namespace bellows::cli

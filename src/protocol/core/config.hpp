@@ -24,6 +24,8 @@ struct NodeConfig {
   /// The term whose final status its process found when it was started, or zero. If a user or a
   /// fault stops the job in a later one, this node must not undo that.
   std::uint64_t resumes_term = 0;
+  /// Nor may it if a user has suspended the stopped job more often than that status told.
+  std::uint64_t resumes_holds = 0;
   /// An earlier incarnation of its process was counted as lost.
   bool is_rejoining = false;
   /// How long its process had run before this incarnation, loading the program included.

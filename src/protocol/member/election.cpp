@@ -158,7 +158,9 @@ bool Election::is_over(const Files& files) const {
   if (!files.final_status || files.final_status->term() < hearsay_.record().term()) return false;
   const auto& last = *files.final_status;
   if (!is_joining() || wire::is_over(last)) return true;
-  return wire::awaits_user(last) && last.term() > context_.config().resumes_term;
+  const NodeConfig& config = context_.config();
+  return wire::awaits_user(last) && std::pair(last.term(), last.holds()) >
+                                        std::pair(config.resumes_term, config.resumes_holds);
 }
 
 /// The final status may never be written, as on a full disk. A node that was lost needs none to

@@ -1,0 +1,9 @@
+# With the ledger away, `cancel` stopped the supersteps and let no node go
+
+**How it showed.** Found by a tester of the operator's tools. The command failed after 36 s. The job stood still and kept its machines, and `status` called it running.
+
+**Cause.** The coordinator was asked, and waited for the ledger to take its decision.
+
+**Fix.** If the ledger does not answer, the command ends the job in the history, as it does when no node answers. That deposes the coordinator, and every node leaves when it next reads JOB.
+
+**Test.** `test_cancel_needs_no_ledger_to_end_every_node`, in `tests/e2e/test_exits.py`.
