@@ -11,6 +11,7 @@ Last, before the job may end, it makes up for the iterations that other processe
 That is done in a confined copy of the process, so that what the loop prints by itself is not repeated.
 
 **Still open.** That copy gets one second, which is some 60,000 short iterations, and proves nothing if the loop uses a file. It repeats one iteration, since the others' reductions are not kept, so a counter that matters only along with those is missed.
+The one whole cure is to keep every iteration's reductions, and have each successor run them all again. That is a second history, and a takeover that grows with the job's age, so it was not built.
 Emitted lines are not compared: a count in one cannot be told from a timing, which correct loops report. Check mode finds all these. `CountingLoop.IsStillMissed...`, which runs with no such copy, is expected to fail.
 
 **Test.** `TimeLoop.ABodyThatKeepsItsOwnTime...` and `CountingLoop.IsCaught...`; `own-count` and `own-rare-count` in `tests/e2e/test_slips.py`.
