@@ -82,6 +82,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
 - [A leaver that was counted as lost took its copies along](a-leaver-that-was-counted-as-lost-took-its-copies-along.md)
+- [Twice, a leaver was kept for nothing](a-leaver-was-kept-for-nothing.md)
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)
@@ -117,6 +118,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)
 - [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
 - [A job that had stopped on a full disk made no saves, and two losses minutes apart took its last](a-stopped-job-made-no-saves-on-a-full-disk.md)
+- [A new coordinator waited for a node that was lost long before](a-successor-waited-for-an-old-loss.md)
 - [A suspension waited for its superstep until the leavers were killed](a-suspension-waited-past-the-deadline.md)
 - [A program that checked its log was called impure](a-trial-in-a-copy-blamed-a-correct-program.md)
 - [A want of memory in the compressor was taken for a bug, or for damage](a-want-of-memory-in-zstd-was-taken-for-a-bug.md)

@@ -85,6 +85,23 @@ TEST_P(Absentees, OneThatIsBackAloneWritesTheSaveBeforeTheJobSuspends) {
   for (const int number : {0, 1}) start(number);
 }
 
+// The coordinator is one of the two, so the recovery is its successor's.
+TEST_P(Absentees, OneThatWasLostBeforeTheLastSaveIsNotAwaitedByASuccessor) {
+  begin_and_work(7);
+  node(6).cut_power();
+  run_until_event("rollback");
+  run_until_event("saved");
+  run_for(3);
+  const auto& layout = cluster().record().layout();
+  TileId tile = 0;
+  while (protocol::owner_of(layout, tile) != node(0).id()) ++tile;
+  cluster().process(protocol::keeper_of(layout, tile)).crash();
+  node(0).crash();
+  const Seconds lost_at = cluster().now();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - lost_at, 10 * kTimeout);
+}
+
 TEST_P(Absentees, OldCopiesThatComeBackDoNotUndoALaterCheckpoint) {
   begin(2);
   run_for(0.13 * GetParam());

@@ -323,6 +323,39 @@ TEST_P(Releases, OrIfThatHangs) {
   EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
+TEST_P(Releases, ALeaverDoesNotWaitForASecondNodeInAJobOfOneTile) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload(1);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.kernel_s.assign(1, 0.5);
+  };
+  begin(1, 2);
+  start(1);
+  start(2);
+  run_for(3);
+  node(0).demand_release(120);
+  run_for(30);
+  EXPECT_TRUE(is_gone(0));
+}
+
+TEST_P(Releases, AJobWithoutSavesThatHasComputedNothingLetsALeaverGo) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(0);
+    scenario.settings.set_release_within_s(20);
+  };
+  begin(4);
+  run_for(200);
+  const auto usual = cluster().scenario().kernel_s;
+  node(1).crash();
+  run_until([&] { return !cluster().record().has_restore(); });
+  std::ranges::fill(cluster().scenario().kernel_s, 3);
+  node(2).demand_release(20);
+  run_until([&] { return is_gone(2); });
+  cluster().scenario().kernel_s = usual;
+  run_for(250);  // It has all its work to do again.
+  EXPECT_THAT(events("released"), ElementsAre("n2"));
+}
+
 // While the ledger is away no request is answered, so each is sent again and again.
 TEST_P(Releases, ManyRequestsThatWaitForTheLedgerAreGrantedOnceEach) {
   constexpr int kRequests = 20;

@@ -23,12 +23,20 @@ def checkpoint_is_kept(r):
         t = event["t"]
         if event["event"] == "checkpoint":
             written.add(event["step"])
-        elif event["event"] in ("rollback", "started") and event.get("source") != "memory":
+        elif event["event"] in ("rollback", "started"):
             # One that the test itself destroyed is not the job's to keep.
             damage = [e for e in r.of["fault"] if e["what"] == "damage_checkpoint" and e["t"] < t]
             on_disk = max(set(sorted(written)[-2:]) - {e["step"] for e in damage}, default=0)
-            if event["step"] < on_disk:
+            # One loss is made good from memory, though the disk be a little further on.
+            leeway = _steps_in(r, 180 + SLACK) if event.get("source") == "memory" else 0
+            if event["step"] + leeway < on_disk:
                 yield "B4", f"{_went(event)}, though checkpoint {on_disk} was reported, {r.at(t)}"
+
+
+def _steps_in(r, seconds):
+    times = [event["t"] for event in r.history if event["event"] == "step"]
+    gaps = sorted(later - earlier for earlier, later in zip(times, times[1:]))
+    return seconds / max(gaps[len(gaps) // 2], 1e-6) if gaps else inf
 
 
 def save_is_kept(r):

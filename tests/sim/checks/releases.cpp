@@ -144,6 +144,7 @@ class ReleaseCheck : public Watcher {
   /// For a second node that had joined, with time left for a save on one if it never worked.
   bool could_leavers_have_waited(const wire::Record& before, const wire::Record& written,
                                  Seconds at) const {
+    if (cluster_.scenario().kernel_s.size() == 1) return false;  // No second node can ever work.
     // While the ledger is away, a node can be asked for after the exposure and in the same record.
     const auto was_asked_later = [&](const wire::Member& member) {
       return std::ranges::any_of(written.events(), [&](const wire::Event& event) {

@@ -211,6 +211,9 @@ void Recovery::write_save_first(NodeId node) {
 void Recovery::review() {
   const auto& record = office_.draft();
   if (!is_short_of_copies() || reserves().empty()) office_.changes.dismiss_reserves();
+  // A successor could not tell that a save has been reported since they were lost.
+  if (office_.is_running() && office_.order().saved_step() > record.restore().cursor().step())
+    office_.changes.await_nobody();
   if (record.restore().packed() && office_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();

@@ -201,8 +201,9 @@ void Draft::await(NodeId departed, Seconds until) {
 }
 
 void Draft::await_nobody() {
-  for (auto& departure : *edit().mutable_departures()) departure.clear_awaited_until();
   dismiss_reserves();
+  if (std::ranges::none_of(record_.departures(), &wire::Departure::awaited_until)) return;
+  for (auto& departure : *edit_aside().mutable_departures()) departure.clear_awaited_until();
 }
 
 void Draft::hold_in_reserve(const wire::Member& departed, Seconds until) {

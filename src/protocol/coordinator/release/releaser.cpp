@@ -174,7 +174,8 @@ void Releaser::go_on_without_the_late() {
   const bool is_bounded =
       office_.are_saves_on()
           ? order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step())
-          : has_fresh_checkpoint(order, office_.context.job_time());
+          : order.cursor().step() <= order.checkpoint_step() ||
+                has_fresh_checkpoint(order, office_.context.job_time());
   if (!is_anyone_late || !is_bounded || last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
   if (office_.saved_step > 0) saver_.report_exposed(office_.saved_step);
   if (office_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");

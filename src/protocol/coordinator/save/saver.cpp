@@ -184,6 +184,7 @@ bool Saver::awaits_second_node(std::uint64_t layout) const {
   const auto stays = [](const wire::Member& member) { return !member.has_deadline(); };
   // By the published record too, since an eviction lapses if the ledger does not take it.
   return !is_on_two_nodes(layout) && !is_known_to_be_exposed() &&
+         office_.context.tile_count() > 1 &&
          (std::ranges::count_if(office_.draft().members(), stays) > 1 ||
           std::ranges::count_if(office_.context.record().members(), stays) > 1);
 }
