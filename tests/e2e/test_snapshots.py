@@ -1,5 +1,6 @@
 """Snapshots and exports, judged against the formula that `album` fills its cells by."""
 
+import json
 import os
 import shutil
 import signal
@@ -129,6 +130,29 @@ def test_a_series_that_is_added_at_the_step_of_an_amendment_is_written(job):
     assert job.run(1).wait() == 0
     files = [event["file"] for event in job.events.all("snapshot")]
     assert f"snapshots/more/{6:012}.h5" in files and len(files) == len(set(files))
+
+
+def time_of(path):
+    """By its cells, and by its globals."""
+    with h5py.File(path) as file:
+        return file["u"][0, 0], file.attrs["globals"].view("f8")[0]
+
+
+def test_a_job_that_is_extended_tells_of_its_last_step_once(job):
+    assert job.run(1, program("clock", 2)).wait() == 0
+    job.command("amend", "--", *program("clock", 3))
+    assert job.run(1).wait() == 0
+    events = [json.loads(line) for line in job.command("events").splitlines()]
+    lines = [event["text"] for event in events if event["event"] == "output"]
+    files = [event["file"] for event in events if event["event"] == "snapshot"]
+    assert [time_of(job.path / file) for file in files] == [(1, 1), (2, 2), (3, 3)]
+    assert lines == ["1 of 2", "2 of 2", "3 of 3"]
+
+
+def test_an_export_has_the_globals_of_the_step_that_a_job_was_stopped_after(job):
+    assert job.run(1, program("clock", 2, "stop")).wait() == 0
+    job.command("export", job.folder / "out.h5")
+    assert time_of(job.folder / "out.h5") == (2, 2)
 
 
 def test_a_half_made_one_of_an_earlier_program_is_not_published(job):

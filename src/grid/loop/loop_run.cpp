@@ -1,6 +1,7 @@
 #include "grid/loop/loop_run.hpp"
 
 #include <algorithm>
+#include <cctype>
 #include <utility>
 
 #include "base/check.hpp"
@@ -24,6 +25,17 @@ constexpr std::uint64_t kMaxIdleIterations = 1'000'000;
 /// By its name, since an amended program may number its phases otherwise.
 std::uint64_t hash_of(const PhaseSpec& phase, std::uint64_t seed) {
   return hash_bytes(phase.name, seed) + phase.reductions.size();
+}
+
+/// Without its numbers, since an amendment makes "5 of 8" of "5 of 5".
+std::uint64_t hash_of_words(std::string_view line) {
+  std::string words;
+  unsigned char before = ' ';
+  for (const unsigned char letter : line) {
+    if (std::isalpha(letter) != 0 && std::isdigit(before) == 0) words += static_cast<char>(letter);
+    before = letter;
+  }
+  return hash_bytes(words);
 }
 
 std::uint32_t kind_of(const ReductionSpec& reduction) {
@@ -190,7 +202,7 @@ bool LoopRun::call_body() {
 
 /// If the body had returned before the job was amended, the history has what it said then.
 void LoopRun::emit(std::string_view line) {
-  closing_.push_back(hash_bytes(line));
+  closing_.push_back(hash_of_words(line));
   const auto& told = trail_.closing().hashes();
   const auto same = is_replaying() ? told.end() : std::ranges::find(told, closing_.back());
   if (same == told.end()) return output_.emit(line);

@@ -78,7 +78,7 @@ std::string globals_of(const wire::Manifest& manifest) {
   if (manifest.snapshot().has_globals()) return manifest.snapshot().globals();
   const wire::Cursor& cursor = manifest.cursor();
   wire::Trail trail;
-  if (cursor.finished() || !trail.ParseFromString(cursor.trail())) return cursor.globals();
+  if (!trail.ParseFromString(cursor.trail()) || trail.has_returned()) return cursor.globals();
   if (trail.has_globals_at_export()) return trail.globals_at_export();
   if (!trail.has_globals()) return cursor.globals();
   if (trail.first_step() == cursor.step()) return trail.globals();

@@ -35,15 +35,26 @@ wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
   return traffic;
 }
 
+bool is_same_request(wire::Snapshot one, wire::Snapshot other) {
+  for (wire::Snapshot* snapshot : {&one, &other}) {
+    snapshot->clear_amendments();
+    snapshot->clear_globals();
+  }
+  return one.SerializeAsString() == other.SerializeAsString();
+}
+
 /// What the last program asked for at the step of an amendment is owed, or written, as before. It
 /// gives way only to another request in the same series.
 void inherit_snapshots(const wire::Cursor& last, std::vector<wire::Snapshot>& asked) {
   for (wire::Snapshot snapshot : last.snapshots()) {
-    const auto amendments = snapshot.has_amendments() ? snapshot.amendments() : last.amendments();
-    snapshot.clear_amendments();
-    auto same = std::ranges::find(asked, snapshot.series(), &wire::Snapshot::series);
-    if (same == asked.end()) same = asked.insert(same, snapshot);
-    if (same->SerializeAsString() == snapshot.SerializeAsString()) same->set_amendments(amendments);
+    if (!snapshot.has_amendments()) snapshot.set_amendments(last.amendments());
+    if (!snapshot.has_globals()) snapshot.set_globals(last.globals());
+    const auto same = std::ranges::find(asked, snapshot.series(), &wire::Snapshot::series);
+    if (same == asked.end()) {
+      asked.push_back(std::move(snapshot));
+    } else if (is_same_request(*same, snapshot)) {
+      *same = std::move(snapshot);
+    }
   }
 }
 
