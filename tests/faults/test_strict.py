@@ -2,6 +2,7 @@
 
 import pytest
 import strict
+from scenes.programs import Plain
 from test_checker import Story, delay
 
 
@@ -36,6 +37,45 @@ def show_the_leaver_again(story, **changes):
     story.poll(34, "status", **story.status["answer"] | {"nodes": nodes})
 
 
+def lose_the_reply(story, args, gone):
+    story.release.update(args=args, code=1, out="", err="no answer\n")
+    story.exit.update(t=gone)
+
+
+def stop_and_resume(story, end):
+    story.event(0.25, end, step=0, why="")
+
+
+def suspend_in_vain(story):
+    """No superstep follows, and the job was suspended once, but it is not now."""
+    stop_and_resume(story, "suspended")
+    story.command(100, "suspend", [], "")
+
+
+def wait_in_vain(story):
+    story.release["args"].append("--wait")
+
+
+def blame_long_after(story, what, kind):
+    story.fault(5, what, nodes=["e"])
+    if what == "restart":
+        story.note(5.1, "node_exit", node="e", code=-9)
+        story.note(5.2, "node_start", node="e", host="e")
+        story.event(5.3, "joined", node="e")
+    story.event(100, kind, node="e", why="")
+
+
+def exit_long_after_the_outage(story):
+    story.note(1, "node_start", node="f", host="f")
+    story.note(100, "node_exit", node="f", code=1)
+
+
+def exit_long_after_a_failure(story):
+    stop_and_resume(story, "failed")
+    story.note(50, "node_start", node="f", host="f")
+    story.note(100, "node_exit", node="f", code=1)
+
+
 SPOILERS = [
     ("B1", lambda story: story.finished.update(digest="bad")),
     ("B1", lambda story: story.event(2.1, "output", step=2, text="hello")),
@@ -48,6 +88,8 @@ SPOILERS = [
     ("B7", roll_back_for_the_leaver),
     ("B7", blame_the_newcomer),
     ("B8", lambda story: story.exit.update(t=160)),
+    ("B8", lambda story: story.exit.update(t=150.2)),
+    ("B8", lambda story: lose_the_reply(story, ["--any", "1"], gone=160)),
     ("B10", lambda story: delay(story.last_steps, 3)),
     ("B14", lambda story: story.event(299.5, "failed", why="")),
     ("B16", lambda story: story.event(6, "snapshot_lost", step=6, why="")),
@@ -57,7 +99,14 @@ SPOILERS = [
     ("D21", lambda story: show_the_leaver_again(story, deadline_in_s=20)),
     ("D21", lambda story: show_the_leaver_again(story, deadline_in_s=None, state="active")),
     ("D22", lambda story: story.exit.update(t=60)),
+    ("D22", lambda story: story.exit.update(t=50.2)),
+    ("D22", lambda story: lose_the_reply(story, story.release["args"], gone=60)),
+    ("D23", lambda story: (story.event(0.15, "released", node="c"), wait_in_vain(story))),
+    ("D23", lambda story: (stop_and_resume(story, "suspended"), wait_in_vain(story))),
     ("D33", lambda story: story.event(25, "lost", node="e")),
+    ("D33", lambda story: blame_long_after(story, "pause", "lost")),
+    ("D33", lambda story: blame_long_after(story, "restart", "lost")),
+    ("D40", lambda story: blame_long_after(story, "pause", "sick")),
     ("D40", lambda story: story.event(25, "sick", node="e", why="")),
     ("D45", lambda story: story.history.remove(story.later_steps[3])),
     (
@@ -68,7 +117,11 @@ SPOILERS = [
     ("D46", lambda story: story.status["answer"].update(checkpoint_step=7)),
     ("D48", lambda story: story.checkpoint.update(code=1, err="two\nlines\n")),
     ("D49", lambda story: story.history.remove(story.released)),
+    ("D49", exit_long_after_the_outage),
+    ("D49", exit_long_after_a_failure),
     ("D50", lambda story: story.command(25, "suspend", [], "")),
+    ("D50", suspend_in_vain),
+    ("D50", lambda story: story.command(25, "checkpoint", [], "checkpoint at step 2\n")),
     ("D51", lambda story: story.command(25, "cancel", [], "")),
     ("D54", lambda story: story.command(25, "report", [], "").update(code=1, err="no\n")),
     ("D55", lambda story: story.note(25, "trial", promise="D55", held=False, what="anything")),
@@ -85,3 +138,9 @@ def test_a_good_record_passes(story):
 def test_a_breach_is_found(story, promise, spoil):
     spoil(story)
     assert promise in dict(breaches_of(story))
+
+
+def test_a_program_that_is_drawn_at_random_is_held_to_a_digest(story):
+    reference = next(entry for entry in story.entries if entry["kind"] == "reference")
+    reference["digest"] = Plain("medley 1 {steps}", can_pace=False).reference(2)["digest"]
+    assert "B1" in dict(breaches_of(story))

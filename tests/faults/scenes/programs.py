@@ -1,6 +1,7 @@
 """Other programs than the usual two: drawn at random, in C and Fortran, faulty, and Kestrel."""
 
 import math
+import os
 import re
 import subprocess
 import time
@@ -15,9 +16,13 @@ from .scene import ANY_NUMBER, Scene
 class Plain(Program):
     """`medley` counts iterations, and computes its own reference on whole arrays."""
 
+    max_nodes = 32
+
     def reference(self, iterations, exported=()):
         printed = subprocess.check_output([*self.command(iterations), "plain"], text=True)
-        return {"digest": None, "output": printed.splitlines(), "fields": {}}
+        env = os.environ | {"BELLOWS_MAX_NODES": str(self.max_nodes)}
+        digest = subprocess.check_output(self.command(iterations), env=env, text=True).split()[-1]
+        return {"digest": digest, "output": printed.splitlines(), "fields": {}}
 
 
 class Twin(Program):
@@ -55,7 +60,7 @@ class Medleys(Varied):
         return Plain(f"medley {draw.randrange(10**6)} {{steps}}", can_pace=False)
 
     def _job_options(self):
-        return [*super()._job_options(), "--max-nodes", 32]
+        return [*super()._job_options(), "--max-nodes", Plain.max_nodes]
 
     def _settle(self):
         """The smallest grids have fewer tiles than the job has nodes, so some stay spare."""

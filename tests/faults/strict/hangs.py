@@ -50,10 +50,11 @@ def the_healthy_are_not_blamed(r):
     for event in r.events("lost", "sick", "refused"):
         node, t = event["node"], event["t"]
         life = r.life(node, t)
-        was_struck = any(node in fault.nodes for fault in r.faults(-inf, t + SLACK))
+        causes = r.causes(node, t)
+        was_struck = any(node in fault.nodes for fault in causes)
         if not life or was_struck or r.events("amended", after=life.began, before=t):
             continue
-        lately = r.faults(t - 120, t + SLACK)
+        lately = {*causes} & {*r.faults(t - 120, t + SLACK)}
         text = f"{node} was healthy, but {event['event']} {r.at(t)}: {event.get('why')}"
         if event["event"] != "lost":
             yield "D40", text

@@ -7,6 +7,7 @@ from collections import defaultdict, namedtuple
 from math import inf
 
 SLACK = 1  # Seconds between two notes of the same moment.
+AFTERMATH_S = 30  # A job that still steps so long after a passing fault has got over it.
 ENDS = ("finished", "suspended", "failed")
 Fault = namedtuple("Fault", "what nodes began ended landed")
 Life = namedtuple("Life", "node began ended code err")
@@ -67,21 +68,21 @@ class Record:
     def life(self, node, t):
         return next((x for x in reversed(self.lives) if x.node == node and x.began <= t), None)
 
+    def causes(self, node, t):
+        """The faults, of any node, that may still account for what befalls this one."""
+        return [f for f in self.faults(-inf, t + SLACK) if not self._is_spent(f, node, t)]
+
     def demands(self):
+        """The earliest first."""
         usual = float(self.options.get("--release-within", 120))
-        for entry in self.of["sigterm"]:
-            yield Demand(entry["node"], entry["t"], usual, False)
-        for command in (c for c in self.commands("release") if c["out"]):
-            reply = json.loads(command["out"].splitlines()[0])
-            within = float(dict(zip(command["args"], command["args"][1:])).get("--within", usual))
-            for node in reply["names"]:
-                heard = self.events("release_requested", node=node, after=command["began"])
-                yield Demand(
-                    node,
-                    min([command["t"], *(e["t"] for e in heard)]),
-                    within,
-                    bool(reply["warning"]),
-                )
+        found = [Demand(entry["node"], entry["t"], usual, False) for entry in self.of["sigterm"]]
+        for command in self.commands("release"):
+            found += self._demands_of(command, usual)
+        # Whoever asked, and whatever they were told, the job has heard of these.
+        longest = max([usual, *(demand.within for demand in found)])
+        for heard in self.events("release_requested"):
+            found.append(Demand(heard["node"], heard["t"], longest, False))
+        return sorted(found, key=lambda demand: demand.t)
 
     def at(self, t, since=None):
         """The time in words, and the faults that were then in force."""
@@ -91,6 +92,30 @@ class Record:
         }
         shown = " ".join(sorted(faults)[:6]) + (" ..." if len(faults) > 6 else "")
         return f"at +{t - self.job['t']:.1f} s [{shown}]"
+
+    def _is_spent(self, fault, node, t):
+        if t < fault.ended + AFTERMATH_S:
+            return False
+        if fault.what not in ("kill", "restart", "corrupt_spill", *self.sicknesses):
+            return bool(self.events("step", after=fault.ended + AFTERMATH_S, before=t))
+        # These leave their mark on a process, and so count until another has taken its place.
+        later = (x.began for x in self.lives if x.node == node and x.began > fault.ended)
+        since = min(later, default=inf)
+        return bool(self.events("joined", node=node, after=since, before=t - SLACK))
+
+    def _demands_of(self, command, usual):
+        options = dict(zip(command["args"], command["args"][1:]))
+        within = float(options.get("--within", usual))
+        heard = self.events("release_requested", after=command["began"])
+        if command["out"]:
+            reply = json.loads(command["out"].splitlines()[0])
+            for node in reply["names"]:
+                t = min([command["t"], *(e["t"] for e in heard if e["node"] == node)])
+                yield Demand(node, t, within, bool(reply["warning"]))
+        else:  # It may have been acted on all the same.
+            names = options.get("--names", "").split(",")
+            for event in (e for e in heard if e["node"] in names and e["t"] <= command["t"]):
+                yield Demand(event["node"], event["t"], within, False)
 
     def _read_faults(self):
         healed = {entry["fault"]: entry["t"] for entry in self.of["healed"]}

@@ -48,20 +48,21 @@ def _may_cost_any_node(fault):
 
 
 def leavers_go_in_time(r):
-    judged = set()
+    """With no slack, as a scheduler gives none."""
+    due = {}
     for node, asked, within, warned in r.demands():
         life = r.life(node, asked)
-        if not life or (life, within) in judged:
+        if not life or asked + within >= due.get(life, inf):
             continue
-        judged.add((life, within))
+        due[life] = asked + within
         took = min(life.ended, r.end) - asked
         span = {"after": asked - SLACK, "before": asked + within + SLACK}
         warned = warned or any(_names(warning, node) for warning in r.events("warning", **span))
-        text = f"{node} was still there {took:.0f} s after it was asked for,"
+        text = f"{node} was still there {took:.2f} s after it was asked for,"
         text += " with a warning," if warned else " WITHOUT a warning,"
-        if took > max(_LONGEST_S, within) + SLACK:
+        if took > max(_LONGEST_S, within):
             yield "B8", f"{text} {r.at(asked + took, asked)}"
-        elif took > within + SLACK and not warned:
+        elif took > within and not warned:
             yield "D22", f"{text} within {within:.0f} s, {r.at(asked + within, asked)}"
 
 

@@ -6,6 +6,8 @@ from math import inf
 
 from .record import ENDS, SLACK
 
+_GOOD_ENDS = ("finished", "suspended")
+
 
 def history_is_whole(r):
     done, gaps = 0, []
@@ -27,7 +29,8 @@ def exit_codes_are_true(r):
     for node, began, ended, code, err in (life for life in r.lives if life.code is not None):
         span, then = {"after": began, "before": ended + SLACK}, f"{r.at(ended)}: {err}"
         struck = [f for f in r.faults(began, ended) if node in f.nodes or not f.nodes]
-        is_over = r.events("failed", before=ended + SLACK) or r.events("amended", **span)
+        struck = {*struck} & {*r.causes(node, ended)}
+        is_over = _was_in(r, ("failed",), span) or r.events("amended", **span)
         if code == 0:
             if not _was_free(r, node, span) and r.events("joined", node=node, **span):
                 yield "D49", f"{node} exited with 0, unreleased, {then}"
@@ -56,8 +59,9 @@ def failures_are_one_line(r):
 
 def checkpoint_keeps_its_word(r):
     for command in _successes(r, "checkpoint"):
-        if not r.events("checkpoint", step=int(re.search(r"\d+", command["out"])[0])):
-            yield "D50", f"the history never has {command['out'].strip()!r}"
+        step = int(re.search(r"\d+", command["out"])[0])
+        if not r.events("checkpoint", step=step, **_span_of(command)):
+            yield "D50", f"the history has no new checkpoint {step} {r.at(command['t'])}"
 
 
 def suspend_keeps_its_word(r):
@@ -66,7 +70,7 @@ def suspend_keeps_its_word(r):
     for command in _successes(r, "suspend"):
         t = command["t"]
         resumed = min((start for start in starts if start > command["began"]), default=inf)
-        if not r.events(*ENDS, before=t + SLACK):
+        if not _was_in(r, ENDS, _span_of(command)):
             yield "D50", f"suspend succeeded {r.at(t)}, but the history does not say so"
         if r.events("step", after=t + SLACK, before=resumed):
             yield "D50", f"suspend succeeded {r.at(t)}, but the job went on by itself"
@@ -80,9 +84,11 @@ def cancel_keeps_its_word(r):
 
 def release_keeps_its_word(r):
     for command in (c for c in _successes(r, "release") if "--wait" in c["args"]):
-        by = command["t"] + SLACK
+        span = _span_of(command)
         for node in json.loads(command["out"].splitlines()[0])["names"]:
-            if not r.events("released", node=node, before=by) + r.events(*ENDS, before=by):
+            joined = r.last("joined", node=node, before=command["began"])
+            since = span | {"after": joined["t"] if joined else -inf}
+            if not r.events("released", node=node, **since) and not _was_in(r, _GOOD_ENDS, span):
                 yield "D23", f"release --wait returned without {node} {r.at(command['t'])}"
 
 
@@ -104,12 +110,17 @@ def trials_held(r):
 
 
 def _was_free(r, node, span):
+    return r.events("released", node=node, **span) or _was_in(r, _GOOD_ENDS, span)
+
+
+def _was_in(r, states, span):
+    """Whether the job was in one of these states at some time of the span."""
     state = r.last(*ENDS, "rollback", "started", before=span["after"])
-    return (
-        r.events("released", node=node, **span)
-        or r.events("finished", "suspended", **span)
-        or (state and state["event"] in ("finished", "suspended"))
-    )
+    return r.events(*states, **span) or (state and state["event"] in states)
+
+
+def _span_of(command):
+    return {"after": command["began"] - SLACK, "before": command["t"] + SLACK}
 
 
 def _lies_of(r, poll):
