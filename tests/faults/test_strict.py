@@ -134,6 +134,12 @@ def test_a_good_record_passes(story):
     assert breaches_of(story) == []
 
 
+def test_a_release_that_makes_no_sense_is_no_demand(story):
+    args = ["--any", "1", "--within", "soon"]
+    story.command(25, "release", args, "").update(code=2, err="no\n")
+    assert breaches_of(story) == []
+
+
 @pytest.mark.parametrize("promise, spoil", SPOILERS)
 def test_a_breach_is_found(story, promise, spoil):
     spoil(story)

@@ -9,6 +9,7 @@ from math import inf
 SLACK = 1  # Seconds between two notes of the same moment.
 AFTERMATH_S = 30  # A job that still steps so long after a passing fault has got over it.
 ENDS = ("finished", "suspended", "failed")
+_BAD_ARGUMENTS = 2
 Fault = namedtuple("Fault", "what nodes began ended landed")
 Life = namedtuple("Life", "node began ended code err")
 Demand = namedtuple("Demand", "node t within warned")
@@ -76,7 +77,7 @@ class Record:
         """The earliest first."""
         usual = float(self.options.get("--release-within", 120))
         found = [Demand(entry["node"], entry["t"], usual, False) for entry in self.of["sigterm"]]
-        for command in self.commands("release"):
+        for command in (c for c in self.commands("release") if c["code"] != _BAD_ARGUMENTS):
             found += self._demands_of(command, usual)
         # Whoever asked, and whatever they were told, the job has heard of these.
         longest = max([usual, *(demand.within for demand in found)])
