@@ -107,3 +107,10 @@ def test_a_job_runs_with_what_a_job_script_may_take_away(job, shell):
     run = job.spawn("run", "--", *program("recipe", 5), nodes=1, threads=1, launcher=launcher)
     assert run.wait() == 0, run.stderr
     assert job.status()["state"] == "finished"
+
+
+def test_a_request_that_waits_in_vain_for_the_ledger_says_so(job):
+    ledger = job.start(["a"], ENDLESS, failure_timeout=1)
+    job.events.wait("step")
+    ledger.kill()
+    assert "is away" in job.refused("suspend")

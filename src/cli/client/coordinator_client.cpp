@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "cli/client/writer.hpp"
 #include "store/history/history.hpp"
 #include "wire/record_codec.hpp"
 
@@ -42,11 +43,21 @@ CoordinatorClient::CoordinatorClient(const Job& job)
   etcd_.hurry();  // `status` has 5 s, and two silent members of three are no ledger anyway.
 }
 
-std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
-  if (job_.is_copy && !job_.final_status()) {
+void CoordinatorClient::refuse_if_copy() {
+  if (job_.final_status()) return;
+  const std::string& home = job_.settings.home().path();
+  if (job_.is_copy) {
     throw Error("{} is a copy of {}, and is not running; {} makes it a job of its own", job_.name,
-                job_.settings.home().path(), job_.resume_command());
+                home, job_.resume_command());
   }
+  // Where the original is out of sight, a snapshot of its volume looks like another mount of it.
+  if (job_.path == home || !glance() || has_live_runner(job_) || job_.final_status()) return;
+  throw Error("{} is a copy of {}, and is not running: the nodes that answer are the original's",
+              job_.name, home);
+}
+
+std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
+  refuse_if_copy();
   request.set_id(new_request_id());
   // A checkpoint is answered only when it is durable, however long that takes.
   const Seconds timeout = request.has_checkpoint() ? recovery_patience() : 3 * kAskTimeout;
@@ -129,6 +140,12 @@ Seconds CoordinatorClient::recovery_patience() const {
 void CoordinatorClient::give_up_if_hopeless(Seconds heard_at) {
   const Seconds silence = steady_seconds() - heard_at;
   if (silence > recovery_patience()) {
+    if (const auto status = glance(); status && status->ledger_away()) {
+      throw Error(
+          "the ledger of {} is away, and nothing is decided without it; the request may still be "
+          "acted on once it is back",
+          job_.name);
+    }
     throw Error("no coordinator has answered for {:.0f} s; see `bellows status {}`", silence,
                 job_.name);
   }

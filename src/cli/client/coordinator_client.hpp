@@ -50,6 +50,7 @@ class CoordinatorClient {
   void give_up_if_hopeless(Seconds heard_at);
 
  private:
+  void refuse_if_copy();
   void tell_if_starting();
   bool address(wire::Request& request);
   void follow_history();

@@ -69,6 +69,15 @@ Error doubt_about(const Job& job, const Lookout::Other& runner, std::string_view
       runner.who, why, job.name, node::kRunnersFolder);
 }
 
+bool has_live_runner(const Job& job) {
+  Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
+  for (auto others = lookout.look(); !others.empty(); others = lookout.look()) {
+    if (std::ranges::any_of(others, &Lookout::Other::is_alive)) return true;
+    sleep_for(kPollGap);
+  }
+  return false;
+}
+
 // Nodes that outlive a job's end hold nothing that it needs.
 std::optional<std::string> find_runner(const Job& job) {
   if (job.final_status()) return std::nullopt;

@@ -33,6 +33,10 @@ void wait_for_writer(const Job& job);
 /// What a command refuses with that cannot know whether the job runs. It says how to find out.
 Error doubt_about(const Job& job, const node::Lookout::Other& runner, std::string_view why);
 
+/// Whether some process is at work in this very folder. In a snapshot of its volume none is, though
+/// the nodes that it names answer. A no may take a failure timeout.
+bool has_live_runner(const Job& job);
+
 /// A sentence about a process that is at work in this folder, whether or not it can be reached.
 /// Nothing if the job has ended, or all are dead. That is known at once of those on this machine,
 /// and of others after a failure timeout. Throws Error for one whose lock outlasts its beat.

@@ -151,11 +151,12 @@ bool hold(const Job& job, wire::JobStatus last) try {
 
 /// For a job with no node or no ledger to ask. Taking the next term deposes a coordinator that was
 /// only slow, and any node that comes later reads the final status and leaves.
-void cancel_in_history(const Job& job, wire::JobStatus status, const wire::Record& record) {
+/// Returns false if a node has just taken over, and can be asked.
+bool cancel_in_history(const Job& job, wire::JobStatus status, const wire::Record& record) {
   const store::Head head = store::read_head(*job.disk).value_or(store::Head());
   status.set_term(std::max(status.term(), head.term) + 1);
   const auto history = store::open_history(job.disk, {.term = status.term()});
-  if (!history) return;  // A node has just taken over, and can be asked.
+  if (!history) return false;
   status.set_state(wire::FAILED);
   status.set_outcome(wire::kCancelled);
   status.clear_needs_mending();
@@ -169,21 +170,24 @@ void cancel_in_history(const Job& job, wire::JobStatus status, const wire::Recor
   event.set_why(status.outcome());
   history->append(events, true);
   history->write_final_status(status);
-  ledger::Etcd(job.folder.way(), job.settings).erase();
+  return true;
 }
 
 wire::JobStatus cancel_and_wait(const Job& job) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
   // Without the ledger a coordinator would stop computing, but could let no node go.
-  const bool can_ask = sighting.nodes_answer && (coordinator.read_record() || job.final_status());
+  // And there is no way back, so nodes that may be another folder's are not asked.
+  const bool can_ask = sighting.nodes_answer &&
+                       ((coordinator.read_record() && has_live_runner(job)) || job.final_status());
   if (!can_ask && !is_over(sighting.status)) {
     // Of a job that has stopped, the history is whole. An earlier program's output is not the
     // job's.
     const bool may_lack_events = !has_ended(sighting.status) && !sighting.status.ledger_away();
     auto record = may_lack_events ? coordinator.read_record() : std::nullopt;
     if (!record || record->amendments() != job.settings.amendments()) record.emplace();
-    cancel_in_history(job, sighting.status, *record);
+    if (cancel_in_history(job, sighting.status, *record) && !sighting.nodes_answer)
+      ledger::Etcd(job.folder.way(), job.settings).erase();
   }
   wire::Request request;
   request.mutable_cancel();
