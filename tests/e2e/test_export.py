@@ -23,11 +23,16 @@ DOOMED = """sh -c 'for mark in $4/*.free; do mv $mark ${mark%free}taken; done
                   echo no machines; exit 1' sh"""
 
 
-def export(job, out, *options):
+def export(job, out, *options, missing=None):
     """On one core, so with one thread. Gives the percentage that others wrote, and the warnings."""
     core = str(min(os.sched_getaffinity(0)))
     command = ["taskset", "-c", core, *program("bellows", "export", job.path, out, *options)]
-    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == (1 if missing else 0), result.stderr
+    if missing:
+        *warnings, error = result.stderr.splitlines(keepends=True)
+        assert f"the checkpoint of step {missing} is missing" in error
+        result.stderr = "".join(warnings)
     assert sorted(os.listdir(out.parent)) == ["out.h5", "out.xdmf"]
     share = re.search(r"other processes wrote (\d+)%", result.stdout)
     return int(share[1]) if share else 0, result.stderr
@@ -49,12 +54,14 @@ def test_nodes_and_launched_writers_write_what_one_process_would(job, tmp_path):
     for checkpoint in (job.path / "checkpoints").glob("*-*-*"):
         if int(checkpoint.name.split("-")[0]) > step:
             (checkpoint / "manifest").unlink()
-    assert export(job, alone) == (0, "")
+    newest = job.status()["checkpoint_step"]
+    missing = newest if newest > step else None
+    assert export(job, alone, missing=missing) == (0, "")
     assert filecmp.cmp(shared, alone, shallow=False)
 
     def export_with(launcher):
         shared.unlink()
-        outcome = export(job, shared, "--with", launcher)
+        outcome = export(job, shared, "--with", launcher, missing=missing)
         assert shared.read_bytes() == alone.read_bytes()
         return outcome
 
@@ -108,3 +115,14 @@ def test_a_job_that_is_silent_is_not_taken_for_one_that_has_stopped(job, wakes):
     assert export.wait() == (0 if wakes else 1)
     assert (f"wrote step {old} " in export.stdout) != wakes
     assert wakes or f"may be beyond step {old}" in export.stderr
+
+
+def test_an_export_fails_if_the_newest_checkpoint_is_missing(running):
+    job = running(1)
+    older = int(job.command("checkpoint").split()[-1])
+    job.events.wait("step", step=older + 2)
+    job.command("suspend")
+    max(job.path.glob("checkpoints/*/manifest")).unlink()
+    export = job.attempt("export", job.folder / "out.h5")
+    assert export.returncode == 1 and "is missing" in export.stderr
+    assert f"wrote step {older} " in export.stdout

@@ -19,6 +19,7 @@
 #include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -140,6 +141,15 @@ void add_doubts(const std::optional<wire::JobStatus>& end, const wire::Manifest&
     warnings.emplace_back("two nodes have computed different results, and that is not settled");
 }
 
+/// The step of the last one that the history tells of. A history that cannot be read is no reason
+/// to withhold a checkpoint.
+Step told_checkpoint(const Job& job) try {
+  if (job.has_untold_amendment()) return job.settings.amended_step();
+  return store::summarise(*job.disk).checkpoint;
+} catch (const Error&) {
+  return 0;
+}
+
 /// A script must not take an older step for the newest, so that is an error. Damage to a still
 /// older one takes nothing from the export.
 void tell_of_trouble(const wire::Manifest& exported, const std::vector<std::string>& damage,
@@ -169,6 +179,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   const std::optional<std::string> silence = checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
   const auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.
+  const Step told = told_checkpoint(job);  // Before the listing, as the job may go on.
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
   std::erase_if(manifests, [&](const auto& manifest) { return job.has_disowned(manifest); });
@@ -199,6 +210,10 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       print_line(fmt::format("other processes wrote {:.0f}% of it", 100 * by_others));
     add_doubts(end, manifest, warnings);
     tell_of_trouble(manifest, damage, has_met_damage, warnings);
+    if (told > newest) {
+      throw Error("the export is of step {}, since the checkpoint of step {} is missing",
+                  manifest.cursor().step(), told);
+    }
     if (silence)
       throw Error("the job may be beyond step {}: {}", manifest.cursor().step(), *silence);
     return;
