@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 import pytest
-from harness import GAUNTLET, HEAT, Job, program, wait_until
+from harness import GAUNTLET, HEAT, KESTREL, Job, program, wait_until
 from harness.known import still_open
 
 NOBODY = 65534
@@ -205,6 +205,78 @@ def test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not(job, then)
         pytest.fail("it would steer the original")
 
 
+@pytest.fixture
+def snapshot(tmp_path):
+    """A running job, and the same in a snapshot of its volume, which keeps every inode's number."""
+    script = "truncate -s 200M a.img && mkfs.ext4 -q a.img && mkdir a b && mount -o loop a.img a"
+    if subprocess.run(script, shell=True, cwd=tmp_path, capture_output=True).returncode:
+        pytest.skip("needs root, to mount a volume")
+    try:
+        with Job(tmp_path / "1", tmp_path / "a/job") as job:
+            job.run(1, GAUNTLET.command(pace=0.1), failure_timeout=2)
+            job.events.wait("step")
+            script = "fsfreeze -f a; cp a.img b.img; fsfreeze -u a; mount -o loop b.img b"
+            subprocess.run(script, shell=True, cwd=tmp_path, check=True)
+            yield job, tmp_path / "b/job"
+    finally:
+        subprocess.run(["umount", "--lazy", "a", "b"], cwd=tmp_path)
+
+
+def command_on_snapshot(verb, job, copy, where):
+    """As on a machine that has mounted it beside the original, alone, or in its place."""
+    mount, path = {
+        "beside": ("true", copy),
+        "alone": (f"mount -t tmpfs none {job.path.parent}", copy),
+        "in its place": (f"mount --bind {copy.parent} {job.path.parent}", job.path),
+    }[where]
+    command = ["unshare", "--mount", "sh", "-c", f'{mount} && exec "$@"', "-"]
+    return subprocess.run([*command, *program("bellows", verb, path)], capture_output=True)
+
+
+@pytest.mark.parametrize("where", ["beside", "alone", "in its place"])
+def test_cancelling_a_snapshot_of_the_volume_spares_the_original(snapshot, where):
+    job, copy = snapshot
+    assert command_on_snapshot("cancel", job, copy, where).returncode == 0
+    assert b"cancelled" in command_on_snapshot("status", job, copy, where).stdout
+    job.command("checkpoint")
+    assert job.status()["state"] == "running"
+
+
+IN_ITS_PLACE = pytest.param(
+    "in its place", marks=still_open("a-volumes-snapshot-was-the-original.md")
+)
+
+
+@pytest.mark.parametrize("where", ["beside", "alone", IN_ITS_PLACE])
+def test_a_snapshot_of_the_volume_cannot_suspend_the_original(snapshot, where):
+    job, copy = snapshot
+    complaint = command_on_snapshot("suspend", job, copy, where).stderr
+    if job.status()["state"] != "running":
+        pytest.fail("the original was suspended")
+    assert b"is a copy" in complaint
+
+
+def test_a_job_whose_working_folder_is_gone_says_so(job, tmp_path, monkeypatch):
+    (tmp_path / "project").mkdir()
+    monkeypatch.chdir(tmp_path / "project")
+    job.create(1, HEAT.command(5))
+    (tmp_path / "project").rename(tmp_path / "renamed")
+    assert f"cannot enter {tmp_path}/project" in job.refused("run", nodes=1)
+    job.command("amend", "--", *HEAT.command(5))
+    assert job.run(1).wait() == 0
+
+
+def test_a_copy_does_not_miss_the_snapshots_that_an_amendment_set_aside(job, new_job):
+    command = (*KESTREL.command(pace=0.1), "--snapshot-every", "2")
+    job.run(1, command, failure_timeout=2)
+    job.events.wait("step")
+    step = int(job.command("checkpoint").split()[-1])
+    job.events.wait("snapshot", step=lambda taken: taken > step + 2)
+    job.runner.kill()
+    assert "moved" in job.command("amend", "--", *command)
+    assert not copy_of(job, new_job).attempt("cancel").stderr
+
+
 def test_a_job_can_be_reached_by_a_link_and_moved(running, new_job, assert_exact):
     job = running(2)
     link = new_job()
@@ -283,6 +355,28 @@ def test_so_is_a_backup_that_is_restored_in_place(running, tmp_path, is_suspende
     assert f"from step {step}" in job.command("amend", *same, unchecked="history")
     job.run(1)
     wait_until(lambda: job.status()["step"] > step, "the job to go on")
+
+
+@pytest.mark.parametrize("lost", ["snapshots", "events and output"])
+def test_a_resume_tells_of_results_that_a_restore_has_lost(job, lost):
+    def command(steps):
+        return (*KESTREL.command(steps), "--snapshot-every", "2")
+
+    job.run(1, command(10))
+    job.digest()
+    job.command("amend", "--", *command(12))
+    if lost == "snapshots":
+        for path in sorted(job.path.glob("snapshots/*.h5"))[1:3]:
+            path.unlink()
+    else:
+        segment = min(job.path.glob("events/*.jsonl"))
+        os.truncate(segment, segment.stat().st_size // 2)
+    assert job.run(1).wait() == 0
+    assert lost in job.runner.stderr
+    if lost == "snapshots":
+        job.command("amend", "--", *command(14))
+        assert job.run(1).wait() == 0
+        assert job.command("events").count("2 snapshots of the job's output") == 1
 
 
 def test_a_backup_that_is_unpacked_over_an_amended_job_is_refused(job, tmp_path):

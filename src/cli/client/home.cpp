@@ -7,10 +7,9 @@
 #include <random>
 
 #include "base/check.hpp"
-#include "cli/show/text.hpp"
+#include "cli/client/mixture.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
-#include "store/history/history_reader.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -74,23 +73,6 @@ bool are_one_folder(const fs::path& one, const fs::path& other) {
   const bool shows = fs::exists(other / mark, error);
   fs::remove(one / mark, error);
   return shows;
-}
-
-/// They can be had from the original, but this job will not write them again.
-void warn_of_missing_snapshots(const Job& copy) {
-  std::vector<std::string> missing;
-  store::HistoryReader(*copy.disk).read_new_events([&](const wire::Event& event) {
-    if (event.event() == "snapshot" && !copy.disk->size(event.file()))
-      missing.push_back(event.file());
-  });
-  if (missing.empty()) return;
-  wire::Event event;
-  event.set_event("warning");
-  event.set_why(fmt::format("{} of the job's output, up to {}, did not come with this copy of {}",
-                            counted(missing.size(), "snapshot"), missing.back(),
-                            copy.settings.home().path()));
-  complain("warning: " + event.why());
-  copy.note_in_history(event);
 }
 
 }  // namespace

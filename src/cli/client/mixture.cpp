@@ -4,10 +4,26 @@
 
 #include <algorithm>
 
+#include "cli/show/text.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::cli {
+namespace {
+
+constexpr const char* kNotWrittenAgain = "cannot be found in JOB, and will not be written again";
+
+/// An amendment moves those that the next program will write again.
+bool was_set_aside(const Job& job, const std::string& snapshot) {
+  for (std::uint32_t amendment = 1; amendment <= job.settings.amendments(); ++amendment) {
+    const std::string folder = store::Snapshots(job.disk).superseded_folder(amendment);
+    if (job.disk->size(folder + "/" + snapshot.substr(snapshot.find('/') + 1))) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 bool history_has_amendment(const Job& job, std::uint32_t number) {
   if (store::summarise(*job.disk, store::Extent::kWritten).amendments >= number) return true;
@@ -50,6 +66,32 @@ std::optional<std::string> find_gap_in_history(const Job& job) {
         job.name, told, cursor.step(), manifest.name());
   }
   return std::nullopt;
+}
+
+void warn_of_missing_snapshots(const Job& job) {
+  if (!store::summarise(*job.disk).snapshot) return;
+  std::vector<std::string> missing;
+  store::HistoryReader(*job.disk).read_new_events([&](const wire::Event& event) {
+    if (event.event() == "warning" && event.why().ends_with(kNotWrittenAgain)) missing.clear();
+    if (event.event() == "snapshot" && !job.disk->size(event.file()) &&
+        !was_set_aside(job, event.file()))
+      missing.push_back(event.file());
+  });
+  if (missing.empty()) return;
+  wire::Event event;
+  event.set_event("warning");
+  event.set_why(fmt::format("{} of the job's output, up to {}, {}",
+                            counted(missing.size(), "snapshot"), missing.back(), kNotWrittenAgain));
+  complain("warning: " + event.why());
+  job.note_in_history(event);
+}
+
+void warn_of_missing_results(const Job& job) {
+  or_warn([&] {
+    for (const std::string& damage : store::find_damage(*job.disk))
+      complain("warning: some of the job's events and output are missing: " + damage);
+    warn_of_missing_snapshots(job);
+  });
 }
 
 }  // namespace bellows::cli

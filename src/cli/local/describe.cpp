@@ -67,6 +67,12 @@ pid_t start(const Launch& launch, const Capture& complaints, const Capture& answ
   const int error = posix_spawn(&child, launch.way_to_program().c_str(), &actions, nullptr,
                                 as_argv(launch.command).data(), as_argv(launch.environment).data());
   posix_spawn_file_actions_destroy(&actions);
+  if (error != 0 && !launch.directory.empty() && access(launch.directory.c_str(), X_OK) != 0) {
+    throw Error(
+        "cannot enter {}, where the job's program runs: {}; put that folder back, or run `bellows "
+        "amend` in another",
+        launch.directory.string(), std::strerror(errno));
+  }
   if (error != 0) throw Error("cannot run {}: {}", program, std::strerror(error));
   return child;
 }
