@@ -57,6 +57,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A kernel that only compared undeclared corners passed every check](a-compared-corner-passed-every-check.md)
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
 - [A copy of a job that had been renamed deleted the original's checkpoints](a-copy-of-a-renamed-job-shared-its-checkpoints.md)
+- [Under Slurm, a core that could not start its ledger was held to its time limit](a-core-without-a-leader-was-held.md)
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
 - [A leaver that was cut off exited a moment after its deadline](a-cut-off-leaver-exited-a-moment-late.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
@@ -104,6 +105,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
+- [A resume said nothing of results that a restore had lost](a-resume-was-silent-about-lost-results.md)
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)
@@ -170,6 +172,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A release's estimate was a third too high under a skewed load](estimates-ran-high-under-skew.md)
 - [An eviction that had waited for the ledger took the last copy](eviction-outwaited-the-other-copy.md)
 - [`export` broke its word in three ways](export-broke-its-word.md)
+- [`export` passed over a missing checkpoint without a word](export-passed-over-a-missing-checkpoint.md)
 - [`export` and `report` passed over damage, and exited with 0](export-past-damage-succeeded.md)
 - [`export` took a job that was silent for a moment for one that had stopped](export-took-a-silent-job-for-a-stopped-one.md)
 - [A very large halo killed the node that had to send it](face-too-large-to-send.md)
@@ -284,6 +287,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A `scancel` of the core was undone if the leader was just looking at the queue](the-leader-replaced-a-cancelled-core.md)
 - [The save was given up though its holder was back, or about to be](the-save-was-given-up-though-its-holder-was-near.md)
 - [Three fault tests raced the job on a busy machine](three-fault-tests-raced-the-job.md)
+- [A resume stumbled over a moved folder, missing logs, or a mirror's leftovers](three-ways-a-resume-went-wrong.md)
 - [A newcomer whose kernel threw held up releases, and had the job suspended](throwing-newcomer-held-up-releases.md)
 - [A core that just fitted was never restored after it lost a machine](tight-core-never-came-back.md)
 - [Floating-point traps that main() set killed the runtime's own threads](traps-crashed-the-runtime.md)
@@ -291,6 +295,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A kernel's plain and AVX2 builds gave different sums](two-builds-of-a-kernel-differed.md)
 - [Two commands changed one job at once](two-commands-changed-one-job.md)
 - [Two nodes that fall sick together fail the job](two-sick-nodes-fail-the-job.md)
+- [Two complaints named the wrong trouble](two-untrue-complaints.md)
 - [With no limit on the stack, kernels had only 2 MiB of it](unlimited-stack-shrank-kernels.md)
 - [One unreadable file on a scratch disk cost the whole save](unreadable-spill-file.md)
 - [A job waited for nodes without a word, and warned of a save that nobody waited for](waits-for-nodes-were-silent.md)

@@ -634,3 +634,33 @@ def test_an_allocation_that_ends_as_it_is_cancelled_is_no_trouble(job, slurm, be
     before("scancel", 'set -- "$@" 999')
     submit(job, "--hold")
     assert job.attempt("cancel").stderr == "" and not slurm.queue()
+
+
+def test_a_job_is_submitted_without_its_logs_and_with_the_names_of_old_leaders(job, slurm):
+    job.create(2, GAUNTLET.command(pace=0.4))
+    shutil.rmtree(job.path / "logs", ignore_errors=True)
+    (job.path / "slurm/leader").mkdir(parents=True)
+    for name in ("nobody", "1001", "1002"):
+        (job.path / "slurm/leader" / name).touch()
+    job.command("submit", "--hold", nodes=2)
+    assert (job.path / "logs").is_dir() and len(os.listdir(job.path / "slurm/leader")) == 1
+    slurm.run("scontrol", "release", slurm.queue()[0].split("_")[0])
+    job.wait_steady(2)
+
+
+def test_submit_is_refused_beside_a_ledger_that_was_started_by_hand(job, slurm):
+    job.create(1, GAUNTLET.command(pace=0.4))
+    job.ledger()
+    assert "end that `bellows ledger`" in job.refused("submit", nodes=1)
+    assert not slurm.queue()
+
+
+def test_a_core_that_cannot_start_a_ledger_is_given_back(job, slurm, before, tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", program("libwrong_clock.so")[0])
+    monkeypatch.setenv("CLOCK_LEAP", str(tmp_path / "ten minutes later"))
+    before("etcd", "exit 126")
+    submit(job, extras=0)
+    wait_until(lambda: story_of(job).count("etcd did not start") == 2, "both scripts to fail")
+    (tmp_path / "ten minutes later").touch()
+    wait_until(lambda: "no node has been able to start the job" in story_of(job), "it to give up")
+    wait_until(lambda: not slurm.queue("--states=PD,R"), "the core to be cancelled")

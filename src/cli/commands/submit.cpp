@@ -1,6 +1,8 @@
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/nodes.hpp"
@@ -12,10 +14,27 @@
 #include "cli/slurm/lease.hpp"
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
+#include "ledger/private_etcd.hpp"
 #include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {
+
+/// The batch scripts serve the ledger themselves, and cannot take over one that was started by
+/// hand. That of a `run` which has just been suspended is about to end.
+void wait_for_other_ledger(const Job& job) {
+  constexpr Seconds kPatience = 10;
+  constexpr Seconds kLookGap = 0.25;
+  for (const Seconds deadline = steady_seconds() + kPatience;; sleep_for(kLookGap)) {
+    try {
+      return ledger::check_may_start({.job = job.folder.way(), .may_move = true});
+    } catch (const Error& error) {
+      if (steady_seconds() > deadline)
+        throw Error("{}; end that `bellows ledger`, as Slurm's scripts serve their own",
+                    error.what());
+    }
+  }
+}
 
 void check_may_resume(const Job& job) {
   const auto last = job.final_status();
@@ -23,6 +42,7 @@ void check_may_resume(const Job& job) {
   slurm::refuse_if_queued(job, slurm::list_requests(job));
   CoordinatorClient coordinator(job);
   refuse_if_running(job, coordinator, fmt::format("{} is running already", job.name));
+  wait_for_other_ledger(job);
   try {
     check_program(job.folder, job.settings);
   } catch (const Error& error) {
@@ -54,6 +74,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   const JobLock lock(job);
   job = reopen(job, lock);
   if (resuming) check_may_resume(job);
+  if (resuming) warn_of_missing_results(job);
   job.settings.set_nodes(submission.core);
   *job.settings.mutable_home() = home_of(job.path);
   lock.write_settings(job);

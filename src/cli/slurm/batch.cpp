@@ -40,6 +40,7 @@ class BatchScript {
   bool wait_for_gate();
   bool must_stay();
   void contend();
+  void note_failure_to_lead();
   void step_down(Seconds rest);
   void notice_scancel();
   void blame_machine();
@@ -51,6 +52,7 @@ class BatchScript {
   std::optional<Leader> leader_;  ///< After the lease, so that its etcd is gone before that is.
   std::optional<Steps> steps_;
   Seconds may_lead_from_ = -kLeastReign;
+  Seconds led_at_ = steady_seconds();  ///< When the job was last not known to be leaderless.
   bool has_noticed_stop_ = false;
 };
 
@@ -85,6 +87,7 @@ bool BatchScript::wait_for_gate() {
     const auto look = [&] {
       is_open = !(last = job_.final_status()) && is_gate_open(job_);
       is_still_wanted = is_wanted(job_);
+      if (!is_leaderless(job_)) led_at_ = steady_seconds();
     };
     if (!or_warn(look)) continue;
     // The leader may have asked for more just as the user withdrew the job.
@@ -117,11 +120,20 @@ void BatchScript::contend() {
   }
   try {
     leader_.emplace(job_);
+    or_warn([this] { mark_led(job_); });
     print_line(fmt::format("the job is looked after from {}", machine_name()));
   } catch (const Error&) {
+    or_warn([this] { note_failure_to_lead(); });
     step_down(kRestAfterFailure);
     throw;
   }
+}
+
+/// Only a leader opens the gate, so a core that finds none would be held to its time limit.
+void BatchScript::note_failure_to_lead() {
+  mark_leaderless(job_);
+  if (!steps_ && steady_seconds() > led_at_ + kJoinPatience)
+    give_core_back(job_, list_requests(job_), "slurm-*.out");
 }
 
 void BatchScript::step_down(Seconds rest) {

@@ -155,7 +155,7 @@ void Leader::review(const std::vector<Request>& requests) {
   or_warn([&] { pass_on_preemptions(requests); });
   if (steady_seconds() < settled_at_) return look_within(settled_at_ - steady_seconds());
   if (std::ranges::any_of(requests, &Request::is_preempted)) look_within(kSettling);
-  if (has_waited_in_vain()) return give_up(requests);
+  if (has_waited_in_vain()) return give_core_back(job_, requests, "nodes-*.log");
   or_warn([&] { replace_core(requests); });
   or_warn([&] { drop_idle_machines(requests); });
   // Sooner, extras would only wait for the core, and leave the job to start on nodes that may go.
@@ -178,15 +178,6 @@ void Leader::replace_core(const std::vector<Request>& requests) {
 bool Leader::has_waited_in_vain() const {
   return !has_seen_step_ && steady_seconds() > waiting_since_ + kJoinPatience &&
          submission_.term_at_opening == newest_term();
-}
-
-void Leader::give_up(const std::vector<Request>& requests) {
-  print_line(fmt::format(
-      "warning: no node has been able to start the job in {:.0f} s, so its machines are given "
-      "back; see {}/nodes-*.log, and then resume it with {}",
-      kJoinPatience, (job_.path / kLogFolder).string(), job_.resume_command()));
-  cancel_all(requests);
-  mark_unwanted(job_);
 }
 
 void Leader::drop_idle_machines(const std::vector<Request>& requests) {

@@ -52,7 +52,6 @@ class Leader {
   void replace_core(const std::vector<Request>& requests);
   std::uint64_t newest_term() const;
   bool has_waited_in_vain() const;
-  void give_up(const std::vector<Request>& requests);
   void drop_idle_machines(const std::vector<Request>& requests);
   void renew();
   void hand_on();

@@ -33,7 +33,11 @@ std::string name_and_time(const fs::path& path) {
 }  // namespace
 
 void Lease::offer(const Job& job) {
-  if (job.disk->list(kFolder).empty()) job.disk->create(fmt::format("{}/{}", kFolder, kNobody));
+  const std::vector<std::string> files = job.disk->list(kFolder);
+  if (files.empty()) job.disk->create(fmt::format("{}/{}", kFolder, kNobody));
+  // A mirror of JOB may have gathered the names of several leaders, and each would make one.
+  for (std::size_t spare = 1; spare < files.size(); ++spare)
+    job.disk->remove(fmt::format("{}/{}", kFolder, files[spare]));
 }
 
 Lease::Lease(const Job& job, std::string holder, int patience)

@@ -18,7 +18,7 @@ namespace bellows::cli::slurm {
 /// has been replaced, so all that a leader does must bear being done twice.
 class Lease {
  public:
-  /// Makes the file, if the job has none yet.
+  /// Sees to it that there is just one file.
   static void offer(const Job& job);
 
   /// Takes the lease only after it has been untouched for `patience` looks, a second apart.

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 constexpr const char* kWanted = "slurm/wanted";
 constexpr const char* kSetAside = "slurm/wanted-if-requeued";
 constexpr const char* kGate = "slurm/open";
+constexpr const char* kLeaderless = "slurm/leaderless";
 constexpr const char* kBookmark = "slurm/told";
 const std::string kSickFolder = "slurm/sick";
 constexpr std::chrono::hours kQuarantine{24};
@@ -62,6 +63,18 @@ void open_gate(const Job& job) {
 
 void close_gate(const Job& job) {
   job.disk->remove(kGate);
+}
+
+bool is_leaderless(const Job& job) {
+  return job.disk->size(kLeaderless).has_value();
+}
+
+void mark_leaderless(const Job& job) {
+  job.disk->create(kLeaderless);
+}
+
+void mark_led(const Job& job) {
+  job.disk->remove(kLeaderless);
 }
 
 void mark_sick(const Job& job, const std::string& machine) {

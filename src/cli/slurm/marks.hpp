@@ -30,6 +30,11 @@ bool is_gate_open(const Job& job);
 void open_gate(const Job& job);
 void close_gate(const Job& job);
 
+/// From when a script has failed to start the ledger, until one succeeds.
+bool is_leaderless(const Job& job);
+void mark_leaderless(const Job& job);
+void mark_led(const Job& job);
+
 /// A machine whose node failed is not asked for again for a day, or until the next `submit`.
 void mark_sick(const Job& job, const std::string& machine);
 std::vector<std::string> sick_machines(const Job& job);

@@ -96,6 +96,11 @@ std::string working_directory(const Job& job, bool is_core) {
   return is_core ? job.path / kLogFolder : job.path / kLogFolder / "extras";
 }
 
+void make_working_directory(const Job& job, bool is_core) {
+  std::error_code ignored;  // Slurm will say.
+  std::filesystem::create_directories(working_directory(job, is_core), ignored);
+}
+
 /// sbatch takes any beginning of an option that is its alone.
 bool is_spelling_of(const std::string& option, const std::string& word) {
   return word.size() > std::strlen("--x") && option.starts_with(word);
@@ -333,6 +338,7 @@ Submission for_later_requests(Submission submission) {
 
 std::string request_core(const Job& job, const Submission& submission, std::uint32_t count,
                          const std::vector<Request>& after) {
+  make_working_directory(job, true);
   std::set<std::string> arrays;
   for (const Request& request : after) arrays.insert(request.id.substr(0, request.id.find('_')));
   const std::string dependency = fmt::format("--dependency=afterany:{}", fmt::join(arrays, ":"));
@@ -347,8 +353,7 @@ std::string request_core(const Job& job, const Submission& submission, std::uint
 }
 
 void request_extras(const Job& job, const Submission& submission, std::uint32_t count) {
-  std::error_code ignored;  // Slurm will say.
-  std::filesystem::create_directories(working_directory(job, false), ignored);
+  make_working_directory(job, false);
   for (std::uint32_t asked = 0; asked < count; asked += kMaxArray) {
     ask(extras_command(job, submission, count - asked));
   }

@@ -5,6 +5,7 @@
 
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
+#include "cli/slurm/attendance.hpp"
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
 #include "cli/slurm/renewal.hpp"
@@ -47,6 +48,15 @@ void ask_for_next_core(const Job& job, Submission& submission) {
   ++submission.renewals_in_vain;  // Until the checkpoint shows otherwise.
   or_warn([&] { write_submission(job, submission); });
   print_line("it goes on as Slurm job " + id);
+}
+
+void give_core_back(const Job& job, const std::vector<Request>& requests, const std::string& logs) {
+  print_line(fmt::format(
+      "warning: no node has been able to start the job in {:.0f} s, so its machines are given "
+      "back; see {}, and then resume it with {}",
+      kJoinPatience, (job.path / kLogFolder / logs).string(), job.resume_command()));
+  cancel_all(requests);
+  mark_unwanted(job);
 }
 
 void clear_up(const Job& job, const wire::JobStatus& last) {
