@@ -7,6 +7,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
+- [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
 - [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)

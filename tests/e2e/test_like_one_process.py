@@ -119,6 +119,50 @@ def test_an_error_of_the_disk_that_hdf5_swallows_loads_no_zeros(job, call):
     assert job.events.all("sick", node="hit")
 
 
+def hdf5_deck(rate, name="deck.h5"):
+    with h5py.File(name, "w") as file:
+        file["rate"] = float(rate)
+    os.utime(name, (1, 1))
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("name", ["deck.h5", "linked.h5"])
+def test_a_deck_that_hdf5_opens_for_writing_too_is_kept(job, name):
+    hdf5_deck(3, name)
+    if name != "deck.h5":
+        Path("deck.h5").symlink_to(name)
+    command = homebody("writable", LATE)
+    expected = alone(command)
+    hdf5_deck(3, name)
+    job.create(3, command)
+    hdf5_deck(4, name)
+    job.run(3)
+    assert job.digest() == expected
+    assert not job.events.all("refused")
+
+
+def test_such_a_deck_is_refused_if_it_is_left_open(job):
+    hdf5_deck(3)
+    assert "for reading only" in job.refused("create", "--", *homebody("left-open"), nodes=1)
+
+
+@pytest.mark.parametrize(
+    "first", [0, pytest.param(LATE, marks=still_open("a-deck-was-taken-for-an-output.md"))]
+)
+def test_a_deck_that_the_program_adds_to_may_not_be_edited(job, first):
+    needs_the_probe()
+    expected = alone(homebody("signed", first))
+    job.create(1, homebody("signed", first))
+    Path("deck").write_text("4")
+    run = job.attempt("run", nodes=1)
+    if run.returncode == 0 and job.digest() != expected:
+        pytest.fail("the job has finished with another answer")
+    assert "deck is written by the program too" in run.stderr
+    Path("deck").write_text("3")
+    job.run(1)
+    assert job.digest() == expected
+
+
 def test_kernels_and_the_loop_see_what_main_has_set_for_its_thread(job):
     command = homebody("constant", LATE)
     job.run(2, command, threads=2)

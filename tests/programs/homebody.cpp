@@ -1,6 +1,8 @@
 // A correct program that leans on how one process runs. Its first argument says how it comes by the
 // rate at which its cells grow, which is 3 if all is well. The time step is zero at first.
 
+#include <hdf5.h>
+
 #include <array>
 #include <atomic>
 #include <bellows/bellows.hpp>
@@ -44,6 +46,17 @@ double read_deck(const fs::path& path) {
   return rate;
 }
 
+/// HDF5 then marks the file as open, and clears the mark as it closes that.
+double read_as_if_to_write(bool closes) {
+  double rate = 1;
+  const hid_t file = H5Fopen("deck.h5", H5F_ACC_RDWR, H5P_DEFAULT);
+  const hid_t data = H5Dopen2(file, "rate", H5P_DEFAULT);
+  H5Dread(data, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, &rate);
+  H5Dclose(data);
+  if (closes) H5Fclose(file);
+  return rate;
+}
+
 double rate_by(const std::string& way) {
   const fs::path beside = fs::read_symlink("/proc/self/exe").parent_path() / "deck";
   std::error_code none;
@@ -52,6 +65,12 @@ double rate_by(const std::string& way) {
   if (way == "canonical") return read_deck(fs::canonical("deck", none));
   if (way == "listed") {
     for (const fs::path& deck : fs::directory_iterator("decks")) return read_deck(deck);
+  }
+  if (way == "writable" || way == "left-open") return read_as_if_to_write(way == "writable");
+  if (way == "signed") {
+    const double rate = read_deck("deck");
+    std::ofstream("deck", std::ios::app) << "\nread";
+    return rate;
   }
   if (way == "cached") {
     if (!fs::exists("cache")) std::ofstream("cache") << read_deck("deck");

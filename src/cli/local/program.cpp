@@ -45,6 +45,21 @@ bool was_written_to(const Ingredient& input) {
           static_cast<std::uint64_t>(now.st_size) != input.size());
 }
 
+/// A file that the program has read, and left with the same bytes, is an input whatever its time
+/// says. Throws Error if it is one that nodes could not be held to.
+bool is_output(const Ingredient& file, const wire::Settings& settings) {
+  if (!was_written_to(file)) return false;
+  if (!file.has_first_hash() || node::is_exempt(file, settings) ||
+      node::version_of(file.name()).size != file.size() ||
+      node::hash_of_file(file.name()) != file.first_hash())
+    return true;
+  if (file.is_private()) return false;
+  throw Error(
+      "the program reads {0} and also writes to it, so the job cannot hold it fixed; open it for "
+      "reading only, or pass `--unchecked {0}` if no result depends on it",
+      file.name());
+}
+
 /// One that the user may build again. The system's are the same on every node, or refused.
 bool is_users_own(const Ingredient& library) {
   struct stat file{};
@@ -239,7 +254,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   *computation.mutable_arguments() = settings.command();
   computation.clear_ingredients();
   for (const Ingredient& ingredient : answer.computation().ingredients()) {
-    if (was_written_to(ingredient)) computation.add_outputs(ingredient.name());
+    if (is_output(ingredient, settings)) computation.add_outputs(ingredient.name());
     if (!node::is_exempt(ingredient, settings)) *computation.add_ingredients() = ingredient;
   }
   computation.clear_sought();

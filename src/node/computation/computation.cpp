@@ -68,6 +68,14 @@ bool has_read_unchecked(Inputs& inputs, const wire::Settings& job) {
   });
 }
 
+/// The job cannot hold such a file fixed, though it may be a deck as well.
+std::optional<std::string> find_output_read(Inputs& inputs, const wire::Settings& job) {
+  for (const std::string& name : inputs.files_read()) {
+    if (std::ranges::count(job.computation().outputs(), name) > 0) return name;
+  }
+  return std::nullopt;
+}
+
 /// Where main() has not heard the first answers, it has asked for a folder or for the program's own
 /// output. That may rightly lead it to other files, and the probe decides whether it matters. But
 /// if it leaves an input unread for no such reason, it has not found it.
@@ -92,10 +100,16 @@ std::optional<std::string> find_other_behaviour(const grid::Definition& definiti
       files.push_back(name);
     }
   }
+  const std::optional<std::string> output =
+      inputs != nullptr ? find_output_read(*inputs, job) : std::nullopt;
   const wire::Probe& probe = job.computation().probe();
-  if (files.empty() && is_machine_alike(probe)) return std::nullopt;
+  if (files.empty() && !output && is_machine_alike(probe)) return std::nullopt;
   const std::optional<Ingredient> result = find_other_result(definition, probe);
   if (!result || is_exempt(*result, job)) return std::nullopt;
+  if (files.empty() && output)
+    return explain(input_named(*output),
+                   fmt::format("is written by the program too, so it is not kept, and {} differs",
+                               result->name()));
   if (files.empty()) return explain(*result, "differs");
   return explain(input_named(files.front()),
                  fmt::format("has come or gone, and {} differs", result->name()));

@@ -70,6 +70,11 @@ void note_out_of_reach(Inputs& inputs, int folder, const char* path) {
   errno = error;
 }
 
+void before_reading(int descriptor) {
+  Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
+  if (inputs != nullptr) inputs->reading(descriptor);
+}
+
 template <class Outcome>
 Outcome after_reading(int descriptor, Outcome outcome) {
   if (outcome >= 0 || !is_fault(errno)) return outcome;
@@ -104,11 +109,13 @@ const RealName* real_name(int folder, const char* path) {
   return inputs == nullptr ? nullptr : inputs->real_name(folder, path);
 }
 
-/// For a question that does not follow links, and has had the `outcome`. No copy is a link.
+/// For a question that does not follow links, and has had the `outcome`. It is about the
+/// original: a copy is no link, except that a private one always is.
 int tell_of_link(int outcome, int folder, const char* path, void* status) {
   const RealName* const real = outcome == 0 ? real_name(folder, path) : nullptr;
-  if (real == nullptr || real->link_bytes == 0) return outcome;
+  if (real == nullptr) return outcome;
   auto* const file = static_cast<struct stat*>(status);
+  if (real->link_bytes == 0) return real->is_private ? fstatat(folder, path, file, 0) : outcome;
   file->st_mode = S_IFLNK | ACCESSPERMS;
   file->st_size = static_cast<off_t>(real->link_bytes);
   return outcome;
@@ -161,7 +168,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   if (inputs == nullptr) return open(path);
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
   if (overwrites || (flags & O_CREAT) != 0) inputs->changing(folder, path);
-  auto file = open(overwrites ? path : inputs->substitute(folder, path));
+  auto file = open(overwrites ? path : inputs->substitute(folder, path, flags));
   if (descriptor_of(file) < 0 && !overwrites &&
       (is_fault(errno) || errno == ENOENT || (errno == EACCES && (flags & O_ACCMODE) == O_RDONLY)))
     note_out_of_reach(*inputs, folder, path);
@@ -347,14 +354,14 @@ BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
 }
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
-  Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
-  if (inputs != nullptr) inputs->reading(descriptor);
+  before_reading(descriptor);
   return after_reading(descriptor, next_read()(descriptor, to, bytes));
 }
 
 #define BELLOWS_READS(suffix)                                                            \
   BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes, \
                     off_t from) {                                                        \
+    before_reading(descriptor);                                                          \
     return after_reading(descriptor, next_pread##suffix()(descriptor, to, bytes, from)); \
   }                                                                                      \
   BELLOWS_STANDS_IN(fstat##suffix, int, int descriptor, void* status) {                  \

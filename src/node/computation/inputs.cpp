@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <optional>
 #include <utility>
 
@@ -108,6 +110,14 @@ bool leads_to(int descriptor, const std::string& name) {
   return fs::equivalent(fmt::format("/proc/self/fd/{}", descriptor), name, closed);
 }
 
+/// Gives the name of a file in memory, which lasts as long as the process.
+std::string private_copy_of(const std::string& path) {
+  const std::string copy = fmt::format("/proc/self/fd/{}", memfd_create("input", MFD_CLOEXEC));
+  // If this fails, so does the program's opening, or the door finds the difference.
+  std::ofstream(copy, std::ios::binary) << std::ifstream(path, std::ios::binary).rdbuf();
+  return copy;
+}
+
 bool is_first_thread() {
   return gettid() == getpid();
 }
@@ -161,6 +171,11 @@ std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {
   return hash;
 }
 
+std::uint64_t hash_of_file(const std::string& path) {
+  const MappedFile file(path);
+  return hash_of_input(file.bytes(), file.bytes().size() <= kMaxKeptFileBytes);
+}
+
 bool is_input(const std::string& name, const wire::Computation& job) {
   return std::ranges::any_of(job.ingredients(), [&](const wire::Ingredient& one) {
     return one.kind() == wire::Ingredient::INPUT && one.name() == name;
@@ -179,7 +194,8 @@ Inputs* Inputs::of_process() {
 }
 
 Inputs::Inputs(const std::string& kept_folder)
-    : first_answers_(fs::path(kept_folder).parent_path()),
+    : is_plain_(kept_folder.empty()),
+      first_answers_(fs::path(kept_folder).parent_path()),
       real_names_(read_real_names(fs::path(kept_folder).parent_path())) {
   std::error_code error;  // What cannot be listed is read from the original, and checked.
   for (fs::recursive_directory_iterator at(kept_folder, error), end; !error && at != end;
@@ -187,6 +203,22 @@ Inputs::Inputs(const std::string& kept_folder)
     const std::string& copy = at->path();
     if (!at->is_directory(error)) kept_.emplace(copy.substr(kept_folder.size()), copy);
   }
+  for (auto& [name, copy] : kept_) {
+    if (is_private(name)) copy = private_copy_of(copy);
+  }
+}
+
+bool Inputs::is_private(const std::string& name) const {
+  return real_names_.contains(name) && real_names_.at(name).is_private;
+}
+
+const char* Inputs::substitute(int folder, const char* path, int flags) const {
+  const Work work = own_work();
+  if ((flags & O_ACCMODE) != O_RDONLY && work != Work::kMain && work != Work::kKernel) {
+    if (const RealName* const real = real_name(folder, path); real != nullptr && real->is_private)
+      return path;
+  }
+  return substitute(folder, path);
 }
 
 const char* Inputs::substitute(int folder, const char* path) const {
@@ -227,7 +259,9 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
       is_closed_ && reads_and_writes && !not_kept_.contains(name) && is_in_libgfortran(caller);
   const std::lock_guard lock(mutex_);
   made_to_append_.erase(descriptor);
-  if (reads_and_writes && kept_.contains(name)) note_copy(descriptor, {name, version.size == 0});
+  writable_.erase(descriptor);
+  if (reads_and_writes && kept_.contains(name) && !is_private(name))
+    note_copy(descriptor, {name, version.size == 0});
   if (may_be_log) {
     unread_[descriptor] = {name, status.st_ino};
     if (version.size == 0) written_.insert(name);
@@ -241,9 +275,17 @@ bool Inputs::opened(int folder, const char* path, int flags, int descriptor, con
     written_.insert(name);
   } else if (!written_.contains(name)) {
     read_.try_emplace(name, version, writable);
+    if (writable) note_writable(descriptor, name);
     if (is_first_thread()) met_by_main_.insert(name);
   }
   return true;
+}
+
+void Inputs::note_writable(int descriptor, const std::string& name) try {
+  writable_[descriptor] = name;
+  Read& read = read_.at(name);
+  if (is_plain_ && !read.first_hash) read.first_hash = hash_of_file(name);
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): close() will meet it too.
 }
 
 std::optional<std::string> Inputs::looked_for(int folder, const char* path,
@@ -357,7 +399,9 @@ std::vector<std::string> Inputs::missed_by_main(const wire::Computation& job) {
 std::vector<std::string> Inputs::files_read() {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> names;
-  for (const auto& [name, read] : read_) names.push_back(name);
+  for (const auto& [name, read] : read_) {
+    if (!read.writable || read.has_been_read) names.push_back(name);
+  }
   return names;
 }
 
@@ -405,6 +449,8 @@ std::map<std::string, int> Inputs::unreadable() {
 void Inputs::reading(int descriptor) {
   const Inside inside;
   const std::lock_guard lock(mutex_);
+  if (const auto own = writable_.find(descriptor); !is_closed_ && own != writable_.end())
+    read_.at(own->second).has_been_read = true;
   const auto file = unread_.extract(descriptor);
   struct stat status{};
   if (!file || fstat(descriptor, &status) != 0 || status.st_ino != file.mapped().inode) return;
@@ -520,6 +566,16 @@ void Inputs::leave_copy(int descriptor) {
   writable_bits_ = bits;
 }
 
+/// A file that is still open may yet be written to in earnest.
+void Inputs::note_rewriting(const Read& read, wire::Ingredient& input) const {
+  if (!read.has_been_read || !read.first_hash || read.version.size == 0) return;
+  input.set_first_hash(*read.first_hash);
+  const auto is_open = [&](const auto& file) { return leads_to(file.first, input.name()); };
+  input.set_is_private(input.kept() && input.hash() == input.first_hash() &&
+                       !read.version.looks_like(version_of(input.name())) &&
+                       std::ranges::none_of(writable_, is_open));
+}
+
 void Inputs::close(const wire::Computation* job, wire::Computation& found) {
   const Inside inside;
   const std::lock_guard lock(mutex_);
@@ -552,10 +608,12 @@ void Inputs::close(const wire::Computation* job, wire::Computation& found) {
     input.set_hash(hash_of_input(file.bytes(), input.kept()));
     // As it was when the program opened it, so that an edit since then shows as a difference.
     const Version then = read == read_.end() ? now : read->second.version;
-    if (!then.looks_like(now)) input.set_hash(~input.hash());
+    if (read != read_.end()) note_rewriting(read->second, input);
+    if (!then.looks_like(now) && !input.is_private() && !is_private(name))
+      input.set_hash(~input.hash());
     input.set_size(then.size);
     input.set_modified_ns(then.modified_ns);
-    input.set_writable(read != read_.end() && read->second.writable);
+    input.set_writable(read != read_.end() && (read->second.writable || input.has_first_hash()));
     if (input.kept()) room -= std::min(room, now.size);
     if (is_kept == false) not_kept_.emplace(name, then);
   }

@@ -51,6 +51,8 @@ Version version_of(const std::string& name);
 /// Of all of an input's bytes if it is small enough to be kept, and otherwise of a sample.
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole);
 inline constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
+/// That, for a file that may or may not come to be kept. Throws Error.
+std::uint64_t hash_of_file(const std::string& path);
 
 bool is_input(const std::string& name, const wire::Computation& job);
 
@@ -82,7 +84,10 @@ class Inputs {
   /// `path` itself.
   const char* substitute(int folder, const char* path) const;
 
-  /// Null unless that gives a copy.
+  /// The same for open(). What the loop writes to a private copy would be lost.
+  const char* substitute(int folder, const char* path, int flags) const;
+
+  /// Null unless the job has a copy.
   const RealName* real_name(int folder, const char* path) const;
 
   /// Takes note of a file that has just been opened with `flags`. Gives false if it is an input
@@ -141,6 +146,7 @@ class Inputs {
   std::vector<std::string> sought_by_main();
   /// Those of the job's that main() has not come upon here.
   std::vector<std::string> missed_by_main(const wire::Computation& job);
+  /// Without those that it has opened for writing too, and has not been seen to read.
   std::vector<std::string> files_read();
 
   /// What is opened from now on is the runtime's business, unless a kernel or the loop opens it.
@@ -168,6 +174,8 @@ class Inputs {
   struct Read {
     Version version;
     bool writable = false;
+    bool has_been_read = false;               ///< Of a writable one, as is the next.
+    std::optional<std::uint64_t> first_hash;  ///< Only as the job is created.
   };
 
   struct Unread {
@@ -183,11 +191,15 @@ class Inputs {
   explicit Inputs(const std::string& kept_folder);
   std::string place_of(const std::string& name) const;
   void note_here(const std::string& name, const Version& version);
+  bool is_private(const std::string& name) const;
+  void note_writable(int descriptor, const std::string& name);
+  void note_rewriting(const Read& read, wire::Ingredient& input) const;
   void note_unreadable(const std::string& name, int error);
   void note_copy(int descriptor, const Copy& copy);
   void leave_copy(int descriptor);
   bool opened_late(const std::string& name, const Version& version, int flags);
 
+  const bool is_plain_;                      ///< The job has no copies yet.
   std::map<std::string, std::string> kept_;  ///< From the original's name to the copy's.
   std::map<std::string, Version> not_kept_;  ///< Filled by close(), and constant afterwards.
   std::atomic<bool> is_noting_ = true;
@@ -195,7 +207,8 @@ class Inputs {
   std::mutex mutex_;
   std::map<std::string, Read> read_;
   std::set<std::string> written_;
-  std::set<std::string> met_by_main_;  ///< Those that its own thread has read or asked for.
+  std::map<int, std::string> writable_;  ///< Of `read_`, by descriptor. It may have been closed.
+  std::set<std::string> met_by_main_;    ///< Those that its own thread has read or asked for.
   const FirstAnswers first_answers_;
   const std::map<std::string, RealName> real_names_;
   std::map<std::string, Answer> asked_by_main_;

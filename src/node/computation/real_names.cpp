@@ -22,7 +22,8 @@ void write_real_names(store::Disk& job, const wire::Computation& computation) {
     const std::string path = std::filesystem::canonical(input.name(), unknown);
     if (unknown) continue;
     const std::string link = std::filesystem::read_symlink(input.name(), unknown);
-    text += fmt::format("{} {}{}{}{}", link.size(), input.name(), '\0', path, '\0');
+    text += fmt::format("{} {:d} {}{}{}{}", link.size(), input.is_private(), input.name(), '\0',
+                        path, '\0');
   }
   if (!text.empty()) store::replace_file(job, computation.folder() + kFile, "new", text);
 }
@@ -32,8 +33,9 @@ std::map<std::string, RealName> read_real_names(const std::string& folder) {
   if (folder.empty()) return names;
   std::ifstream text(folder + kFile);
   RealName real;
-  for (std::string name; std::getline(text >> real.link_bytes >> std::ws, name, '\0') &&
-                         std::getline(text, real.path, '\0');)
+  for (std::string name;
+       std::getline(text >> real.link_bytes >> real.is_private >> std::ws, name, '\0') &&
+       std::getline(text, real.path, '\0');)
     names[name] = real;
   return names;
 }

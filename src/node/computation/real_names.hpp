@@ -13,6 +13,7 @@ namespace bellows::node {
 struct RealName {
   std::string path;            ///< As realpath() gave it.
   std::size_t link_bytes = 0;  ///< The length of its text, if the name itself was a link.
+  bool is_private = false;  ///< As the ingredient is. That is needed before the settings are read.
 };
 
 /// Once, as the job is created. Throws Error.
