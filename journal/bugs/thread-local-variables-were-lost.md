@@ -11,7 +11,7 @@ And if an address is among the rest, as in an allocatable array, nothing is copi
 For that, and for anything else that ties a program to the thread of `main()`, `create` and check mode run the probe on a new thread too. They refuse a program that gives other results there, or crashes.
 
 **Still open.** Such an address, with whatever was left out on its account, goes unnoticed if the program runs without it, and it first counts in a tile or a superstep that the probe does not reach. An example is a `thread_local` vector of sources that begin late.
-Until then it cannot be told from scratch that `main()` has used. To share the address would break that correct program, to refuse it would stop it, and to run its kernels in turns would leave it one core of each node.
+Until then it cannot be told from scratch that `main()` has used. To share the address would break that correct program, to refuse it would stop it, and to run its kernels in turns would leave it one core of each node. A sanitizer that is linked into the program has such addresses too, so nothing is copied there.
 
 **Test.** The last four in `tests/e2e/test_like_one_process.py`, of which the last is expected to fail.
 

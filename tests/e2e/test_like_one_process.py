@@ -30,11 +30,6 @@ def alone(command):
     return subprocess.check_output(command, text=True).split()[-1]
 
 
-def needs_the_probe():
-    if BIN.parent.name.endswith("san"):
-        pytest.skip("a sanitizer makes system calls, so the probe may have no results")
-
-
 def virtual_model():
     """model.h5 is a link to a file that names its sources from its own folder on."""
     Path("data").mkdir()
@@ -81,17 +76,14 @@ def test_a_cache_may_take_the_place_of_a_deck(job):
 
 def test_a_program_whose_copy_computes_otherwise_runs_in_place(job):
     """No file tells of it."""
-    needs_the_probe()
     job.run(2, homebody("place"))
     assert job.digest() == alone(homebody("place"))
 
 
 def test_a_program_that_a_node_would_compute_otherwise_is_refused(job):
-    needs_the_probe()
     assert "preflights" in job.refused("create", "--", *homebody("preflight"), nodes=1)
 
 
-@pytest.mark.sanitize
 @pytest.mark.parametrize("is_cleared_away", [False, True])
 def test_a_virtual_dataset_may_be_named_through_a_link(job, is_cleared_away):
     virtual_model()
@@ -125,7 +117,6 @@ def hdf5_deck(rate, name="deck.h5"):
     os.utime(name, (1, 1))
 
 
-@pytest.mark.sanitize
 @pytest.mark.parametrize("name", ["deck.h5", "linked.h5"])
 def test_a_deck_that_hdf5_opens_for_writing_too_is_kept(job, name):
     hdf5_deck(3, name)
@@ -150,7 +141,6 @@ def test_such_a_deck_is_refused_if_it_is_left_open(job):
     "first", [0, pytest.param(LATE, marks=still_open("a-deck-was-taken-for-an-output.md"))]
 )
 def test_a_deck_that_the_program_adds_to_may_not_be_edited(job, first):
-    needs_the_probe()
     expected = alone(homebody("signed", first))
     job.create(1, homebody("signed", first))
     Path("deck").write_text("4")
@@ -170,7 +160,6 @@ def test_kernels_and_the_loop_see_what_main_has_set_for_its_thread(job):
 
 
 def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job):
-    needs_the_probe()
     command = homebody("scratch", LATE)
     job.run(1, command, threads=3)
     assert job.digest() == alone(command)
@@ -178,7 +167,6 @@ def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job):
 
 @pytest.mark.parametrize("way", ["table", "allocated"])
 def test_what_cannot_be_handed_to_other_threads_is_refused(job, way):
-    needs_the_probe()
     assert "thread-local" in job.refused("create", "--", *homebody(way), nodes=1)
     env = {**os.environ, "BELLOWS_CHECK": "1"}
     checked = subprocess.run(homebody(way), env=env, capture_output=True, text=True)

@@ -18,6 +18,8 @@
 // that was opened late only when they are first asked for.
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" void* __tls_get_addr(const std::size_t* place);
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" [[gnu::weak]] void __tsan_init();
 
 namespace bellows::node {
 namespace {
@@ -67,7 +69,8 @@ void Bequest::take_stock() {
   const Work work = own_work();
   set_own_work(Work::kRuntime);  // As a new thread has it.
   pieces_.clear();
-  dl_iterate_phdr(visit, this);
+  // ThreadSanitizer keeps all that it knows of a thread among the program's own variables.
+  if (__tsan_init == nullptr) dl_iterate_phdr(visit, this);
   set_own_work(work);
   is_main = true;
 }
