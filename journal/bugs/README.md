@@ -209,6 +209,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Leavers stayed for as long as a recovery waited for the ledger](leavers-stayed-while-a-recovery-waited.md)
 - [Leavers took the last copy of a save](leavers-took-the-last-copy.md)
 - [Leavers waited for the end of a long iteration](leavers-waited-for-the-end-of-an-iteration.md)
+- [Two leavers were put out with the save just as a partition healed](leavers-were-put-out-as-a-partition-healed.md)
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
 - [Tile lists counted for nothing when a job was fitted onto fewer nodes](lists-counted-for-nothing.md)

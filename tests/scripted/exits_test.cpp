@@ -213,5 +213,25 @@ TEST_P(Exits, SoDoLeaversThatTheLedgerHasForgotten) {
   run_until([&] { return is_gone(pair[0]) && is_gone(pair[1]); });
 }
 
+// Half of the job is cut off for longer than a majority would wait. The first to answer makes one.
+TEST_P(Exits, LeaversAreNotPutOutAsAPartitionHeals) {
+  checks_last_copy_ = true;
+  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 10; };
+  begin(6);
+  run_for(0.13 * GetParam());
+  auto [pair, near] = holders_and_others(6);
+  const int first_back = near.back();
+  near.pop_back();
+  for (const int number : pair) node(number).demand_release(120);
+  run_until([&] { return events("release_requested").size() == 2; });
+  cut(near, {first_back}, 40);
+  for (const int number : pair) node(number).pause(42);
+  ++machine(first_back).ledger_cuts;
+  run_for(50);
+  --machine(first_back).ledger_cuts;
+  for (const int number : pair)
+    EXPECT_EQ(std::ranges::count(events("lost"), machine(number).name), 0);
+}
+
 }  // namespace
 }  // namespace bellows::sim

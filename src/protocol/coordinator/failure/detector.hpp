@@ -96,8 +96,9 @@ class Detector {
   Seconds resigns_at_ = kNever;
   Seconds unheard_since_ = kNever;  ///< Since then, verdicts have waited only for the save's sake.
   Seconds last_waited_at_ = -kNever;
-  Seconds stuck_since_ = kNever;  ///< Since then, a living node has kept the job from running.
-  bool is_anyone_kept_ = false;   ///< For that reason, in the last review.
+  Seconds outnumbered_at_ = -kNever;  ///< The same, with no majority.
+  Seconds stuck_since_ = kNever;      ///< Since then, a living node has kept the job from running.
+  bool is_anyone_kept_ = false;       ///< For that reason, in the last review.
 };
 
 }  // namespace bellows::protocol
