@@ -5,9 +5,10 @@ Under a memory limit the leavers stayed for 118 s, and the job then tried for ev
 
 **Cause.** A tile's size was worked out from the program's declarations, which do not say how long a list is.
 
-**Fix.** Nodes report the size of large lists with their tiles' costs, at least once a minute in a job of moderate size. Plans and estimates count them, and so does a node when it decides which saved copies go to its scratch disk.
-A layout notes the sizes that it was planned with, for the next coordinator. Both are new optional fields.
+**Fix.** Nodes report the size of their lists with their tiles' costs, and ask to do so again whenever it has changed by a sixteenth. Plans and estimates count them, and so does a node when it decides which saved copies go to its scratch disk.
+A layout notes the sizes that it was planned with, for the next coordinator. These are new optional fields.
+A tester of the first fix found that it missed many small lists, and went by sizes that were up to a minute old. Both are mended.
 
 A job that has yet to compute, as when it is resumed with a new ledger, does not know the sizes. So do not resume it on fewer nodes than can hold its lists.
 
-**Test.** `test_a_drain_counts_what_is_in_lists` in `tests/e2e/test_failing_saves.py`.
+**Test.** `test_a_drain_counts_what_is_in_lists` and the test after it, in `tests/e2e/test_failing_saves.py`.

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import Workload, bring_to_an_end, program, put_end_near
+from harness import Workload, bring_to_an_end, program, put_end_near, wait_until
 
 FRAIL = Workload("frail --size 384 --steps {steps}")
 TILE = "64,64"
@@ -110,18 +110,35 @@ def test_survivors_that_cannot_hold_the_save_write_it_out_and_suspend(job, tmp_p
     assert job.digest() == reference(command, tile=TILE)
 
 
-@pytest.mark.parametrize("leavers", [1, 3])
-def test_a_drain_counts_what_is_in_lists(job, tmp_path, leavers):
-    """128 MiB fit on three nodes of 150 MiB, and not on one."""
-    job.create(4, program("hoarder"), checkpoint_every=0)
+def hoard(job, tmp_path, *sizes):
+    """128 MiB fit on three of these nodes, and not on one."""
+    job.create(4, program("hoarder", *sizes), checkpoint_every=0)
     job.ledger()
     for name in "abcd":
         job.node(name, memory="150M", scratch=tmp_path)
     job.events.wait("saved", step=lambda step: step > 1)
-    job.command("release", any=leavers)
-    if leavers == 1:
-        assert job.events.wait("resize_begin", to=3)["bytes"] >= 16 << 20
-        job.events.wait("released")
-    else:
-        job.events.wait("suspended")
+
+
+def test_a_drain_counts_what_is_in_lists(job, tmp_path):
+    hoard(job, tmp_path, 32, 4096)
+    job.command("release", any=1)
+    assert job.events.wait("resize_begin", to=3)["bytes"] >= 16 << 20
+    job.events.wait("released")
+    assert not job.events.all("rollback")
+
+
+@pytest.mark.parametrize(
+    "sizes, fits",
+    [((32, 4096), False), ((2048, 63), False), ((32, 0, 4096), False), ((32, 4096, 1), True)],
+    ids=["large", "many", "grown", "emptied"],
+)
+def test_a_job_suspends_only_if_its_lists_do_not_fit_on_what_remains(job, tmp_path, sizes, fits):
+    hoard(job, tmp_path, *sizes)
+    if len(sizes) > 2:
+        job.events.wait("step", step=700)
+    job.command("release", any=3)
+    outcome = wait_until(
+        lambda: job.events.all("suspended") or job.events.all("resize_commit"), "an outcome"
+    )
+    assert outcome[0]["event"] == ("resize_commit" if fits else "suspended")
     assert not job.events.all("rollback")

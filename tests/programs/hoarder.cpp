@@ -1,19 +1,24 @@
-// Nearly all of its state is in lists: 32 tiles, each with one of 4 MiB. It never ends.
+// hoarder TILES KIB [LATER_KIB]: nearly all of its state is in lists, with so many KiB on each
+// tile. From superstep 500 on they have the later size. It never ends.
 
 #include <bellows/bellows.hpp>
 #include <chrono>
+#include <string>
 #include <thread>
 
-int main() {
-  constexpr std::size_t kItems = std::size_t{1} << 19;
-  bellows::Program program({.extent = {8, 32}});
+int main(int argc, char** argv) {
+  const bellows::Index tiles = std::stol(argv[1]);
+  const std::size_t first = std::stoul(argv[2]) << 10;
+  const std::size_t later = std::stoul(argv[argc - 1]) << 10;
+  bellows::Program program({.extent = {8, tiles}});
   program.tiles({.least = {8, 1, 0}, .most = {0, 1, 0}});
   const auto u = program.field<double>("u");
-  const auto particles = program.tile_list<double>("particles");
-  program.start([=](auto& tile) { tile.write(particles).resize(kItems); });
+  const auto particles = program.tile_list<char>("particles");
+  program.start([=](auto& tile) { tile.write(particles).resize(first); });
   const auto push = program.phase("push").updates(u, particles).kernel([=](auto& tile) {
-    tile.write(particles)[tile.step() % kItems] += 1;
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    if (tile.step() == 500) tile.write(particles).resize(later);
+    // Even supersteps, since uneven ones would have the job look at its tiles anyway.
+    std::this_thread::sleep_for(std::chrono::microseconds(40'000 / tiles));
   });
   program.loop([=](auto& loop) { return loop.run(push).step() > 0; });
   return program.run();

@@ -75,6 +75,7 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
     sum.set_layout_known(std::min(sum.layout_known(), part->layout_known()));
     sum.set_arrears(std::min(sum.arrears(), part->arrears()));
     combine(*sum.mutable_save(), part->save());
+    sum.set_lists_have_changed(sum.lists_have_changed() || part->lists_have_changed());
     sum.set_lacks_room(sum.lacks_room() || part->lacks_room());
     if (part->flaw().save() > sum.flaw().save()) *sum.mutable_flaw() = part->flaw();
     sum.set_bulk_bytes_per_s(sum.bulk_bytes_per_s() + part->bulk_bytes_per_s());

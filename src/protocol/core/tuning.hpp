@@ -417,8 +417,11 @@ inline constexpr double kScrubShare = 0.01;
 
 /// In nodes. A census brings every tile's cost to one node, so a larger job takes them less often.
 inline constexpr double kLargeJob = 256;
-/// A tile's lists are counted in whole units of this. Less fits in the slack of any plan.
-inline constexpr std::uint64_t kListUnitBytes = 64 << 10;
+/// A tile's lists are counted in whole units of this.
+inline constexpr std::uint64_t kListUnitBytes = 256;
+/// Less than this in all of a node's lists, or as a change in them, fits in the slack of any plan.
+inline constexpr std::uint64_t kTrivialListBytes = 64 << 10;
+inline constexpr Seconds kListsWeighedEvery = 0.2;
 /// How long a new coordinator's first plan waits for its census.
 inline constexpr Seconds kCensusPatience = 0.3;
 /// Of a link's nominal rate, or of its best half second: what it keeps up.

@@ -9,6 +9,14 @@
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+bool is_far_from(std::uint64_t bytes, std::uint64_t known) {
+  return std::max(bytes, known) - std::min(bytes, known) >=
+         std::max(tuning::kTrivialListBytes, known / 16);
+}
+
+}  // namespace
 
 Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
            Specimens::Kept& specimen)
@@ -55,6 +63,7 @@ std::optional<wire::Tally> Work::advance() {
   if (allowance_.restraint() > Restraint::kFewAtOnce && !is_computing()) move_bytes();
   outbox_.flush();
   if (share_.can_close()) share_.close();
+  if (context_.now() > lists_weighed_at_ + tuning::kListsWeighedEvery) weigh_lists();
   report_costs();
   report_idleness();
   return tally();
@@ -223,7 +232,9 @@ void Work::reserve_memory() {
   for (const TileId tile : duties_.owned) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
-  replicas_.for_each([&](const Replica& replica) { live += replicas_.list_bytes(replica.id); });
+  std::uint64_t lists = 0;
+  replicas_.for_each([&](const Replica& replica) { lists += replicas_.list_bytes(replica.id); });
+  if (lists >= tuning::kTrivialListBytes) live += lists;
   const auto for_audits = specimens_.claim_memory(live);
   const auto needed =
       std::max({memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits,
@@ -364,6 +375,17 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
 
 // ---- Reporting.
 
+/// They grow and shrink without any plan.
+void Work::weigh_lists() {
+  lists_weighed_at_ = context_.now();
+  std::uint64_t bytes = 0;
+  for (const TileId tile : duties_.owned) bytes += replicas_.list_bytes(tile);
+  if (bytes < tuning::kTrivialListBytes) bytes = 0;
+  if (!is_far_from(bytes, list_bytes_)) return;
+  list_bytes_ = bytes;
+  reserve_memory();
+}
+
 void Work::report_costs() {
   if (context_.report().has_costs() &&
       context_.now() > costs_reported_at_ + tuning::kReportDelivery)
@@ -377,16 +399,16 @@ void Work::report_costs() {
   if (!share_.tally() && !std::ranges::all_of(duties_.owned, is_measured)) return;
   census_ = context_.order().census();
   costs_reported_at_ = context_.now();
+  weigh_lists();
+  reported_list_bytes_ = list_bytes_;
   wire::Costs costs;
   costs.set_census(census_);
   for (const TileId tile : duties_.owned) {
     if (!is_measured(tile)) continue;
     costs.add_tiles(tile);
     costs.add_seconds(static_cast<float>(replicas_.find(tile)->cost));
-    costs.add_list_units(replicas_.list_bytes(tile) / tuning::kListUnitBytes);
+    if (list_bytes_ > 0) costs.add_list_units(replicas_.list_bytes(tile) / tuning::kListUnitBytes);
   }
-  if (std::ranges::none_of(costs.list_units(), std::identity())) costs.clear_list_units();
-  if (!costs.list_units().empty()) reserve_memory();  // Lists grow without any plan.
   *context_.edit_report().mutable_costs() = std::move(costs);
 }
 
@@ -409,6 +431,7 @@ std::optional<wire::Tally> Work::tally() {
   if (told_ && !differs(tally, *told_)) return std::nullopt;
   told_ = tally;
   if (share_.tally()) *tally.mutable_step() = *share_.tally();
+  tally.set_lists_have_changed(list_bytes_ != reported_list_bytes_);
   if (const double rate = receiver_.meter().bytes_per_s(); rate > 0) {
     tally.set_bulk_bytes_per_s(rate);
     tally.set_bulk_samples(1);

@@ -79,6 +79,7 @@ class Work : private Replicas::Rules {
   void route(std::vector<grid::Face> faces, bool as_owner);
   void deliver(const grid::Face& face);
 
+  void weigh_lists();
   void report_costs();
   void report_idleness();
   std::optional<wire::Tally> tally();
@@ -113,6 +114,9 @@ class Work : private Replicas::Rules {
   bool is_rechecking_ = false;
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
+  std::uint64_t list_bytes_ = 0;  ///< Of owned tiles, unless it is trivial.
+  std::uint64_t reported_list_bytes_ = 0;
+  Seconds lists_weighed_at_ = -kNever;
   std::optional<wire::Tally> told_;
 };
 

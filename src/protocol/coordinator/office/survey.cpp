@@ -123,7 +123,9 @@ void Survey::step_ended(const wire::StepTally& tally) {
   const double spacing = std::max(1.0, layout->nodes_size() / tuning::kLargeJob);
   const auto steps = static_cast<double>(tally.step()) - static_cast<double>(census_step_);
   const bool is_stale = age > 60 * spacing || (looks_uneven && age > 2 && steps >= 4 * spacing);
-  if (layout->number() != census_layout_ || is_stale) take_census();
+  const bool lists_have_changed = office_.total != nullptr && office_.total->lists_have_changed();
+  if (layout->number() != census_layout_ || is_stale || (lists_have_changed && age > spacing))
+    take_census();
 }
 
 void Survey::take_census() {
