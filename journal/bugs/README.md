@@ -27,6 +27,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
+- [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
@@ -136,7 +137,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
 - [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
 - [A recovery waited for a node that was lost long before](an-old-loss-holds-up-a-later-recovery.md)
-- [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [Leavers were late because another checkpoint kept the save off the disk](another-checkpoint-kept-the-save-off-the-disk.md)
 - [After an upgrade of Bellows, neither version could resume a job](another-version-spoilt-the-job.md)
 - [Audits took a node with large tiles over its memory](audits-took-nodes-over-their-memory.md)

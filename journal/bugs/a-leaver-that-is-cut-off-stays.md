@@ -10,4 +10,4 @@ when the network was mended. Each logged that it stayed because the node with th
 **Still open.** It stays if JOB is out of its reach too, or full, or while the job waits for its copies, or if it was the coordinator and the ledger is away. To such a leaver, a job that needs its copies looks the same as one that does not.
 So either it is late or saved work can be lost, and the work comes first. If the scheduler kills it, the job at worst goes back to its last checkpoint.
 
-**Test.** `Exits.LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem` and `test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history`. `OpenBugs.ALeaverThatCanLearnNothingGoesOnTime` is expected to fail.
+**Test.** `Exits.LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem`, `test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history` and `..._go_on_time`. `OpenBugs.ALeaverThatCanLearnNothingGoesOnTime` is expected to fail.

@@ -70,3 +70,12 @@ def test_sigterm_finds_a_node_ready_at_once(job):
             node.terminate()
         if node.returncode == -signal.SIGTERM:
             pytest.fail("the signal killed it")
+
+
+def test_leavers_that_are_cut_off_with_both_copies_go_on_time(job):
+    job.start(5, *OFTEN, "--release-within", 20)
+    names = job.layout()["holders"][0]
+    job.faults.partition(names, from_core=True)
+    for name in names:
+        job.sigterm(name)
+    expect_exits(job, names, 25)

@@ -147,7 +147,7 @@ TEST_P(Exits, ALeaverThatReachesNothingStaysIfItsPartnerHasDiedSince) {
   begin_checked(3);
   run_for(3);
   const Step saved = last_step_of("saved");
-  fill_disk(2 * kWithin);
+  if (GetParam() % 2 == 0) fill_disk(2 * kWithin);
   take_ledger_away(2 * kWithin);
   cut({2}, {0, 1}, 2 * kWithin);
   node(2).demand_release(kWithin);

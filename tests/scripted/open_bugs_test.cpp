@@ -31,6 +31,20 @@ TEST_P(OpenBugs, ALongPartitionCostsNoSave) {
   require(cluster().record().restore().source() == wire::Restore::MEMORY, "it cost the save");
 }
 
+TEST_P(OpenBugs, NoRollbackGoesBehindACheckpoint) {
+  expect_to_fail("an-old-save-beat-a-newer-checkpoint.md", "behind a checkpoint");
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(100); };
+  begin(3);
+  run_for(20);
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  node(1).crash();
+  run_until_event("rollback");
+  require(cluster().record().restore().cursor().step() > 20, "it went behind a checkpoint");
+}
+
 // ---- Releases.
 
 // Its seed needs 110 s. To stand still from the first would be in time.

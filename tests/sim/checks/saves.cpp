@@ -71,6 +71,7 @@ class SaveCheck : public Watcher {
         departed_.insert(process);
     }
     if (kind == "saved") on_saved(event.step());
+    if (kind == "saved") saved_at_ = event.t();
     // A successor may collect a save's event only after it has logged a later loss.
     if (takes_a_copy(event)) copy_taken_at_ = event.t();
     if (kind == "saved" && event.t() < copy_taken_at_) is_save_untouched_ = false;
@@ -155,8 +156,8 @@ class SaveCheck : public Watcher {
     const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step()) ||
                               (is_said_to_overflow_ && may_overflow) || is_exposed_;
     is_said_to_overflow_ = false;
-    // A checkpoint that is further on loses nothing either.
-    const bool is_further = saved_ && event.step() > *saved_;
+    // A checkpoint that is minutes further on is better than memory.
+    const bool is_further = saved_ && event.step() > *saved_ && event.t() > saved_at_ + 180;
     if (saved_ && one_loss_at_most() && !(survived && is_that_save) && !is_further) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
                     *saved_, losses_.size(), event.step(), event.source());
@@ -169,6 +170,7 @@ class SaveCheck : public Watcher {
   std::optional<Step> on_disk_;
   bool is_save_untouched_ = false;
   bool is_exposed_ = false;  ///< Since that save was reported.
+  Seconds saved_at_ = 0;
   Seconds copy_taken_at_ = 0;
   bool is_said_to_overflow_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.

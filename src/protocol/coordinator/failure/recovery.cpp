@@ -327,7 +327,8 @@ bool Recovery::is_outdone_by_disk(Step save) const {
   if (order.checkpoint_step() <= save || has_read_failed_ || has_open_dispute(record)) return false;
   const auto keeps_it = [&](const wire::Member& member) {
     const Step kept = office_.report_of(member.info().id()).inventory().kept_step();
-    return kept > 0 && kept <= save;
+    // One that was at work may only not have heard yet that the save was kept.
+    return (kept > 0 && kept <= save) || takes_part(record.layout(), member.info().id());
   };
   const Seconds work = static_cast<double>(order.checkpoint_step() - save) * order.step_s();
   return work > tuning::kMostAtRisk || std::ranges::none_of(record.members(), keeps_it);
