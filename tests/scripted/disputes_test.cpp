@@ -75,6 +75,18 @@ class Dispute : public Script {
     run_until([&] { return std::ranges::any_of(warnings(), is_the_stop); });
   }
 
+  /// All its tiles have computed when it is asked for, and there is no time for another superstep.
+  void release_node_2_with_nothing_to_compare() {
+    machine(0).next_kernel_delay = 30;
+    run_for(100);
+    const Seconds asked_at = cluster().now();
+    node(2).demand_release(120);
+    run_until([&] { return machine(2).process == nullptr; });
+    EXPECT_LT(cluster().now() - asked_at, 120);
+    std::ranges::fill(cluster().scenario().kernel_s, 0.01);
+    cluster().scenario().workload.end_soon();
+  }
+
   void run_until_settled() {
     run_until([&] { return !warnings().empty() && warnings().back().starts_with("settled"); });
   }
@@ -120,20 +132,21 @@ class Dispute : public Script {
 
   /// Once `throws_` is set, every kernel throws until the job halts. Node 1 errs as ever. The first
   /// node to throw is put out, and `is_wrong_node_first_` says whether that is node 1.
-  void begin_with_a_fault_to_come() {
+  void begin_with_a_fault_to_come(Seconds at_rest_s = 20) {
     adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(2); };
     prepare_ = [this] {
       for (const int number : {0, 1, 2}) {
         machine(number).errs = [=, this] {
           const bool is_its_turn = (number == 1) == is_wrong_node_first_ || !events("lost").empty();
-          if (throws_ && is_its_turn && !cluster().record().has_halt())
+          if (throws_ && is_its_turn && !cluster().record().has_halt() &&
+              (number != 1 || throws_on_node_1_-- > 0))
             throw Error("the flow has blown up");
           return number == 1 && errors_ > 0;
         };
       }
     };
     begin(3);
-    run_for(20);
+    run_for(at_rest_s);
   }
 
   Names deposits() { return cluster().job_disk().list("audits"); }
@@ -238,6 +251,7 @@ class Dispute : public Script {
   int errors_ = 0;
   bool throws_ = false;
   bool is_wrong_node_first_ = false;
+  int throws_on_node_1_ = kAlways;
   std::function<bool()> see_;
   std::optional<Relapse> relapse_;
   bool should_finish_ = true;
@@ -252,6 +266,30 @@ TEST_P(Dispute, AWrongLeaverIsCaughtThoughItsDrainTakesTheShortcut) {
   run_until([&] { return !cluster().record().disputes().empty() || !events("released").empty(); });
   EXPECT_THAT(events("released"), IsEmpty());
   should_finish_ = false;
+}
+
+TEST_P(Dispute, AWrongLeaverIsCaughtThoughItsTilesHaveNothingLeftToCompare) {
+  make_kernels_long(4.2);
+  begin_with(2, 3, 0, 1);
+  errors_ = kAlways;
+  release_node_2_with_nothing_to_compare();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n2"));
+}
+
+TEST_P(Dispute, SoIsOneThatWasWrongFromTheStart) {
+  make_kernels_long(4.2);
+  errors_ = kAlways;
+  begin_with(2, 3, 0, 1);
+  release_node_2_with_nothing_to_compare();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n2"));
+}
+
+TEST_P(Dispute, ASoundLeaverWithNothingLeftToCompareGoesOnTime) {
+  make_kernels_long(4.2);
+  begin_with(2, 3, 0, 1);
+  release_node_2_with_nothing_to_compare();
+  EXPECT_THAT(events("released"), ElementsAre("n2"));
+  EXPECT_THAT(events("rollback"), IsEmpty());
 }
 
 TEST_P(Dispute, AWrongNodeIsCaughtThoughNoTileMoves) {
@@ -459,10 +497,42 @@ TEST_P(Dispute, AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught) {
   require(wire::is_in_doubt(run_until_stopped()), "the job's save is not in doubt");
 }
 
+TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtBeforeItIsPutOutForOneKernelThatThrows) {
+  is_wrong_node_first_ = true;
+  throws_on_node_1_ = 1;
+  begin_with_a_fault_to_come();
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  throws_ = true;
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, AWrongNodeIsCaughtByAHaltBeforeTheFirstAudit) {
+  errors_ = kAlways;
+  is_wrong_node_first_ = GetParam() % 2 == 0;
+  begin_with_a_fault_to_come(0);
+  throws_ = true;
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtByAHaltNearADeadline) {
+  begin_with_a_fault_to_come();
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  throws_ = true;
+  run_until([&] { return cluster().record().has_halt(); });
+  const Seconds notice = 6 + 4 * GetParam();
+  EXPECT_LT(release_all(notice), notice);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
 TEST_P(Dispute, ASoundJobThatAFaultHaltsIsNotInDoubt) {
   begin_with_a_fault_to_come();
   throws_ = true;
   EXPECT_FALSE(wire::is_in_doubt(run_until_stopped()));
+  EXPECT_THAT(deposits(), IsEmpty());
   should_finish_ = false;
 }
 
@@ -822,18 +892,6 @@ TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits)
   lose_all_nodes_and_the_ledger();
   for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
-}
-
-// All its tiles have computed when it is asked for, and there is no time for another superstep.
-TEST_P(AuditsExpectedToFail, AWrongLeaverIsCaughtThoughItsTilesHaveNothingLeftToCompare) {
-  make_kernels_long(4.2);
-  begin_with(2, 3, 0, 1);
-  errors_ = kAlways;
-  machine(0).next_kernel_delay = 30;
-  run_for(100);
-  node(2).demand_release(120);
-  run_until_event("released");
-  std::ranges::fill(cluster().scenario().kernel_s, 0.01);
 }
 
 }  // namespace

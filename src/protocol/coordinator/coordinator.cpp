@@ -283,7 +283,7 @@ void Coordinator::review() {
   reviewed_at_ = context_.now();
   trials_.review();
   detector_.review();
-  recovery_.review();
+  recovery_.review([this](Seconds by) { return disputes_.ask_leave_to_halt(by); });
   if (may_change_record()) triage_.review();
   if (may_change_record() && office_.is_running()) review_disk_work();
   if (may_change_record() && office_.is_stranded()) write_save_while_stranded();

@@ -240,10 +240,12 @@ inline constexpr std::uint64_t kSpecimenBlockBytes = 1 << 20;
 inline constexpr std::size_t kFewDebts = 32;
 /// A suspension waits so long for its audit, and then leaves that to the resume.
 inline constexpr Seconds kSuspensionAwaitsAudit = 10;
-/// A halt waits so long for a node to compute its own specimen again, if no deadline is that near.
-inline constexpr Seconds kHaltAwaitsRecheck = 2;
-inline constexpr Seconds kTooNearForRecheck = 20;
-/// The end of a job waits for no audit this close to a deadline: just before the last resort.
+/// What a node's check of itself is given beyond twice its kernel's time.
+inline constexpr Seconds kSelfCheckSlack = 2;
+/// From when a halt's save is on disk until it leaves the deposits to the resume. If its
+/// coordinator is lost meanwhile, the next writes that save again.
+inline constexpr Seconds kHaltAwaitsAudit = 3;
+/// No node waits for an audit this close to a deadline: just before the last resort.
 inline constexpr Seconds kLastCallForAudits = 3 * kExitMargin;
 /// Of the time that a release may take: with less left, no save or checkpoint waits for an audit.
 inline constexpr double kTimeLeftForAudits = 0.75;

@@ -42,7 +42,6 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
 
 std::optional<wire::Tally> Work::advance() {
   follow_record_and_order();
-  if (is_rechecking_ && !context_.record().has_restore()) take_stock();
   feeds_.advance(link_rate(context_, receiver_));
   if (shadows_.has_an_old_tile_gone()) {
     shadows_.update_plan();
@@ -54,7 +53,7 @@ std::optional<wire::Tally> Work::advance() {
   scrubber_.advance();
   witness_.advance();
   restore_.advance();
-  specimens_.advance();
+  specimens_.advance(is_checking_itself());
   if (specimens_.shed()) make_room();
   make_room_to_judge();
   judge_.advance();
@@ -64,6 +63,8 @@ std::optional<wire::Tally> Work::advance() {
   outbox_.flush();
   if (share_.can_close()) share_.close();
   if (context_.now() > lists_weighed_at_ + tuning::kListsWeighedEvery) weigh_lists();
+  check_self();
+  if (owes_inventory_ && !context_.record().has_restore()) take_stock();
   report_costs();
   report_idleness();
   return tally();
@@ -151,25 +152,10 @@ void Work::take_stock() {
   const NodeId self = context_.self();
   const bool counts = context_.view().is_working(self) || context_.record().coordinator() == self;
   if (!counts || context_.report().has_inventory()) return;
-  is_rechecking_ = holds_up_a_halt();
-  if (is_rechecking_) return;
+  owes_inventory_ = is_checking_itself();
+  if (owes_inventory_) return;
   auto& inventory = *context_.edit_report().mutable_inventory() = copies_.inventory();
   inventory.set_arrears(context_.arrears().edition());
-}
-
-/// A halt leaves no superstep for a last audit, and a node that has turned wrong may be its very
-/// cause. The save goes to disk first, since a kernel may crash.
-bool Work::holds_up_a_halt() {
-  const auto& record = context_.record();
-  const Cargo* const own = specimens_.quick_one();
-  if (!record.has_halt() || wire::is_in_doubt(record.halt().why()) || own == nullptr) return false;
-  const Step saved = std::max(context_.order().saved_step(), copies_.inventory().kept_step());
-  const auto is_soon_due = [&](const wire::Member& member) {
-    return member.has_deadline() &&
-           member.deadline() < context_.job_time() + tuning::kTooNearForRecheck;
-  };
-  return context_.order().checkpoint_step() >= saved &&
-         std::ranges::none_of(record.members(), is_soon_due) && !judge_.recheck(*own);
 }
 
 void Work::restore() {
@@ -313,10 +299,15 @@ void Work::threw(TileId tile, const Run& run, const std::string& error) {
   const Step step = run.cursor->step() + 1;
   // A shadow that is at odds with itself may only be on a faulty newcomer, which has done no harm.
   if (run.as_owner || (grid::is_slip(error) && !grid::is_impurity(error)))
-    return context_.report_fault(error, step, tile);
+    return failed(tile, step, error);
   const auto what = fmt::format("a shadow failed ({})", error);
   context_.view().is_working(context_.self()) ? shadows_.diverged(tile, what)
                                               : context_.report_fault(what, step, tile);
+}
+
+void Work::failed(TileId tile, Step step, const std::string& error) {
+  has_thrown_ = has_thrown_ || !grid::is_slip(error);
+  context_.report_fault(error, step, tile);
 }
 
 /// Only owners' faces reach owners, so nothing that is unchecked can touch the answer.
@@ -373,6 +364,40 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
   outbox_.receive(from, inputs);
 }
 
+// ---- In place of an audit.
+
+/// The save goes to disk first, since a kernel may crash.
+bool Work::is_ready_to_halt() const {
+  const auto& record = context_.record();
+  if (!record.has_halt() || record.has_restore() || wire::is_in_doubt(record.halt().why()))
+    return false;
+  return context_.order().checkpoint_step() >=
+         std::max(context_.order().saved_step(), copies_.inventory().kept_step());
+}
+
+/// What this node has computed wrongly may be the very cause of a halt, or of a kernel's throwing.
+/// A leaver's own superstep goes first.
+bool Work::may_go_unjudged() const {
+  return is_ready_to_halt() || has_thrown_ ||
+         (specimens_.leaves_unchecked() && (self_check_ || !is_computing()));
+}
+
+void Work::check_self() {
+  if (!may_go_unjudged()) {
+    self_check_.reset();
+  } else if (!self_check_) {
+    self_check_.emplace(context_, receiver_, specimens_);
+    context_.again();
+  }
+  const auto state = self_check_ ? self_check_->advance() : wire::Report::NOT_RECHECKED;
+  if (context_.report().self_check() != state) context_.edit_report().set_self_check(state);
+}
+
+bool Work::is_checking_itself() const {
+  return self_check_ ? context_.report().self_check() == wire::Report::UNDER_WAY
+                     : may_go_unjudged();
+}
+
 // ---- Reporting.
 
 /// They grow and shrink without any plan.
@@ -416,7 +441,7 @@ void Work::report_idleness() {
   const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
                        context_.is_stepping() && duties_.owned.empty() && replicas_.size() == 0 &&
                        shadows_.size() == 0 && !saves_.is_writing_a_part() &&
-                       !specimens_.wait_for_removal() && outbox_.confirm_halos();
+                       !specimens_.wait_for_removal() && !is_checking_itself() && outbox_.confirm_halos();
   const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
   const auto& report = context_.report();
   if (report.idle() == is_idle && report.drained_of() == drained_of) return;

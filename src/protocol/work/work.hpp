@@ -10,6 +10,7 @@
 #include "protocol/work/agenda.hpp"
 #include "protocol/work/allowance.hpp"
 #include "protocol/work/audit/judge.hpp"
+#include "protocol/work/audit/self_check.hpp"
 #include "protocol/work/audit/specimens.hpp"
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"
@@ -53,16 +54,17 @@ class Work : private Replicas::Rules {
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
-  void failed(TileId tile, Step step, const std::string& error) override {
-    context_.report_fault(error, step, tile);
-  }
+  void failed(TileId tile, Step step, const std::string& error) override;
 
   void follow_record_and_order();
   void follow_plan();
   bool is_at_rest() const;
   void lend_tiles();
   void take_stock();
-  bool holds_up_a_halt();
+  bool is_ready_to_halt() const;
+  bool may_go_unjudged() const;
+  void check_self();
+  bool is_checking_itself() const;
   void restore();
   void start_step();
   void set_layout(std::shared_ptr<const wire::Layout> layout);
@@ -99,6 +101,7 @@ class Work : private Replicas::Rules {
   Restore restore_{context_, copies_};
   Specimens specimens_;
   Judge judge_{context_, receiver_};
+  std::optional<SelfCheck> self_check_;
   Sender sender_;
   Share share_;
   Duties duties_;
@@ -111,7 +114,8 @@ class Work : private Replicas::Rules {
   std::uint64_t reserved_bytes_ = 0;
   Seconds make_room_at_ = 0;  ///< Never, while it is being made.
   std::string spill_error_;
-  bool is_rechecking_ = false;
+  bool owes_inventory_ = false;
+  bool has_thrown_ = false;  ///< One of its own tiles' kernels.
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
   std::uint64_t list_bytes_ = 0;  ///< Of owned tiles, unless it is trivial.

@@ -20,7 +20,10 @@ std::uint32_t choose_offset(std::uint32_t nodes, std::uint32_t round) {
 
 void Auditor::review() {
   longest_s_ = std::max(longest_s_, office_.tempo.busiest_s());
-  if (last_ && (!office_.is_ending() || last_->era != office_.draft().era())) last_.reset();
+  if (last_ && (!office_.is_ending() || last_->era != office_.draft().era())) {
+    last_.reset();
+    debts_.forget_judged_members();
+  }
   office_.is_ending() ? review_last() : review_routine();
 }
 
@@ -161,24 +164,60 @@ bool Auditor::is_last_call(bool by_last_deadline) const {
   });
 }
 
+// ---- A halt, and debts.
+
+/// The nodes have checked themselves, so their specimens are on disk. What is not judged now stays
+/// owed, but the user may take the save for a good one, or amend the job.
+bool Auditor::ask_leave_to_halt(Seconds by) {
+  if (judges_of_debts().empty() || is_last_call(false) || office_.context.due(by)) return true;
+  if (std::exchange(halts_in_, office_.draft().era()) != office_.draft().era()) {
+    debts_.forget_judged_members();
+    debts_.forget_tries();
+    debts_.look_again();
+  }
+  return (debts_.has_looked() || is_open(Kind::kDebts)) && !pay_debts(1, false) &&
+         debts_.has_looked();
+}
+
+/// In a halt, some nodes may be unable to run a kernel.
+std::vector<NodeId> Auditor::judges_of_debts() const {
+  std::vector<NodeId> judges;
+  if (office_.draft().has_halt()) {
+    for (const auto& member : office_.draft().members()) {
+      if (office_.report_of(member.info().id()).self_check() == wire::Report::RECHECKED)
+        judges.push_back(member.info().id());
+    }
+  } else if (const auto layout = office_.context.layout(office_.order().cursor().layout())) {
+    judges.assign(layout->nodes().begin(), layout->nodes().end());
+  }
+  return judges;
+}
+
 /// Has deposited specimens judged, each so many times at most. Returns whether that is under way.
 bool Auditor::pay_debts(int tries, bool frees_tiles) {
   if (is_open(Kind::kDebts)) {
     const auto opinions = collect();
     if (!opinions) return true;
-    for (const auto& [judge, comparison] : *opinions) debts_.note_judged(comparison.owner());
+    for (const auto& [judge, comparison] : *opinions) {
+      debts_.note_judged(comparison.owner());
+      // That compares the judge with another machine too, and there may be no second judge.
+      if (office_.draft().has_halt()) debts_.note_judged(judge);
+    }
     if (opinions->size() < round_.judges.size()) {
       debts_.look_again();  // Its owner may have replaced it since it was listed.
       next_debts_at_ = office_.context.after(tuning::kRetry);
     }
   }
-  const auto layout = office_.context.layout(office_.order().cursor().layout());
-  if (!layout || !debts_.has_any_to_try(tries)) return false;
+  if (!debts_.has_any_to_try(tries)) return false;
+  const auto judges = judges_of_debts();
+  if (judges.empty()) return false;
   if (!office_.context.has_passed(next_debts_at_)) return true;
   wire::Audit audit;
   audit.set_frees_tiles(frees_tiles);
-  debts_.assign(*layout, tries, audit);
-  if (!audit.debts().empty()) open(Kind::kDebts, std::move(audit));
+  debts_.assign(judges, tries, audit);
+  // A halt does not wait for a judge to become able.
+  if (audit.debts().empty()) return !office_.draft().has_halt();
+  open(Kind::kDebts, std::move(audit));
   return true;
 }
 
@@ -209,15 +248,16 @@ bool Auditor::is_open(Kind kind) const {
 }
 
 void Auditor::open(Kind kind, wire::Audit audit) {
-  const auto layout = office_.context.layout(office_.order().cursor().layout());
-  BELLOWS_CHECK(layout != nullptr);
+  const std::uint64_t in_force = office_.order().cursor().layout();
+  const auto layout = office_.context.layout(in_force);
+  BELLOWS_CHECK(layout != nullptr || kind == Kind::kDebts);
   audit.set_id(office_.next_id());
-  audit.set_offset(choose_offset(layout->nodes_size(), rounds_++));
+  if (layout) audit.set_offset(choose_offset(layout->nodes_size(), rounds_++));
   audit.set_is_thorough(kind != Kind::kRoutine);
-  round_ = {kind, audit.id(), layout->number(), office_.context.now()};
+  round_ = {kind, audit.id(), in_force, office_.context.now()};
   round_.judges.assign(audit.judges().begin(), audit.judges().end());
   for (const auto& debt : audit.debts()) round_.judges.push_back(debt.judge());
-  if (layout->nodes_size() > 1 && kind != Kind::kDebts)
+  if (kind != Kind::kDebts && layout->nodes_size() > 1)
     round_.judges.insert(round_.judges.end(), layout->nodes().begin(), layout->nodes().end());
   *office_.edit_order().mutable_audit() = std::move(audit);
 }

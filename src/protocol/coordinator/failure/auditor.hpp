@@ -35,6 +35,7 @@ class Auditor {
   /// To be called until it is given.
   Leave ask_leave_to_finish();
   bool ask_leave_to_suspend();
+  bool ask_leave_to_halt(Seconds by);
 
   /// To be called until it gives the opinions. The tile's owner is also judged by `judges`.
   std::optional<Opinions> inquire(const wire::Comparison& disputed,
@@ -68,6 +69,7 @@ class Auditor {
   bool has_suspension_waited() const;
   bool is_last_in_vain() const;
   Leave give_up_last();
+  std::vector<NodeId> judges_of_debts() const;
   bool pay_debts(int tries, bool frees_tiles);
   bool is_last_call(bool by_last_deadline) const;
   bool is_open(Kind kind) const;
@@ -86,6 +88,7 @@ class Auditor {
   Seconds longest_s_ = 0;  ///< A specimen may be of a far longer superstep than the last.
   std::optional<Last> last_;
   Seconds next_debts_at_ = 0;
+  std::uint64_t halts_in_ = 0;  ///< An era.
 };
 
 }  // namespace bellows::protocol

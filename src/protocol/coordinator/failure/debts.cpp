@@ -56,7 +56,7 @@ void Debts::forget_judged_members() {
 bool Debts::is_to_try(const Deposits::Specimen& specimen, int tries) const {
   const auto tried = tries_.find(specimen.path);
   return (tried == tries_.end() || tried->second < tries) &&
-         (office_.order().cursor().finished() ||
+         (office_.order().cursor().finished() || office_.draft().has_halt() ||
           find_member(office_.draft(), specimen.owner) == nullptr);
 }
 
@@ -70,9 +70,10 @@ bool Debts::can_judge(const wire::Member& member) const {
 }
 
 /// A mount may mend, so it is worth waiting for another judge: until the end, and then for a while.
-bool Debts::must_judge_itself(const wire::Layout& layout) {
-  if (layout.nodes_size() == 1) return true;
-  const auto able = std::ranges::count_if(layout.nodes(), [&](NodeId node) {
+bool Debts::must_judge_itself(const std::vector<NodeId>& judges) {
+  if (office_.draft().has_halt()) return false;
+  if (judges.size() == 1) return true;
+  const auto able = std::ranges::count_if(judges, [&](NodeId node) {
     const auto* member = find_member(office_.draft(), node);
     return member != nullptr && can_judge(*member);
   });
@@ -82,14 +83,13 @@ bool Debts::must_judge_itself(const wire::Layout& layout) {
 }
 
 /// No machine judges its own, if another can. A second try begins with another judge.
-void Debts::assign(const wire::Layout& layout, int tries, wire::Audit& audit) {
+void Debts::assign(const std::vector<NodeId>& judges, int tries, wire::Audit& audit) {
   std::set<NodeId> taken;
-  const bool is_alone = must_judge_itself(layout);
+  const bool is_alone = must_judge_itself(judges);
   for (const auto& specimen : specimens()) {
     if (!is_to_try(specimen, tries)) continue;
-    const int nodes = layout.nodes_size();
-    for (int nth = 0; nth < nodes; ++nth) {
-      const NodeId judge = layout.nodes((nth + tries_[specimen.path]) % nodes);
+    for (std::size_t nth = 0; nth < judges.size(); ++nth) {
+      const NodeId judge = judges[(nth + tries_[specimen.path]) % judges.size()];
       const auto* member = find_member(office_.draft(), judge);
       if (member == nullptr || !can_judge(*member)) continue;
       if (!is_alone && specimen.is_of(member->info().name())) continue;

@@ -34,15 +34,15 @@ class Debts {
   /// They have computed since, and may have deposited another.
   void forget_judged_members();
   bool can_judge(const wire::Member& member) const;
-  /// Gives each node of the layout one specimen at most, of those that have been given out fewer
+  /// Gives each judge one specimen at most, of those that have been given out fewer
   /// than so many times.
-  void assign(const wire::Layout& layout, int tries, wire::Audit& audit);
+  void assign(const std::vector<NodeId>& judges, int tries, wire::Audit& audit);
   bool has_any_to_try(int tries) const;
   void forget_tries() { tries_.clear(); }
 
  private:
   bool is_to_try(const Deposits::Specimen& specimen, int tries) const;
-  bool must_judge_itself(const wire::Layout& layout);
+  bool must_judge_itself(const std::vector<NodeId>& judges);
 
   Office& office_;
   Tasks tasks_;

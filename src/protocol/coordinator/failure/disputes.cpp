@@ -119,7 +119,12 @@ void Disputes::note(NodeId challenger, const std::string& name, wire::Comparison
     erase_if(office_.changes.edit_disputes(), is_needless);
   *office_.changes.edit_disputes().Add() = std::move(dispute);
   office_.needs_review = true;
-  // Nothing is reviewed in a halt, and the user would take its save for a good one.
+  doubt_the_halt();
+}
+
+/// Nothing is reviewed in a halt, and the user would take its save for a good one.
+void Disputes::doubt_the_halt() {
+  const auto& record = office_.draft();
   if (record.has_halt() && !wire::is_in_doubt(record.halt().why()) && is_answer_in_doubt(record))
     office_.changes.set_halt(wire::FAILED, doubt_for(find_fault(record)));
 }
@@ -134,6 +139,13 @@ Auditor::Leave Disputes::ask_leave_to_end() {
   const bool is_open = has_open_dispute(office_.draft());
   if (!office_.order().cursor().finished()) return {is_open || auditor_.ask_leave_to_suspend()};
   return is_open ? Auditor::Leave{} : auditor_.ask_leave_to_finish();
+}
+
+bool Disputes::ask_leave_to_halt(Seconds by) {
+  doubt_the_halt();
+  if (wire::is_in_doubt(office_.draft().halt().why()) || auditor_.ask_leave_to_halt(by)) return true;
+  debts_.review();
+  return false;
 }
 
 /// From the job's folder. Its node may have died, even before a resume.

@@ -34,9 +34,11 @@ class Disputes {
   bool holds_the_end() const;
   /// Once its last checkpoint is on disk. To be called until it is given.
   Auditor::Leave ask_leave_to_end();
+  bool ask_leave_to_halt(Seconds by);
 
  private:
   void note(NodeId challenger, const std::string& name, wire::Comparison difference);
+  void doubt_the_halt();
   void hear(const wire::Finding& finding);
   void pursue(const wire::Dispute& dispute);
   void stop_for_suspension(const wire::Dispute& dispute);

@@ -208,7 +208,7 @@ void Recovery::write_save_first(NodeId node) {
   if (!record.has_restore()) writes_first_in_ = record.era();
 }
 
-void Recovery::review() {
+void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   const auto& record = office_.draft();
   if (!is_short_of_copies() || reserves().empty()) office_.changes.dismiss_reserves();
   // A successor could not tell that a save has been reported since they were lost.
@@ -233,7 +233,13 @@ void Recovery::review() {
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
   if (lacks_save && (take_back_reserves() || waits_for_absentees())) return;
-  if (record.has_halt()) return salvage_or_halt(std::move(situation), std::move(save));
+  if (record.has_halt()) {
+    // The nodes have the only copies of the save, so the tries to write it have no time limit.
+    if (save && !is_on_disk(save->cursor))
+      return restore_from_memory(std::move(situation), std::move(*save));
+    if (may_halt(began_at_ + tuning::kHaltAwaitsAudit)) halt();
+    return;
+  }
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor)) &&
       !is_outdone_by_disk(save->cursor.step())) {
     restore_from_memory(std::move(situation), std::move(*save));
@@ -341,10 +347,7 @@ bool Recovery::is_on_disk(const wire::Cursor& cursor) const {
          !has_read_failed_;
 }
 
-/// The nodes have the only copies of the save, so the tries to write it have no time limit.
-void Recovery::salvage_or_halt(Situation situation, std::optional<Save> save) {
-  if (save && !is_on_disk(save->cursor))
-    return restore_from_memory(std::move(situation), std::move(*save));
+void Recovery::halt() {
   const auto halt = office_.draft().halt();
   const bool was_wanted = office_.draft().suspending() && halt.state() == wire::SUSPENDED;
   office_.end_job(halt.state(), halt.why(), !was_wanted);

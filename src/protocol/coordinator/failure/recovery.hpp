@@ -64,7 +64,8 @@ class Recovery {
   bool is_wary() const;
   bool holds_the_job() const;
 
-  void review();
+  /// A halt whose save is on disk waits for `may_halt`, which is told until when.
+  void review(const std::function<bool(Seconds)>& may_halt);
 
   /// Every tile is live again.
   void restored();
@@ -89,7 +90,7 @@ class Recovery {
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
   void restore_from_memory(Situation situation, Save save);
-  void salvage_or_halt(Situation situation, std::optional<Save> save);
+  void halt();
   void restore_from_disk(Step in_memory);
   void lay_out_afresh(wire::Restore restore);
   template <class Work>

@@ -99,7 +99,12 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
   });
   if (suspects.empty() || has_ended(record) || record.has_halt()) return;
   const auto blame = blame_program(suspects);
-  if (!blame && awaits_more_failures(suspects)) return;
+  // Once it is put out, nothing could show that it had spoilt the save before it failed.
+  const auto is_checking_itself = [&](const Suspect& suspect) {
+    return office_.report_of(suspect.node.id()).self_check() == wire::Report::UNDER_WAY;
+  };
+  if (!blame && (awaits_more_failures(suspects) || std::ranges::any_of(suspects, is_checking_itself)))
+    return;
   failures_settle_at_ = kNever;
   for (const auto& [node, fault, is_working] : suspects) {
     heard_.insert(node.id());

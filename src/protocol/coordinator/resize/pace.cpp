@@ -115,6 +115,7 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
   if (!resize.wave()) consider_shortcut(conditions, followers, course);
+  warn_unchecked_leavers(course.shortcut, followers);
   return course.ruling;
 }
 
@@ -135,6 +136,14 @@ void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>&
                                       : Shortcut::kNone;
   if (course.shortcut != Shortcut::kNone)
     take_shortcut(course.shortcut, conditions, followers, course.ruling);
+}
+
+/// They then check themselves, while the job stands.
+void Pace::warn_unchecked_leavers(Shortcut shortcut, const std::vector<Follower>& followers) {
+  const auto in_force = office_.order().cursor().layout();
+  if (shortcut >= Shortcut::kReplay && office_.order().unchecked_layout() != in_force &&
+      !std::ranges::all_of(followers, &Follower::has_matched))
+    office_.edit_order().set_unchecked_layout(in_force);
 }
 
 /// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.

@@ -68,6 +68,7 @@ class Pace {
   bool do_tiles_fit_without_newcomers() const;
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
+  void warn_unchecked_leavers(Shortcut shortcut, const std::vector<Follower>& followers);
   void consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
                          Course& course) const;
   void tell_the_nodes();

@@ -9,12 +9,13 @@
 namespace bellows::protocol {
 
 void Judge::advance() {
-  const auto audit = context_.is_stepping() ? context_.order().audit().id() : 0;
+  const auto& order = context_.order();
+  const auto audit = order.era() == context_.record().era() ? order.audit().id() : 0;
   if (std::exchange(audit_, audit) == audit) return;
   receiver_.cancel_if([](const wire::Pull& pull) { return pull.audit() != 0; });
   if (context_.report().has_opinion()) context_.edit_report().clear_opinion();
   if (audit == 0) return;
-  for (const auto& debt : context_.order().audit().debts()) {
+  for (const auto& debt : order.audit().debts()) {
     if (debt.judge() == context_.self()) read(debt.path());
   }
   if (const NodeId owner = whom_to_judge(); owner != 0) fetch(owner);
@@ -63,9 +64,7 @@ void Judge::read(const std::string& path) {
   context_.shared_disk().use(tasks_, "read specimen", work, done);
 }
 
-bool Judge::recheck(const Cargo& own) {
-  if (recheck_ends_at_) return context_.due(*recheck_ends_at_);
-  recheck_ends_at_ = context_.after(tuning::kHaltAwaitsRecheck);
+void Judge::recheck(const Cargo& own) {
   // A tile computes in the memory that it is made of.
   const auto copy = [cargo = own]() mutable {
     for (auto& piece : cargo.pieces) piece.bytes = Buffer::copy_of(piece.bytes.text());
@@ -74,7 +73,6 @@ bool Judge::recheck(const Cargo& own) {
   tasks_.run(Pool::kCopy, "copy specimen", {}, copy, [this](Result<Cargo> cargo) {
     if (cargo.value) compute(std::move(*cargo.value));
   });
-  return false;
 }
 
 /// On a compute thread, since a program that is given one thread may count on that.
@@ -105,8 +103,8 @@ void Judge::compute(Cargo cargo) {
 }
 
 void Judge::report(std::optional<wire::Comparison> comparison) {
-  if (recheck_ends_at_) recheck_ends_at_ = 0;
-  if (audit_ == 0) return;
+  has_rechecked_ = audit_ == 0;
+  if (has_rechecked_) return;
   auto& opinion = *context_.edit_report().mutable_opinion() = {};
   opinion.set_audit(audit_);
   if (comparison) *opinion.mutable_comparison() = std::move(*comparison);

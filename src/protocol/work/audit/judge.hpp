@@ -15,9 +15,9 @@ class Judge {
   void advance();
   /// Without room for a specimen, it judges only where a dispute is to be settled.
   void set_has_room(bool has_room) { has_room_ = has_room; }
-  /// Computes this node's own specimen again, which shows whether it has turned wrong since. To be
-  /// called until that is done, or has had its time.
-  bool recheck(const Cargo& own);
+  /// Computes this node's own specimen again, which shows whether it has turned wrong since. 
+  void recheck(const Cargo& own);
+  bool has_rechecked() const { return has_rechecked_; }
 
  private:
   NodeId whom_to_judge() const;
@@ -31,7 +31,7 @@ class Judge {
   Tasks tasks_;
   std::uint64_t audit_ = 0;
   bool has_room_ = true;
-  std::optional<Seconds> recheck_ends_at_;
+  bool has_rechecked_ = false;
 };
 
 }  // namespace bellows::protocol

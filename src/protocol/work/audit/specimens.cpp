@@ -36,6 +36,7 @@ std::uint64_t Specimens::claim_memory(std::uint64_t live_bytes) {
 void Specimens::choose() {
   const auto& order = context_.order();
   const auto layout = context_.layout_in_force();
+  if (layout && takes_part(*layout, context_.self())) owned_in_ = layout->number();
   if (!layout || order.cursor().finished()) return;
   for_each_cursor(order, [&](const auto& cursor) { taken_of_phase_.try_emplace(cursor.phase()); });
   if (choose_disputed(*layout) || !is_fresh_one_wanted()) return;
@@ -171,23 +172,29 @@ void Specimens::load(NodeId /*receiver*/, const wire::Pull& /*pull*/, Loaded loa
 
 // ---- Depositing.
 
-void Specimens::advance() {
+void Specimens::advance(bool is_checking_itself) {
   if (!context_.is_stepping()) return;
   const auto& audit = context_.order().audit();
-  const bool is_on_disk = !kept_.cargo || kept_.deposited == kept_.number;
-  const auto answered = is_on_disk && packing_ == 0 && audit.wants_deposits() ? audit.id() : 0;
-  if (context_.report().deposited_for() != answered)
+  const bool has_answer = audit.wants_deposits() && is_deposited() && !is_checking_itself;
+  if (const auto answered = has_answer ? audit.id() : 0;
+      context_.report().deposited_for() != answered)
     context_.edit_report().set_deposited_for(answered);
 
-  const bool owns = takes_part(context_.record().layout(), context_.self());
-  has_owned_ = has_owned_ || owns;
-  if (audit.wants_deposits() || owns) {
-    if (!is_on_disk && (audit.wants_deposits() || !has_room_ || is_too_long_for_routine()))
-      deposit(false);
-  } else if (has_owned_ && kept_.deposited != 0) {
+  if (audit.wants_deposits() || takes_part(context_.record().layout(), context_.self())) {
+    if (audit.wants_deposits() || !has_room_ || is_too_long_for_routine()) deposit();
+  } else if (owned_in_ != 0 && kept_.deposited != 0 && !leaves_unchecked()) {
     takes_back_since_ = std::min(takes_back_since_, context_.now());
-    deposit(true);  // Each of its tiles has been compared in a move.
+    call_disk(true);  // Its tiles have been compared in a move.
   }
+}
+
+bool Specimens::leaves_unchecked() const {
+  return owned_in_ != 0 && owned_in_ <= context_.order().unchecked_layout() &&
+         context_.is_stepping() && is_draining(*context_.view().member(context_.self()));
+}
+
+void Specimens::deposit() {
+  if (is_only_here()) call_disk(false);
 }
 
 /// If the disk is slow, the deposit stays, and is judged later.
@@ -202,7 +209,7 @@ bool Specimens::shed() {
   return std::exchange(kept_.cargo, std::nullopt).has_value();
 }
 
-void Specimens::deposit(bool takes_back) {
+void Specimens::call_disk(bool takes_back) {
   if (!context_.due(next_disk_call_)) return;
   next_disk_call_ = kNever;
   const auto work = [disk = context_.config().job_disk, path = specimen_path(context_.config()),

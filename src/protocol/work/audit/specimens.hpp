@@ -32,12 +32,15 @@ class Specimens : public Supply {
   /// To keep a specimen, and to judge another. Otherwise its own goes by way of the disk.
   bool has_room() const { return has_room_; }
 
-  /// Null if there is none, or it would take long to compute again.
-  const Cargo* quick_one() const {
-    return kept_.cargo && !is_too_long_for_routine() ? &*kept_.cargo : nullptr;
-  }
+  const Kept& kept() const { return kept_; }
+  bool is_deposited() const { return packing_ == 0 && !is_only_here(); }
+  /// To be called until it is.
+  void deposit();
+  /// This node is being drained by a shortcut, in which none of its tiles may be compared.
+  bool leaves_unchecked() const;
 
-  void advance();
+  /// An audit that asks for deposits is not answered while this node checks itself.
+  void advance(bool is_checking_itself);
   /// Lets go of a specimen that is on disk, if there is no room for it. Returns whether it did.
   bool shed();
 
@@ -71,14 +74,15 @@ class Specimens : public Supply {
   std::optional<wire::Cursor> choose_superstep();
   std::optional<TileId> choose_tile(const wire::Layout& layout, std::uint32_t phase);
   bool is_too_long_for_routine() const;
-  void deposit(bool takes_back);
+  bool is_only_here() const { return kept_.cargo && kept_.deposited != kept_.number; }
+  void call_disk(bool takes_back);
 
   Context& context_;
   Kept& kept_;
   Tasks tasks_;
   bool has_room_ = true;
   bool has_room_to_take_ = true;
-  bool has_owned_ = false;  ///< In this era.
+  std::uint64_t owned_in_ = 0;  ///< The last layout in force, of this era, that gave it tiles.
   Seconds takes_back_since_ = kNever;
   Seconds next_disk_call_ = 0;  ///< Never, while one is under way.
   std::shared_ptr<Taking> taking_;
