@@ -104,6 +104,38 @@ def test_amend_lets_no_wrong_node_pass_though_the_earlier_program_cannot_run(job
     job.command("amend", "--unchecked", "audits", *amend[1:])
 
 
+def suspend_alone(job, fickle):
+    job.create(1, program("fickle", "--steps", 200, "--pace", 0.02), tile="16,16")
+    job.ledger()
+    node = job.node("a", env={"FICKLE": fickle})
+    job.events.wait("step")
+    job.command("suspend")
+    node.wait()
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_those_who_resume_a_job_judge_the_one_node_that_it_had(job, reference, is_wrong):
+    suspend_alone(job, "odd" if is_wrong else "")
+    job.node("b").wait()
+    if is_wrong:
+        assert "nodes a and b computed different results" in job.status()["outcome"]
+    else:
+        assert job.digest() == reference(
+            program("fickle", "--steps", 200, "--pace", 0.02), tile="16,16"
+        )
+        assert not list(job.path.glob("audits/*"))
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_a_halt_before_any_audit_has_the_nodes_judge_one_another(job, is_wrong):
+    """Superstep 60 throws within a second, and its kernels are too short to be deposited."""
+    job.create(2, program("fickle", "--in", "all", "--pace", 0), tile="32,32", save_every=5)
+    job.ledger()
+    job.node("a", env={"FICKLE": "bad_alloc"})
+    job.node("b", env={"FICKLE": "odd_bad_alloc" if is_wrong else "bad_alloc"})
+    assert ("in doubt" in job.events.wait("failed")["why"]) == is_wrong
+
+
 def is_difference(abort):
     return "differs from its owner's" in abort["why"]
 

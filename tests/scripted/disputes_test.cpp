@@ -349,6 +349,30 @@ TEST_P(Dispute, AWrongNodeThatWasLeftAloneIsCaughtByThoseWhoResume) {
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
 }
 
+TEST_P(Dispute, SoIsOneThatWasAloneFromTheStart) {
+  errors_ = kAlways;
+  begin_with(0, 1, 2);
+  run_for(5);
+  if (GetParam() % 2 == 0) {
+    ask_to_suspend();
+    run_until_stopped();
+  } else {
+    checkpoint();
+    lose_all_nodes_and_the_ledger();
+  }
+  resume();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n0"));
+}
+
+TEST_P(Dispute, ALoneNodeThatHasTurnedWrongIsCaughtAsTheJobIsSuspendedOrEnds) {
+  begin_with(0, 1, 0);
+  run_for(5);
+  errors_ = kAlways;
+  run_for(5);
+  GetParam() % 2 == 0 ? ask_to_suspend() : cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n0"));
+}
+
 TEST_P(Dispute, AWrongNodeIsCaughtThoughTheLastAuditTimesOut) {
   make_kernels_long();
   errors_ = kAlways;

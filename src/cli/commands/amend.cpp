@@ -18,6 +18,7 @@
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
+#include "store/history/history_reader.hpp"
 #include "store/snapshot/snapshots.hpp"
 #include "wire/record_codec.hpp"
 
@@ -184,6 +185,8 @@ void settle_debts(const Job& job, const JobOptions& options) {
     judge_deposits(job.folder, job.settings);
   } catch (const Error& error) {
     if (std::ranges::count(options.settings.unchecked(), kAudits) > 0) return;
+    // Had it gone on alone, the job would have finished with no second opinion too.
+    if (store::loose_ends(*job.disk).workers.size() == 1) return;
     throw Error(
         "some nodes' work has yet to be audited, and the earlier program cannot repeat it ({}); "
         "mend "

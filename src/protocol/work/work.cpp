@@ -378,7 +378,9 @@ bool Work::is_ready_to_halt() const {
 /// What this node has computed wrongly may be the very cause of a halt, or of a kernel's throwing.
 /// A leaver's own superstep goes first.
 bool Work::may_go_unjudged() const {
-  return is_ready_to_halt() || has_thrown_ ||
+  const bool stops_alone =
+      specimens_.is_alone() && context_.is_stepping() && context_.order().audit().wants_deposits();
+  return is_ready_to_halt() || has_thrown_ || stops_alone ||
          (specimens_.leaves_unchecked() && (self_check_ || !is_computing()));
 }
 

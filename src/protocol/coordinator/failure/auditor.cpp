@@ -63,8 +63,7 @@ void Auditor::begin_last() {
   debts_.look_again();
   last_ = {office_.draft().era(), office_.context.now()};
   const auto layout = office_.context.layout(office_.order().cursor().layout());
-  const bool may_meet_others =
-      !office_.order().cursor().finished() && office_.draft().workers_size() > 1;
+  const bool may_meet_others = !office_.order().cursor().finished();
   if (layout && (layout->nodes_size() > 1 || may_meet_others))
     last_->awaited = {layout->nodes().begin(), layout->nodes().end()};
 }

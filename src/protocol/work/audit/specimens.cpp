@@ -40,8 +40,7 @@ void Specimens::choose() {
   if (!layout || order.cursor().finished()) return;
   for_each_cursor(order, [&](const auto& cursor) { taken_of_phase_.try_emplace(cursor.phase()); });
   if (choose_disputed(*layout) || !is_fresh_one_wanted()) return;
-  const bool has_been_alone = context_.record().workers_size() <= 1;
-  if (!order.has_audit() && (has_been_alone || !takes_part(*layout, context_.self()))) return;
+  if (!order.has_audit() && !takes_part(*layout, context_.self())) return;
   const auto cursor = choose_superstep();
   if (!cursor) return;
   taken_for_ = occasion();
@@ -78,8 +77,8 @@ bool Specimens::is_fresh_one_wanted() const {
 /// A node that was left alone has no audits, but those who resume the job may judge it.
 std::uint64_t Specimens::occasion() const {
   const auto& order = context_.order();
-  const bool is_alone = context_.record().layout().nodes_size() == 1 && !order.has_audit();
-  return is_alone ? order.kept().id() : order.audit().id();
+  const bool was_left_alone = is_alone() && context_.record().workers_size() > 1;
+  return was_left_alone && !order.has_audit() ? order.kept().id() : order.audit().id();
 }
 
 /// A fault may show in one phase only, so they take turns. None, if that is worth waiting for.
@@ -181,11 +180,18 @@ void Specimens::advance(bool is_checking_itself) {
     context_.edit_report().set_deposited_for(answered);
 
   if (audit.wants_deposits() || takes_part(context_.record().layout(), context_.self())) {
-    if (audit.wants_deposits() || !has_room_ || is_too_long_for_routine()) deposit();
+    const bool is_first_alone = is_alone() && kept_.deposited == 0;
+    if (audit.wants_deposits() || !has_room_ || is_too_long_for_routine() || is_first_alone)
+      deposit();
   } else if (owned_in_ != 0 && kept_.deposited != 0 && !leaves_unchecked()) {
     takes_back_since_ = std::min(takes_back_since_, context_.now());
     call_disk(true);  // Its tiles have been compared in a move.
   }
+}
+
+bool Specimens::is_alone() const {
+  const auto& layout = context_.record().layout();
+  return layout.nodes_size() == 1 && takes_part(layout, context_.self());
 }
 
 bool Specimens::leaves_unchecked() const {

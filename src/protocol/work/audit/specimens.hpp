@@ -36,6 +36,8 @@ class Specimens : public Supply {
   bool is_deposited() const { return packing_ == 0 && !is_only_here(); }
   /// To be called until it is.
   void deposit();
+  /// It owns every tile, and so has no audits.
+  bool is_alone() const;
   /// This node is being drained by a shortcut, in which none of its tiles may be compared.
   bool leaves_unchecked() const;
 
