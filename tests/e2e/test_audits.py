@@ -55,10 +55,7 @@ def test_nodes_whose_tiles_fill_their_memory_are_audited_by_way_of_the_disk(
         assert not list(job.path.glob("audits/*"))
 
 
-UNAUDITED = pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="no audit meets the fault")
-
-
-@pytest.mark.parametrize("save_every", [None, pytest.param(0, marks=UNAUDITED)])
+@pytest.mark.parametrize("save_every", [None, 0])
 def test_a_wrong_node_with_no_room_for_one_more_tile_is_audited(job, save_every):
     """Each has one tile of 32 MiB, and a budget of 45."""
     command = program("ballast", "--size", 256, "--steps", 4)
@@ -68,8 +65,17 @@ def test_a_wrong_node_with_no_room_for_one_more_tile_is_audited(job, save_every)
     job.node("b", memory="90M", scratch=job.folder, env={"BALLAST_ODD": "1"})
     for node in job.nodes.values():
         node.wait()
-    if "computed different results" not in job.status()["outcome"]:
-        raise WrongAnswer
+    assert "computed different results" in job.status()["outcome"]
+
+
+def test_sound_nodes_with_no_room_for_one_more_tile_and_no_saves_finish(job, reference):
+    command = program("ballast", "--size", 256, "--steps", 4)
+    job.create(2, command, tile="256,128", save_every=0)
+    job.ledger()
+    for name in "ab":
+        job.node(name, memory="90M", scratch=job.folder)
+    assert job.digest() == reference(command, tile="256,128")
+    assert not list(job.path.glob("audits/*"))
 
 
 def suspend_unaudited(job, is_wrong):
@@ -128,11 +134,14 @@ def test_those_who_resume_a_job_judge_the_one_node_that_it_had(job, reference, i
 
 @pytest.mark.parametrize("is_wrong", [False, True])
 def test_a_halt_before_any_audit_has_the_nodes_judge_one_another(job, is_wrong):
-    """Superstep 60 throws within a second, and its kernels are too short to be deposited."""
+    """Superstep 60 throws long before the first audit is due."""
     job.create(2, program("fickle", "--in", "all", "--pace", 0), tile="32,32", save_every=5)
     job.ledger()
-    job.node("a", env={"FICKLE": "bad_alloc"})
-    job.node("b", env={"FICKLE": "odd_bad_alloc" if is_wrong else "bad_alloc"})
+    first = job.node("a", env={"FICKLE": "bad_alloc"})
+    job.events.wait("joined")
+    if is_wrong:
+        first.signal(signal.SIGUSR2)
+    job.node("b", env={"FICKLE": "bad_alloc"})
     assert ("in doubt" in job.events.wait("failed")["why"]) == is_wrong
 
 
@@ -177,6 +186,8 @@ def test_a_job_that_was_suspended_with_a_dispute_does_not_finish_in_silence(job,
     ledger.wait()
     amend = ("amend", "--", *program("fickle", "--steps", 5))
     if meanwhile == "amended":
+        assert "came out differently" in job.refused(*amend)
+        shutil.rmtree(job.path / "audits")
         job.command(*amend)
     else:
         shutil.rmtree(job.path / "ledger")

@@ -44,7 +44,7 @@ void sleep_for(double seconds) {
   if (how == "_exit") _exit(3);
   if (how == "quick_exit") std::quick_exit(4);
   if (how == "killed") kill(getpid(), SIGKILL);
-  if (how.ends_with("bad_alloc")) throw std::bad_alloc();
+  if (how == "bad_alloc") throw std::bad_alloc();
   if (how == "thread") std::jthread(write_through_null).join();  // As in an OpenMP loop.
   if (how == "thread_exit") std::jthread([] { std::exit(0); }).join();
   if (how == "longish") sleep_for(5);
@@ -64,7 +64,7 @@ int main(int argc, char** argv) {
   app.add_option("--pace", pace, "Seconds that a superstep takes on one thread");
   CLI11_PARSE(app, argc, argv);
   const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
-  is_odd = how == "odd" || how == "odd_bad_alloc";
+  is_odd = how == "odd";
   std::signal(SIGUSR2, [](int) { is_odd = !is_odd; });
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);

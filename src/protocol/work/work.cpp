@@ -443,7 +443,8 @@ void Work::report_idleness() {
   const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
                        context_.is_stepping() && duties_.owned.empty() && replicas_.size() == 0 &&
                        shadows_.size() == 0 && !saves_.is_writing_a_part() &&
-                       !specimens_.wait_for_removal() && !is_checking_itself() && outbox_.confirm_halos();
+                       !specimens_.wait_for_removal() && !is_checking_itself() &&
+                       outbox_.confirm_halos();
   const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
   const auto& report = context_.report();
   if (report.idle() == is_idle && report.drained_of() == drained_of) return;

@@ -143,7 +143,8 @@ Auditor::Leave Disputes::ask_leave_to_end() {
 
 bool Disputes::ask_leave_to_halt(Seconds by) {
   doubt_the_halt();
-  if (wire::is_in_doubt(office_.draft().halt().why()) || auditor_.ask_leave_to_halt(by)) return true;
+  if (wire::is_in_doubt(office_.draft().halt().why()) || auditor_.ask_leave_to_halt(by))
+    return true;
   debts_.review();
   return false;
 }

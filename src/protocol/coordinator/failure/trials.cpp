@@ -103,7 +103,8 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
   const auto is_checking_itself = [&](const Suspect& suspect) {
     return office_.report_of(suspect.node.id()).self_check() == wire::Report::UNDER_WAY;
   };
-  if (!blame && (awaits_more_failures(suspects) || std::ranges::any_of(suspects, is_checking_itself)))
+  if (!blame &&
+      (awaits_more_failures(suspects) || std::ranges::any_of(suspects, is_checking_itself)))
     return;
   failures_settle_at_ = kNever;
   for (const auto& [node, fault, is_working] : suspects) {

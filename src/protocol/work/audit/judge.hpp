@@ -15,7 +15,7 @@ class Judge {
   void advance();
   /// Without room for a specimen, it judges only where a dispute is to be settled.
   void set_has_room(bool has_room) { has_room_ = has_room; }
-  /// Computes this node's own specimen again, which shows whether it has turned wrong since. 
+  /// Computes this node's own specimen again, which shows whether it has turned wrong since.
   void recheck(const Cargo& own);
   bool has_rechecked() const { return has_rechecked_; }
 

@@ -32,26 +32,33 @@ Cargo pack_specimen(PinnedSeed seed, std::vector<grid::Face> faces, wire::Specim
 UnpackedSpecimen unpack_specimen(const grid::Engine& engine, Cargo cargo) {
   UnpackedSpecimen unpacked;
   auto& specimen = unpacked.specimen;
-  const std::size_t of_seed = engine.field_count() + 1;
-  if (!specimen.ParseFromString(cargo.specimen) ||
-      cargo.pieces.size() != of_seed + specimen.sides_in_pieces().size() ||
+  const bool is_parsed = specimen.ParseFromString(cargo.specimen);
+  const std::size_t of_faces = specimen.sides_in_pieces().size();
+  const bool is_of_start = cargo.step == 0 && cargo.pieces.size() == of_faces;
+  const std::size_t of_seed = is_of_start ? 0 : engine.field_count() + 1;
+  if (!is_parsed || !specimen.has_cursor() || cargo.pieces.size() != of_seed + of_faces ||
       specimen.tile() >= engine.tiling().tile_count())
     throw Error("its specimen cannot be read");
-  const std::vector faces(cargo.pieces.end() - specimen.sides_in_pieces_size(), cargo.pieces.end());
-  cargo.pieces.resize(of_seed);
-  unpacked.tile = unpack_seed(engine, specimen.tile(), std::move(cargo));
-  const auto absorb = [&](grid::Side side, Bytes cells) {
-    unpacked.tile->absorb({specimen.tile(), side, unpacked.tile->step(), share(std::move(cells))});
-  };
   for (auto& face : *specimen.mutable_faces())
-    absorb(face.side(), std::move(*face.mutable_cells()));
-  for (int nth = 0; nth < specimen.sides_in_pieces_size(); ++nth)
-    absorb(specimen.sides_in_pieces(nth), Bytes(faces[nth].bytes.text()));
+    unpacked.faces.emplace_back(face.side(), share(std::move(*face.mutable_cells())));
+  for (int nth = 0; nth < specimen.sides_in_pieces_size(); ++nth) {
+    unpacked.faces.emplace_back(specimen.sides_in_pieces(nth),
+                                share(Bytes(cargo.pieces[of_seed + nth].bytes.text())));
+  }
+  cargo.pieces.resize(of_seed);
+  const TileId id = specimen.tile();
+  const auto seeded = is_of_start ? nullptr : unpack_seed(engine, id, std::move(cargo));
+  unpacked.make_tile = [&engine, id, seeded] {
+    return seeded ? seeded : std::shared_ptr<grid::Tile>(engine.start(id));
+  };
   return unpacked;
 }
 
 wire::Comparison compute_again(const UnpackedSpecimen& unpacked) {
-  const auto& [specimen, tile] = unpacked;
+  const auto& specimen = unpacked.specimen;
+  const auto tile = unpacked.make_tile();
+  for (const auto& [side, cells] : unpacked.faces)
+    tile->absorb({specimen.tile(), side, tile->step(), cells});
   const auto& cursor = specimen.cursor();
   const auto partial = tile->compute(cursor.phase(), cursor.globals(), cursor.is_debut());
   wire::Comparison comparison;

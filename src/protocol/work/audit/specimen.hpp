@@ -1,21 +1,26 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/work/move/seed.hpp"
 #include "store/disk/disk.hpp"
 
 // A *specimen* is all that went into one superstep of one tile, and a hash of what came out. As
-// cargo it is a seed, and then any large faces. None of this is for the protocol's thread.
+// cargo it is a seed, and then any large faces. One of the job's first superstep may lack
+// the seed, which the program's start makes again. None of this is for the protocol's thread.
 namespace bellows::protocol {
 
 Cargo pack_specimen(PinnedSeed seed, std::vector<grid::Face> faces, wire::Specimen specimen);
 
 struct UnpackedSpecimen {
   wire::Specimen specimen;
-  std::shared_ptr<grid::Tile> tile;  ///< Ready for the superstep.
+  /// It may run the program's start, so it is for a compute thread. The engine must outlive it.
+  std::function<std::shared_ptr<grid::Tile>()> make_tile;
+  std::vector<std::pair<grid::Side, SharedBytes>> faces;
 };
 UnpackedSpecimen unpack_specimen(const grid::Engine& engine, Cargo cargo);
 /// Runs the program's kernel, and gives both results.

@@ -64,11 +64,17 @@ bool Specimens::keeps_disputed() const {
          last_ == std::pair(dispute->comparison().tile(), Step{dispute->comparison().step()});
 }
 
+/// The tiles are as the program's start has made them, so a specimen needs no copy of one.
+bool Specimens::is_at_the_start() const {
+  return context_.order().cursor().step() == 0 &&
+         context_.record().restore().source() == wire::Restore::START;
+}
+
 bool Specimens::is_fresh_one_wanted() const {
   const auto& audit = context_.order().audit();
   if (keeps_disputed()) return false;
   if (!has_room_ && !audit.has_disputed())
-    return has_room_to_take_ && kept_.number == 0 && !taken_for_;
+    return (has_room_to_take_ || is_at_the_start()) && kept_.number == 0 && !taken_for_;
   if (!taken_for_) return true;
   const bool is_felt = context_.engine().packed_bytes(0) > tuning::kLargestUnfeltSpecimenBytes;
   return occasion() != 0 && occasion() != taken_for_ && (!is_felt || audit.has_disputed());
@@ -116,11 +122,12 @@ std::optional<TileId> Specimens::choose_tile(const wire::Layout& layout, std::ui
 void Specimens::prepare(const Replica& replica, Run& run) const {
   if (!taking_ || taking_->tile != replica.id || taking_->step != replica.step) return;
   run.hashed = true;
-  run.look = [taking = taking_, fields = context_.engine().field_count()](
+  const bool needs_seed = has_room_to_take_ || replica.step > 0 || !is_at_the_start();
+  run.look = [taking = taking_, needs_seed, fields = context_.engine().field_count()](
                  const grid::Tile& tile, std::span<const grid::Face> faces) {
     try {
       taking->faces.assign(faces.begin(), faces.end());
-      taking->seed = pin_seed(tile, fields);
+      taking->seed = needs_seed ? pin_seed(tile, fields) : PinnedSeed();
     } catch (const std::bad_alloc&) {
       taking->faces.clear();  // The kernel may still fit.
     }

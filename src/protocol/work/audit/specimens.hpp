@@ -71,6 +71,7 @@ class Specimens : public Supply {
 
   bool choose_disputed(const wire::Layout& layout);
   bool keeps_disputed() const;
+  bool is_at_the_start() const;
   bool is_fresh_one_wanted() const;
   std::uint64_t occasion() const;
   std::optional<wire::Cursor> choose_superstep();
