@@ -501,6 +501,17 @@ TEST_P(Dispute, AWrongCoordinatorThatIsLostBetweenTwoAuditsIsCaught) {
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
 }
 
+TEST_P(Dispute, AWrongNodeIsCaughtThoughAllAreLostAfterACheckpointThatOutlastedASuperstep) {
+  adjust_ = [](Scenario& scenario) { scenario.part_s = 1.5; };
+  begin_with(1, 3, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  checkpoint();
+  lose_all_nodes_and_the_ledger();
+  for (const int number : {0, 2}) start(number);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
+}
+
 TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtThoughAFaultHaltsTheJob) {
   begin_with_a_fault_to_come();
   errors_ = kAlways;
@@ -908,6 +919,7 @@ TEST_P(AuditsExpectedToFail, AWrongNodeThatWorksAloneIsCaught) {
   begin_with(0, 1, 0);
 }
 
+// The checkpoint is published before another superstep has ended.
 TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits) {
   begin_with(1, 3, 0, 2);
   run_for(20);
@@ -915,6 +927,21 @@ TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits)
   checkpoint();
   lose_all_nodes_and_the_ledger();
   for (const int number : {0, 2}) start(number);
+  run_until_event("rollback");
+}
+
+TEST_P(AuditsExpectedToFail, AWrongNodeThatIsLostIsCaughtThoughNoReductionShowsIt) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload = Workload::without_reductions(64);
+    *scenario.settings.mutable_schema() = scenario.workload.schema();
+    scenario.fabric.chunk_scale = 1;
+  };
+  begin_with(1, 3, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  node(1).crash();
   run_until_event("rollback");
 }
 

@@ -116,6 +116,8 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     restore.set_source(wire::Restore::CHECKPOINT);
     restore.set_checkpoint(manifest.name());
     *restore.mutable_cursor() = manifest.cursor();
+    if (manifest.has_first_run() && !is_earlier_programs)
+      *restore.mutable_first_run() = manifest.first_run();
     return Choice{std::move(restore)};
   }
   return Choice{.objection = objection_to_start(listing)};

@@ -633,6 +633,8 @@ void Recovery::restored() {
   office_.saved_step = is_saved ? std::min(office_.saved_step, step) : 0;
   office_.edit_order().set_saved_step(office_.saved_step);
   if (!is_saved) office_.edit_order().set_checkpoint_step(step);
+  if (restore.first_run().step() > office_.order().first_run().step())
+    *office_.edit_order().mutable_first_run() = restore.first_run();
   office_.changes.set_running();
 }
 

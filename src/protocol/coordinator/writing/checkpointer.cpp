@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/hash.hpp"
 #include "protocol/coordinator/office/holders.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
@@ -52,6 +53,17 @@ std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::La
     writers.add_owners(place->second);
   }
   return writers;
+}
+
+/// If all nodes are lost, those who resume the job then have a second opinion on them all the same.
+/// But the globals may be a wrong newcomer's, which a rollback has undone or is about to.
+void note_first_run(const Office& office, wire::Manifest& manifest) {
+  const auto& cursor = office.order().cursor();
+  if (cursor.step() <= manifest.cursor().step() || !office.draft().disputes().empty()) return;
+  auto& run = *manifest.mutable_first_run();
+  run.set_from(manifest.cursor().step());
+  run.set_step(cursor.step());
+  run.set_globals_hash(hash_bytes(cursor.globals()));
 }
 
 }  // namespace
@@ -359,6 +371,7 @@ void Checkpointer::publish() {
   BELLOWS_CHECK(is_publishing() && attempt_->manifest.has_cursor());
   attempt_->manifest.set_told_step(
       std::min(attempt_->manifest.cursor().step(), office_.chronicle.synced_step()));
+  note_first_run(office_, attempt_->manifest);
   // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
   const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk),
                      manifest = attempt_->manifest, self = office_.context.self()] {
