@@ -555,7 +555,7 @@ Up to 11 rounds shared 7 cores with builds and other tests, and the machine's lo
 The run from 980000 was stopped early, and its unfinished rounds are not counted. The build of `4f58019` followed an interrupted one, and may have had stale parts. **Versions after `fb9ac63` were not checked.**
 
 **486 jobs finished, and three of them with a wrong answer:** `wronger` 976001, 976035 and 976099. [A wrong node was alone at a suspension](bugs/a-wrong-node-that-is-alone-at-a-suspension.md).
-At `fb9ac63` those three seeds, and all 29 new rounds of that scene, stopped in doubt or ended exactly. A job that only ever had one node, a wrong one, [can still be resumed to a wrong answer](bugs/wrong-node-that-no-audit-meets.md).
+At `fb9ac63` those three seeds, and all 29 new rounds of that scene, stopped in doubt or ended exactly. A job that only ever had one node, a wrong one, [could then still be resumed to a wrong answer](bugs/a-wrong-node-went-without-an-audit.md).
 All 427 exports and 1,354 snapshots were exact. 8 jobs were cancelled on purpose, and 10 were given up, so their answers are unknown. 147 stopped in doubt, each with a wrong node or a faulty program.
 The judge counts the stops for a wrong node against B14, which is why so few rounds of `wronger` have no breach. No loss of a single node and no stop went back past a save, and no fall back went past a checkpoint.
 

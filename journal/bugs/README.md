@@ -73,6 +73,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The globals in a snapshot or an export were a step ahead of its cells](a-files-globals-were-a-step-ahead.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)
 - [`create` called a full disk an input/output error](a-full-disk-was-called-an-io-error.md)
+- [A node with no room for one more tile was never audited, in a job without saves](a-full-node-without-saves-was-not-audited.md)
 - [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
 - [A node was evicted with the last copy, on the word of a holder that had fallen silent since](a-holder-was-counted-on-after-it-fell-silent.md)
 - [A kernel that hung during a recovery made a leaver late](a-hung-kernel-held-up-the-last-resort.md)
@@ -108,6 +109,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
 - [A resume said nothing of results that a restore had lost](a-resume-was-silent-about-lost-results.md)
+- [A node turned wrong, all nodes were lost, and its results stayed in the checkpoint](a-resume-was-not-compared.md)
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)
@@ -129,6 +131,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
+- [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)

@@ -5,7 +5,7 @@
 **Cause.** A node that is alone has no judge, so it took no sample of its work and owed no audit, though judges came later.
 
 **Fix.** A node that has been left alone takes a fresh sample with each save, and leaves it on disk at a suspension. The job does not finish until that has been computed again, on another machine if there is one.
-A job that has only ever had one node [still owes nothing](wrong-node-that-no-audit-meets.md).
+A job that has only ever had one node [was mended later](a-wrong-node-went-without-an-audit.md).
 
 **Test.** `Dispute.AWrongNodeThatWasLeftAloneIsCaughtByThoseWhoResume`.
 

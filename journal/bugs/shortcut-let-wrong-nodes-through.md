@@ -7,7 +7,7 @@ A newcomer that was right on its first few tiles, as it might be where all value
 
 **Fix.** Each future owner first computes one tile of each of its leavers. The drain waits for those comparisons, even for another superstep, as long as an eighth of the notice and 2 s are left.
 A newcomer must have matched on all its tiles. Otherwise the drain is planned without it, if the tiles fit, and it joins afterwards in the usual way.
-No wrong newcomer then got a tile. 13 wrong leavers still went unseen, [which stands](wrong-node-that-no-audit-meets.md).
+No wrong newcomer then got a tile. 13 wrong leavers still went unseen, [so they now check themselves](a-wrong-node-went-without-an-audit.md).
 
 **Test.** `Dispute.AWrongLeaverIsCaughtThoughItsDrainTakesTheShortcut` and `Ladder.ANewcomerThatIsRightOnSomeTilesGetsNoneByTheShortcut`, in `tests/scripted`.
 

@@ -1,0 +1,22 @@
+# A wrong node left, threw, halted or worked alone, and its results were never checked
+
+**How it showed.** In the simulator and on real processes, a node that computed wrongly for good left its results in a save. They were taken for good ones if it
+
+- left by [a shortcut](shortcut-let-wrong-nodes-through.md), with no tile left to compare;
+- was put out for a kernel that threw;
+- was in a job that halted before its first audit, or within 20 s of a deadline;
+- or was the job's only node, and others resumed the job. That one was found by the check of the promises.
+
+**Cause.** Each node keeps a sample of its work, and another node computes that again in an audit. In these cases no audit came, and the sample went with the node.
+
+**Fix.** Such a node *checks itself*. It computes its sample again, which shows whether it has turned wrong since it took it. And it leaves the sample on disk, so that another machine
+can show whether it was wrong already. The job cannot finish before that has been done, and a halt has it done at once. A node that is alone puts its first sample on disk straight away.
+A halt is also in doubt if the difference was seen just before it began. [Some cases stand](wrong-node-that-no-audit-meets.md).
+
+**Test.** In `Dispute`: `AWrongLeaverIsCaughtThoughItsTilesHaveNothingLeftToCompare`, `ANodeThatHasTurnedWrongIsCaughtBeforeItIsPutOutForOneKernelThatThrows`, `AWrongNodeIsCaughtByAHaltBeforeTheFirstAudit`,
+`ANodeThatHasTurnedWrongIsCaughtByAHaltNearADeadline` and `SoIsOneThatWasAloneFromTheStart`. On real processes: `test_a_halt_before_any_audit_has_the_nodes_judge_one_another` and
+`test_those_who_resume_a_job_judge_the_one_node_that_it_had`.
+
+**Cost.** Such a leaver, a second try after a throw, a halt and a lone node's suspension wait for one kernel and the writing of one tile: at most 2 s and twice that kernel's time, and never
+within 3 s of a deadline. A halt may take up to 3 s. A lone node keeps and writes one more tile, and computes one more kernel at the end; its `amend` runs the earlier program once.
+If a halt cannot have every sample judged, `amend` needs the earlier program, or `--unchecked audits`. The order and the report each have a new field.
