@@ -89,6 +89,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Twice, a leaver was kept for nothing](a-leaver-was-kept-for-nothing.md)
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
+- [A job could not go on once the link to its deck had changed](a-link-to-a-deck-had-changed.md)
 - [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)
 - [The history said that a node behind a firewall had stopped](a-living-node-was-said-to-have-stopped.md)
 - [A node that was lost while its kernel hung was never named, and stayed](a-lost-node-with-a-hung-kernel-stays.md)
@@ -173,6 +174,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [SIGTERM killed a node that had only just been started](early-sigterm-killed-a-node.md)
 - [An empty deck was taken for an output, and not held fixed](empty-deck-was-not-held.md)
 - [A job whose ledger was empty waited for ever for its first size](empty-ledger-waited-for-the-first-size.md)
+- [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
 - [A release's estimate was a third too high under a skewed load](estimates-ran-high-under-skew.md)
 - [An eviction that had waited for the ledger took the last copy](eviction-outwaited-the-other-copy.md)
 - [`export` broke its word in three ways](export-broke-its-word.md)

@@ -1,5 +1,6 @@
 """A job computes what one plain process of its program does, or is refused."""
 
+import errno
 import os
 import shutil
 import subprocess
@@ -59,6 +60,22 @@ def test_a_deck_that_has_gone_still_has_its_real_name(job):
     assert job.digest() == expected
 
 
+@pytest.mark.parametrize("way", ["both", "followed", "canonical"])
+@pytest.mark.parametrize(
+    "change", ["rm deck", "sed -i s/3/4/ deck", "ln -sf other deck"], ids=["gone", "plain", "other"]
+)
+def test_a_link_to_a_deck_leads_where_it_first_did(job, way, change):
+    Path("deck").rename("first")
+    Path("other").write_text("4.5")
+    Path("deck").symlink_to("first")
+    command = homebody(way, LATE)
+    expected = alone(command)
+    job.create(1, command)
+    subprocess.run(change.split(), check=True)
+    job.run(1)
+    assert job.digest() == expected
+
+
 def test_a_node_whose_main_no_longer_finds_a_deck_is_refused(job):
     Path("decks").mkdir()
     Path("deck").rename("decks/only")
@@ -96,8 +113,18 @@ def test_a_virtual_dataset_may_be_named_through_a_link(job, is_cleared_away):
     assert job.digest() == expected
 
 
-@pytest.mark.parametrize("call", ["open", "pread"])
-def test_an_error_of_the_disk_that_hdf5_swallows_loads_no_zeros(job, call):
+def hiccup(call, error, nth=None):
+    env = {"LD_PRELOAD": str(BIN / "libhiccup.so"), "HICCUP": call}
+    env["HICCUP_ERROR"] = str(getattr(errno, error))
+    return env if nth is None else {**env, "HICCUP_TRY": str(nth)}
+
+
+@pytest.mark.parametrize(
+    "call, error",
+    [("open", error) for error in ("EIO", "EHOSTDOWN", "EPERM", "EINTR")]
+    + [("pread", error) for error in ("EIO", "EACCES")],
+)
+def test_an_error_of_the_disk_that_hdf5_swallows_loads_no_zeros(job, call, error):
     virtual_model()
     Path("model.h5").unlink()
     os.chdir("data")
@@ -106,9 +133,42 @@ def test_an_error_of_the_disk_that_hdf5_swallows_loads_no_zeros(job, call):
     job.create(2, command, unchecked="libhiccup.so")
     job.ledger()
     job.node("good")
-    job.node("hit", env={"LD_PRELOAD": str(BIN / "libhiccup.so"), "HICCUP": call})
+    job.node("hit", env=hiccup(call, error))
+    assert job.digest() == alone(command)
+    assert bool(job.events.all("sick", node="hit")) == (error != "EINTR")
+
+
+@pytest.mark.parametrize("error", ["EIO", "EACCES"])
+def test_an_error_of_the_disk_does_not_hide_a_deck_that_only_kernels_read(job, error):
+    command = homebody("optional", LATE)
+    job.create(2, command, unchecked="libhiccup.so")
+    job.ledger()
+    job.node("good")
+    job.node("hit", threads=1, env=hiccup("open", error, 2))
     assert job.digest() == alone(command)
     assert job.events.all("sick", node="hit")
+
+
+@pytest.mark.parametrize(
+    "way, call, error, nth",
+    [("asked", "access", "EIO", 1), ("twice", "open", "EIO", 2), ("twice", "open", "EACCES", 2)],
+)
+def test_a_node_is_refused_if_main_meets_an_error_of_the_disk(job, way, call, error, nth):
+    os.truncate("deck", 65 << 20)  # Too large to be kept.
+    job.create(1, homebody(way, LATE), unchecked="libhiccup.so")
+    job.ledger()
+    node = job.node("hit", env=hiccup(call, error, nth))
+    assert node.wait() != 0
+    assert "deck could not be read on this node" in node.stderr
+
+
+def test_an_error_that_is_the_truth_about_a_file_costs_no_node(job):
+    os.mkfifo("queue")
+    os.mkfifo("unused-queue")
+    Path("circle").symlink_to("circle")
+    expected = alone(homebody("canonical"))
+    job.run(1, homebody("honest"))
+    assert job.digest() == expected
 
 
 def hdf5_deck(rate, name="deck.h5"):

@@ -1,5 +1,6 @@
-// Preloaded into a node. HICCUP is "open" or "pread". That call fails on files named *.part, for
-// the first two tries at one that come while HDF5 is reading a dataset.
+// Preloaded into a node. HICCUP is "open", "pread" or "access", and that call fails with the error
+// whose number is HICCUP_ERROR. It does so for the first two tries at a file named *.part that come
+// while HDF5 is reading a dataset, or else for try number HICCUP_TRY at the file "deck".
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -18,10 +19,18 @@
 namespace {
 
 thread_local bool is_reading = false;
-std::atomic<int> failures = 0;
+std::atomic<int> tries = 0;
 
 bool fails(std::string_view call, std::string_view path) {
-  return is_reading && call == std::getenv("HICCUP") && path.ends_with(".part") && failures++ < 2;
+  if (call != std::getenv("HICCUP")) return false;
+  if (const char* const nth = std::getenv("HICCUP_TRY"))
+    return path == "deck" && ++tries == std::atoi(nth);
+  return is_reading && path.ends_with(".part") && ++tries <= 2;
+}
+
+int failure() {
+  errno = std::atoi(std::getenv("HICCUP_ERROR"));
+  return -1;
 }
 
 }  // namespace
@@ -41,7 +50,7 @@ extern "C" int open(const char* path, int flags, ...) {
   va_start(rest, flags);
   const int mode = (flags & O_CREAT) != 0 ? va_arg(rest, int) : 0;
   va_end(rest);
-  if (fails("open", path)) return errno = EIO, -1;
+  if (fails("open", path)) return failure();
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
 }
 
@@ -49,8 +58,13 @@ extern "C" ssize_t pread(int descriptor, void* to, size_t bytes, off_t from) {
   std::array<char, 1024> path{};
   const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
   if (readlink(link.c_str(), path.data(), path.size() - 1) > 0 && fails("pread", path.data()))
-    return errno = EIO, -1;
+    return failure();
   return syscall(SYS_pread64, descriptor, to, bytes, from);
+}
+
+extern "C" int access(const char* path, int rights) {
+  if (fails("access", path)) return failure();
+  return static_cast<int>(syscall(SYS_faccessat, AT_FDCWD, path, rights));
 }
 
 extern "C" [[gnu::alias("open")]] int open64(const char* path, int flags, ...);

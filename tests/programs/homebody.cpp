@@ -1,12 +1,17 @@
 // A correct program that leans on how one process runs. Its first argument says how it comes by the
 // rate at which its cells grow, which is 3 if all is well. The time step is zero at first.
 
+#include <fcntl.h>
 #include <hdf5.h>
+#include <sys/time.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
 #include <bellows/bellows.hpp>
 #include <bellows/hdf5.hpp>
+#include <cerrno>
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -46,6 +51,41 @@ double read_deck(const fs::path& path) {
   return rate;
 }
 
+/// The same by open(), which a preloaded library can see, unlike what fopen() does.
+double read_digit() {
+  char digit = '1';
+  const int file = open("deck", O_RDONLY | O_CLOEXEC);
+  if (read(file, &digit, 1) != 1) digit = '1';
+  close(file);
+  return digit - '0';
+}
+
+/// Calls that fail for a good reason, and alike on every node.
+bool hears_honest_errors() {
+  std::array<char, 1> byte{};
+  const auto fails = [](auto outcome, int error) { return outcome < 0 && errno == error; };
+  const int folder = open(".", O_RDONLY | O_CLOEXEC);
+  const int queue = open("queue", O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  const bool are_plain = fails(read(folder, byte.data(), 1), EISDIR) &&
+                         fails(read(queue, byte.data(), 1), EAGAIN) &&
+                         fails(open(".", O_RDWR | O_CLOEXEC), EISDIR) &&
+                         fails(open("deck/more", O_RDONLY | O_CLOEXEC), ENOTDIR) &&
+                         fails(open("circle", O_RDONLY | O_CLOEXEC), ELOOP) &&
+                         fails(access(std::string(300, 'x').c_str(), F_OK), ENAMETOOLONG) &&
+                         read_digit() == 3 && fails(access("deck", X_OK), EACCES);
+  close(folder);
+  close(queue);
+  struct sigaction action{};
+  action.sa_handler = [](int) {};
+  sigaction(SIGALRM, &action, nullptr);
+  const itimerval often{{0, 10'000}, {0, 10'000}};
+  const itimerval never{};
+  setitimer(ITIMER_REAL, &often, nullptr);
+  const bool is_woken = fails(open("unused-queue", O_RDONLY | O_CLOEXEC), EINTR);
+  setitimer(ITIMER_REAL, &never, nullptr);
+  return are_plain && is_woken;
+}
+
 /// HDF5 then marks the file as open, and clears the mark as it closes that.
 double read_as_if_to_write(bool closes) {
   double rate = 1;
@@ -63,6 +103,12 @@ double rate_by(const std::string& way) {
   if (way == "beside") return read_deck(beside);
   if (way == "switch") return fs::exists(beside) ? 3 : 1;
   if (way == "canonical") return read_deck(fs::canonical("deck", none));
+  if (way == "followed")
+    return fs::file_size("deck") == 1 ? read_deck(fs::read_symlink("deck")) : 1;
+  if (way == "both") return (read_deck("deck") + rate_by("followed")) / 2;
+  if (way == "asked") return access("deck", F_OK) == 0 ? 3 : 1;
+  if (way == "twice") return (read_digit() + read_digit()) / 2;
+  if (way == "honest") return hears_honest_errors() ? 3 : 1;
   if (way == "listed") {
     for (const fs::path& deck : fs::directory_iterator("decks")) return read_deck(deck);
   }
@@ -102,6 +148,7 @@ int main(int argc, char** argv) {
     for (const double more : table) gain += more;
     if (way == "allocated") *allocated = gain;
     if (static_cast<bellows::Index>(tile.step()) < first) return;
+    if (way == "optional") gain = read_digit();
     const auto cells = tile.write(u);
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });
   });

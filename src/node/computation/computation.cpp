@@ -245,6 +245,10 @@ void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk
   std::erase_if(steady,
                 [&](const auto& entry) { return is_exempt(input_named(entry.first), job); });
   FirstAnswers::write(*disk, job.computation().folder(), steady);
+  auto followed = inputs->followed_to_inputs();
+  std::erase_if(followed,
+                [&](const std::string& name) { return is_exempt(input_named(name), job); });
+  write_followed_names(*disk, job.computation().folder(), followed);
   Contents(std::move(disk), job.computation()).note_answers(inputs->asked_by_main());
 }
 

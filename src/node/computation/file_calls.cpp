@@ -15,6 +15,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <concepts>
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
@@ -57,17 +58,76 @@ Answer answer_kernel(Inputs& inputs, const std::string& name, bool exists) {
   return {twin != nullptr ? twin->answer(name, exists) : exists};
 }
 
-/// Of the disk or the machine, so that the same call would work on another node.
-bool is_fault(int error) {
-  constexpr std::array kFaults{EIO,    ESTALE,   ETIMEDOUT, EMFILE,    ENFILE,  ENOMEM,
-                               ENODEV, ENOTCONN, ESHUTDOWN, EREMOTEIO, EUCLEAN, EBADMSG};
-  return std::ranges::count(kFaults, error) > 0;
+/// What a call is about.
+struct Subject {
+  int folder;               ///< Or the file itself, if there is no `path`.
+  const char* path;         ///< As the program gave it.
+  const char* place;        ///< That, or the job's copy.
+  bool wants_more = false;  ///< Than to read.
+};
+
+/// Whether `error` may be the truth about the file or the call, which every node would hear. Any
+/// other is a fault of the disk or the machine.
+bool may_be_true(int error, const Subject& file) {
+  constexpr std::array kOfCalls{EBADF, EFAULT, EINVAL, EISDIR};
+  constexpr std::array kOfNames{ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG, EACCES};
+  constexpr std::array kOfWrites{EPERM, EROFS, ETXTBSY, EEXIST, ENOSPC, EDQUOT, EOPNOTSUPP};
+  const auto is_among = [&](const auto& errors) { return std::ranges::count(errors, error) > 0; };
+  return is_among(kOfCalls) || (file.path != nullptr && is_among(kOfNames)) ||
+         (file.wants_more && is_among(kOfWrites));
 }
 
-void note_out_of_reach(Inputs& inputs, int folder, const char* path) {
-  const int error = errno;
-  inputs.could_not_reach(folder, path, error);
-  errno = error;
+/// Pipes, sockets and devices have errors of their own, and a program may count on EINTR there.
+bool is_stream(const Subject& file) {
+  struct stat status{};
+  return fstatat(file.folder, file.place, &status, AT_EMPTY_PATH) == 0 &&
+         !S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode);
+}
+
+bool is_fault(int error, const Subject& file) {
+  const Inside inside;
+  if (!may_be_true(error, file)) return !is_stream(file);
+  // A denial that the file's rights do not bear out.
+  return error == EACCES && !file.wants_more && faccessat(file.folder, file.place, R_OK, 0) == 0;
+}
+
+bool has_failed(std::integral auto outcome) {
+  return outcome < 0;
+}
+bool has_failed(FILE* file) {
+  return file == nullptr;
+}
+
+/// Makes `call`, and tells Inputs if it meets a fault, which the program may well swallow.
+template <class Call>
+auto call_watched(const Subject& file, Call call) {
+  constexpr int kMostInterruptions = 100;
+  for (int interruptions = 0;; ++interruptions) {
+    const auto outcome = call();
+    if (!has_failed(outcome) || own_work() == Work::kRuntime) return outcome;
+    const int error = errno;
+    Inputs* const inputs = Inputs::of_process();
+    if (inputs != nullptr && is_fault(error, file)) {
+      if (error == EINTR && interruptions < kMostInterruptions) continue;
+      inputs->could_not_read(file.folder, file.path != nullptr ? file.path : "", error);
+    } else if (inputs != nullptr && error == EACCES && !file.wants_more && file.path != nullptr) {
+      inputs->could_not_reach(file.folder, file.path, error);
+    }
+    errno = error;
+    return outcome;
+  }
+}
+
+template <class Call>
+auto read_watched(int descriptor, Call call) {
+  return call_watched({descriptor, nullptr, ""}, call);
+}
+
+bool wants_more(int rights) {
+  return (rights & (W_OK | X_OK)) != 0;
+}
+bool wants_more(void* /*status*/) {
+  return false;
 }
 
 void before_reading(int descriptor) {
@@ -75,13 +135,12 @@ void before_reading(int descriptor) {
   if (inputs != nullptr) inputs->reading(descriptor);
 }
 
-template <class Outcome>
-Outcome after_reading(int descriptor, Outcome outcome) {
-  if (outcome >= 0 || !is_fault(errno)) return outcome;
-  const int error = errno;
-  if (Inputs* const inputs = Inputs::of_process()) inputs->could_not_read(descriptor, error);
-  errno = error;
-  return outcome;
+/// A link that main() only follows must agree with the copy that it comes to, as in its size.
+const char* place_to_ask(const Inputs& inputs, int folder, const char* path) {
+  const char* const place = inputs.substitute(folder, path);
+  const RealName* const real =
+      place == path && inputs.is_in_main() ? inputs.real_name(folder, path) : nullptr;
+  return real == nullptr ? place : inputs.substitute(AT_FDCWD, real->path.c_str());
 }
 
 /// `ask` takes the path to ask about. `detail` is where its answer goes, if not a number.
@@ -89,9 +148,9 @@ template <class Detail, class Ask>
 int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return ask(path);
-  const char* const place = inputs->substitute(folder, path);
-  const bool exists = ask(place) == 0;
-  if (!exists && is_fault(errno)) note_out_of_reach(*inputs, folder, path);
+  const char* const place = place_to_ask(*inputs, folder, path);
+  const bool exists =
+      call_watched({folder, path, place, wants_more(detail)}, [&] { return ask(place); }) == 0;
   if (!exists && errno != ENOENT) return -1;
   const int error = errno;
   Answer answer{exists};
@@ -109,15 +168,33 @@ const RealName* real_name(int folder, const char* path) {
   return inputs == nullptr ? nullptr : inputs->real_name(folder, path);
 }
 
+/// The same, for a call that gives the program another name for the file.
+const RealName* follow(int folder, const char* path) {
+  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  if (inputs != nullptr) inputs->following(folder, path);
+  return real_name(folder, path);
+}
+
+/// Allocators call readlink() before main(), when they cannot yet give the memory that Inputs
+/// needs.
+template <class Call>
+ssize_t read_link(int folder, const char* path, char* to, std::size_t bytes, Call call) {
+  const RealName* const real = own_work() != Work::kRuntime ? follow(folder, path) : nullptr;
+  if (real == nullptr) return call();
+  if (!real->link.empty() && bytes > 0) return static_cast<ssize_t>(real->link.copy(to, bytes));
+  errno = EINVAL;
+  return -1;
+}
+
 /// For a question that does not follow links, and has had the `outcome`. It is about the
 /// original: a copy is no link, except that a private one always is.
 int tell_of_link(int outcome, int folder, const char* path, void* status) {
   const RealName* const real = outcome == 0 ? real_name(folder, path) : nullptr;
   if (real == nullptr) return outcome;
   auto* const file = static_cast<struct stat*>(status);
-  if (real->link_bytes == 0) return real->is_private ? fstatat(folder, path, file, 0) : outcome;
+  if (real->link.empty()) return real->is_private ? fstatat(folder, path, file, 0) : outcome;
   file->st_mode = S_IFLNK | ACCESSPERMS;
-  file->st_size = static_cast<off_t>(real->link_bytes);
+  file->st_size = static_cast<off_t>(real->link.size());
   return outcome;
 }
 int tell_of_link(int outcome, int /*folder*/, const char* /*path*/, int /*rights*/) {
@@ -168,12 +245,14 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   if (inputs == nullptr) return open(path);
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
   if (overwrites || (flags & O_CREAT) != 0) inputs->changing(folder, path);
-  auto file = open(overwrites ? path : inputs->substitute(folder, path, flags));
-  if (descriptor_of(file) < 0 && !overwrites &&
-      (is_fault(errno) || errno == ENOENT || (errno == EACCES && (flags & O_ACCMODE) == O_RDONLY)))
-    note_out_of_reach(*inputs, folder, path);
-  if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites && (flags & O_CREAT) == 0) {
-    inputs->looked_for(folder, path, kAbsent);
+  const char* const place = overwrites ? path : inputs->substitute(folder, path, flags);
+  const bool wants_more = (flags & (O_ACCMODE | O_CREAT | O_NOATIME)) != O_RDONLY;
+  auto file = overwrites
+                  ? open(path)
+                  : call_watched({folder, path, place, wants_more}, [&] { return open(place); });
+  if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites) {
+    inputs->could_not_reach(folder, path, ENOENT);
+    if ((flags & O_CREAT) == 0) inputs->looked_for(folder, path, kAbsent);
     errno = ENOENT;
   }
   if (descriptor_of(file) >= 0 &&
@@ -271,10 +350,30 @@ BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
 
-// Not readlink(), which allocators call before they can give the memory that Inputs needs.
+BELLOWS_STANDS_IN(readlink, ssize_t, const char* path, char* to, std::size_t bytes) {
+  return read_link(AT_FDCWD, path, to, bytes, [&] { return next_readlink()(path, to, bytes); });
+}
+
+BELLOWS_STANDS_IN(readlinkat, ssize_t, int folder, const char* path, char* to, std::size_t bytes) {
+  return read_link(folder, path, to, bytes,
+                   [&] { return next_readlinkat()(folder, path, to, bytes); });
+}
+
+BELLOWS_STANDS_IN(__readlink_chk, ssize_t, const char* path, char* to, std::size_t bytes,
+                  std::size_t room) {
+  return bytes <= room ? stand_in_readlink(path, to, bytes)
+                       : next___readlink_chk()(path, to, bytes, room);
+}
+
+BELLOWS_STANDS_IN(__readlinkat_chk, ssize_t, int folder, const char* path, char* to,
+                  std::size_t bytes, std::size_t room) {
+  return bytes <= room ? stand_in_readlinkat(folder, path, to, bytes)
+                       : next___readlinkat_chk()(folder, path, to, bytes, room);
+}
+
 BELLOWS_STANDS_IN(realpath, char*, const char* path, char* to) {
   std::array<char, PATH_MAX> found{};  // An old version of the library's cannot do without.
-  const RealName* const real = real_name(AT_FDCWD, path);
+  const RealName* const real = follow(AT_FDCWD, path);
   const char* const name = real != nullptr
                                ? real->path.c_str()
                                : next_realpath()(path, to != nullptr ? to : found.data());
@@ -355,17 +454,18 @@ BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   before_reading(descriptor);
-  return after_reading(descriptor, next_read()(descriptor, to, bytes));
+  return read_watched(descriptor, [&] { return next_read()(descriptor, to, bytes); });
 }
 
-#define BELLOWS_READS(suffix)                                                            \
-  BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes, \
-                    off_t from) {                                                        \
-    before_reading(descriptor);                                                          \
-    return after_reading(descriptor, next_pread##suffix()(descriptor, to, bytes, from)); \
-  }                                                                                      \
-  BELLOWS_STANDS_IN(fstat##suffix, int, int descriptor, void* status) {                  \
-    return after_reading(descriptor, next_fstat##suffix()(descriptor, status));          \
+#define BELLOWS_READS(suffix)                                                                  \
+  BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes,       \
+                    off_t from) {                                                              \
+    before_reading(descriptor);                                                                \
+    return read_watched(descriptor,                                                            \
+                        [&] { return next_pread##suffix()(descriptor, to, bytes, from); });    \
+  }                                                                                            \
+  BELLOWS_STANDS_IN(fstat##suffix, int, int descriptor, void* status) {                        \
+    return read_watched(descriptor, [&] { return next_fstat##suffix()(descriptor, status); }); \
   }
 
 BELLOWS_READS()

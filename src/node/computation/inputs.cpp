@@ -232,7 +232,32 @@ const RealName* Inputs::real_name(int folder, const char* path) const {
   if (!may_be_among(real_names_, path)) return nullptr;
   const Inside inside;
   const auto real = real_names_.find(name_of(folder, path));
-  return real == real_names_.end() ? nullptr : &real->second;
+  if (real == real_names_.end()) return nullptr;
+  const std::string& name = real->first;
+  // A name that is only followed is like one that is only asked for: see FirstAnswers.
+  const bool holds = kept_.contains(name) || (is_noting_ && !first_answers_.is_owned(name));
+  return holds ? &real->second : nullptr;
+}
+
+void Inputs::following(int folder, const char* path) {
+  if (!is_noting_ || own_work() != Work::kMain) return;
+  const Inside inside;
+  const std::string name = name_of(folder, path);
+  const std::lock_guard lock(mutex_);
+  if (!is_the_machines(name) && followed_.size() < kMaxFiles) followed_.insert(name);
+}
+
+std::vector<std::string> Inputs::followed_to_inputs() {
+  const Inside inside;
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (const std::string& name : followed_) {
+    std::error_code unknown;
+    if (kept_.contains(name) || read_.contains(name) || changed_.contains(name)) continue;
+    const std::string target = fs::canonical(name, unknown);
+    if (kept_.contains(target) && !is_private(target)) names.push_back(name);
+  }
+  return names;
 }
 
 std::string Inputs::place_of(const std::string& name) const {
@@ -346,8 +371,9 @@ void Inputs::changing(int folder, const char* path) {
   const Inside inside;
   const std::string name = name_of(folder, path);
   std::unique_lock lock(mutex_);
-  const bool may_be_replayed = first_answers_.has(name) || asked_by_kernels_.contains(name);
-  if (!may_be_replayed && !asked_by_main_.contains(name)) return;
+  const bool may_be_replayed = first_answers_.has(name) || asked_by_kernels_.contains(name) ||
+                               (real_names_.contains(name) && !kept_.contains(name));
+  if (!may_be_replayed && !asked_by_main_.contains(name) && !followed_.contains(name)) return;
   const bool is_news = changed_.insert(name).second;
   lock.unlock();
   if (is_news && may_be_replayed) first_answers_.mark_as_owned(name);
@@ -428,11 +454,10 @@ void Inputs::could_not_reach(int folder, const char* path, int error) {
     note_unreadable(name, error);
 }
 
-void Inputs::could_not_read(int descriptor, int error) {
-  if (own_work() == Work::kRuntime) return;
+void Inputs::could_not_read(int folder, const char* path, int error) {
   const Inside inside;
-  const std::string name = name_of(descriptor, "");
-  if (name.starts_with('/') && !is_the_machines(name)) note_unreadable(name, error);
+  const std::string name = name_of(folder, path);
+  if (name.starts_with('/') && !is_the_machines(name + "/")) note_unreadable(name, error);
 }
 
 void Inputs::note_unreadable(const std::string& name, int error) {

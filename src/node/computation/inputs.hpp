@@ -87,8 +87,12 @@ class Inputs {
   /// The same for open(). What the loop writes to a private copy would be lost.
   const char* substitute(int folder, const char* path, int flags) const;
 
-  /// Null unless the job has a copy.
+  /// Null unless the job has a copy, or main() has come to one by following this name.
   const RealName* real_name(int folder, const char* path) const;
+  /// The program asks where a name leads.
+  void following(int folder, const char* path);
+  /// Those of main()'s that lead to a kept input, and are not inputs themselves.
+  std::vector<std::string> followed_to_inputs();
 
   /// Takes note of a file that has just been opened with `flags`. Gives false if it is an input
   /// that has changed since this node was let in, which the program must then not read. `caller` is
@@ -115,9 +119,11 @@ class Inputs {
   void forget_missed();
 
   /// A call has failed with `error`, through no fault of the program's. That may carry on with a
-  /// default, as HDF5 does with zeros, so this process can no longer be trusted.
+  /// default, as HDF5 does with zeros, so this process can no longer be trusted. With an empty
+  /// `path`, `folder` is the file.
+  void could_not_read(int folder, const char* path, int error);
+  /// The file is absent or forbidden. That comes to the same if it is an input.
   void could_not_reach(int folder, const char* path, int error);
-  void could_not_read(int descriptor, int error);
   /// Those files, each with its error.
   std::map<std::string, int> unreadable();
 
@@ -211,6 +217,7 @@ class Inputs {
   std::set<std::string> met_by_main_;    ///< Those that its own thread has read or asked for.
   const FirstAnswers first_answers_;
   const std::map<std::string, RealName> real_names_;
+  std::set<std::string> followed_;  ///< By main().
   std::map<std::string, Answer> asked_by_main_;
   std::set<std::string> asked_by_kernels_;
   std::set<std::string> asked_by_threads_;

@@ -10,33 +10,45 @@
 namespace bellows::node {
 namespace {
 
-constexpr const char* kFile = "/real-names";
+constexpr const char* kKeptFile = "/real-names";
+constexpr const char* kFollowedFile = "/followed-names";
+
+std::string entry_of(const std::string& name, bool is_private) {
+  std::error_code unknown;
+  const std::string path = std::filesystem::canonical(name, unknown);
+  if (unknown) return "";
+  const std::string link = std::filesystem::read_symlink(name, unknown);
+  return fmt::format("{0:d} {1}{4}{2}{4}{3}{4}", is_private, name, path, link, '\0');
+}
 
 }  // namespace
 
 void write_real_names(store::Disk& job, const wire::Computation& computation) {
   std::string text;
   for (const wire::Ingredient& input : computation.ingredients()) {
-    std::error_code unknown;
-    if (!input.kept()) continue;
-    const std::string path = std::filesystem::canonical(input.name(), unknown);
-    if (unknown) continue;
-    const std::string link = std::filesystem::read_symlink(input.name(), unknown);
-    text += fmt::format("{} {:d} {}{}{}{}", link.size(), input.is_private(), input.name(), '\0',
-                        path, '\0');
+    if (input.kept()) text += entry_of(input.name(), input.is_private());
   }
-  if (!text.empty()) store::replace_file(job, computation.folder() + kFile, "new", text);
+  if (!text.empty()) store::replace_file(job, computation.folder() + kKeptFile, "new", text);
+}
+
+void write_followed_names(store::Disk& job, const std::string& folder,
+                          const std::vector<std::string>& names) {
+  std::string text;
+  for (const std::string& name : names) text += entry_of(name, false);
+  if (!text.empty()) store::replace_file(job, folder + kFollowedFile, "new", text);
 }
 
 std::map<std::string, RealName> read_real_names(const std::string& folder) {
   std::map<std::string, RealName> names;
   if (folder.empty()) return names;
-  std::ifstream text(folder + kFile);
-  RealName real;
-  for (std::string name;
-       std::getline(text >> real.link_bytes >> real.is_private >> std::ws, name, '\0') &&
-       std::getline(text, real.path, '\0');)
-    names[name] = real;
+  for (const char* const file : {kKeptFile, kFollowedFile}) {
+    std::ifstream text(folder + file);
+    RealName real;
+    for (std::string name; std::getline(text >> real.is_private >> std::ws, name, '\0') &&
+                           std::getline(text, real.path, '\0') &&
+                           std::getline(text, real.link, '\0');)
+      names[name] = real;
+  }
   return names;
 }
 

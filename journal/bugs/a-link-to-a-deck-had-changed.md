@@ -1,0 +1,14 @@
+# A job could not go on once the link to its deck had changed
+
+**How it showed.** Found by a tester who tried to break [an earlier fix](a-link-to-a-virtual-dataset-gave-zeros.md), which had caused part of it. A deck was named through a link, which was then removed, edited into a plain file, or pointed elsewhere.
+A program that printed the link's target aborted on every node. One that followed the link by hand, or opened only `canonical(link)`, was refused. But a kept deck may be edited.
+
+**Cause.** On nodes `lstat` gave the answer from the time of `create`, and `readlink` that of today. And nothing was noted of a link that the program followed without opening it.
+
+**Fix.** `create` notes a link's text too, and `readlink` gives that. It does the same for a name that `main()` follows to a kept input, with `realpath` or `readlink`. `main()` hears those answers until the program itself changes that link.
+
+**Test.** `test_a_link_to_a_deck_leads_where_it_first_did`, in `tests/e2e/test_like_one_process.py`.
+
+**Cost.** `JOB/program/*/real-names` has another format, and `followed-names` may lie beside it.
+
+**Limits.** If `main()` resolves a link to a folder by itself and then adds the deck's name, or follows a chain of links by hand, a change still has nodes refused until it is undone or adopted with `bellows amend`.
