@@ -3,11 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <limits>
-
-#include "base/check.hpp"
 
 // Null, unless the program links such a library.
 extern "C" {
@@ -42,7 +39,7 @@ struct alignas(64) Slot {
 
 std::atomic<Slot*> slots{nullptr};
 std::atomic<std::uint64_t> slot_count{0};
-std::array<std::atomic<void (*)()>, 2> preparations{};
+std::atomic<void (*)()> prepare_thread{nullptr};
 thread_local Slot* own_slot = nullptr;
 
 Slot* take_slot() {
@@ -60,9 +57,7 @@ struct Lease {
   Lease() {
     own_slot = take_slot();
     forbid_teams_of_threads();
-    for (void (*const prepare)() : preparations) {
-      if (prepare != nullptr) prepare();
-    }
+    if (const auto prepare = prepare_thread.load()) prepare();
   }
   ~Lease() { own_slot->is_taken = own_slot->is_in_call(); }
 };
@@ -133,10 +128,7 @@ std::vector<RunningCall> running_calls() {
 }
 
 void before_first_call(void (*prepare)()) {
-  const auto place = std::ranges::find_if(
-      preparations, [&](void (*const other)()) { return other == nullptr || other == prepare; });
-  BELLOWS_CHECK(place != preparations.end());
-  *place = prepare;
+  prepare_thread = prepare;
 }
 
 }  // namespace bellows::grid

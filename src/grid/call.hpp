@@ -58,7 +58,7 @@ std::vector<RunningCall> running_calls();
 /// the calling thread, and for libraries that the program is linked with.
 void forbid_teams_of_threads();
 
-/// Has every thread run `prepare` before its first call, besides any that was given earlier.
+/// Has every thread run `prepare` before its first call.
 void before_first_call(void (*prepare)());
 
 }  // namespace bellows::grid

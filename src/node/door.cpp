@@ -8,7 +8,6 @@
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/input_watch.hpp"
-#include "node/computation/probe.hpp"
 #include "node/computation/twin.hpp"
 #include "node/job_folder.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -47,10 +46,7 @@ wire::Settings pass_the_door(const grid::Definition& definition, const Options& 
   // main() may have taken minutes, with the arguments and the inputs of an earlier computation.
   if (settings->computation().folder() != options.computation) throw replaced_error(options.job);
   const std::optional<std::string> difference = find_difference(definition, *settings, job);
-  if (!difference) {
-    settle_thread_locals(definition, settings->schema().tiles());
-    return *settings;
-  }
+  if (!difference) return *settings;
   wire::Request::Unfit unfit;
   unfit.set_node(options.name);
   unfit.set_why(grid::one_line(*difference));

@@ -9,7 +9,5 @@ namespace bellows::node {
 std::uint64_t own_draws();
 /// For a generator that is watched in another way.
 void note_draw();
-/// The count is then as a new thread has it.
-void forget_draws();
 
 }  // namespace bellows::node

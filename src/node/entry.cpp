@@ -1,5 +1,6 @@
 #include "node/entry.hpp"
 
+#include <link.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -16,13 +17,11 @@
 #include "grid/float_mode.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/program.hpp"
-#include "node/computation/bequest.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
-#include "node/draws.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
@@ -41,13 +40,28 @@ namespace {
   grid::forbid_teams_of_threads();
 }
 
-/// glibc gives a thread as much stack as main() may have, but only 2 MiB if that has no limit.
+std::size_t thread_local_bytes() {
+  const auto add = [](dl_phdr_info* module, std::size_t, void* sum) {
+    for (const auto& part : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+      if (part.p_type == PT_TLS) *static_cast<std::size_t*>(sum) += part.p_memsz;
+    }
+    return 0;
+  };
+  std::size_t sum = 0;
+  dl_iterate_phdr(add, &sum);
+  return sum;
+}
+
+/// glibc gives a thread as much stack as main() may have, but only 2 MiB if that has no limit. And
+/// it takes the thread's own variables out of that.
 void give_threads_large_stacks() {
   rlimit limit{};
   pthread_attr_t defaults;
   getrlimit(RLIMIT_STACK, &limit);
-  if (limit.rlim_cur != RLIM_INFINITY || pthread_getattr_default_np(&defaults) != 0) return;
-  pthread_attr_setstacksize(&defaults, stack_bytes());
+  if (pthread_getattr_default_np(&defaults) != 0) return;
+  std::size_t bytes = stack_bytes();
+  if (limit.rlim_cur != RLIM_INFINITY) pthread_attr_getstacksize(&defaults, &bytes);
+  pthread_attr_setstacksize(&defaults, bytes + thread_local_bytes());
   pthread_setattr_default_np(&defaults);
   pthread_attr_destroy(&defaults);
 }
@@ -142,8 +156,6 @@ int verify_self(std::shared_ptr<const grid::Definition> definition, const std::s
 }  // namespace
 
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
-  forget_draws();
-  Bequest::of_main().take_stock();
   grid::set_traps_aside();
   give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();

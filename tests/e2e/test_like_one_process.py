@@ -27,8 +27,8 @@ def homebody(*args):
     return ["./homebody", *map(str, args)]
 
 
-def alone(command):
-    return subprocess.check_output(command, text=True).split()[-1]
+def alone(command, **env):
+    return subprocess.check_output(command, text=True, env={**os.environ, **env}).split()[-1]
 
 
 def virtual_model():
@@ -213,29 +213,30 @@ def test_a_deck_that_the_program_adds_to_may_not_be_edited(job, first):
     assert job.digest() == expected
 
 
-def test_kernels_and_the_loop_see_what_main_has_set_for_its_thread(job):
-    command = homebody("constant", LATE)
-    job.run(2, command, threads=2)
-    assert job.digest() == alone(command)
+@pytest.mark.parametrize("way", ["scratch", "edge-scratch"])
+def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
+    command = homebody(way, LATE)
+    job.run(1, command, threads=3, tile=4)
+    assert job.digest() == alone(command, BELLOWS_TILE="4")
 
 
-def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job):
-    command = homebody("scratch", LATE)
-    job.run(1, command, threads=3)
-    assert job.digest() == alone(command)
+def test_a_thread_has_its_stack_besides_its_thread_local_variables(job):
+    job.run(1, program("large_scratch"), launcher=("prlimit", f"--stack={8 << 20}"))
+    assert job.digest() == alone(program("large_scratch"))
 
 
-@pytest.mark.parametrize("way", ["table", "allocated"])
-def test_what_cannot_be_handed_to_other_threads_is_refused(job, way):
-    assert "thread-local" in job.refused("create", "--", *homebody(way), nodes=1)
-    env = {**os.environ, "BELLOWS_CHECK": "1"}
+@pytest.mark.parametrize("way", ["constant", "corner", "table", "allocated"])
+def test_a_program_that_needs_the_thread_of_main_is_refused(job, way):
+    assert "thread-local" in job.refused("create", "--", *homebody(way), nodes=1, tile=4)
+    env = {**os.environ, "BELLOWS_CHECK": "1", "BELLOWS_TILE": "4"}
     checked = subprocess.run(homebody(way), env=env, capture_output=True, text=True)
     assert checked.returncode == 1 and "thread-local" in checked.stderr
 
 
 @still_open("thread-local-variables-were-lost.md")
-def test_a_thread_local_table_that_counts_only_late_is_noticed(job):
-    command = homebody("table", LATE)
+@pytest.mark.parametrize("way", ["constant", "table"])
+def test_a_thread_local_variable_that_counts_only_late_is_noticed(job, way):
+    command = homebody(way, LATE)
     if job.attempt("create", "--", *command, nodes=1).returncode == 0:
         job.run(1)
         if job.runner.wait() == 0 and job.digest() != alone(command):

@@ -28,7 +28,6 @@ struct Globals {
 };
 
 thread_local double constant = 1;
-thread_local int steps = 20;
 thread_local std::vector<double> table;
 thread_local double* allocated = nullptr;
 
@@ -134,8 +133,8 @@ int main(int argc, char** argv) {
   // From this superstep on the rate counts, which may be later than any probe looks.
   const bellows::Index first = argc > 2 ? std::atoi(argv[2]) : 0;
   static double rate = rate_by(way);
-  steps = 50;
-  if (way == "constant" || way == "scratch") constant = way == "scratch" ? by_way_of_scratch(3) : 3;
+  if (way == "constant" || way == "corner") constant = 3;
+  if (way == "scratch" || way == "edge-scratch") rate = by_way_of_scratch(3);
   if (way == "table") table = {2};
   if (way == "allocated") allocated = new double;
 
@@ -144,7 +143,9 @@ int main(int argc, char** argv) {
   if (way == "load") bellows::load(program, u, {"model.h5", "velocity"});
   if (way == "preflight") program.preflight([] { rate = 3; });
   const auto grow = program.phase("grow").updates(u).kernel([=](auto& tile) {
-    double gain = way == "scratch" ? by_way_of_scratch(constant) : rate * constant;
+    const bool is_in_corner = tile.box().contains(0, 0, 0);
+    double gain = rate * (way != "corner" || is_in_corner ? constant : 1);
+    if (way == "scratch" || (way == "edge-scratch" && is_in_corner)) gain = by_way_of_scratch(gain);
     for (const double more : table) gain += more;
     if (way == "allocated") *allocated = gain;
     if (static_cast<bellows::Index>(tile.step()) < first) return;
@@ -152,10 +153,9 @@ int main(int argc, char** argv) {
     const auto cells = tile.write(u);
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });
   });
-  const int last = steps;
   program.loop([=](auto& loop) {
     loop.globals().dt = 0.5;
-    return static_cast<int>(loop.run(grow).step()) < (way == "constant" ? steps : last);
+    return loop.run(grow).step() < 50;
   });
   return program.run();
 }

@@ -24,7 +24,6 @@
 #include "grid/program.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "node/computation/arithmetic.hpp"
-#include "node/computation/bequest.hpp"
 #include "node/computation/sandbox.hpp"
 
 namespace bellows::node {
@@ -145,12 +144,13 @@ bool has_taken_over(const wire::Probe::Reduced& then, const wire::Probe::Reduced
   return false;
 }
 
-/// The middle tile, with no neighbours to tell it anything. Only for a sandbox.
+/// The middle tile or the first, with no neighbours to tell it anything. Only for a sandbox.
 class LoneTile {
  public:
   enum class Cells : std::uint8_t { kMadeUp, kOfTheStart };
+  enum class Place : std::uint8_t { kMiddle, kCorner };
 
-  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells)
+  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells, Place place = Place::kMiddle)
       : definition_(definition) {
     mallopt(M_PERTURB, 0xff);  // Cells that are left unwritten are then zero on any thread.
     auto tried = std::make_shared<grid::Definition>(definition);
@@ -159,7 +159,7 @@ class LoneTile {
     Triple counts{1, 1, 1};
     std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
     engine_ = grid::make_engine(tried, grid::schema_of(definition, counts));
-    id_ = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
+    if (place == Place::kMiddle) id_ = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
     tile_ = engine_->start(id_);
   }
 
@@ -214,9 +214,9 @@ Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
 
 /// The first supersteps, as if the tile were the whole grid. With the first globals alone a kernel
 /// often does nothing, since the time step is still zero.
-Words try_loop(const grid::Definition& definition, const TileCounts& tiles) {
+Words try_loop(const grid::Definition& definition, const TileCounts& tiles, LoneTile::Place place) {
   constexpr std::uint64_t kBytesInAll = std::uint64_t{16} << 20;
-  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp);
+  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp, place);
   const Step last = std::clamp<Step>(kBytesInAll / (tile.bytes() + 1), 4, 32);
   grid::Decision next = tile.engine().first_decision(tile.results_of(tile.take_start()));
   std::string course;
@@ -243,7 +243,9 @@ std::vector<Trial> trials_of(const grid::Definition& definition, const TileCount
                       [&, phase] { return try_kernel(definition, tiles, phase); }});
   }
   trials.push_back({"the start", {}, [&] { return try_kernel(definition, tiles, {}); }});
-  trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles); }});
+  using enum LoneTile::Place;
+  trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles, kMiddle); }});
+  trials.push_back({"the loop, in a corner,", {}, [&] { return try_loop(definition, tiles, kCorner); }});
   return trials;
 }
 
@@ -293,25 +295,7 @@ bool is_bound_to_main(const Trial& trial, std::uint64_t on_main) {
 
 }  // namespace
 
-void settle_thread_locals(const grid::Definition& definition, const TileCounts& tiles) {
-  Bequest& bequest = Bequest::of_main();
-  const Seconds until = steady_seconds() + kAtTheDoor.all;
-  for (const Trial& trial : trials_of(definition, tiles)) {
-    if (bequest.is_empty() || steady_seconds() > until) break;
-    const auto written = run_on_new_thread([&] {
-      try {
-        trial.run();
-      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it may have set some by then.
-      }
-      return bequest.find_written();
-    });
-    if (written) bequest.leave_out(*written);
-  }
-  bequest.hand_down();
-}
-
 wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles) {
-  settle_thread_locals(definition, tiles);
   wire::Probe probe = try_kernels(definition, tiles, kAtCreation, nullptr);
   for (const Trial& trial : trials_of(definition, tiles)) {
     const Ingredient* const result = find(probe, trial.name());
@@ -323,8 +307,7 @@ wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tile
 Error bound_to_main(const Ingredient& result) {
   return Error(
       "{} differs between the thread of main() and those of a node; if main() or a preflight sets "
-      "a "
-      "thread-local or threadprivate variable, make that an ordinary one, or let each kernel set "
+      "a thread-local or threadprivate variable, make that an ordinary one, or let each kernel set "
       "it",
       result.name());
 }

@@ -15,13 +15,8 @@ namespace bellows::node {
 
 using TileCounts = google::protobuf::RepeatedField<std::uint32_t>;
 
-/// Finds out which of main()'s thread-local variables other threads are to have, and hands those
-/// down. Call it on the thread of main(), before any other runs the program's code.
-void settle_thread_locals(const grid::Definition& definition, const TileCounts& tiles);
-
 /// A kernel that does anything but compute, or takes long, has no result: made-up cells may rightly
-/// upset it. It settles the thread-local variables too. The results that are `unlike` come out
-/// otherwise on a node's threads all the same.
+/// upset it. The results that are `unlike` come out otherwise on any thread but that of main().
 wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles);
 Error bound_to_main(const wire::Ingredient& result);
 

@@ -1,0 +1,16 @@
+// Each thread has more scratch space than a stack usually holds, as with a `threadprivate` array.
+
+#include <array>
+#include <bellows/bellows.hpp>
+
+int main() {
+  bellows::Program program({.extent = {16, 16}});
+  const auto u = program.field<double>("u");
+  const auto add = program.phase("add").updates(u).kernel([=](auto& tile) {
+    thread_local std::array<volatile double, std::size_t{2} << 20> scratch;
+    scratch.back() = 1;
+    tile.for_each([&](auto i, auto j, auto) { tile.write(u)(i, j) += scratch.back(); });
+  });
+  program.loop([=](auto& loop) { return loop.run(add).step() < 5; });
+  return program.run();
+}
