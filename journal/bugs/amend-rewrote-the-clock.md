@@ -6,9 +6,13 @@ It ended with a time of 20, and cells that had come to 20.75.
 **Cause.** The new program runs the last iteration again, to say whether it is still the last. What it did to the globals after the last superstep took the place of what the earlier program had done, so the time became 9.25.
 
 **Fix.** If the probe shows that every phase gives what it gave before, the new program could have made these cells, and all is as it was: the job goes on as if it had never stopped.
-Otherwise a value that both programs change after that superstep keeps what the earlier one made of it. One that only the new program sets, beyond the line at which the earlier one returned, takes effect.
+Otherwise, if both programs change a value after that superstep, and not alike, `amend` refuses until the user says which globals go with the cells. The probe shows nothing of lists or integers, so with those the kernels count as new.
 
-**Cost.** Two more fields in the settings. With new kernels, or ones that the probe cannot run, a time step that the earlier program had shortened to meet its end is kept too, for one iteration.
-The probe runs one tile, so a change that shows only in others is taken for none: a clock that goes by such a constant belongs in the globals, with its time step.
+At first the old value was silently put back. A tester showed that no such rule is right: it kept a time step of zero, which the old end had cut short, and the job went on for ever.
 
-**Test.** `TimeLoop.NewKernelsKeepWhatTheLastIterationMadeOfTheGlobals`, and `test_the_clock_of_a_finished_job_goes_with_its_cells` in `tests/e2e/test_amend.py`.
+**Cost.** Two more fields in the settings. A program that plans its next time step by its end, and cannot be probed, needs `--unchecked new-globals` to be extended.
+
+**Still open.** A change of the kernels that the probe does not show is taken for none, as when it acts only in other tiles, or not with the first globals. So keep a time step in the globals, with its clock.
+To ask at every amendment would refuse the commonest one, a later end.
+
+**Test.** `TimeLoop.NewKernelsRewriteNoGlobalsOfAFinishedJobUnasked`, and `test_the_clock_of_a_finished_job_goes_with_its_cells` and the two after it in `tests/e2e/test_amend.py`. The last is expected to fail.

@@ -12,7 +12,7 @@ its last iteration as it was.
 Two of the very same kind, swapped both where they are declared and in `reduces()`, leave every declaration as it was. They are known by what the kernel gives for each on
 [the probe's](door-never-compared-a-result.md) made-up cells. If each now gives what the other gave, to within 3% of their difference, `amend` refuses.
 
-A swap that is missed has changed the kernel's results, so in a finished job each global that the last iteration had changed with them [keeps its value](amend-rewrote-the-clock.md).
+A swap that is missed has changed the kernel's results, so a finished job whose last iteration had changed a global with them [is refused](amend-rewrote-the-clock.md) all the same.
 
 **Still open.** That leaves a job that stopped inside an iteration, a global that had come out just as in the iteration before, and the choice whether to go on. There the swap is missed if the same amendment also changes what the kernel gives for them, or if the probe cannot run that kernel or gets the same for both.
 Reductions have no names, and their inputs are gone, so nothing then ties a new one to an old one. That very program is also what a user writes who has changed both sums and swapped nothing, so no rule can refuse the one and admit the other.

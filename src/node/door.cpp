@@ -59,7 +59,7 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
                                                           std::shared_ptr<store::Disk> job,
                                                           const wire::Settings& settings) {
   auto checked = std::make_shared<grid::Definition>(definition);
-  checked->has_new_kernels = settings.computation().has_new_kernels();
+  checked->final_globals = static_cast<grid::FinalGlobals>(settings.computation().final_globals());
   Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return checked;
   const auto watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings);

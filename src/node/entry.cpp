@@ -135,14 +135,16 @@ int repeat_self(const grid::Definition& definition, const wire::Candidacy& asked
   return EXIT_SUCCESS;
 }
 
-int verify_self(std::shared_ptr<const grid::Definition> definition, const std::string& folder) try {
+int verify_self(const std::shared_ptr<const grid::Definition>& definition, const std::string& folder) try {
   wire::Candidacy asked;
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
   const wire::Settings& job = asked.settings();
   if (asked.wants_repeat()) return repeat_self(*definition, asked, folder);
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
-  const auto engine = grid::make_engine(std::move(definition), job.schema());
+  auto amended = std::make_shared<grid::Definition>(*definition);
+  amended->final_globals = static_cast<grid::FinalGlobals>(job.computation().final_globals());
+  const auto engine = grid::make_engine(std::move(amended), job.schema());
   const wire::Cursor& cursor = asked.cursor();
   if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
   if (take_variable(kJudgeVariable))
@@ -163,7 +165,7 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
   if (inputs != nullptr) inputs->stop_noting();
   if (const auto job = take_variable(kVerifyVariable))
-    return verify_self(std::move(definition), *job);
+    return verify_self(definition, *job);
   if (const auto options = take_variable(kNodeVariable)) {
     grid::let_loops_try_apart(try_in_sandbox);
     return run_node(std::move(definition), decode_options(*options));

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import CONVERGE, GAUNTLET, HEAT, KESTREL, program
+from harness.known import still_open
 
 
 def solo(command):
@@ -42,10 +43,32 @@ def test_a_finished_job_goes_on_as_if_it_had_not_stopped(job, workload):
 def test_the_clock_of_a_finished_job_goes_with_its_cells(job, dt):
     job.run(1, program("pacer", 1, 10))
     job.digest()
-    job.command("amend", "--", *program("pacer", dt, 20))
+    amendment = ("--", *program("pacer", dt, 20))
+    if dt != 1:
+        assert "other globals" in job.refused("amend", *amendment)
+    job.command("amend", *amendment, unchecked=None if dt == 1 else "old-globals")
     digest = go_on(job, 2)
     assert output_of(job)[-1] == "20.000000 20.000000"
     assert dt != 1 or digest == solo(program("pacer", 1, 20))[1]
+
+
+def test_so_it_does_if_the_probe_sees_nothing_of_the_change(job):
+    """The probe's lists are empty."""
+    job.run(1, program("pacer", 1, 10, "list"))
+    job.digest()
+    assert "other globals" in job.refused("amend", "--", *program("pacer", 0.25, 20, "list"))
+    job.command("amend", "--", *program("pacer", 1, 20, "list"), unchecked="new-globals")
+    assert go_on(job, 1) == solo(program("pacer", 1, 20, "list"))[1]
+
+
+@still_open("amend-rewrote-the-clock.md")
+def test_or_if_the_first_globals_hide_it(job):
+    job.run(1, program("pacer", 1, 10, "late"))
+    job.digest()
+    if job.attempt("amend", "--", *program("pacer", 0.25, 20, "late")).returncode == 0:
+        go_on(job, 1)
+        if output_of(job)[-1] != "20.000000 20.000000":
+            pytest.fail("the clock no longer goes with the cells")
 
 
 def test_a_finished_job_with_between_goes_on_under_a_scheduler(job):

@@ -1,9 +1,10 @@
 // du/dt = 1 up to a given time, so that u must equal the time. The loop also plans each time step,
-// and shortens the last. Usage: pacer DT END
+// and shortens the last. Usage: pacer DT END [list|late]. With `list`, u is kept in one. With `late`, the first globals make a time step of zero.
 
 #include <algorithm>
 #include <bellows/bellows.hpp>
 #include <cstdlib>
+#include <optional>
 #include <string>
 
 struct Globals {
@@ -12,20 +13,26 @@ struct Globals {
 };
 
 int main(int argc, char** argv) {
-  if (argc != 3) return EXIT_FAILURE;
+  if (argc < 3) return EXIT_FAILURE;
   const double dt = std::strtod(argv[1], nullptr);
   const double end = std::strtod(argv[2], nullptr);
 
-  bellows::Program<Globals> program({.extent = {16}});
+  const std::string way = argc > 3 ? argv[3] : "";
+
+  bellows::Program<Globals> program({.extent = {16}}, {.share = way == "late" ? 0.0 : 1.0});
   const auto u = program.field<double>("u");
   const auto top = program.max<double>();
-  const auto tick = program.phase("tick").updates(u).reduces(top).kernel([=](auto& tile) {
-    tile.for_each([&](auto i, auto, auto) {
-      tile.reduce(top, tile.write(u)(i) += dt * tile.globals().share);
-    });
+  auto tick = program.phase("tick").updates(u).reduces(top);
+  const auto list = way == "list" ? std::optional(program.tile_list<double>("list")) : std::nullopt;
+  if (list) tick.updates(*list);
+  if (list) program.start([=](auto& tile) { tile.write(*list).push_back(0); });
+  const auto advance = tick.kernel([=](auto& tile) {
+    const auto grow = [&](double& value) { tile.reduce(top, value += dt * tile.globals().share); };
+    if (list) return void(std::ranges::for_each(tile.write(*list), grow));
+    tile.for_each([&](auto i, auto, auto) { grow(tile.write(u)(i)); });
   });
   program.loop([=](auto& loop) {
-    auto& [time, share] = loop.run(tick).globals();
+    auto& [time, share] = loop.run(advance).globals();
     time += dt * share;
     share = std::min((end - time) / dt, 1 - static_cast<double>(loop.step() % 2) / 2);
     if (time >= end) loop.emit(std::to_string(time) + " " + std::to_string(loop.result(top)));

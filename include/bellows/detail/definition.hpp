@@ -151,6 +151,10 @@ struct PhaseSpec {
   Kernel kernel;
 };
 
+/// A finished job's last iteration is run again when it is amended. If it now leaves other globals
+/// than before, this says which go with the cells.
+enum class FinalGlobals : std::uint8_t { kAsNow, kAsBefore, kMustAgree };
+
 struct Definition {
   Grid grid;
   TileLimits tile_limits;
@@ -165,8 +169,7 @@ struct Definition {
   Phase first_phase{0};
   bool is_in_check_mode = false;  ///< The loop is run twice.
   bool marks_debuts = false;      ///< See KernelContext::is_debut.
-  /// An amendment may have changed them since they made the cells that this program takes over.
-  bool has_new_kernels = false;
+  FinalGlobals final_globals = FinalGlobals::kAsNow;
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;

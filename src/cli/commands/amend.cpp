@@ -30,6 +30,13 @@ using wire::Ingredient;
 /// For `--unchecked`. Each is the user's word for one amendment, and so is not kept.
 constexpr const char* kAudits = "audits";
 constexpr const char* kHistory = "history";
+constexpr const char* kOldGlobals = "old-globals";
+constexpr const char* kNewGlobals = "new-globals";
+constexpr std::array<std::string_view, 4> kWords{kAudits, kHistory, kOldGlobals, kNewGlobals};
+
+bool has_word(const JobOptions& options, const char* word) {
+  return std::ranges::count(options.settings.unchecked(), word) > 0;
+}
 
 std::string field_text(const wire::FieldSchema& field) {
   std::string layout = field.width_last() ? ", width last" : "";
@@ -86,10 +93,19 @@ void check_reductions_fit(const wire::Settings& before, const wire::Settings& af
       *kernel);
 }
 
-/// The checkpoint may be that of a still earlier program.
-bool has_new_kernels(const wire::Settings& before, const wire::Settings& after) {
-  return !node::are_phases_alike(before.computation().probe(), after.computation().probe()) ||
-         (before.computation().has_new_kernels() && before.amended_step() == after.amended_step());
+/// With the same kernels, the new program could have made the cells, and so its globals go with them.
+grid::FinalGlobals final_globals(const wire::Settings& before, const wire::Settings& after, const JobOptions& options) {
+  using enum grid::FinalGlobals;
+  if (has_word(options, kOldGlobals)) return kAsBefore;
+  if (has_word(options, kNewGlobals)) return kAsNow;
+  // The probe makes up only reals in fields, so it may show nothing of what is done with the rest.
+  const bool is_probed = std::ranges::all_of(after.schema().fields(), [](const auto& field) {
+    return !field.per_tile() && field.type().starts_with('f');
+  });
+  // The checkpoint may be that of a still earlier program.
+  const bool was_in_doubt = before.amended_step() == after.amended_step() &&
+                            static_cast<grid::FinalGlobals>(before.computation().final_globals()) != kAsNow;
+  return is_probed && !was_in_doubt && node::are_phases_alike(before.computation().probe(), after.computation().probe()) ? kAsNow : kMustAgree;
 }
 
 std::string changes(const Job& job, const wire::Settings& after) {
@@ -135,7 +151,7 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   wire::Settings amended = job.settings;
   *amended.mutable_command() = options.settings.command();
   for (const std::string& pattern : options.settings.unchecked()) {
-    if (pattern != kAudits && pattern != kHistory) amended.add_unchecked(pattern);
+    if (std::ranges::count(kWords, pattern) == 0) amended.add_unchecked(pattern);
   }
   if (options.settings.portable_math()) amended.set_portable_math(true);
   amended.set_amendments(amended.amendments() + 1);
@@ -184,7 +200,7 @@ void settle_debts(const Job& job, const JobOptions& options) {
   try {
     judge_deposits(job.folder, job.settings);
   } catch (const Error& error) {
-    if (std::ranges::count(options.settings.unchecked(), kAudits) > 0) return;
+    if (has_word(options, kAudits)) return;
     // Had it gone on alone, the job would have finished with no second opinion too.
     if (store::loose_ends(*job.disk).workers.size() == 1) return;
     throw Error(
@@ -208,13 +224,13 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
   amended.settings = describe_amendment(job, options);
   keep_program(job.folder, amended.settings);
   const auto checkpoint = choose_checkpoint(job);
-  if (checkpoint) {
-    check_program(job.folder, amended.settings, &checkpoint->cursor());
-    check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
-  }
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
-  amended.settings.mutable_computation()->set_has_new_kernels(
-      has_new_kernels(job.settings, amended.settings));
+  amended.settings.mutable_computation()->set_final_globals(
+      static_cast<std::uint32_t>(final_globals(job.settings, amended.settings, options)));
+  if (checkpoint) {
+    check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
+    check_program(job.folder, amended.settings, &checkpoint->cursor());
+  }
   amended.settings.set_bygone_term(term);
   const std::string what = changes(job, amended.settings);
   store::replace_file(*job.disk, amended.untold_amendment_path(), "new", what);
@@ -250,7 +266,7 @@ void set_aside_snapshots(const Job& job) try {
 
 void refuse_mixture(const Job& job, const JobOptions& options) {
   if (const auto what = find_later_program(job)) throw Error("{}", *what);
-  if (std::ranges::count(options.settings.unchecked(), kHistory) > 0) return;
+  if (has_word(options, kHistory)) return;
   if (const auto gap = find_gap_in_history(job))
     throw Error("{}; to do without that output, pass `--unchecked {}`", *gap, kHistory);
 }

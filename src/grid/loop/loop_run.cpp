@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <set>
 #include <utility>
 
 #include "base/check.hpp"
@@ -32,7 +33,7 @@ std::uint64_t hash_of_words(std::string_view line) {
   std::string words;
   unsigned char before = ' ';
   for (const unsigned char letter : line) {
-    if (std::isalpha(letter) != 0 && std::isdigit(before) == 0) words += static_cast<char>(letter);
+    if ((std::isalpha(letter) != 0 || letter > 127) && std::isdigit(before) == 0) words += static_cast<char>(letter);
     before = letter;
   }
   return hash_bytes(words);
@@ -150,7 +151,7 @@ void LoopRun::conclude() {
   decision_.trail = trail_.SerializeAsString();
   trail_.set_globals(std::move(top));
   std::size_t allowed = kMaxTrailBytes;  // Output has a limit of its own.
-  allowed += trail_.closing().hashes_size() * sizeof(std::uint64_t);
+  allowed += trail_.closing().ByteSizeLong();
   for (const std::string& line : trail_.opening()) allowed += line.size() + kLineOverheadBytes;
   if (decision_.trail.size() > allowed) {
     throw Error("one iteration took over {} MiB of reductions; let the body return more often",
@@ -177,13 +178,13 @@ void LoopRun::iterate() {
   }
   has_strayed_ = is_replaying();
   trail_.set_has_returned(true);
-  trail_.mutable_closing()->mutable_hashes()->Add(closing_.begin(), closing_.end());
+  trail_.mutable_closing()->MergeFrom(closing_);
   decision_.phase.reset();
 }
 
 bool LoopRun::run_body() {
   const bool goes_on = call_body();
-  restore_final_globals();
+  compare_final_globals();
   if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
     const std::uint64_t next = goes_on ? std::uint64_t{planned.id} + 1 : 0;
     at_return(hash_bytes(globals, phases_hash_ + 31 * globals_hash_ + next));
@@ -195,18 +196,40 @@ bool LoopRun::call_body() {
   const FloatModeGuard float_mode;
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
+  release_lines();
   // An older Bellows did not note what the body said last. If it returns again, that was all.
   if (trail_.has_returned() && !trail_.has_closing()) output_ = {};
   return goes_on;
 }
 
-/// If the body had returned before the job was amended, the history has what it said then.
 void LoopRun::emit(std::string_view line) {
-  closing_.push_back(hash_of_words(line));
-  const auto& told = trail_.closing().hashes();
-  const auto same = is_replaying() ? told.end() : std::ranges::find(told, closing_.back());
-  if (same == told.end()) return output_.emit(line);
-  trail_.mutable_closing()->mutable_hashes()->erase(same);
+  if (trail_.has_closing() && !is_replaying()) return void(recited_.emplace_back(line));
+  say(line);
+}
+
+void LoopRun::say(std::string_view line) {
+  closing_.add_hashes(hash_bytes(line));
+  closing_.add_words(hash_of_words(line));
+  output_.emit(line);
+}
+
+/// If the body had returned before the job was amended, the history has what it said then. A line
+/// with other numbers is one of those, unless there are now more with its words.
+void LoopRun::release_lines() {
+  if (recited_.empty()) return;
+  const wire::Trail::Lines& told = trail_.closing();
+  std::multiset<std::uint64_t> hashes(told.hashes().begin(), told.hashes().end());
+  std::map<std::uint64_t, int> more;
+  for (const std::uint64_t words : told.words()) --more[words];
+  for (const std::string& line : recited_) ++more[hash_of_words(line)];
+  for (const std::string& line : std::exchange(recited_, {})) {
+    const auto same = hashes.find(hash_bytes(line));
+    if (same != hashes.end()) {
+      hashes.erase(same);
+    } else if (more[hash_of_words(line)] > 0) {
+      say(line);
+    }
+  }
 }
 
 void LoopRun::begin_iteration() {
@@ -225,7 +248,7 @@ void LoopRun::begin_iteration() {
   phases_hash_ = globals_hash_ = 0;
   results_taken_ = 0;
   results_.clear();
-  closing_.clear();
+  closing_.Clear();
   last_phase_ = nullptr;
   may_export_ = true;
 }
@@ -255,11 +278,8 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   const bool is_done_already = is_replaying();
   if (is_done_already) globals_seen_ = globals;
   if (!is_done_already) {
-    if (restore_final_globals()) {
-      wire::Trail::Amendment& amendment = *trail_.add_amendments();
-      amendment.set_step(step);
-      amendment.set_globals(globals);
-    }
+    compare_final_globals();
+    release_lines();
     decision_.phase = phase;
     decision_.globals = globals;
     decision_.globals += after_globals;
@@ -274,7 +294,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   ++step;
   decision_ = {};
   output_ = {};
-  closing_.clear();
+  closing_.Clear();
   may_export_ = false;
   trail_.clear_globals_at_export();
   last_phase_ = &definition_.phases[phase];
@@ -288,23 +308,17 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   if (has_strayed_) fiber_.pause();  // For good.
 }
 
-/// Gives whether any had to be. The globals' members are not known, so they are compared in pieces
-/// that keep two small numbers apart, and restored in pieces that tear no large one.
-bool LoopRun::restore_final_globals() {
-  constexpr std::size_t kSmall = sizeof(float);
-  constexpr std::size_t kLarge = sizeof(double);
-  if (final_globals_.empty()) return false;
+/// The globals' members are not known, so they are compared in pieces as large as a small number.
+void LoopRun::compare_final_globals() {
+  constexpr std::size_t kPiece = sizeof(float);
   const Bytes earlier = std::exchange(final_globals_, {});
-  const Bytes now = globals;
-  for (std::size_t at = 0; at < std::min(earlier.size(), now.size()); at += kSmall) {
+  for (std::size_t at = 0; at < std::min(earlier.size(), globals.size()); at += kPiece) {
     const auto differ = [&](const Bytes& one, const Bytes& other) {
-      return one.compare(at, kSmall, other, at, kSmall) != 0;
+      return one.compare(at, kPiece, other, at, kPiece) != 0;
     };
-    const std::size_t whole = at - at % kLarge;
-    if (differ(earlier, globals_seen_) && differ(now, globals_seen_) && differ(earlier, now))
-      globals.replace(whole, kLarge, earlier, whole, kLarge);
+    if (differ(earlier, globals_seen_) && differ(globals, globals_seen_) && differ(earlier, globals))
+      disagrees_ = true;
   }
-  return globals != now;
 }
 
 /// Those of a phase must be the ones that it declares, in that order. Nothing else tells two of a

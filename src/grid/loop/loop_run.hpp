@@ -31,9 +31,9 @@ class LoopRun final : private LoopContext {
   bool replay(Step last, bool exactly);
 
   /// Before a replay of the iteration in which an earlier program ended the job with these globals.
-  /// What that one made of them after its last superstep goes with the cells, as a clock does. So
-  /// a value that both programs change there stays as it was left.
-  void hold_to(std::string_view final_globals) { final_globals_ = final_globals; }
+  void compare_with(std::string_view final_globals) { final_globals_ = final_globals; }
+  /// After it: whether both programs have changed a value since its last superstep, and not alike.
+  bool disagrees() const { return disagrees_; }
 
   /// Is given a hash of the course of an iteration that has just ended, and of all that it leaves.
   using AtReturn = std::function<void(std::uint64_t course)>;
@@ -74,7 +74,9 @@ class LoopRun final : private LoopContext {
   void begin_iteration();
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
   void take_results();
-  bool restore_final_globals();
+  void compare_final_globals();
+  void say(std::string_view line);
+  void release_lines();
   void conclude();
   void omit_cursors_globals();
   bool is_replaying() const { return step < replay_until_; }
@@ -95,9 +97,11 @@ class LoopRun final : private LoopContext {
   const PhaseSpec* last_phase_ = nullptr;
   bool may_export_ = true;
   Bytes globals_seen_;   ///< By the kernels of the last superstep that was replayed.
-  Bytes final_globals_;  ///< Until they have been restored.
+  Bytes final_globals_;  ///< Until they have been compared.
+  bool disagrees_ = false;
   Output output_;
-  std::vector<std::uint64_t> closing_;  ///< This iteration's lines since its last superstep.
+  wire::Trail::Lines closing_;  ///< This iteration's lines since its last superstep.
+  std::vector<std::string> recited_;  ///< The same, if the history may have some of them.
   Decision decision_;                   ///< In the making, while the body runs.
   Fiber fiber_{[this] { iterate(); }};
 };

@@ -189,8 +189,16 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
           "part",
           step - trail.first_step());
     }
-    if (definition_.has_new_kernels) run->hold_to(globals);
-    if (!run->replay(step, true)) {
+    if (definition_.final_globals != FinalGlobals::kAsNow) run->compare_with(globals);
+    const bool is_same_iteration = run->replay(step, true);
+    const bool disagrees = is_same_iteration && run->disagrees();
+    if (disagrees && definition_.final_globals == FinalGlobals::kMustAgree) {
+      throw Error(
+          "it leaves other globals after the job's last iteration than the job has, and its kernels "
+          "may be new; pass `--unchecked old-globals` to go on from the job's, as for a clock that a new "
+          "time step would rewrite, or `--unchecked new-globals`, as for a time step that the old end had cut short");
+    }
+    if (!is_same_iteration || disagrees) {
       wire::Trail next;
       next.set_iteration(trail.iteration() + 1);
       next.set_first_step(step);

@@ -442,10 +442,26 @@ TEST_F(TimeLoop, NorDoesOneWhoseBodyHadReturnedHalfWay) {
   }
 }
 
-TEST_F(TimeLoop, NewKernelsKeepWhatTheLastIterationMadeOfTheGlobals) {
-  for (const bool has_new_kernels : {false, true}) {
+TEST_F(TimeLoop, NoLineIsLostToAnotherThatDiffersInItsNumbersOrItsAlphabet) {
+  const auto printing = [this](const std::vector<std::string>& lines, std::uint64_t steps) {
+    return engine([=, this](Loop<Globals>& loop) {
+      if (loop.run(add).step() > 1) return false;
+      for (const std::string& line : lines) loop.emit(line);
+      return steps > 1;
+    });
+  };
+  Job job(printing({"probe 3", "1 of 1", "τέλος"}, 1));
+  job.finish();
+  job.amend(printing({"probe 1", "probe 2", "probe 3", "1 of 2", "βήμα"}, 2));
+  job.finish();
+  EXPECT_THAT(job.output, ElementsAre("probe 3", "1 of 1", "τέλος", "probe 1", "probe 2", "βήμα"));
+}
+
+TEST_F(TimeLoop, NewKernelsRewriteNoGlobalsOfAFinishedJobUnasked) {
+  using enum FinalGlobals;
+  for (const FinalGlobals rule : {kAsNow, kAsBefore, kMustAgree}) {
     for (const bool runs_more : {false, true}) {
-      detail::definition_of(program).has_new_kernels = has_new_kernels;
+      detail::definition_of(program).final_globals = rule;
       const auto counting = [=, this](std::int64_t stride, std::uint64_t iterations) {
         return engine([=, this](Loop<Globals>& loop) {
           loop.run(add).globals().rounds += stride;
@@ -457,11 +473,15 @@ TEST_F(TimeLoop, NewKernelsKeepWhatTheLastIterationMadeOfTheGlobals) {
       };
       Job job(counting(100, 1));
       job.finish();
-      job.amend(counting(3, 2));
-      EXPECT_EQ(job.globals().gain, 7);
-      job.engine = counting(3, 2);  // As on another node, which replays.
+      if (rule == kMustAgree) {
+        EXPECT_THAT([&] { job.amend(counting(3, 2)); }, throws_error("other globals"));
+      }
+      const std::int64_t stride = rule == kMustAgree ? 100 : 3;
+      job.amend(counting(stride, 2));
+      EXPECT_EQ(job.globals().gain, rule == kAsBefore ? 1 : 7);
+      job.engine = counting(stride, 2);  // As on another node, which replays.
       job.finish();
-      EXPECT_EQ(job.globals().rounds, has_new_kernels ? 103 : 6);
+      EXPECT_EQ(job.globals().rounds, (rule == kAsNow ? 3 : 100) + stride);
     }
   }
 }
