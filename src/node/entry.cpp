@@ -135,7 +135,8 @@ int repeat_self(const grid::Definition& definition, const wire::Candidacy& asked
   return EXIT_SUCCESS;
 }
 
-int verify_self(const std::shared_ptr<const grid::Definition>& definition, const std::string& folder) try {
+int verify_self(const std::shared_ptr<const grid::Definition>& definition,
+                const std::string& folder) try {
   wire::Candidacy asked;
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
   const wire::Settings& job = asked.settings();
@@ -164,8 +165,7 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   unsetenv(kKeptInputsVariable);
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
   if (inputs != nullptr) inputs->stop_noting();
-  if (const auto job = take_variable(kVerifyVariable))
-    return verify_self(definition, *job);
+  if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);
   if (const auto options = take_variable(kNodeVariable)) {
     grid::let_loops_try_apart(try_in_sandbox);
     return run_node(std::move(definition), decode_options(*options));

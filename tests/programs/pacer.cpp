@@ -1,5 +1,6 @@
 // du/dt = 1 up to a given time, so that u must equal the time. The loop also plans each time step,
-// and shortens the last. Usage: pacer DT END [list|late]. With `list`, u is kept in one. With `late`, the first globals make a time step of zero.
+// and shortens the last. Usage: pacer DT END [list|late]. With `list`, u is kept in one. With
+// `late`, the first globals make a time step of zero.
 
 #include <algorithm>
 #include <bellows/bellows.hpp>

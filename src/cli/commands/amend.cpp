@@ -93,8 +93,10 @@ void check_reductions_fit(const wire::Settings& before, const wire::Settings& af
       *kernel);
 }
 
-/// With the same kernels, the new program could have made the cells, and so its globals go with them.
-grid::FinalGlobals final_globals(const wire::Settings& before, const wire::Settings& after, const JobOptions& options) {
+/// With the same kernels, the new program could have made the cells, and so its globals go with
+/// them.
+grid::FinalGlobals final_globals(const wire::Settings& before, const wire::Settings& after,
+                                 const JobOptions& options) {
   using enum grid::FinalGlobals;
   if (has_word(options, kOldGlobals)) return kAsBefore;
   if (has_word(options, kNewGlobals)) return kAsNow;
@@ -103,9 +105,13 @@ grid::FinalGlobals final_globals(const wire::Settings& before, const wire::Setti
     return !field.per_tile() && field.type().starts_with('f');
   });
   // The checkpoint may be that of a still earlier program.
-  const bool was_in_doubt = before.amended_step() == after.amended_step() &&
-                            static_cast<grid::FinalGlobals>(before.computation().final_globals()) != kAsNow;
-  return is_probed && !was_in_doubt && node::are_phases_alike(before.computation().probe(), after.computation().probe()) ? kAsNow : kMustAgree;
+  const bool was_in_doubt =
+      before.amended_step() == after.amended_step() &&
+      static_cast<grid::FinalGlobals>(before.computation().final_globals()) != kAsNow;
+  return is_probed && !was_in_doubt &&
+                 node::are_phases_alike(before.computation().probe(), after.computation().probe())
+             ? kAsNow
+             : kMustAgree;
 }
 
 std::string changes(const Job& job, const wire::Settings& after) {

@@ -33,7 +33,8 @@ std::uint64_t hash_of_words(std::string_view line) {
   std::string words;
   unsigned char before = ' ';
   for (const unsigned char letter : line) {
-    if ((std::isalpha(letter) != 0 || letter > 127) && std::isdigit(before) == 0) words += static_cast<char>(letter);
+    if ((std::isalpha(letter) != 0 || letter > 127) && std::isdigit(before) == 0)
+      words += static_cast<char>(letter);
     before = letter;
   }
   return hash_bytes(words);
@@ -316,7 +317,8 @@ void LoopRun::compare_final_globals() {
     const auto differ = [&](const Bytes& one, const Bytes& other) {
       return one.compare(at, kPiece, other, at, kPiece) != 0;
     };
-    if (differ(earlier, globals_seen_) && differ(globals, globals_seen_) && differ(earlier, globals))
+    if (differ(earlier, globals_seen_) && differ(globals, globals_seen_) &&
+        differ(earlier, globals))
       disagrees_ = true;
   }
 }

@@ -100,9 +100,9 @@ class LoopRun final : private LoopContext {
   Bytes final_globals_;  ///< Until they have been compared.
   bool disagrees_ = false;
   Output output_;
-  wire::Trail::Lines closing_;  ///< This iteration's lines since its last superstep.
+  wire::Trail::Lines closing_;        ///< This iteration's lines since its last superstep.
   std::vector<std::string> recited_;  ///< The same, if the history may have some of them.
-  Decision decision_;                   ///< In the making, while the body runs.
+  Decision decision_;                 ///< In the making, while the body runs.
   Fiber fiber_{[this] { iterate(); }};
 };
 

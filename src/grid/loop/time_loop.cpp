@@ -194,9 +194,12 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
     const bool disagrees = is_same_iteration && run->disagrees();
     if (disagrees && definition_.final_globals == FinalGlobals::kMustAgree) {
       throw Error(
-          "it leaves other globals after the job's last iteration than the job has, and its kernels "
-          "may be new; pass `--unchecked old-globals` to go on from the job's, as for a clock that a new "
-          "time step would rewrite, or `--unchecked new-globals`, as for a time step that the old end had cut short");
+          "it leaves other globals after the job's last iteration than the job has, and its "
+          "kernels "
+          "may be new; pass `--unchecked old-globals` to go on from the job's, as for a clock that "
+          "a new "
+          "time step would rewrite, or `--unchecked new-globals`, as for a time step that the old "
+          "end had cut short");
     }
     if (!is_same_iteration || disagrees) {
       wire::Trail next;

@@ -150,7 +150,8 @@ class LoneTile {
   enum class Cells : std::uint8_t { kMadeUp, kOfTheStart };
   enum class Place : std::uint8_t { kMiddle, kCorner };
 
-  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells, Place place = Place::kMiddle)
+  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells,
+           Place place = Place::kMiddle)
       : definition_(definition) {
     mallopt(M_PERTURB, 0xff);  // Cells that are left unwritten are then zero on any thread.
     auto tried = std::make_shared<grid::Definition>(definition);
@@ -159,7 +160,8 @@ class LoneTile {
     Triple counts{1, 1, 1};
     std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
     engine_ = grid::make_engine(tried, grid::schema_of(definition, counts));
-    if (place == Place::kMiddle) id_ = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
+    if (place == Place::kMiddle)
+      id_ = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
     tile_ = engine_->start(id_);
   }
 
@@ -245,7 +247,8 @@ std::vector<Trial> trials_of(const grid::Definition& definition, const TileCount
   trials.push_back({"the start", {}, [&] { return try_kernel(definition, tiles, {}); }});
   using enum LoneTile::Place;
   trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles, kMiddle); }});
-  trials.push_back({"the loop, in a corner,", {}, [&] { return try_loop(definition, tiles, kCorner); }});
+  trials.push_back(
+      {"the loop, in a corner,", {}, [&] { return try_loop(definition, tiles, kCorner); }});
   return trials;
 }
 
