@@ -558,6 +558,29 @@ def test_a_file_that_changes_no_result_may_appear(job, tmp_path):
     assert job.digest() == solo(command) and not job.events.all("fault")
 
 
+def run_with_a_file_that_has_come(job, way, cue):
+    command = program("recipe", 300, f"lazy-{way}", cue)
+    suspend_midway(job, command)
+    cue.touch()
+    job.run(1)
+    assert job.digest() == solo(command)
+
+
+def test_a_kernel_does_not_wait_for_a_file_that_has_long_been_there(job, tmp_path):
+    run_with_a_file_that_has_come(job, "gate", tmp_path / "cue")
+
+
+@pytest.mark.parametrize(
+    "most", [1, pytest.param(0, marks=still_open("opened-only-inside-a-kernel.md"))]
+)
+def test_a_kernel_stops_the_dumps_that_a_file_has_turned_off(job, tmp_path, most):
+    run_with_a_file_that_has_come(job, "dump", tmp_path / "cue")
+    made_at = (tmp_path / "cue").stat().st_mtime
+    dumps = [dump.name for dump in tmp_path.glob("cue-*") if dump.stat().st_mtime > made_at]
+    if len(dumps) > most:
+        pytest.fail(f"it still wrote {dumps}")
+
+
 def test_a_kernel_may_look_for_what_it_makes_itself(job, tmp_path):
     command = program("recipe", 300, "lazy-scratch", tmp_path / "scratch")
     suspend_midway(job, command)

@@ -164,6 +164,9 @@ int main(int argc, char** argv) {
         (lazy[0] == "late-thread" && std::async(std::launch::async, is_there).get());
     const bool is_switched_late = was_there || (lazy[0].ends_with("rare-switch") && is_there());
     if (lazy[0] == "busy-rare-switch") close(open("/dev/null", O_WRONLY));
+    while (lazy[0] == "gate" && !is_there() && tile.step() + 1 >= steps) sleep(1);
+    if (lazy[0] == "dump" && !is_there() && tile.step() > steps / 2 && tile.step() % 10 == 0)
+      std::ofstream(lazy[1] + "-" + std::to_string(tile.step())) << "dump\n";
     const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
                          (is_switched ? 1 : 0) + (*mapped - '0');
     const auto in = tile.read(u);

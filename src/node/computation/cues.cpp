@@ -1,5 +1,6 @@
 #include "node/computation/cues.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -19,6 +20,7 @@ bool Cues::is_worth_a_split(const std::string& name) {
 
 void Cues::trust(const std::string& name, bool existed) {
   const std::lock_guard lock(mutex_);
+  if (distrusted_for_good_.contains(name)) return;
   trusted_[name] = existed;
   trusts_any_ = true;
 }
@@ -27,6 +29,14 @@ void Cues::distrust(const std::string& name) {
   forget(name);
   const std::lock_guard lock(mutex_);
   distrusted_.try_emplace(name, 1);
+}
+
+void Cues::distrust_for_good(const std::string& name) {
+  {
+    const std::lock_guard lock(mutex_);
+    distrusted_for_good_.insert(name);
+  }
+  distrust(name);
 }
 
 void Cues::forget(const std::string& name) {
@@ -42,6 +52,16 @@ void Cues::note_pace(bool was_slow) {
   if (slow_rehearsals_ < kMostInARow) return;
   for (const auto& [name, existed] : std::exchange(trusted_, {})) distrusted_.try_emplace(name, 1);
   trusts_any_ = false;
+}
+
+void Cues::note_real_run(Seconds took) {
+  const std::lock_guard lock(mutex_);
+  longest_real_run_ = std::max(longest_real_run_, took);
+}
+
+Seconds Cues::longest_real_run() const {
+  const std::lock_guard lock(mutex_);
+  return longest_real_run_;
 }
 
 }  // namespace bellows::node

@@ -4,7 +4,10 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
+
+#include "base/types.hpp"
 
 namespace bellows::node {
 
@@ -26,6 +29,9 @@ class Cues {
   void trust(const std::string& name, bool existed);
   /// It has waited for the file, or has done what a confined copy may not.
   void distrust(const std::string& name);
+  /// A rehearsal has changed files that the real run left alone. It may do that only now and then,
+  /// so no later copy can clear it.
+  void distrust_for_good(const std::string& name);
   /// The file is again as it was at first.
   void forget(const std::string& name);
 
@@ -33,11 +39,16 @@ class Cues {
   /// answers slow the kernel down, and the user has changed them for that very reason.
   void note_pace(bool was_slow);
 
+  void note_real_run(Seconds took);
+  Seconds longest_real_run() const;
+
  private:
   mutable std::mutex mutex_;
   Answers trusted_;
   std::atomic<bool> trusts_any_ = false;
   std::map<std::string, std::uint64_t> distrusted_;  ///< With the questions since.
+  std::set<std::string> distrusted_for_good_;
+  Seconds longest_real_run_ = 0;
   int slow_rehearsals_ = 0;
 };
 

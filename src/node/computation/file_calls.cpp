@@ -202,8 +202,11 @@ int tell_of_link(int outcome, int /*folder*/, const char* /*path*/, int /*rights
 }
 
 void before_changing(int folder, const char* path) {
-  if (Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process())
-    inputs->changing(folder, path);
+  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  if (inputs == nullptr) return;
+  Twin* const twin = own_work() != Work::kRuntime ? Twin::of_thread() : nullptr;
+  if (twin != nullptr) twin->note_change();
+  inputs->changing(folder, path);
 }
 
 void before_writing(int descriptor) {
@@ -244,7 +247,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return open(path);
   const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
-  if (overwrites || (flags & O_CREAT) != 0) inputs->changing(folder, path);
+  if (overwrites || (flags & O_CREAT) != 0) before_changing(folder, path);
   const char* const place = overwrites ? path : inputs->substitute(folder, path, flags);
   const bool wants_more = (flags & (O_ACCMODE | O_CREAT | O_NOATIME)) != O_RDONLY;
   auto file = overwrites

@@ -18,6 +18,9 @@ constexpr Seconds kLongestKernel = 3600;
 /// The copy may spin for ever on what it was told. It has this long, and some multiple of
 /// what the real kernel took.
 constexpr Seconds kPatience = 5;
+/// A rehearsal sleeps for real. One that still asks this long after its first question, and some
+/// multiple of a real run, is waiting for the file.
+constexpr Seconds kLongestLie = 1;
 
 thread_local Twin* own_twin = nullptr;
 
@@ -89,8 +92,14 @@ void Twin::rehearse(const grid::Definition& definition, const grid::PhaseSpec& p
 bool Twin::answer_in_rehearsal(const std::string& name, bool exists) {
   const auto first = rehearsed_.find(name);
   if (first == rehearsed_.end()) return exists;
-  if (first->second == exists) cues_.forget(name);
-  if (first->second == exists || ++lies_ > kMostLies) return exists;
+  if (first->second == exists) {
+    cues_.forget(name);
+    return exists;
+  }
+  const Seconds now = steady_seconds();
+  if (lies_ == 0) lies_end_at_ = now + kLongestLie + 4 * cues_.longest_real_run();
+  if (now > lies_end_at_) lies_ = kMostLies;
+  if (++lies_ > kMostLies) return exists;
   last_lie_ = name;
   return first->second;
 }
@@ -119,8 +128,9 @@ void Twin::compare(const grid::Definition& definition, const grid::PhaseSpec& ph
 
 void Twin::compare_with_copy(std::uint64_t ours) {
   if (copy_->is_inside()) copy_->leave({ours, static_cast<std::uint64_t>(lies_)});
-  const Seconds patience = kPatience + 4 * (steady_seconds() - split_at_);
-  const std::optional<Words> its = copy_->wait(patience);
+  const Seconds real_s = steady_seconds() - split_at_;
+  cues_.note_real_run(real_s);
+  const std::optional<Words> its = copy_->wait(kPatience + 4 * real_s);
   if (its && its->front() != ours) watch_.fail_for_presence(name_);
   its && its->back() <= kMostLies ? cues_.trust(name_, existed_) : cues_.distrust(name_);
 }
@@ -128,7 +138,12 @@ void Twin::compare_with_copy(std::uint64_t ours) {
 void Twin::compare_with_rehearsal(std::uint64_t ours) {
   constexpr Seconds kUnnoticed = 0.05;
   if (rehearsed_hash_ != ours) watch_.fail_for_presence(last_lie_);
-  cues_.note_pace(rehearsal_s_ > kUnnoticed + 10 * (steady_seconds() - rehearsed_at_));
+  const Seconds real_s = steady_seconds() - rehearsed_at_;
+  cues_.note_real_run(real_s);
+  cues_.note_pace(rehearsal_s_ > kUnnoticed + 10 * real_s);
+  if (has_changed_in_rehearsal_ && !has_changed_for_real_) {
+    for (const auto& [name, existed] : rehearsed_) cues_.distrust_for_good(name);
+  }
 }
 
 }  // namespace bellows::node

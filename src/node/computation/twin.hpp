@@ -39,6 +39,11 @@ class Twin {
   /// The kernel has asked whether a file exists. Gives what it is to be told.
   bool answer(const std::string& name, bool exists);
 
+  /// The kernel is about to make, overwrite, rename or remove a file.
+  void note_change() {
+    (is_rehearsing_ ? has_changed_in_rehearsal_ : has_changed_for_real_) = true;
+  }
+
   /// The kernel has returned. Throws Error if the copy or the rehearsal got other results. If that
   /// failed, or ran out of time, nothing is proved.
   void compare(const grid::Definition& definition, const grid::PhaseSpec& phase,
@@ -56,6 +61,9 @@ class Twin {
   bool is_rehearsing_ = false;
   std::string last_lie_;
   std::uint64_t rehearsed_hash_ = 0;
+  Seconds lies_end_at_ = 0;
+  bool has_changed_in_rehearsal_ = false;
+  bool has_changed_for_real_ = false;
   Seconds rehearsal_s_ = 0;
   Seconds rehearsed_at_ = 0;
 
