@@ -4,7 +4,9 @@
 
 **Cause.** A copy was refused only if its link led where the original's did, and the original was looked for under its old name.
 
-**Fix.** If the original is not where it was, a copy is refused for any link to a folder outside it. `touch JOB/links-are-its-own` is the user's word that no other job uses those.
+A tester of the first fix then did the same with a copy of a copy that had never run, since both name the same original.
+
+**Fix.** Wherever the original is, a copy is refused for any link to a folder outside it. `touch JOB/links-are-its-own` is the user's word that no other job uses those.
 A job with such a link that is moved to another file system needs that too, since it cannot be told from a copy.
 
-**Test.** `test_nor_may_the_copy_of_a_job_that_has_been_renamed`, in `tests/e2e/test_job_folder.py`.
+**Test.** `test_nor_may_the_copy_of_a_job_that_has_been_renamed` and `test_nor_may_the_copy_of_a_copy`, in `tests/e2e/test_job_folder.py`.

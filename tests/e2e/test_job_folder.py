@@ -175,6 +175,16 @@ def test_nor_may_the_copy_of_a_job_that_has_been_renamed(job, new_job):
     assert not (copy.path / "links-are-its-own").exists()
 
 
+def test_nor_may_the_copy_of_a_copy(job, new_job):
+    job.create(1, HEAT.command(5))
+    first = copy_of(job, new_job)
+    (job.folder / "elsewhere").mkdir()
+    (first.path / "checkpoints").symlink_to(job.folder / "elsewhere")
+    assert "may share 'checkpoints'" in copy_of(first, new_job).refused("run", nodes=1)
+    (first.path / "links-are-its-own").touch()
+    assert first.run(1).wait() == 0
+
+
 # Fresh mounts of tmpfs number their files alike, as a volume and its snapshot do.
 VOLUMES = """set -e; cd "$1"; mkdir a b c
 for each in a b; do mount -t tmpfs -o mode=700 none $each; cp -a job $each; done

@@ -36,13 +36,14 @@ bool has_same_key(const wire::Home& now, const wire::Home& then) {
   return a == 0 || b == 0 || a == b || (is_coarse && a / kNanoseconds == b / kNanoseconds);
 }
 
-/// Two jobs would delete each other's checkpoints. If the original has been moved, nothing tells
-/// whether a link that leads out of the copy is also the original's.
+/// Two jobs would delete each other's checkpoints. Nothing tells whether a link that leads out of
+/// the copy is also another's: the original may have moved, or this may be a copy of a copy.
 void refuse_shared_parts(const Job& copy) {
   const wire::Home& home = copy.settings.home();
   const bool is_original_there =
       copy.path != home.path() && status_of(home.path()).st_ino == home.inode();
-  if (!is_original_there && copy.disk->size(kOwnLinksMark)) return;
+  const bool is_marked = copy.disk->size(kOwnLinksMark).has_value();
+  if (!is_original_there && is_marked) return;
   for (const fs::directory_entry& part : fs::directory_iterator(copy.path)) {
     std::error_code absent;
     const fs::path name = part.path().filename();
@@ -54,10 +55,10 @@ void refuse_shared_parts(const Job& copy) {
     const bool leads_out =
         part.is_directory(absent) &&
         !fs::canonical(part, absent).native().starts_with(copy.path.native() + "/");
-    if (is_original_there || !leads_out) continue;
+    if (is_marked || !leads_out) continue;
     throw Error(
-        "{0} may share '{1}', through a link, with the job that was at {2}; copy the job with `cp "
-        "-aL`, or if no other job uses that folder, say so with `touch {0}/{3}`",
+        "{0} may share '{1}', through a link, with another copy of the job that was at {2}; copy "
+        "the job with `cp -aL`, or if no other job uses that folder, say so with `touch {0}/{3}`",
         copy.name, name.string(), home.path(), kOwnLinksMark);
   }
 }
