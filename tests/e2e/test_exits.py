@@ -229,3 +229,16 @@ def test_cancel_needs_no_ledger_to_end_every_node(job):
     assert "cancel" in job.command("cancel")
     assert [node.wait() for node in job.nodes.values()] == [1, 1, 1]
     assert job.status()["state"] == "failed"
+
+
+def test_cancel_tells_how_far_the_job_got_while_it_waited_for_the_ledger(job):
+    ledger = job.start(["a", "b"], GAUNTLET.command(pace=0.1), failure_timeout=30)
+    job.events.wait("step")
+    for pid in children_of(ledger.pid):
+        os.kill(pid, signal.SIGSTOP)
+    said = job.command("cancel")
+    for pid in children_of(ledger.pid):
+        os.kill(pid, signal.SIGCONT)
+    step = job.events.wait("failed")["step"]
+    assert step >= max(each["step"] for each in job.events.all("step"))
+    assert job.status()["step"] == step and f"step {step}" in said

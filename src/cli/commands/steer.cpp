@@ -157,6 +157,11 @@ bool cancel_in_history(const Job& job, wire::JobStatus status, const wire::Recor
   status.set_term(std::max(status.term(), head.term) + 1);
   const auto history = store::open_history(job.disk, {.term = status.term()});
   if (!history) return false;
+  // The job may have gone on since the status was taken, and only now is its history sealed.
+  const store::Summary& sealed = history->inherited();
+  status.set_step(std::max(status.step(), sealed.last_step.value_or(0)));
+  status.set_saved_step(std::max(status.saved_step(), sealed.saved.value_or(0)));
+  status.set_checkpoint_step(std::max(status.checkpoint_step(), sealed.checkpoint));
   status.set_state(wire::FAILED);
   status.set_outcome(wire::kCancelled);
   status.clear_needs_mending();
