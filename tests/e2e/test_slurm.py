@@ -227,10 +227,12 @@ def test_the_ledgers_machine_is_one_node_like_any_other(job, slurm, reference, n
         saved = job.events.wait("saved", step=lambda saved: saved > step)["step"]
         mark = job.events.mark()
         name, pids = signal_machine(job, slurm, leader_of(job, slurm), signal.SIGKILL)
+        # At once, since by the rollback a busy machine may have given their pids to others.
+        for pid in pids:
+            wait_until(lambda: not is_alive(pid), "the machine's processes to end")
         rollback = job.events.wait("rollback", after=mark)
         assert rollback["source"] == "memory" and rollback["step"] >= saved
         assert [lost["node"] for lost in job.events.all("lost", after=mark)] == [name]
-        assert not any(map(is_alive, pids))
     job.wait_steady(3)
     assert not job.events.all("suspended")
     assert_resumes_exactly(job, slurm, reference)
