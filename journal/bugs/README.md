@@ -85,6 +85,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
 - [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
+- [A leaver that came back went with the last copy](a-leaver-that-came-back-went-with-the-last-copy.md)
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
 - [A leaver that was counted as lost took its copies along](a-leaver-that-was-counted-as-lost-took-its-copies-along.md)
 - [Twice, a leaver was kept for nothing](a-leaver-was-kept-for-nothing.md)
@@ -109,6 +110,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
+- [A reserve outlived `cancel`](a-reserve-outlived-cancel.md)
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
 - [A node turned wrong, all nodes were lost, and its results stayed in the checkpoint](a-resume-was-not-compared.md)
 - [A resume said nothing of results that a restore had lost](a-resume-was-silent-about-lost-results.md)

@@ -1,5 +1,9 @@
 // Leavers that nobody is able to release.
 
+#include <algorithm>
+#include <set>
+#include <utility>
+
 #include "script.hpp"
 
 namespace bellows::sim {
@@ -31,6 +35,61 @@ class Exits : public Script {
     for (int number = 0; number < nodes; ++number)
       (holds(number) ? sides.first : sides.second).push_back(number);
     return sides;
+  }
+
+  /// Any two of them have both copies of some tile. None coordinates.
+  std::vector<int> three_that_share_tiles(int nodes) {
+    const auto& layout = cluster().record().layout();
+    const auto share = [&](int a, int b) {
+      for (TileId tile = 0; std::cmp_less(tile, layout.owners_size()); ++tile) {
+        const std::set holders{protocol::owner_of(layout, tile), protocol::keeper_of(layout, tile)};
+        if (holders == std::set{node(a).id(), node(b).id()}) return true;
+      }
+      return false;
+    };
+    for (int a = 1; a < nodes; ++a) {
+      for (int b = 1; b < a; ++b) {
+        for (int c = 1; c < b; ++c) {
+          if (share(a, b) && share(a, c) && share(b, c)) return {a, b, c};
+        }
+      }
+    }
+    return {};
+  }
+
+  /// From all but each other, and from the ledger. The job never hears that they are asked for.
+  void cut_off_and_reclaim(const std::vector<int>& leavers, int nodes, Seconds lasts) {
+    std::vector<int> others;
+    for (int number = 0; number < nodes; ++number) {
+      if (std::ranges::count(leavers, number) == 0) others.push_back(number);
+    }
+    cut(leavers, others, lasts);
+    for (const int number : leavers) {
+      ++machine(number).ledger_cuts;
+      cluster().timeline().after(lasts, [this, number] { --machine(number).ledger_cuts; });
+      node(number).demand_release(kWithin);
+    }
+  }
+
+  /// A repair and a checkpoint take seconds. Returns the leaver, which has the last copies.
+  int begin_with_the_last_copy_cut_off(Seconds lasts) {
+    checks_last_copy_ = true;
+    adjust_ = [](Scenario& scenario) {
+      scenario.settings.set_release_within_s(kWithin);
+      scenario.fabric.chunk_scale *= 30;
+      scenario.part_s = 5;
+    };
+    begin(5);
+    run_for(130 + 0.13 * GetParam());
+    const auto pair = holders_and_others(5).first;
+    cut_off_and_reclaim({pair[0]}, 5, lasts);
+    node(pair[1]).cut_power();
+    return pair[0];
+  }
+
+  void expect_restore_from_memory() {
+    run_until([&] { return cluster().record().has_restore(); });
+    EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
   }
 
   Step last_step_of(const std::string& kind) {
@@ -231,6 +290,33 @@ TEST_P(Exits, LeaversAreNotPutOutAsAPartitionHeals) {
   --machine(first_back).ledger_cuts;
   for (const int number : pair)
     EXPECT_EQ(std::ranges::count(events("lost"), machine(number).name), 0);
+}
+
+TEST_P(Exits, ALeaverThatIsTakenBackStaysUntilItsCopiesAreElsewhere) {
+  const int leaver = begin_with_the_last_copy_cut_off(kWithin + 10);
+  run_for(kWithin);
+  const Step saved = last_step_of("saved");
+  run_until([&] { return is_gone(leaver); });
+  run_for(2 * kWithin);
+  EXPECT_GE(last_step_of("rollback"), saved);
+}
+
+TEST_P(Exits, ALeaverStaysWhileTheLedgerKeepsItFromComingBack) {
+  begin_with_the_last_copy_cut_off(kWithin + 10);
+  run_for(kWithin + 5);
+  take_ledger_away(GetParam() % 2 == 0 ? 30 : 250);
+  expect_restore_from_memory();
+}
+
+// The first is back just before its deadline, or after it.
+TEST_P(Exits, ALeaverThatComesBackDoesNotEndTheWaitForTheOthers) {
+  begin_checked(7);
+  run_for(130);
+  const auto trio = three_that_share_tiles(7);
+  const Seconds first_back = kWithin + (GetParam() % 2 == 0 ? -2 : 10);
+  for (int i = 0; i < 3; ++i) cut_off_and_reclaim({trio.at(i)}, 7, first_back + 8 * i);
+  run_for(kWithin - 5);
+  expect_restore_from_memory();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A node that has been put out keeps its saved copies within reach until the job has made new ones.
 
 #include "script.hpp"
+#include "store/history/history.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -80,6 +81,27 @@ TEST_P(Reserves, ItGoesOnceTheRepairHasEndedThoughItReachesNoLedger) {
   const Seconds since = cluster().now();
   run_until([&] { return is_gone(pair_[0]); });
   EXPECT_LT(cluster().now() - since, 30);
+}
+
+// With no coordinator, `cancel` ends the job in its folder alone.
+TEST_P(Reserves, ItGoesIfTheJobIsEndedWithoutACoordinator) {
+  begin_with_pair();
+  cluster().job_volume()->set_full(false);
+  put_out_first(Ailment::kCrash);
+  run_for(0.5);
+  for (int number = 0; number < 5; ++number) {
+    if (number != pair_[0]) node(number).pause(60);
+  }
+  run_for(1);
+  ASSERT_FALSE(is_gone(pair_[0]));
+  wire::JobStatus status;
+  status.set_term(cluster().record().term());
+  status.set_state(wire::FAILED);
+  const std::shared_ptr<store::Disk> disk(&cluster().job_disk(), [](auto*) {});
+  store::open_history(disk, store::read_head(*disk).value())->write_final_status(status);
+  run_for(10);
+  EXPECT_TRUE(is_gone(pair_[0]));
+  store::clear_final_status(*disk);
 }
 
 TEST_P(Reserves, ItKeepsItsDeadlineThoughItHearsNobody) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/record_codec.hpp"
-
+#include "store/history/history.hpp"
 #include "wire/promises.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
 
@@ -42,14 +42,20 @@ Seconds Exit::own_deadline() {
   return std::max(named, asked_at_ + wire::release_within(context_.settings()));
 }
 
-void Exit::hold_deadline() {
-  const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
-  if (context_.has_stopped() || !context_.due(last_moment - tuning::kFarewell)) return;
-  if (!context_.every(tuning::kProbeInterval, next_look_)) return;
+/// A farewell begins early enough for the answers to be there at the last moment.
+bool Exit::is_time_to_ask(Seconds last_moment) {
+  if (context_.has_stopped() || !context_.due(last_moment - tuning::kFarewell)) return false;
+  if (!context_.every(tuning::kProbeInterval, next_look_)) return false;
   if (!context_.has_passed(last_moment)) {
     next_look_ = std::min(next_look_, last_moment);
     context_.wake_at(next_look_);
   }
+  return true;
+}
+
+void Exit::hold_deadline() {
+  const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
+  if (!is_time_to_ask(last_moment)) return;
   const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies_()) : std::nullopt;
   if (!context_.has_passed(last_moment)) return;
   if (!reason) {
@@ -129,18 +135,44 @@ void Exit::offer_copies(const wire::Record& record) {
   context_.send_once(peer_of(*coordinator), message);
 }
 
-void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
+bool Exit::is_reserve_over() {
   // One that hears of it only at its deadline has stayed for these very copies. The job is given
   // the time to ask for them.
   const Seconds until =
       std::clamp(own_deadline() - tuning::kExitMargin,
                  in_reserve_since_ + std::min(context_.failure_timeout(), tuning::kLongestReserve),
                  in_reserve_since_ + tuning::kLongestReserve);
-  if (context_.due(until)) return leave_as(reserve_.value().why(), reserve_.value().evidence());
+  if (!reserve_.value().is_taking_stock()) return context_.due(until);
+  // The job has yet to find out whether it needs them, and cannot ask for them without a ledger.
+  if (!is_time_to_ask(until)) return false;
+  const bool may_be_needed = farewell_.reason_to_stay(list_copies_()).has_value();
+  const Seconds longest = std::max(in_reserve_since_, ledger_missed_at_) + tuning::kLongestReserve;
+  return context_.has_passed(may_be_needed ? longest : until);
+}
+
+/// With no coordinator left, a job is cancelled in its folder alone.
+void Exit::look_for_the_end() {
+  if (!context_.due(next_look_for_end_)) return;
+  next_look_for_end_ = kNever;
+  const auto read = [disk = context_.config().job_disk] {
+    return store::read_final_status(*disk).value_or(wire::JobStatus()).term();
+  };
+  tasks_.run(Pool::kHistory, "look up", {}, read, [this](const Result<std::uint64_t>& term) {
+    next_look_for_end_ = context_.after(4 * tuning::kElectionRound);
+    if (reserve_ && term.value >= reserve_->term()) leave_as(reserve_->why(), reserve_->evidence());
+  });
+}
+
+void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
+  if (is_reserve_over()) return leave_as(reserve_.value().why(), reserve_.value().evidence());
+  look_for_the_end();
   if (!context_.due(next_ledger_look_)) return;
   next_ledger_look_ = kNever;
   context_.world().read_ledger(tasks_.guard([this, adopt](const std::optional<LedgerEntry>& entry) {
     next_ledger_look_ = context_.after(tuning::kElectionRound);
+    if (!entry) ledger_missed_at_ = context_.now();
+    // Or the job's wait for these copies could run out meanwhile.
+    if (!entry && reserve_ && !reserve_->is_in_reserve()) offer_copies(context_.record());
     auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
     if (!record || !reserve_ || is_newer(*reserve_, *record)) return;
     if (find_member(*record, context_.self()) != nullptr) return adopt(std::move(*record));

@@ -47,6 +47,9 @@ class Exit {
   void offer_copies(const wire::Record& record);
   void note_request();
   Seconds own_deadline();
+  bool is_time_to_ask(Seconds last_moment);
+  bool is_reserve_over();
+  void look_for_the_end();
   void leave_as(wire::Departure::Why why, const std::string& evidence);
 
   Context& context_;
@@ -60,7 +63,9 @@ class Exit {
   Seconds asked_at_ = kNever;
   Seconds next_look_ = 0;
   Seconds next_ledger_look_ = 0;
+  Seconds next_look_for_end_ = 0;
   Seconds in_reserve_since_ = 0;
+  Seconds ledger_missed_at_ = -kNever;
   Seconds needed_at_ = -kNever;  ///< When it last had to stay, past its deadline.
 };
 

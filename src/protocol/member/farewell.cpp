@@ -34,11 +34,11 @@ class Farewell::Story {
   }
 
  private:
-  /// That it is counted as lost is not enough: the job may be waiting for it to come back.
+  /// That it is counted as lost is not enough: the job may be waiting for it, and take it back.
   void follow(const wire::Event& event) {
     const auto& kind = event.event();
     if (event.node() == name_ && event.version() > version_) {
-      is_out_ = is_out_ || kind == "lost" || kind == "set_aside";
+      is_out_ = (is_out_ && kind != "joined") || kind == "lost" || kind == "set_aside";
       has_gone_on_ = has_gone_on_ || kind == "released";
     }
     const bool goes_on = kind == "restoring" || kind == "saved" || kind == "suspended" ||
@@ -62,10 +62,18 @@ std::optional<std::string> Farewell::reason_to_stay(const wire::Inventory& held)
       !(order.has_cursor() && has_fresh_checkpoint(order, context_.job_time())) &&
       context_.view().is_working(context_.self()))
     return "its tiles have not been saved";
+  forget_earlier_eras();
   if (has_job_let_go_) return std::nullopt;
   auto doubt = doubt_about(second_holders(held));
   if (doubt) read_history();
   return doubt;
+}
+
+/// A recovery may go back to this node's copies, whatever the job had done without them before.
+void Farewell::forget_earlier_eras() {
+  if (std::exchange(era_, context_.record().era()) == context_.record().era()) return;
+  story_.reset();
+  has_job_let_go_ = false;
 }
 
 void Farewell::hear(NodeId node, const wire::Farewell& answer) {
@@ -137,9 +145,9 @@ void Farewell::read_history() {
   next_read_ = kNever;
   if (!story_) story_ = std::make_shared<Story>(context_);
   const auto read = [story = story_] { return story->read_on(); };
-  tasks_.run(Pool::kHistory, "farewell", {}, read, [this](const Result<bool>& found) {
+  tasks_.run(Pool::kHistory, "farewell", {}, read, [this, era = era_](const Result<bool>& found) {
     next_read_ = context_.now() + tuning::kProbeInterval;
-    has_job_let_go_ = found.value.value_or(false);
+    has_job_let_go_ = era == era_ && found.value.value_or(false);
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,11 +36,13 @@ class Farewell {
   std::optional<std::string> doubt_about(const std::set<NodeId>& holders);
   std::optional<std::string> doubt_about(NodeId holder) const;
   void read_history();
+  void forget_earlier_eras();
 
   Context& context_;
   const Contacts& contacts_;
   std::map<NodeId, wire::Farewell> answers_;
   std::shared_ptr<Story> story_;  ///< Read by one task at a time.
+  std::uint64_t era_ = 0;         ///< In which the story began.
   Seconds next_read_ = 0;
   bool has_job_let_go_ = false;
   Tasks tasks_;

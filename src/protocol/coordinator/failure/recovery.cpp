@@ -283,12 +283,17 @@ bool Recovery::take_back_reserves() {
 
 /// Nodes that were put out may only be cut off or paused, and would come back with the copies that
 /// are missing. The wait costs less than the work. But leavers take their copies along, so it ends
-/// in time for them.
+/// in time for them. That is not for one that came back too late to go on time: it has stayed for
+/// this very save.
 std::vector<wire::Departure> Recovery::absentees() const {
   const auto& record = office_.draft();
   const Seconds now = office_.context.job_time();
   if (!is_short_of_copies() || office_.is_save_on_disk()) return {};
-  const bool has_time = !office_.is_a_leaver_due();
+  const auto ends_the_wait = [&](const wire::Member& member) {
+    const Seconds due_at = member.last_deadline() - office_.last_moments();
+    return member.working() && member.has_deadline() && member.joined_at() < due_at && due_at < now;
+  };
+  const bool has_time = std::ranges::none_of(record.members(), ends_the_wait);
   const auto counts = [&](const wire::Departure& departure) {
     if (departure.awaited_until() == 0) return false;
     if (const auto* back = member_named(record, departure.name())) {
