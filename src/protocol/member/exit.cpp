@@ -42,8 +42,8 @@ Seconds Exit::own_deadline() {
   return std::max(named, asked_at_ + wire::release_within(context_.settings()));
 }
 
-/// A farewell begins early enough for the answers to be there at the last moment.
-bool Exit::is_time_to_ask(Seconds last_moment) {
+/// Returns whether it is time to ask, which begins early enough for the answers to be there.
+bool Exit::await_farewell(Seconds last_moment) {
   if (context_.has_stopped() || !context_.due(last_moment - tuning::kFarewell)) return false;
   if (!context_.every(tuning::kProbeInterval, next_look_)) return false;
   if (!context_.has_passed(last_moment)) {
@@ -55,7 +55,7 @@ bool Exit::is_time_to_ask(Seconds last_moment) {
 
 void Exit::hold_deadline() {
   const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
-  if (!is_time_to_ask(last_moment)) return;
+  if (!await_farewell(last_moment)) return;
   const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies_()) : std::nullopt;
   if (!context_.has_passed(last_moment)) return;
   if (!reason) {
@@ -135,7 +135,8 @@ void Exit::offer_copies(const wire::Record& record) {
   context_.send_once(peer_of(*coordinator), message);
 }
 
-bool Exit::is_reserve_over() {
+/// Returns whether it has come.
+bool Exit::await_end_of_reserve() {
   // One that hears of it only at its deadline has stayed for these very copies. The job is given
   // the time to ask for them.
   const Seconds until =
@@ -144,7 +145,7 @@ bool Exit::is_reserve_over() {
                  in_reserve_since_ + tuning::kLongestReserve);
   if (!reserve_.value().is_taking_stock()) return context_.due(until);
   // The job has yet to find out whether it needs them, and cannot ask for them without a ledger.
-  if (!is_time_to_ask(until)) return false;
+  if (!await_farewell(until)) return false;
   const bool may_be_needed = farewell_.reason_to_stay(list_copies_()).has_value();
   const Seconds longest = std::max(in_reserve_since_, ledger_missed_at_) + tuning::kLongestReserve;
   return context_.has_passed(may_be_needed ? longest : until);
@@ -164,7 +165,7 @@ void Exit::look_for_the_end() {
 }
 
 void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
-  if (is_reserve_over()) return leave_as(reserve_.value().why(), reserve_.value().evidence());
+  if (await_end_of_reserve()) return leave_as(reserve_.value().why(), reserve_.value().evidence());
   look_for_the_end();
   if (!context_.due(next_ledger_look_)) return;
   next_ledger_look_ = kNever;

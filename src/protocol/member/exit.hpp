@@ -47,8 +47,8 @@ class Exit {
   void offer_copies(const wire::Record& record);
   void note_request();
   Seconds own_deadline();
-  bool is_time_to_ask(Seconds last_moment);
-  bool is_reserve_over();
+  bool await_farewell(Seconds last_moment);
+  bool await_end_of_reserve();
   void look_for_the_end();
   void leave_as(wire::Departure::Why why, const std::string& evidence);
 
