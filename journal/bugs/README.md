@@ -123,6 +123,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
 - [A sick node or a leaver went just as its partner died](a-sick-node-or-a-leaver-went-as-its-partner-died.md)
 - [A sick node with the last copy ran out of time in a wait for another node](a-sick-node-ran-out-of-time-in-a-wait-for-another.md)
+- [A silent spare cost a checkpoint for every save](a-silent-spare-cost-a-checkpoint-for-every-save.md)
 - [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)

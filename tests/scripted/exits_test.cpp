@@ -292,6 +292,19 @@ TEST_P(Exits, LeaversAreNotPutOutAsAPartitionHeals) {
     EXPECT_EQ(std::ranges::count(events("lost"), machine(number).name), 0);
 }
 
+// It has no copies, and does not stop the saves.
+TEST_P(Exits, ASilentNewcomerIsWorthNoCheckpointWhileTheLedgerIsAway) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_release_within_s(kWithin); };
+  begin(3, 1);
+  start(3);
+  run_until([&] { return cluster().member(node(3).id()) != nullptr; });
+  take_ledger_away(5 * kWithin);
+  node(3).pause(5 * kWithin);
+  const auto before = events("checkpoint").size();
+  run_for(4 * kWithin);
+  EXPECT_EQ(events("checkpoint").size(), before);
+}
+
 TEST_P(Exits, ALeaverThatIsTakenBackStaysUntilItsCopiesAreElsewhere) {
   const int leaver = begin_with_the_last_copy_cut_off(kWithin + 10);
   run_for(kWithin);

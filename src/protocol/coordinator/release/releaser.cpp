@@ -85,7 +85,10 @@ void Releaser::provide_for_the_silent() {
   auto& context = office_.context;
   const auto& order = office_.order();
   const Seconds since = std::min(silent_since_, context.now() - context.failure_timeout());
-  silent_since_ = office_.silent.empty() ? kNever : since;
+  const auto has_copies = [&](const wire::Member& member) {
+    return member.working() && office_.silent.contains(member.info().id());
+  };
+  silent_since_ = std::ranges::any_of(office_.draft().members(), has_copies) ? since : kNever;
   const Seconds by = silent_since_ + release_within(context.settings());
   if (office_.scribe.is_ledger_away() && context.has_passed(by - time_for_last_resort()) &&
       order.kept().step() > order.checkpoint_step())
