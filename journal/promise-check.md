@@ -668,3 +668,44 @@ The ninth check's scenes and rules now had their second reader. Nothing was chan
 ### Not exercised
 
 As in the ninth check. D32 and B10 were not judged in the campaigns, and the second checker's timed rules not under wrong clocks.
+
+## The eleventh check
+
+Made after the fixes that followed the tenth, by someone who had written none of the runtime. Every node was a process of its own, and every seed was new. **Versions after `62803d9` were not checked.**
+
+First the judge was made stricter. A deadline has no slack, and a demand is timed even if it got no reply. `suspend`, `release --wait` and `checkpoint` need an event of their own time.
+A fault excuses blame or an exit only until the job has stepped on for 30 s, or its node has been replaced. `medleys` compares a digest. These changes have had no second reader, and they found nothing new.
+
+| Version | Command, in `tests/faults` | Seeds | Rounds | No breach |
+|---|---|---|--:|--:|
+| `322c495` | `promise_check.py`: each usual scene | 1100000 to 1100048 | 49 | 38 |
+| `322c495` | 21 scenes, most with leavers, deadlines, or sick or wrong nodes | 1101000 to 1101068 | 69 | 49 |
+| `a6a1d65` | `--scenes hundred`, of 112 nodes | 1102000 | 1 | 1 |
+| `62803d9` | Each usual scene, and then 16 of those kinds again | 1103000 to 1103159 | 160 | 104 |
+
+The 279 rounds had 4,889 node processes, 1,968 faults, 1,199,637 supersteps, 1,882 demands for a node, and 1,199 rollbacks and resumes.
+The machine's load was 40 to over 100 on 32 cores, so **no stall here is a clean measurement.**
+
+**230 jobs finished, and none with a wrong answer.** All 227 exports and 915 snapshots were exact. 2 jobs were cancelled on purpose, and 47 stopped in doubt, each with a wrong node or a faulty program. None was given up.
+No loss of a single node went back past a save, and no fall back to the disk went past a checkpoint. The tenth check's new breaches of B8, D22 and D32 did not come again.
+
+The tenth check's second checker ran 228 of the jobs again in one process, and 226 agreed. In `hidden` 1100013 and `amends` 1103003 the rig had amended the job with an end that it had already reached.
+Each finished the iteration that it had begun, as [is documented](../docs/one-computation.md), and was exact for the supersteps that it ran.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| D38 | `twosick` 1100015 | **New.** Eight nodes had been retired within a minute, which is D44's bound. A ninth's kernel hung, and the job stood for 135 s, until that was cured, with the node unnamed. Seen once, and not repeated |
+| B16 | 76 rollbacks | [A save was a little older than a reported checkpoint](bugs/an-old-save-beat-a-newer-checkpoint.md). The judge allows three minutes, so only the second checker counts it |
+| B16 | 7 rounds, as `hidden` 1100013 | No holder of a tile could be reached [before the wait ended](bugs/a-majority-gave-up-the-save.md). Only the second checker counts it |
+| B14 | 45 of `wrong` and `wronger`; `crashes` 1101041; 4 more, as `sickstops` 1101017 | The job stopped: in doubt, for [many crashes](bugs/many-crashes-stop-the-job.md), and for a crash with no other node at work |
+| B8 | 4 of `stuck`, as 1103026 | [All were asked back on a store that was full or crawled](bugs/leavers-stay-if-the-save-cannot-be-written.md) |
+| B7, D22 | `deadlines` 1103050 | Deadlines of 2 and 3 s. The last resort rolled back. One leaver was paused, and one was released in time but exited 4 s late, in a partition |
+| B10 | Both of `longsteps` | [A deep shrink slows before its commit](bugs/a-deep-shrink-slows-before-its-commit.md) |
+| D32 | `zombie` 1100012, 1101012 | [The wait for the only copies of a save](bugs/a-minority-gave-up-the-save.md) |
+| D14 | 4 rounds, as `store` 1100018 | No checkpoint while the store was full or failed |
+| D38 | `sickjoin` 1101010, 1103016 | [A node too sick to join](bugs/a-node-too-sick-to-join-is-not-named.md) is never named |
+| D24, D39, D49 | 24 rounds, as `noledger` 1100028 | [Exit codes](bugs/exit-codes-where-promises-collide.md), and [SIGTERM at a launch](bugs/a-signal-before-a-node-has-begun.md) |
+
+`ending` 1103153 was the check's own mistake: it started two nodes under one name, and one was rightly refused.
+
+**Not exercised:** as in the ninth check, and neither `heavy` nor the campaigns were played.
