@@ -8,6 +8,7 @@ Under a memory limit the leavers stayed for 118 s, and the job then tried for ev
 **Fix.** Nodes report the size of their lists with their tiles' costs, and ask to do so again whenever it has changed by a sixteenth. Plans and estimates count them, and so does a node when it decides which saved copies go to its scratch disk.
 A layout notes the sizes that it was planned with, for the next coordinator. These are new optional fields.
 A tester of the first fix found that it missed many small lists, and went by sizes that were up to a minute old. Both are mended.
+After a loss, 4 MiB of lists may go in what a process has set aside for itself, or a job that only just fitted before would now be suspended.
 
 A job that has yet to compute, as when it is resumed with a new ledger, does not know the sizes. So do not resume it on fewer nodes than can hold its lists.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <numeric>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -36,6 +37,14 @@ struct Plan {
   std::optional<wire::Layout> layout;
   bool fits = true;
 };
+
+/// At a pinch, small lists fit in what the process has set aside for itself, as a few faces do.
+std::uint64_t few_list_bytes(const Situation& situation) {
+  constexpr std::uint64_t kMost = 4 << 20;
+  const auto& units = situation.list_units;
+  return std::min(
+      kMost, std::reduce(units.begin(), units.end(), std::uint64_t{0}) * tuning::kListUnitBytes);
+}
 
 bool fits(const plan::Problem& problem, const plan::Assignment& owners,
           std::vector<std::uint64_t> room) {
@@ -542,6 +551,8 @@ void Recovery::restore_from_memory(Situation situation, Save save) {
     if (member.working()) room.push_back(capacity_at_a_pinch(member.info().memory_bytes()));
   }
   BELLOWS_CHECK(room.size() == situation.ids.size());
+  const std::uint64_t for_lists = few_list_bytes(situation);
+  for (auto& bytes : room) bytes += std::min(UINT64_MAX - bytes, for_lists);
   auto work = [room, situation = std::move(situation), save = std::move(save)]() mutable {
     auto& problem = situation.problem;
     problem.owners.resize(save.holders.size(), plan::kNobody);
