@@ -110,11 +110,14 @@ def a_poison_tile_stops_the_job(record):
             continue
         span = {"after": met, "before": failed["t"]}
         lost = {event["node"] for event in record.events("lost", **span)}
+        # The rig kills a node as it is released, which may be before that node has exited.
+        wiped = {node for fault in record.faults("wipe", after=met) for node in fault.nodes}
         lost.update(
             e["node"]
             for e in record.entries("node_exit")
             # Once the job has stopped, all may exit with an error, but none may crash.
             if e["code"] != 0 and met <= e["t"] <= (poison.ended if e["code"] < 0 else failed["t"])
+            if not (e["code"] == -9 and e["node"] in wiped)
         )
         cost = sorted(node for node in lost if not _was_struck(record, node, 0, poison.ended))
         if len(cost) > MOST_PROCESSES_FOR_A_POISON:
