@@ -1,14 +1,32 @@
-# What the fixes cost at rest
+# What the fixes cost
 
-Each page in [bugs/](bugs/README.md) gives its own cost. This is their sum, for a job that nothing disturbs.
+Each page in [bugs/](bugs/README.md) gives its own cost. This is their sum, for jobs that meet no fault.
 
-Kestrel ran on four nodes of one idle machine with 32 cores, as `bellows run JOB --nodes 4 -- kestrel --state-mib M --steps N`. The two versions took turns, three times each. Times are in seconds.
+The two versions took turns on one machine with 32 cores, three times each. Times are in seconds.
 
-| Job | Measure | `0bf2ac7` | `e862830` |
+| Job | Measure | `0bf2ac7` | `3a360d5` |
 |---|---|---|---|
-| 4,096 MiB, 400 supersteps | The whole run | 34.1, 30.9, 30.5 | 31.3, 31.9, 28.5 |
-| | Supersteps alone | 30.5, 28.2, 27.4 | 28.2, 28.8, 25.4 |
-| 64 MiB, 3,000 supersteps | The whole run | 6.4, 5.9, 5.6 | 6.0, 6.0, 5.8 |
-| | Supersteps alone | 5.5, 5.1, 5.1 | 5.2, 4.9, 4.9 |
+| Kestrel at rest: 4 GiB, four nodes, 400 supersteps | The whole run | 31.7, 34.2, 33.0 | 31.4, 35.0, 35.7 |
+| `swing` at rest, on 8 nodes | A superstep | 2.16, 1.87, 1.84 | 1.84, 1.90, 1.89 |
+| Its doubling | Longest stall | 0.79, 0.62, 0.48 | 0.57, 0.82, 0.63 |
+| | Until all are at work | 7.5, 6.4, 6.1 | 6.1, 6.7, 6.2 |
+| Its shrink from 16 nodes to 6 | Longest stall | **2.10**, 1.45, 0.84 | **2.08**, 1.35, **2.08** |
+| | Until all are returned | 28.2, 21.6, 21.2 | 28.8, 21.8, 22.1 |
 
-The difference is within the noise, which is about a tenth. Grows and shrinks have not been timed in this way.
+The machine's cores often waited for their host, so the noise is about a tenth. An earlier sitting on a calmer one compared `0bf2ac7` with `a493a1a`:
+
+| Job | Measure | `0bf2ac7` | `a493a1a` |
+|---|---|---|---|
+| The doubling | Longest stall | 1.15, 0.65, 0.55 | 0.57, 0.35, 0.56 |
+| | Until all are at work | 8.9, 6.2, 6.1 | 6.3, 6.0, 6.2 |
+| The shrink | Longest stall | **3.56**, 1.23, 1.16 | 1.65, 1.70, 1.71 |
+| | Until all are returned | 28.8, 20.9, 20.5 | 24.7, 22.9, 23.2 |
+
+At rest and in a doubling, the difference is within the noise. **The deep shrink has become slower:** in the median of all six runs its release takes 1.6 s longer, and its stall is 1.7 s where it was 1.3. Each version passed the promised 2 s in two runs of six.
+
+To repeat it:
+
+```
+bellows run JOB --nodes 4 -- kestrel --state-mib 4096 --steps 400
+./run bench swing --move-by shadows
+```
