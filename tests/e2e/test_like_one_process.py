@@ -225,7 +225,7 @@ def test_a_thread_has_its_stack_besides_its_thread_local_variables(job):
     assert job.digest() == alone(program("large_scratch"))
 
 
-@pytest.mark.parametrize("way", ["constant", "corner", "table", "allocated"])
+@pytest.mark.parametrize("way", ["constant", "corner", "loop", "table", "allocated"])
 def test_a_program_that_needs_the_thread_of_main_is_refused(job, way):
     assert "thread-local" in job.refused("create", "--", *homebody(way), nodes=1, tile=4)
     env = {**os.environ, "BELLOWS_CHECK": "1", "BELLOWS_TILE": "4"}

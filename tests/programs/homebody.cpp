@@ -28,6 +28,7 @@ struct Globals {
 };
 
 thread_local double constant = 1;
+thread_local double stride = 1;
 thread_local std::vector<double> table;
 thread_local double* allocated = nullptr;
 
@@ -135,6 +136,7 @@ int main(int argc, char** argv) {
   static double rate = rate_by(way);
   if (way == "constant" || way == "corner") constant = 3;
   if (way == "scratch" || way == "edge-scratch") rate = by_way_of_scratch(3);
+  if (way == "loop") stride = 0.5;
   if (way == "table") table = {2};
   if (way == "allocated") allocated = new double;
 
@@ -154,7 +156,7 @@ int main(int argc, char** argv) {
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });
   });
   program.loop([=](auto& loop) {
-    loop.globals().dt = 0.5;
+    loop.globals().dt = way == "loop" ? stride : 0.5;
     return loop.run(grow).step() < 50;
   });
   return program.run();

@@ -54,10 +54,11 @@ def leavers_go_in_time(r):
         life = r.life(node, asked)
         if not life or asked + within >= due.get(life, inf):
             continue
-        due[life] = asked + within
         took = min(life.ended, r.end) - asked
         span = {"after": asked - SLACK, "before": asked + within + SLACK}
         warned = warned or any(_names(warning, node) for warning in r.events("warning", **span))
+        if not warned or took > max(_LONGEST_S, within):  # A warning excuses no later demand.
+            due[life] = asked + within
         text = f"{node} was still there {took:.2f} s after it was asked for,"
         text += " with a warning," if warned else " WITHOUT a warning,"
         if took > max(_LONGEST_S, within):
