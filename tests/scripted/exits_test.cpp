@@ -87,6 +87,18 @@ class Exits : public Script {
     return pair[0];
   }
 
+  /// Each after the first comes as soon as the leaver has been taken back.
+  void require_save_to_outlive_cuts(int cuts) {
+    const int leaver = begin_with_the_last_copy_cut_off(kWithin + 10);
+    for (int turn = 1; turn <= cuts; ++turn) {
+      const auto record = [this]() -> const wire::Record& { return cluster().record(); };
+      run_until([&] { return !record().has_restore(); });
+      run_until([&] { return record().has_restore(); });
+      require(record().restore().source() == wire::Restore::MEMORY, "the save was lost");
+      if (turn < cuts && !is_gone(leaver)) cut_off_and_reclaim({leaver}, 5, kWithin);
+    }
+  }
+
   void expect_restore_from_memory() {
     run_until([&] { return cluster().record().has_restore(); });
     EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
@@ -330,6 +342,18 @@ TEST_P(Exits, ALeaverThatComesBackDoesNotEndTheWaitForTheOthers) {
   for (int i = 0; i < 3; ++i) cut_off_and_reclaim({trio.at(i)}, 7, first_back + 8 * i);
   run_for(kWithin - 5);
   expect_restore_from_memory();
+}
+
+TEST_P(Exits, ALeaverThatIsCutOffAgainBringsItsCopiesBackAgain) {
+  require_save_to_outlive_cuts(3);
+}
+
+struct ExitsExpectedToFail : Exits {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ExitsExpectedToFail, ::testing::Values(1));
+
+TEST_P(ExitsExpectedToFail, ALeaverBringsItsCopiesBackHoweverOftenItIsCutOff) {
+  expect_to_fail("a-leaver-brings-its-copies-back-only-three-times.md", "the save was lost");
+  require_save_to_outlive_cuts(4);
 }
 
 }  // namespace

@@ -114,14 +114,15 @@ void Exit::note_request() {
 }
 
 /// Any other node that is counted as lost joins again with its copies. A leaver offers them only
-/// once, or it could keep a recovery from ever ending.
+/// a few times, or it could keep a recovery from ever ending.
 bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
   const bool is_lost =
       dismissal.why() == wire::Departure::LOST || dismissal.why() == wire::Departure::RECLAIMED;
   const auto is_not_on_disk = [&](const wire::Inventory::Save& save) {
     return !save.tiles().empty() && save.step() > context_.order().checkpoint_step();
   };
-  return is_lost && leave_by_ != kNever && dismissal.is_taking_stock() && !was_taken_back_ &&
+  return is_lost && leave_by_ != kNever && dismissal.is_taking_stock() &&
+         times_taken_back_ < tuning::kMostReturns &&
          std::ranges::any_of(list_copies_().saves(), is_not_on_disk);
 }
 
@@ -185,7 +186,7 @@ void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
 bool Exit::is_taken_back() {
   if (reserve_ && is_newer(context_.record(), *reserve_)) {
     reserve_.reset();
-    was_taken_back_ = true;
+    ++times_taken_back_;
   }
   return !reserve_;
 }
