@@ -5,6 +5,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
+- [Of two nodes, a coordinator that has set itself aside is waited for as if it were cut off](a-coordinator-that-set-itself-aside-is-waited-for.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
 - [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
@@ -15,6 +16,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
 - [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
+- [After eight retirements, a ninth hung kernel holds the job](a-ninth-hung-kernel-holds-the-job.md)
 - [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
@@ -31,6 +33,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
+- [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
 - [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
@@ -178,7 +181,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [SIGTERM killed a node that had only just been started](early-sigterm-killed-a-node.md)
 - [An empty deck was taken for an output, and not held fixed](empty-deck-was-not-held.md)
 - [A job whose ledger was empty waited for ever for its first size](empty-ledger-waited-for-the-first-size.md)
-- [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
 - [A release's estimate was a third too high under a skewed load](estimates-ran-high-under-skew.md)
 - [An eviction that had waited for the ledger took the last copy](eviction-outwaited-the-other-copy.md)
 - [`export` broke its word in three ways](export-broke-its-word.md)

@@ -1,6 +1,6 @@
 # A node with no room for one more tile was never audited, in a job without saves
 
-**How it showed.** On real processes, each of two nodes had one tile that filled its memory. One computed wrongly, and the job finished with a wrong digest.
+**How it showed.** It was on our own list of [what audits miss](wrong-node-that-no-audit-meets.md). On real processes, each of two nodes had one tile that filled its memory. One computed wrongly, and the job finished with a wrong digest.
 
 **Cause.** An audit needs a copy of a tile from before a superstep, and there was no room for one.
 

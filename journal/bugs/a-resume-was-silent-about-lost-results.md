@@ -7,7 +7,7 @@ Another was unpacked over a job that had gone on since, and cut 150 lines out of
 
 **Fix.** `run` and `submit` look for both whenever they resume a job, and warn. Missing snapshots are noted in the history too. That costs a reading of the whole history at each resume.
 
-They do not refuse, and do not bring those results back. The restore lost them, the state that they came from is gone, and to go on loses nothing more: whoever has the files can put them back at any time.
+**This is only a warning.** The job still finishes without those snapshots and lines: the commands do not refuse, and do not bring them back. The restore lost them, the state that they came from is gone, and to go on loses nothing more: whoever has the files can put them back at any time. So restore a whole backup, into an empty folder.
 Snapshots may also have been deleted on purpose. A resume by `bellows node`, or by Slurm's renewal, does not look.
 
 **Test.** `test_a_resume_tells_of_results_that_a_restore_has_lost`, in `tests/e2e/test_job_folder.py`.

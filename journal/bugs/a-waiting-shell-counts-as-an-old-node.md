@@ -1,6 +1,6 @@
 # A shell that waits, and then becomes a node, does not resume the job
 
-**How it showed.** Suspected from the code, and then reproduced. `sh -c 'read x; exec bellows node JOB'` was launched, the job was suspended, and the shell was let go later. The node exited with 0, and the job stayed suspended.
+**How it showed.** Found by reading the code, and then reproduced. `sh -c 'read x; exec bellows node JOB'` was launched, the job was suspended, and the shell was let go later. The node exited with 0, and the job stayed suspended.
 
 **Cause.** A node that was launched before a user's `suspend` must not undo it, even if it was paused before its first instruction. So it goes by the age of its process, and `exec` keeps that. A script that has run any other program is known for one, and goes by the present.
 

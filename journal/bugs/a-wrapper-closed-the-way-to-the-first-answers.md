@@ -1,6 +1,6 @@
 # A wrapper that closed descriptor 47 let a file switch the program
 
-**How it showed.** Suspected from the code, and then reproduced. JOB lay in a project's shared folder, and the program's wrapper closed descriptor 47. A file for which `main()` only asks was made after `create`, and the job finished with another answer.
+**How it showed.** Found by reading the code, and then reproduced. JOB lay in a project's shared folder, and the program's wrapper closed descriptor 47. A file for which `main()` only asks was made after `create`, and the job finished with another answer.
 
 **Cause.** In such a folder [the program reaches the job's copies by that descriptor](a-colleague-who-swaps-the-folder-can-still-start-a-program.md). Without it, it reads the originals, which are checked.
 But it also lost [what `main()` had first heard](main-only-asked-for-a-file.md), and only the probe was left to notice.

@@ -12,4 +12,6 @@ So is "permission denied" on an input, on a file that is already open, or on one
 
 **Cost.** A fault costs the node even on a file that does not matter, unless that is named with `--unchecked`. A failed call may take one more call to judge.
 
-**Limits.** A mount that says "no such file", or steadily "permission denied", for a file that is no input of `main()` cannot be told from the truth by the error alone. Reads inside the C library, and listings of folders, are not seen.
+**Still open.** A mount that says "no such file", or steadily "permission denied", for a file that is no input of `main()` cannot be told from the truth by the error alone. Reads inside the C library, as by `fread`, and listings of folders, are not seen.
+A program that then goes on with a default can finish with a wrong answer, and no warning. No fix was tried for these. So fail if a file is missing, and look at `ferror`.
+`test_an_error_that_looks_true_or_is_met_inside_libc_is_noticed` is expected to fail, for a false "no such file" and for an error inside `fread`.

@@ -1,6 +1,6 @@
 # `suspend` did not hold a job that had stopped already
 
-**How it showed.** Suspected from the code, and then reproduced. A node was started on a suspended job, and was still in a long `main()` when the user thought better of it. `suspend` succeeded, and the node then resumed the job.
+**How it showed.** Found by reading the code, and then reproduced. A node was started on a suspended job, and was still in a long `main()` when the user thought better of it. `suspend` succeeded, and the node then resumed the job.
 So did a node that had just read the job's status, and was waiting for the ledger.
 
 **Cause.** A node may undo the stop that it found at its launch, and knew that stop by its term alone. A second `suspend` made no new term. And the command looked only once whether a node had been quicker.

@@ -162,6 +162,20 @@ def test_a_node_is_refused_if_main_meets_an_error_of_the_disk(job, way, call, er
     assert "deck could not be read on this node" in node.stderr
 
 
+@still_open("errors-of-the-disk-that-were-not-on-the-list.md")
+@pytest.mark.parametrize(
+    "way, call, error", [("optional", "open", "ENOENT"), ("streamed", "fread", "EIO")]
+)
+def test_an_error_that_looks_true_or_is_met_inside_libc_is_noticed(job, way, call, error):
+    os.truncate("deck", 65 << 20)  # Too large to be kept.
+    command = homebody(way, LATE)
+    job.create(1, command, unchecked="libhiccup.so")
+    job.ledger()
+    node = job.node("hit", threads=1, env=hiccup(call, error, 0))
+    if node.wait() == 0 and job.digest() != alone(command):
+        pytest.fail("the job has finished with another answer")
+
+
 def test_an_error_that_is_the_truth_about_a_file_costs_no_node(job):
     os.mkfifo("queue")
     os.mkfifo("unused-queue")

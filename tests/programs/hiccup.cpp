@@ -1,6 +1,7 @@
 // Preloaded into a node. HICCUP is "open", "pread" or "access", and that call fails with the error
 // whose number is HICCUP_ERROR. It does so for the first two tries at a file named *.part that come
-// while HDF5 is reading a dataset, or else for try number HICCUP_TRY at the file "deck".
+// while HDF5 is reading a dataset, or else for try number HICCUP_TRY at the file "deck" (0: for
+// all). If HICCUP is "fread", the C library meets a true EIO whenever that function reads "deck".
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -12,6 +13,7 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
 #include <string>
 #include <string_view>
@@ -24,8 +26,14 @@ std::atomic<int> tries = 0;
 bool fails(std::string_view call, std::string_view path) {
   if (call != std::getenv("HICCUP")) return false;
   if (const char* const nth = std::getenv("HICCUP_TRY"))
-    return path == "deck" && ++tries == std::atoi(nth);
+    return path == "deck" && (std::atoi(nth) == 0 || ++tries == std::atoi(nth));
   return is_reading && path.ends_with(".part") && ++tries <= 2;
+}
+
+std::string path_of(int descriptor) {
+  std::array<char, 1024> path{};
+  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
+  return readlink(link.c_str(), path.data(), path.size() - 1) > 0 ? path.data() : "";
 }
 
 int failure() {
@@ -55,11 +63,19 @@ extern "C" int open(const char* path, int flags, ...) {
 }
 
 extern "C" ssize_t pread(int descriptor, void* to, size_t bytes, off_t from) {
-  std::array<char, 1024> path{};
-  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
-  if (readlink(link.c_str(), path.data(), path.size() - 1) > 0 && fails("pread", path.data()))
-    return failure();
+  if (fails("pread", path_of(descriptor))) return failure();
   return syscall(SYS_pread64, descriptor, to, bytes, from);
+}
+
+extern "C" size_t fread(void* to, size_t size, size_t count, FILE* file) {
+  if (std::getenv("HICCUP") == std::string_view("fread") &&
+      path_of(fileno(file)).ends_with("/deck")) {
+    // Nothing is mapped at address 0.
+    const int broken = static_cast<int>(syscall(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDONLY));
+    syscall(SYS_dup3, broken, fileno(file), 0);
+    close(broken);
+  }
+  return reinterpret_cast<decltype(&fread)>(dlsym(RTLD_NEXT, "fread"))(to, size, count, file);
 }
 
 extern "C" int access(const char* path, int rights) {

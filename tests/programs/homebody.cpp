@@ -12,6 +12,7 @@
 #include <bellows/hdf5.hpp>
 #include <cerrno>
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -57,6 +58,16 @@ double read_digit() {
   const int file = open("deck", O_RDONLY | O_CLOEXEC);
   if (read(file, &digit, 1) != 1) digit = '1';
   close(file);
+  return digit - '0';
+}
+
+/// The same by fread(), with no look at ferror().
+double read_digit_from_stream() {
+  std::FILE* const file = std::fopen("deck", "re");
+  if (file == nullptr) return 1;
+  char digit = '1';
+  if (std::fread(&digit, 1, 1, file) != 1) digit = '1';
+  std::fclose(file);
   return digit - '0';
 }
 
@@ -108,6 +119,7 @@ double rate_by(const std::string& way) {
   if (way == "both") return (read_deck("deck") + rate_by("followed")) / 2;
   if (way == "asked") return access("deck", F_OK) == 0 ? 3 : 1;
   if (way == "twice") return (read_digit() + read_digit()) / 2;
+  if (way == "streamed") return read_digit_from_stream();
   if (way == "honest") return hears_honest_errors() ? 3 : 1;
   if (way == "listed") {
     for (const fs::path& deck : fs::directory_iterator("decks")) return read_deck(deck);

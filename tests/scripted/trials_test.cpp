@@ -395,5 +395,43 @@ TEST_P(TrialExpectedToFail, AJobGoesOnThoughMostOfItsNodesCrashAtOnce) {
   run_until_event("saved");
 }
 
+TEST_P(TrialExpectedToFail, AHangIsFoundThoughEightNodesWereJustRetired) {
+  expect_to_fail("a-ninth-hung-kernel-holds-the-job.md", "no node to spare");
+  constexpr int kSick = 8;
+  begin(6, kSick);
+  for (int number = 0; number < kSick && cluster().failure().empty(); ++number) {
+    node(number).ail(Ailment::kCrash);
+    run_until([&] { return machine(number).process == nullptr; });
+    start(6 + number);
+    run_until([&] { return works(6 + number); });
+    run_until_event("saved");
+    run_for(3);
+  }
+  require(events("sick").size() == kSick, "the first eight were not all retired");
+  const Step step = node(kSick + 1).gauges().step;
+  node(kSick + 2).ail(Ailment::kHang);
+  run_for(200);
+  require(node(kSick + 1).gauges().step > step + 3,
+          "the job stood still: " + ::testing::PrintToString(warnings()));
+  require(events("sick").size() == kSick + 1, "the ninth was not named");
+}
+
+TEST_P(TrialExpectedToFail, NobodyWaitsForACoordinatorThatHasSetItselfAside) {
+  expect_to_fail("a-coordinator-that-set-itself-aside-is-waited-for.md",
+                 "reaches no more than half");
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(4); };
+  prepare_ = [this] {
+    machine(0).poison = [](TileId, Step) { return std::optional(Ailment::kHang); };
+    // A real node joins again once its kernel has returned, from the same process, so it does not
+    // report its old self as dead. A simulated one would, unless it came from another machine.
+    cluster().timeline().after(12, [this] {
+      machine(2).name = machine(0).name;
+      start(2);
+    });
+  };
+  begin(2, 1);
+  require(cluster().now() < 60, "the job stood still: " + ::testing::PrintToString(warnings()));
+}
+
 }  // namespace
 }  // namespace bellows::sim
