@@ -40,10 +40,10 @@ struct Plan {
 
 /// At a pinch, small lists fit in what the process has set aside for itself, as a few faces do.
 std::uint64_t few_list_bytes(const Situation& situation) {
-  constexpr std::uint64_t kMost = 4 << 20;
   const auto& units = situation.list_units;
   return std::min(
-      kMost, std::reduce(units.begin(), units.end(), std::uint64_t{0}) * tuning::kListUnitBytes);
+      tuning::kFewFacesBytes / 4,
+      std::reduce(units.begin(), units.end(), std::uint64_t{0}) * tuning::kListUnitBytes);
 }
 
 bool fits(const plan::Problem& problem, const plan::Assignment& owners,
