@@ -12,7 +12,7 @@ A leaver would not come back, so one that may have the only copy is not put out 
 
 **Still open.** No wait can cover every partition, since the job must also outlive a real loss. Until a node is back, a cut looks the same as its death, so whenever the wait ends some cut lasts longer. To wait for good would need an operator after every real loss of two nodes.
 [Leavers now come back too.](a-leaver-that-was-counted-as-lost-took-its-copies-along.md) A `suspend`, and a deadline that is shorter than the job's own, wait as long as the recovery does: to end the wait for them would give up the save.
-In two runs of the simulator's harshest mix, a cut of 48 s and one of 175 s outlasted the wait, and the save was lost (seeds 23005171 and 23003234). The simulator's check denied that the coordinator had a majority, and counted wrongly: it gave a vote to a node that was known to be dead, and none to one that answered over a crawling link. With that mended, both are cases of this open bug.
+In two runs of the simulator's harshest mix, a cut of 48 s and one of 175 s outlasted the wait, and the save was lost (seeds 23005171 and 23003234). In the first, the simulator's check had miscounted the majority, by giving a vote to a node that was known to be dead. In the second, the job counted a node that answered over a crawling link, which the check does not grant. That one is in `tests/sim/known-failures.txt`.
 
 **Test.** `LastCopy.AMajorityWaitsForTheOnlyCopiesToComeBack` and the three after it, `ANewcomerThatTakesOverAnEmptyLedgerWaitsForTheOthers`, and `test_the_larger_side_waits_for_the_only_copies_of_the_save`.
 `OpenBugs.ALongPartitionCostsNoSave` is expected to fail.

@@ -62,15 +62,12 @@ class Partings {
     const auto alive = cluster_.alive();
     for (const Process* a : alive) {
       for (const Process* b : alive) {
-        const bool is_paused = a->paused_until() > now || b->paused_until() > now;
-        const auto& network = cluster_.network();
-        const Port from = a->machine().port;
-        const Port to = b->machine().port;
-        if (a == b || !(is_paused || network.are_parted(from, to))) continue;
+        const bool is_parted = a->paused_until() > now || b->paused_until() > now ||
+                               cluster_.network().are_parted(a->machine().port, b->machine().port);
+        if (a == b || !is_parted) continue;
         Span& span = spans_.try_emplace({a->id(), b->id()}, Span{now, now}).first->second;
         if (span.until < previous_look_ - kJustHealed) span = {now, now};
         span.until = now;
-        span.only_crawls = !is_paused && !network.are_barred(from, to);
         span.may_be_refused = span.may_be_refused || cluster_.network().has_refusals();
       }
     }
@@ -84,11 +81,9 @@ class Partings {
     return cluster_.now() - span->second.since;
   }
 
-  /// Still, and for long enough that no answer from before can count. Over a link that crawls, one
-  /// may yet get through.
+  /// Still, and for long enough that no answer from before can count.
   bool are_surely_parted(NodeId a, NodeId b) const {
-    return parted_for(a, b) > kSameMoment && spans_.at({a, b}).until == looked_at_ &&
-           !spans_.at({a, b}).only_crawls;
+    return parted_for(a, b) > kSameMoment && spans_.at({a, b}).until == looked_at_;
   }
 
   bool may_be_refused(NodeId a, NodeId b) const { return spans_.at({a, b}).may_be_refused; }
@@ -98,7 +93,6 @@ class Partings {
     Seconds since = 0;
     Seconds until = 0;
     bool may_be_refused = false;
-    bool only_crawls = false;
   };
 
   Cluster& cluster_;

@@ -315,15 +315,12 @@ std::vector<NodeId> Network::senders_in_mid_chunk(NodeId to) const {
   return senders;
 }
 
-bool Network::are_barred(Port a, Port b) const {
+bool Network::are_parted(Port a, Port b) const {
   const auto bars = [&](const auto& ways) {
     return ways.contains({a, b}) || ways.contains({b, a});
   };
-  return bars(cuts_) || bars(refusals_);
-}
-
-bool Network::are_parted(Port a, Port b) const {
-  return are_barred(a, b) || ports_[a].crawl_bytes_per_s > 0 || ports_[b].crawl_bytes_per_s > 0;
+  return bars(cuts_) || bars(refusals_) || ports_[a].crawl_bytes_per_s > 0 ||
+         ports_[b].crawl_bytes_per_s > 0;
 }
 
 bool Network::is_cut(const Station& from, const Station& to) const {

@@ -79,8 +79,6 @@ class Network {
 
   /// Whether a cut, a refusal or a crawl comes between the two, either way.
   bool are_parted(Port a, Port b) const;
-  /// The same, but a link that only crawls does not count.
-  bool are_barred(Port a, Port b) const;
   bool has_refusals() const { return !refusals_.empty(); }
   std::vector<NodeId> senders_in_mid_chunk(NodeId to) const;
 
