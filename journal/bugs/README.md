@@ -27,6 +27,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [`cancel` in a snapshot of the volume cancelled the original](a-volumes-snapshot-was-the-original.md)
 - [A shell that waits, and then becomes a node, does not resume the job](a-waiting-shell-counts-as-an-old-node.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
+- [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
@@ -140,7 +141,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
-- [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)

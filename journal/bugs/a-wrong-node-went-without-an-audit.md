@@ -20,3 +20,18 @@ A halt is also in doubt if the difference was seen just before it began. [Some c
 **Cost.** Such a leaver, a second try after a throw, a halt and a lone node's suspension wait for one kernel and the writing of one tile: at most 2 s and twice that kernel's time, and never
 within 3 s of a deadline. A halt may take up to 3 s. A lone node keeps and writes one more tile, and computes one more kernel at the end; its `amend` runs the earlier program once.
 If a halt cannot have every sample judged, `amend` needs the earlier program, or `--unchecked audits`. The order and the report each have a new field.
+
+**What the fix broke.** A tester who tried to break it found two faults in the lone node's sample.
+
+- It took the room of the job's only checkpoint, one tile for each restart, so the job could neither finish nor suspend. Now, if a job has only ever had one node and a checkpoint finds no room,
+  with no older one to delete, the samples go, with a warning. That costs the second opinion which they were kept for, even if the disk was full only for a moment.
+  Test: `test_a_lone_nodes_specimens_give_way_to_its_checkpoint`.
+- It was of the first superstep, often a long set-up. Those who resumed the job had seen only short ones, took the judge's kernel for one that hangs, and put healthy nodes out as sick.
+  Now a lone node takes a fresh sample if its kernel was long, and over twice as long as a whole superstep now is. Test: `test_a_lone_nodes_long_first_superstep_gets_nobody_blamed`.
+
+**Still open.** Both remain in narrower forms, for lack of time. Neither gives a wrong answer.
+
+- In a job that has had nodes of two names, samples still hold their room against a checkpoint, so the job waits, and a leaver stays. Make room, or delete `JOB/audits` if you trust those nodes.
+  Not tried: to have them judged at once. `test_so_do_those_of_a_job_that_has_had_two_nodes` is expected to fail.
+- A sample's kernel may still outlast the kernel timeout of those who judge it: if the job stopped straight after its set-up, say, or the node had no memory to take a fresh one.
+  Healthy judges are then called sick. Not tried: the sample says how long it took. `test_nor_if_it_was_suspended_straight_after_that` is expected to fail.

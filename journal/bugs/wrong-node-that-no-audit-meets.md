@@ -17,10 +17,13 @@ with probability (1 - p)^k. So the first two have no fix short of [computing eve
 - The node has no memory for one more tile, in a job without saves that was resumed from a checkpoint. A node with too little memory to keep its sample cannot check itself either.
 - A job that has had only one node is amended, and its earlier program can no longer run, since an input has changed, say. To refuse that would hinder every such amendment,
   in a job that could as well have finished with no second opinion.
+- `amend` is given on the very machine that is wrong, as is usual for a job of one node. It agrees with its own sample, and deletes it. So amend on another machine if you can.
+  A fix would keep the sample, and the earlier program, for the next machine; there was no time to try that. Found by a tester of the fix.
+- A job that has had only one node [deletes its samples](a-wrong-node-went-without-an-audit.md), with a warning, when its checkpoint finds no room.
 
 **What was tried** for the third: each node renews its sample with every save, and puts it on disk every 10 s. That catches a node which has been wrong for that long, and no other.
 But it costs every job copies and writes, and failed the tests of release estimates and of the barrier's cost. Renewing only with checkpoints failed those of a disk with little room.
 Not tried: each node reports the hash of one tile in the superstep after a save, for the replay to be compared with, and the history keeps those hashes.
 
 **Test.** These are expected to fail: the three of `AuditsExpectedToFail` and `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`, in `tests/scripted/disputes_test.cpp`, and
-`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer`.
+`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer` and `test_amend_on_a_wrong_machine_does_not_clear_its_own_specimen`.

@@ -4,10 +4,13 @@ import contextlib
 import re
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
 from harness import program, wait_until
+from harness.job import Job
+from harness.known import still_open
 from harness.programs import BIN
 
 
@@ -130,6 +133,80 @@ def test_those_who_resume_a_job_judge_the_one_node_that_it_had(job, reference, i
             program("fickle", "--steps", 200, "--pace", 0.02), tile="16,16"
         )
         assert not list(job.path.glob("audits/*"))
+
+
+@still_open("wrong-node-that-no-audit-meets.md")
+def test_amend_on_a_wrong_machine_does_not_clear_its_own_specimen(job):
+    suspend_alone(job, "odd")
+    amended = program("fickle", "--steps", 201, "--pace", 0.02)
+    assert job.spawn("amend", "--", *amended, env={"FICKLE": "odd"}).wait() == 0
+    job.node("b").wait()
+    if job.status()["state"] == "finished":
+        pytest.fail("the job finished with a's results")
+
+
+def blamed_after_a_long_start(job, suspends_in_it):
+    command = program("fickle", "--in", "start", "--steps", 300, "--pace", 0.02)
+    job.create(1, command, tile="64,128", kernel_timeout=1, failure_timeout=2)
+    job.ledger()
+    node = job.node("a", threads=2)
+    job.events.wait("step")
+    if not suspends_in_it:
+        wait_until(lambda: job.status()["step"] > 30, "the short supersteps")
+    job.command("suspend")
+    node.wait()
+    if suspends_in_it and job.status()["step"] != 2:
+        pytest.skip("this machine was too busy to suspend the job in superstep 2")
+    for name in "bc":
+        job.node(name)
+    wait_until(lambda: job.events.all("sick") or job.events.all("finished"), "the last audit")
+    return job.events.all("sick")
+
+
+def test_a_lone_nodes_long_first_superstep_gets_nobody_blamed(job):
+    assert not blamed_after_a_long_start(job, suspends_in_it=False)
+
+
+@still_open("a-wrong-node-went-without-an-audit.md")
+def test_nor_if_it_was_suspended_straight_after_that(job):
+    if blamed_after_a_long_start(job, suspends_in_it=True):
+        pytest.fail("a healthy judge was called sick")
+
+
+def fails_for_room(folder, small_disk, names):
+    """All but the last node are killed. The disk has room for the state, and no tile more."""
+    disk, set_size = small_disk
+    with Job(folder, disk / "job") as job:
+        command = program("ballast", "--size", 128, "--steps", 10**6, "--pace", 0.05)
+        job.create(1, command, tile="64,128", failure_timeout=2)
+        job.ledger()
+        for count, name in enumerate(names, 1):
+            node = job.node(name)
+            wait_until(lambda n=count: len(list(job.path.glob("audits/*-*-*"))) >= n, "a deposit")
+            time.sleep(1)
+            if count < len(names):
+                node.signal(signal.SIGKILL)
+                node.wait()
+        specimens = [file.stat().st_size for file in job.path.glob("audits/*")]
+        set_size(shutil.disk_usage(disk).used - sum(specimens) + max(specimens) * 5 // 2)
+        job.spawn("suspend")
+
+        def has_failed():
+            return any("checkpoint failed" in it["why"] for it in job.events.all("warning"))
+
+        wait_until(lambda: has_failed() or job.events.all("checkpoint"), "the last checkpoint")
+        return has_failed()
+
+
+@pytest.mark.parametrize("names", ["a", "aa"])
+def test_a_lone_nodes_specimens_give_way_to_its_checkpoint(tmp_path, small_disk, names):
+    assert not fails_for_room(tmp_path, small_disk, names)
+
+
+@still_open("a-wrong-node-went-without-an-audit.md")
+def test_so_do_those_of_a_job_that_has_had_two_nodes(tmp_path, small_disk):
+    if fails_for_room(tmp_path, small_disk, "ab"):
+        pytest.fail("specimens hold the room of the only checkpoint")
 
 
 @pytest.mark.parametrize("is_wrong", [False, True])

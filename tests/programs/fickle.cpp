@@ -60,7 +60,9 @@ int main(int argc, char** argv) {
   std::string place = "tile";
   CLI::App app("A program that misbehaves in superstep 60");
   app.add_option("--steps", steps, "Supersteps to run");
-  app.add_option("--in", place, "Where: one `tile`, `all` tiles, `between`, or `often` there");
+  app.add_option("--in", place,
+                 "Where: one `tile`, `all` tiles, `between`, or `often` there. With `start`, "
+                 "supersteps 1 and 2 are long instead, on every node");
   app.add_option("--pace", pace, "Seconds that a superstep takes on one thread");
   CLI11_PARSE(app, argc, argv);
   const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
@@ -79,6 +81,7 @@ int main(int argc, char** argv) {
       program.phase("spread").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
         const bool is_here = place == "all" || (place == "tile" && tile.box().contains(0, 0, 0));
         if (is_here && tile.step() == 60) misbehave(how);
+        if (place == "start" && tile.step() <= 2) sleep_for(5);
         sleep_for((how == "sluggish" ? 1.6 : 1) * pace * static_cast<double>(tile.box().cells()) /
                   (128 * 128));
         const bool errs = is_odd || (how == "odd_once" && is_here && tile.step() == 10);

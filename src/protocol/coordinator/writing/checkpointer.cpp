@@ -7,6 +7,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/coordinator/office/holders.hpp"
+#include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
@@ -18,6 +19,15 @@ void enclose_layout(const Context& context, wire::Writing& order) {
   if (order.has_owners() || !layout) return;
   *order.mutable_owners() = *layout;
   order.mutable_owners()->clear_keepers();
+}
+
+/// A job that has had only one node could finish with no second opinion, so that node's specimens
+/// are not worth its work. They go once no older checkpoint can. Returns whether any did.
+bool drop_specimens(const std::shared_ptr<store::Disk>& disk, std::uint32_t amendments) {
+  if (store::Checkpoints(disk).list().manifests.size() > 1) return false;
+  const auto specimens = list_deposits(*disk, amendments).specimens;
+  for (const auto& specimen : specimens) disk->remove(specimen.path);
+  return !specimens.empty();
 }
 
 bool works(const Office& office, NodeId node) {
@@ -311,11 +321,21 @@ void Checkpointer::run_out_of_room(const std::string& error) {
   room_awaited_until_ = office_.context.now() + tuning::kDiskPatience;
   const auto next =
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
-  const auto work = [disk = office_.context.config().job_disk, next] {
-    return store::Checkpoints(disk).make_room(next);
+  const auto work = [disk = office_.context.config().job_disk, next,
+                     has_been_alone = office_.draft().workers_size() == 1,
+                     amendments = office_.draft().amendments()] {
+    const bool has_dropped = has_been_alone && drop_specimens(disk, amendments);
+    return std::pair(has_dropped, store::Checkpoints(disk).make_room(next));
   };
-  tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto troubles) {
-    for (const auto& trouble : troubles.value.value_or(std::vector<std::string>()))
+  tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto made) {
+    const auto [has_dropped, troubles] =
+        made.value.value_or(std::pair(false, std::vector<std::string>()));
+    if (has_dropped) {
+      office_.chronicle.warn(
+          "the samples in the job's audits folder were deleted to make room, so no other machine "
+          "may check the work that its one node has done so far");
+    }
+    for (const auto& trouble : troubles)
       office_.chronicle.remind(
           trouble, "an older checkpoint stays, in spite of the lack of room: " + trouble);
     room_ = Room::kMade;

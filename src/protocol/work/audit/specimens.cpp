@@ -76,6 +76,11 @@ bool Specimens::is_fresh_one_wanted() const {
   if (!has_room_ && !audit.has_disputed())
     return (has_room_to_take_ || is_at_the_start()) && kept_.number == 0 && !taken_for_;
   if (!taken_for_) return true;
+  // Those who resume the job will know only its present supersteps, and would take a far longer
+  // kernel, such as that of a set-up, for one that hangs.
+  const Seconds step_s = context_.order().step_s();
+  const bool is_untypical = is_too_long_for_routine() && step_s > 0 && kept_.took > 2 * step_s;
+  if (is_alone() && is_untypical && !taking_ && packing_ == 0) return true;
   const bool is_felt = context_.engine().packed_bytes(0) > tuning::kLargestUnfeltSpecimenBytes;
   return occasion() != 0 && occasion() != taken_for_ && (!is_felt || audit.has_disputed());
 }
@@ -187,7 +192,8 @@ void Specimens::advance(bool is_checking_itself) {
     context_.edit_report().set_deposited_for(answered);
 
   if (audit.wants_deposits() || takes_part(context_.record().layout(), context_.self())) {
-    const bool is_first_alone = is_alone() && kept_.deposited == 0;
+    const bool is_first_alone =
+        is_alone() && (kept_.deposited == 0 || context_.record().workers_size() <= 1);
     if (audit.wants_deposits() || !has_room_ || is_too_long_for_routine() || is_first_alone)
       deposit();
   } else if (owned_in_ != 0 && kept_.deposited != 0 && !leaves_unchecked()) {
