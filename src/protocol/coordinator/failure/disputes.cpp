@@ -46,6 +46,17 @@ std::string find_fault(const wire::Record& record) {
   return evidence + ", so the kernel is impure or one of them is faulty";
 }
 
+/// A process knows its own past, but not that of an earlier one on its machine. One that has just
+/// been given tiles is among the workers on its own account, so then only a departure tells.
+bool has_forerunner_worked(const wire::Record& record, NodeId node, const std::string& name) {
+  const auto* member = find_member(record, node);
+  if (member == nullptr || !member->working())
+    return std::ranges::count(record.workers(), name) > 0;
+  return std::ranges::any_of(record.departures(), [&](const wire::Departure& gone) {
+    return gone.name() == name && !gone.was_newcomer();
+  });
+}
+
 bool is_confirmed(const wire::Comparison& comparison, const Auditor::Opinions& opinions) {
   return std::ranges::any_of(opinions, [&](const auto& entry) {
     return are_of_same_superstep(entry.second, comparison) &&
@@ -100,11 +111,7 @@ void Disputes::note(NodeId challenger, const std::string& name, wire::Comparison
   dispute.set_owner(difference.owner_name().empty() ? name_of(record, difference.owner())
                                                     : difference.owner_name());
   dispute.set_amendments(record.amendments());
-  const auto* member = find_member(record, challenger);
-  const bool is_working = member != nullptr && member->working();
-  // A process knows its own past, but not that of an earlier one on its machine.
-  if (!is_working && std::ranges::count(record.workers(), dispute.challenger()) > 0)
-    difference.set_has_worked(true);
+  if (has_forerunner_worked(record, challenger, name)) difference.set_has_worked(true);
   *dispute.mutable_comparison() = std::move(difference);
   // A member's stays, or its report, which may still be on its way, would be taken for news.
   const auto is_needless = [&](const wire::Dispute& other) {
