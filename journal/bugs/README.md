@@ -45,9 +45,11 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [In C, the padding of a struct that is assigned whole gets into the digest](padding-in-c-is-hashed.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
+- [Beside many faults at once, a save can be lost, or shown while one loss would take it](rare-lost-saves-beside-many-faults.md)
 - [Beside many faults, a job can wait too long or go back for nothing](rare-waits-and-rollbacks-beside-many-faults.md)
 - [A leaver can be late if a survivor falls behind after all its tiles have come](seeds-that-are-sent-again-wait-behind-a-save.md)
 - [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
+- [A disk whose syncs took 2 s stopped every release](slow-disk-stopped-the-ledger.md)
 - [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
 - [The loop kept its time in a variable of `main()`, and ran past its end](the-loop-kept-its-own-time.md)
 - [What `main()` had put into a thread-local variable was lost](thread-local-variables-were-lost.md)
@@ -140,6 +142,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A want of memory in the compressor was taken for a bug, or for damage](a-want-of-memory-in-zstd-was-taken-for-a-bug.md)
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
+- [A wrong node that had worked before was taken for a newcomer, and the job finished wrong](a-wrong-node-that-came-back-was-taken-for-new.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
@@ -270,7 +273,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A drain that was short of time let wrong nodes through](shortcut-let-wrong-nodes-through.md)
 - [A shrink took the survivors over their memory](shrink-overran-memory.md)
 - [A coordinator with a failing disk holds a suspension if all other nodes are leaving](sick-coordinator-among-leavers.md)
-- [A disk whose syncs took 2 s stopped every release](slow-disk-stopped-the-ledger.md)
 - [With long supersteps a drain ended in a rollback, where standing still would do](slow-drain-ends-in-a-rollback.md)
 - [In the simulator, a very slow link was taken for one that loses tiles](slow-link-taken-for-a-broken-one.md)
 - [Under Slurm, a job stayed stopped that should have gone on](slurm-ended-a-job-that-should-go-on.md)

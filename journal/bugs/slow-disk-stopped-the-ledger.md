@@ -10,5 +10,7 @@ to 30 s. A member that is silent, or has had an election, is given up as before.
 
 **Test.** `Gateway.WaitsForAnEtcdWhoseDiskIsSlow`.
 
-**Cost.** It takes 2 s in place of 1.5 s to give up a member that has fallen silent. On such a disk the release of a coordinator still took
-27 s.
+**Cost.** It takes 2 s in place of 1.5 s to give up a member that has fallen silent.
+
+**Still open.** On such a disk a release takes about 25 s, and that of a coordinator about 30, since each of its several decisions waits for etcd. With a notice of 30 s, the coordinator missed it in two runs of five, and exited with 1.
+The default of 120 s leaves room. This has no test.
