@@ -9,6 +9,7 @@ It ended with a time of 20, and cells that had come to 20.75.
 Otherwise, if both programs change a value after that superstep, and not alike, `amend` refuses until the user says which globals go with the cells. The probe shows nothing of lists or integers, so with those the kernels count as new.
 
 At first the old value was silently put back. A tester showed that no such rule is right: it kept a time step of zero, which the old end had cut short, and the job went on for ever.
+Another found that a large clock slipped through if each program changed another half of it, and that keeping the old globals skipped any further phases of that iteration. The first is now seen, and the second refused.
 
 **Cost.** Two more fields in the settings. A program that plans its next time step by its end, and cannot be probed, needs `--unchecked new-globals` to be extended.
 

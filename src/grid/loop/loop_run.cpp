@@ -309,9 +309,9 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   if (has_strayed_) fiber_.pause();  // For good.
 }
 
-/// The globals' members are not known, so they are compared in pieces as large as a small number.
+/// The globals' members are not known, so they are compared in pieces that hold a whole number.
 void LoopRun::compare_final_globals() {
-  constexpr std::size_t kPiece = sizeof(float);
+  constexpr std::size_t kPiece = sizeof(double);
   const Bytes earlier = std::exchange(final_globals_, {});
   for (std::size_t at = 0; at < std::min(earlier.size(), globals.size()); at += kPiece) {
     const auto differ = [&](const Bytes& one, const Bytes& other) {

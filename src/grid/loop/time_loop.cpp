@@ -192,6 +192,13 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
     if (definition_.final_globals != FinalGlobals::kAsNow) run->compare_with(globals);
     const bool is_same_iteration = run->replay(step, true);
     const bool disagrees = is_same_iteration && run->disagrees();
+    const bool runs_more = disagrees && run->decision().phase &&
+                           parse(run->decision().trail).iteration() == trail.iteration();
+    if (runs_more && definition_.final_globals == FinalGlobals::kAsBefore) {
+      throw Error(
+          "it comes to other globals in the job's last iteration, and then runs more phases in it, "
+          "so the old ones cannot be kept; have it work them out as before in that iteration");
+    }
     if (disagrees && definition_.final_globals == FinalGlobals::kMustAgree) {
       throw Error(
           "it leaves other globals after the job's last iteration than the job has, and its "

@@ -473,17 +473,31 @@ TEST_F(TimeLoop, NewKernelsRewriteNoGlobalsOfAFinishedJobUnasked) {
       };
       Job job(counting(100, 1));
       job.finish();
-      if (rule == kMustAgree) {
+      const bool is_refused = rule == kMustAgree || (rule == kAsBefore && runs_more);
+      if (is_refused) {
         EXPECT_THAT([&] { job.amend(counting(3, 2)); }, throws_error("other globals"));
       }
-      const std::int64_t stride = rule == kMustAgree ? 100 : 3;
+      const std::int64_t stride = is_refused ? 100 : 3;
       job.amend(counting(stride, 2));
-      EXPECT_EQ(job.globals().gain, rule == kAsBefore ? 1 : 7);
+      EXPECT_EQ(job.globals().gain, rule == kAsBefore && !is_refused ? 1 : 7);
       job.engine = counting(stride, 2);  // As on another node, which replays.
       job.finish();
       EXPECT_EQ(job.globals().rounds, (rule == kAsNow ? 3 : 100) + stride);
     }
   }
+}
+
+TEST_F(TimeLoop, NorIfEachProgramChangesAnotherHalfOfANumber) {
+  detail::definition_of(program).final_globals = FinalGlobals::kMustAgree;
+  const auto counting = [this](std::int64_t stride) {
+    return engine([=, this](Loop<Globals>& loop) {
+      loop.run(add).globals().rounds += stride;
+      return false;
+    });
+  };
+  Job job(counting(std::int64_t{1} << 40));
+  job.finish();
+  EXPECT_THAT([&] { job.amend(counting(1)); }, throws_error("other globals"));
 }
 
 TEST_F(TimeLoop, AProgramIsRefusedTilesThatItsLimitsForbid) {
