@@ -356,5 +356,24 @@ TEST_P(ExitsExpectedToFail, ALeaverBringsItsCopiesBackHoweverOftenItIsCutOff) {
   require_save_to_outlive_cuts(4);
 }
 
+TEST_P(ExitsExpectedToFail, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {
+  expect_to_fail("a-known-leaver-is-not-waited-for.md", "the save was lost");
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_release_within_s(kWithin);
+    scenario.fabric.chunk_scale *= 30;
+  };
+  begin(5);
+  run_for(130);
+  const auto record = [this]() -> const wire::Record& { return cluster().record(); };
+  const auto pair = holders_and_others(5).first;
+  node(pair[0]).demand_release(kWithin);
+  run_until([&] { return std::ranges::any_of(record().members(), &wire::Member::has_deadline); });
+  cut_off_and_reclaim({pair[0]}, 5, kWithin + 15);
+  node(pair[1]).crash();
+  run_until([&] { return !record().has_restore(); });
+  run_until([&] { return record().has_restore(); });
+  require(record().restore().source() == wire::Restore::MEMORY, "the save was lost");
+}
+
 }  // namespace
 }  // namespace bellows::sim
