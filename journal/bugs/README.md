@@ -12,7 +12,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
-- [A leaver that is cut off with the last copy is not waited for, if the job knows of its deadline](a-known-leaver-is-not-waited-for.md)
 - [A leaver brings its copies back only three times](a-leaver-brings-its-copies-back-only-three-times.md)
 - [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
@@ -91,6 +90,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A joining node undid `suspend` if the job was already suspending itself](a-joiner-undoes-a-suspension-that-was-under-way.md)
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
+- [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
 - [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
 - [A leaver that came back went with the last copy](a-leaver-that-came-back-went-with-the-last-copy.md)

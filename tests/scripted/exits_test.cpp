@@ -356,8 +356,7 @@ TEST_P(ExitsExpectedToFail, ALeaverBringsItsCopiesBackHoweverOftenItIsCutOff) {
   require_save_to_outlive_cuts(4);
 }
 
-TEST_P(ExitsExpectedToFail, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {
-  expect_to_fail("a-known-leaver-is-not-waited-for.md", "the save was lost");
+TEST_P(Exits, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {
   adjust_ = [](Scenario& scenario) {
     scenario.settings.set_release_within_s(kWithin);
     scenario.fabric.chunk_scale *= 30;

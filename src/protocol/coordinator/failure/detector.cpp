@@ -387,7 +387,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
   if (!contacts_.is_gone(node) && (!is_retired || is_needed))
     verdicts_.push_back({member, office_.context.now()});
-  const Seconds patience = is_needed && how == wire::Departure::LOST ? patience_for(member) : 0;
+  const Seconds patience = is_needed && how != wire::Departure::REFUSED ? patience_for(member) : 0;
   office_.changes.remove(node, how);
   if (patience > 0) await(node, name, patience);
 }
