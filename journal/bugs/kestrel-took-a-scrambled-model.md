@@ -6,6 +6,7 @@
 
 **Fix.** Each trace's inline and crossline must be those of its place, in even steps from the first. `create` reads the whole model, and so refuses such a file. It costs one more small read for each trace.
 
-A tester of that fix found that a line with all its traces at one place still passed. It is now refused. Lines whose numbers fall are taken in the file's order, as was meant, and the documents now say so.
+A tester of that fix found that a line with all its traces at one place still passed. So did lines whose numbers fall: the same traces and headers, sorted the other way, gave a mirrored model and another digest.
+Both are now refused, since nothing says at which end of such a file the origin lies.
 
-**Test.** `lines swapped` and `trace twice`, in `tests/e2e/test_kestrel_inputs.py`.
+**Test.** `lines swapped`, `trace twice`, `gathers` and the two `falling` cases, in `tests/e2e/test_kestrel_inputs.py`.

@@ -96,6 +96,14 @@ def with_a_trace_twice(path):
     return reordered(model_in(path), lambda traces: np.where(traces == 100, 99, traces))
 
 
+def with_falling_inlines(path):
+    return reordered(model_in(path), np.flipud)
+
+
+def with_falling_crosslines(path):
+    return reordered(model_in(path), np.fliplr)
+
+
 def with_many_traces_at_each_place(path):
     return reordered(model_in(path), lambda traces: traces // SHAPE[2])
 
@@ -129,6 +137,8 @@ def with_short_storage(path):
 BAD_FILES = {
     "lines swapped": ("--model", ".sgy", with_lines_swapped, "trace 48 is at inline"),
     "trace twice": ("--model", ".sgy", with_a_trace_twice, "trace 100 is at inline"),
+    "falling inlines": ("--model", ".sgy", with_falling_inlines, "numbers fall"),
+    "falling crosslines": ("--model", ".sgy", with_falling_crosslines, "numbers fall"),
     "gathers": ("--model", ".sgy", with_many_traces_at_each_place, "not a whole cube"),
     "missing source": ("--observed", ".h5", without_its_source, "bad.part"),
     "short storage": ("--observed", ".h5", with_short_storage, "truncated"),

@@ -30,7 +30,7 @@ class Hdf5Model : public ModelFile {
   std::vector<Index> shape_;
 };
 
-/// One trace for each column. Crosslines count along x and inlines along y, in the file's order.
+/// One trace for each column. Crosslines count along x and inlines along y.
 class SegyModel : public ModelFile {
  public:
   explicit SegyModel(const std::string& path) : path_(path), file_(path) {
@@ -54,6 +54,13 @@ class SegyModel : public ModelFile {
     first_ = first;
     increment_[fast] = lines_of(1)[fast] - first[fast];
     increment_[slow] = lines_of(line)[slow] - first[slow];
+    // The origin may be meant to lie at the first trace or at the lowest numbers. The wrong guess
+    // would mirror the model under its shots.
+    if (increment_[0] < 0 || increment_[1] < 0) {
+      throw std::runtime_error(fmt::format(
+          "{} has lines whose numbers fall; sort or renumber them, so that they rise with x and y",
+          path));
+    }
   }
 
   Triple extent() const override { return extent_; }
