@@ -121,7 +121,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A reserve outlived `cancel`](a-reserve-outlived-cancel.md)
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
 - [A node turned wrong, all nodes were lost, and its results stayed in the checkpoint](a-resume-was-not-compared.md)
-- [A resume said nothing of results that a restore had lost](a-resume-was-silent-about-lost-results.md)
+- [A job finished without results that a restore had lost](a-resume-was-silent-about-lost-results.md)
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)

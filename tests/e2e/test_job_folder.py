@@ -284,7 +284,11 @@ def test_a_copy_does_not_miss_the_snapshots_that_an_amendment_set_aside(job, new
     job.events.wait("snapshot", step=lambda taken: taken > step + 2)
     job.runner.kill()
     assert "moved" in job.command("amend", "--", *command)
-    assert not copy_of(job, new_job).attempt("cancel").stderr
+    shutil.rmtree(job.path / "snapshots/before-amendment.1")
+    copy = copy_of(job, new_job)
+    copy.run(1)
+    copy.events.wait("rollback", step=step)
+    assert not copy.runner.stderr
 
 
 def test_a_job_can_be_reached_by_a_link_and_moved(running, new_job, assert_exact):
@@ -367,26 +371,69 @@ def test_so_is_a_backup_that_is_restored_in_place(running, tmp_path, is_suspende
     wait_until(lambda: job.status()["step"] > step, "the job to go on")
 
 
-@pytest.mark.parametrize("lost", ["snapshots", "events and output"])
-def test_a_resume_tells_of_results_that_a_restore_has_lost(job, lost):
-    def command(steps):
-        return (*KESTREL.command(steps), "--snapshot-every", "2")
+def film(steps):
+    return (*KESTREL.command(steps), "--snapshot-every", "2")
 
-    job.run(1, command(10))
+
+@pytest.fixture
+def filmed(job):
+    """A stopped job that has written five snapshots, and has more to do."""
+    job.run(1, film(10))
     job.digest()
-    job.command("amend", "--", *command(12))
-    if lost == "snapshots":
-        for path in sorted(job.path.glob("snapshots/*.h5"))[1:3]:
-            path.unlink()
-    else:
-        segment = min(job.path.glob("events/*.jsonl"))
-        os.truncate(segment, segment.stat().st_size // 2)
+    job.command("amend", "--", *film(12))
+    return job
+
+
+def test_a_resume_is_refused_until_missing_snapshots_are_back_or_given_up(filmed, tmp_path):
+    job, (first, second, third, *_) = filmed, sorted(filmed.path.glob("snapshots/*.h5"))
+    shutil.move(second, tmp_path)
+    third.unlink()
+    assert "2 snapshots" in job.refused("run", nodes=1)
+    shutil.move(tmp_path / second.name, second)
+    assert f"touch {job.path}/do-without" in job.refused("run", nodes=1)
+    (job.path / "do-without").touch()
     assert job.run(1).wait() == 0
-    assert lost in job.runner.stderr
-    if lost == "snapshots":
-        job.command("amend", "--", *command(14))
-        assert job.run(1).wait() == 0
-        assert job.command("events").count("2 snapshots of the job's output") == 1
+    events = map(json.loads, job.command("events").splitlines())
+    lost = [event["file"] for event in events if event["event"] == "snapshot_lost"]
+    assert lost == [f"snapshots/{third.name}"]
+
+    # The user's word holds for that file, and for no other.
+    job.command("amend", "--", *film(14))
+    first.unlink()
+    assert f"1 snapshot that the job reported, up to snapshots/{first.name}" in job.refused(
+        "run", nodes=1
+    )
+
+
+def test_so_is_one_whose_history_has_been_cut(filmed):
+    segment = min(filmed.path.glob("events/*.jsonl"))
+    os.truncate(segment, segment.stat().st_size // 2)
+    assert "events and output are missing" in filmed.refused("run", nodes=1)
+    (filmed.path / "do-without").touch()
+    assert filmed.run(1).wait() == 0
+    filmed.command("amend", "--", *film(14))
+    assert filmed.run(1).wait() == 0
+
+
+@pytest.mark.parametrize("where", ["in place", "elsewhere"])
+def test_a_node_misses_snapshots_too_after_a_restore(filmed, new_job, where):
+    job = copy_of(filmed, new_job)
+    for each in (job, filmed):
+        shutil.rmtree(each.path / "snapshots")
+    if where == "in place":
+        subprocess.run(["cp", "-af", "--remove-destination", f"{job.path}/.", filmed.path])
+        job = filmed
+    job.command("amend", "--", *film(14))  # That gives it a new home.
+    assert "5 snapshots" in job.refused("node")
+    (job.path / "do-without").touch()
+    job.ledger()
+    assert job.node("a").wait() == 0
+
+
+def test_but_not_those_that_were_only_moved_away(filmed, tmp_path):
+    shutil.move(filmed.path / "snapshots", tmp_path)
+    filmed.ledger()
+    assert filmed.node("a").wait() == 0
 
 
 def test_a_backup_that_is_unpacked_over_an_amended_job_is_refused(job, tmp_path):

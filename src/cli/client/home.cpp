@@ -7,7 +7,6 @@
 #include <random>
 
 #include "base/check.hpp"
-#include "cli/client/mixture.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
 #include "store/settings.hpp"
@@ -21,6 +20,7 @@ constexpr std::int64_t kNanoseconds = 1'000'000'000;
 constexpr const char* kKey = "credentials/key.pem";
 /// The user's word for one copy, and so removed once that is a job of its own.
 constexpr const char* kOwnLinksMark = "links-are-its-own";
+constexpr const char* kRestoredMark = "restored";
 
 struct stat status_of(const fs::path& path) {
   struct stat status{};
@@ -89,6 +89,7 @@ void make_own(Job& copy, const JobLock& lock) {
     throw Error("{} is a copy of {}, and not yours to change; copy it to a folder of your own",
                 copy.name, original);
   }
+  remember_restore(copy);
   fs::remove_all(ledger::ledger_folder(copy.folder.way()));
   fs::remove_all(copy.folder.way() /
                  "credentials");  // In a copy made of hard links, they are shared.
@@ -97,7 +98,6 @@ void make_own(Job& copy, const JobLock& lock) {
   event.set_event("copied");
   event.set_text(original);
   copy.note_in_history(event);
-  warn_of_missing_snapshots(copy);
   copy.settings.set_bygone_term(copy.last_term());
   copy.settings.set_job_id(unique_name());
   *copy.settings.mutable_home() = home_of(copy.path);
@@ -128,6 +128,20 @@ bool is_copy(const fs::path& folder, const wire::Settings& settings) {
   const ino_t originals = status_of(home.path() / fs::path(kKey)).st_ino;
   return status_of(home.path()).st_ino == home.inode() && originals != 0 &&
          (originals != status_of(folder / kKey).st_ino || !are_one_folder(folder, home.path()));
+}
+
+bool may_be_restored(const Job& job) {
+  return job.is_copy || !has_same_key(home_of(job.path), job.settings.home()) ||
+         job.disk->size(kRestoredMark);
+}
+
+void remember_restore(const Job& job) {
+  if (may_be_restored(job) && !job.disk->size(kRestoredMark)) job.disk->create(kRestoredMark);
+}
+
+void forget_restore(Job& job) {
+  job.disk->remove(kRestoredMark);
+  job.settings.mutable_home()->set_key_changed_ns(home_of(job.path).key_changed_ns());
 }
 
 std::string unique_name() {

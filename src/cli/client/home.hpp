@@ -15,6 +15,13 @@ wire::Home home_of(const std::filesystem::path& folder);
 /// False for the original, also if it has been moved, or is seen through another mount.
 bool is_copy(const std::filesystem::path& folder, const wire::Settings& settings);
 
+/// Whether its files have been written anew since a command last found its results complete.
+bool may_be_restored(const Job& job);
+/// For a command that gives the job a new home, and does not look at its results.
+void remember_restore(const Job& job);
+/// For one that has looked, and then writes the settings.
+void forget_restore(Job& job);
+
 /// 128 random bits.
 std::string unique_name();
 

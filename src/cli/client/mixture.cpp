@@ -1,26 +1,93 @@
 #include "cli/client/mixture.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
+#include "base/check.hpp"
+#include "base/clock.hpp"
 #include "cli/show/text.hpp"
+#include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::cli {
 namespace {
 
-constexpr const char* kNotWrittenAgain = "cannot be found in JOB, and will not be written again";
+/// The user's word for one resume.
+constexpr const char* kDoWithoutMark = "do-without";
+constexpr std::string_view kCutOut = "some of the job's events and output are missing: ";
 
-/// An amendment moves those that the next program will write again.
-bool was_set_aside(const Job& job, const std::string& snapshot) {
-  for (std::uint32_t amendment = 1; amendment <= job.settings.amendments(); ++amendment) {
-    const std::string folder = store::Snapshots(job.disk).superseded_folder(amendment);
-    if (job.disk->size(folder + "/" + snapshot.substr(snapshot.find('/') + 1))) return true;
+/// What was reported and is not in JOB, but for what the history has given up already.
+struct Losses {
+  std::map<std::string, Step> snapshots;  ///< By file.
+  std::vector<std::string> damage;
+
+  bool empty() const { return snapshots.empty() && damage.empty(); }
+};
+
+Losses find_losses(const Job& job) {
+  Losses losses{.damage = store::find_damage(*job.disk)};
+  // What the earlier program made beyond its checkpoint is no longer the job's.
+  const auto amend = [&](Step from) {
+    std::erase_if(losses.snapshots,
+                  [&](const auto& file) { return from == 0 || file.second > from; });
+  };
+  store::HistoryReader(*job.disk, store::Extent::kWritten).read_new([&](std::string_view line) {
+    node::watchdog::note_sign_of_life();
+    if (line.find(R"("event":"step")") != line.npos) return;  // Most lines, and slow to parse.
+    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+    if (event.event() == "snapshot") losses.snapshots[event.file()] = event.step();
+    if (event.event() == "snapshot_lost") losses.snapshots.erase(event.file());
+    if (event.event() == "amended") amend(event.step());
+    if (event.event() == "warning" && event.why().starts_with(kCutOut))
+      std::erase(losses.damage, event.why().substr(kCutOut.size()));
+  });
+  if (job.has_untold_amendment()) amend(job.settings.amended_step());
+  std::erase_if(losses.snapshots,
+                [&](const auto& file) { return job.disk->size(file.first).has_value(); });
+  return losses;
+}
+
+std::string describe(const Losses& losses) {
+  std::vector<std::string> parts;
+  if (!losses.snapshots.empty()) {
+    parts.push_back(fmt::format("{} that the job reported, up to {}, cannot be found",
+                                counted(losses.snapshots.size(), "snapshot"),
+                                losses.snapshots.rbegin()->first));
   }
-  return false;
+  if (!losses.damage.empty()) parts.push_back(fmt::format("{}{}", kCutOut, losses.damage.front()));
+  return fmt::format("{}", fmt::join(parts, ", and "));
+}
+
+/// Each is named, so that the user's word for these covers no others.
+void give_up(const Job& job, const Losses& losses) {
+  if (losses.empty()) return;
+  complain("warning: " + describe(losses));
+  std::vector<wire::Event> events;
+  const auto add = [&](const char* name, const std::string& why) -> wire::Event& {
+    wire::Event& event = events.emplace_back();
+    event.set_t(unix_seconds());
+    event.set_event(name);
+    event.set_why(why);
+    return event;
+  };
+  for (const auto& [file, step] : losses.snapshots) {
+    wire::Event& event = add("snapshot_lost", "it is no longer in JOB, and the user does without");
+    event.set_file(file);
+    event.set_step(step);
+  }
+  for (const std::string& damage : losses.damage)
+    add("warning", fmt::format("{}{}", kCutOut, damage));
+  job.open_history()->append(events, true);
+}
+
+std::optional<std::string> find_missing_results(const Job& job) try {
+  const Losses losses = find_losses(job);
+  return losses.empty() ? std::nullopt : std::optional(describe(losses));
+} catch (const Error& error) {
+  return fmt::format("cannot tell whether the job's results are all there ({})", error.what());
 }
 
 }  // namespace
@@ -68,30 +135,19 @@ std::optional<std::string> find_gap_in_history(const Job& job) {
   return std::nullopt;
 }
 
-void warn_of_missing_snapshots(const Job& job) {
-  if (!store::summarise(*job.disk).snapshot) return;
-  std::vector<std::string> missing;
-  store::HistoryReader(*job.disk).read_new_events([&](const wire::Event& event) {
-    if (event.event() == "warning" && event.why().ends_with(kNotWrittenAgain)) missing.clear();
-    if (event.event() == "snapshot" && !job.disk->size(event.file()) &&
-        !was_set_aside(job, event.file()))
-      missing.push_back(event.file());
-  });
-  if (missing.empty()) return;
-  wire::Event event;
-  event.set_event("warning");
-  event.set_why(fmt::format("{} of the job's output, up to {}, {}",
-                            counted(missing.size(), "snapshot"), missing.back(), kNotWrittenAgain));
-  complain("warning: " + event.why());
-  job.note_in_history(event);
-}
-
-void warn_of_missing_results(const Job& job) {
-  or_warn([&] {
-    for (const std::string& damage : store::find_damage(*job.disk))
-      complain("warning: some of the job's events and output are missing: " + damage);
-    warn_of_missing_snapshots(job);
-  });
+void refuse_missing_results(const Job& job) {
+  if (job.disk->size(kDoWithoutMark)) {
+    // On a disk that fails at this, the word stands for the next time too.
+    or_warn([&] {
+      give_up(job, find_losses(job));
+      job.disk->remove(kDoWithoutMark);
+    });
+  } else if (const auto what = find_missing_results(job)) {
+    throw Error(
+        "{0}; the job will not make them again, so put them back in {1}, or if you moved them "
+        "yourself or can do without, say so with `touch {1}/{2}`",
+        *what, job.name, kDoWithoutMark);
+  }
 }
 
 }  // namespace bellows::cli

@@ -17,13 +17,10 @@ std::optional<std::string> find_later_program(const Job& job);
 /// The history lacks what happened before a checkpoint or an amendment, and would never get it.
 std::optional<std::string> find_gap_in_history(const Job& job);
 
-/// For a job that is not running. It will not write them again, but they may be had from elsewhere,
-/// or have been deleted on purpose. So this only warns, also in the history, and only of those
-/// that came after its last such warning.
-void warn_of_missing_snapshots(const Job& job);
-
-/// The same, and of output that has been cut out of the history. It never throws.
-void warn_of_missing_results(const Job& job);
+/// Throws Error if snapshots or output that were reported are no longer in JOB. Nothing tells a bad
+/// restore from a user who made room, so it takes the user's word, and then notes them as lost in
+/// the history. For a job that is not running, under its lock. It reads the whole history.
+void refuse_missing_results(const Job& job);
 
 bool history_has_amendment(const Job& job, std::uint32_t number);
 

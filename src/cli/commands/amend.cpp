@@ -292,6 +292,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
   settle_debts(job, options);
+  remember_restore(job);
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();

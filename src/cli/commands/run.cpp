@@ -186,7 +186,8 @@ std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const Jo
       job, coordinator,
       fmt::format("{0} is still running; give it more nodes with `bellows add {0}`", job.name));
   slurm::refuse_if_queued(job, requests_if_known(job));
-  warn_of_missing_results(job);
+  refuse_missing_results(job);
+  forget_restore(job);
   job.settings.set_nodes(nodes);
   *job.settings.mutable_home() = home_of(job.path);
   return std::nullopt;

@@ -73,7 +73,7 @@ wire::JobStatus status_for_joining(const Job& job) {
 
 void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json) {
   Job job = Job::open_to_run(folder);
-  if (!job.is_copy) job = open_to_start(folder);  // A copy has no nodes to add to.
+  if (!job.is_copy) job = open_to_join(folder);  // A copy has no nodes to add to.
   job.check_format();
   check_node_options(node);
   check_program(job.folder, job.settings);
@@ -105,7 +105,7 @@ void watch_over_node_start() {
 void start_node(const std::string& folder, node::Options node) {
   watch_over_node_start();
   if (const auto stop = stop_at_launch(Job::open_to_run(folder))) let_resume(*stop, node);
-  const Job job = open_to_start(folder);
+  const Job job = open_to_join(folder);
   const auto last = job.final_status();
   if (last && last->state() == wire::FAILED && is_over(*last))
     throw Error("{}", job.explain_end(*last));

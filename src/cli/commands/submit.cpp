@@ -74,7 +74,8 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   const JobLock lock(job);
   job = reopen(job, lock);
   if (resuming) check_may_resume(job);
-  if (resuming) warn_of_missing_results(job);
+  if (resuming) refuse_missing_results(job);
+  forget_restore(job);
   job.settings.set_nodes(submission.core);
   *job.settings.mutable_home() = home_of(job.path);
   lock.write_settings(job);

@@ -5,6 +5,7 @@
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
 #include "cli/local/program.hpp"
+#include "cli/show/text.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::cli {
@@ -49,6 +50,21 @@ Job open_to_start(const std::string& folder) {
   Job::open_to_run(folder).check_format();
   refuse_mixture(folder);
   return open_as_own(folder);
+}
+
+Job open_to_join(const std::string& folder) {
+  Job seen = open_to_start(folder);
+  if (!may_be_restored(seen) || has_live_runner(seen)) return seen;
+  const JobLock lock(seen);
+  Job job = reopen(seen, lock);
+  const auto last = job.final_status();
+  if (!may_be_restored(job) || (last && is_over(*last))) return job;
+  refuse_missing_results(job);
+  or_warn([&] {
+    forget_restore(job);
+    lock.write_settings(job);
+  });
+  return job;
 }
 
 void tell_of_amendment(const Job& job, const JobLock& lock) {

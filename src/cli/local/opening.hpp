@@ -19,6 +19,10 @@ Job open_as_own(const std::string& folder);
 /// The same, once no command is changing the job, and only if this Bellows can run it.
 Job open_to_start(const std::string& folder);
 
+/// The same, for a node that a scheduler may start with nobody looking. Snapshots that a user has
+/// moved away must not keep that out, so missing results are refused only after a restore.
+Job open_to_join(const std::string& folder);
+
 /// The rest of an amendment whose settings have been committed. It can be done again.
 void tell_of_amendment(const Job& job, const JobLock& lock);
 
