@@ -7,4 +7,6 @@ Under a memory limit both working nodes died in turn, and the job went back to a
 
 **Fix.** An order waits while 2 MiB are on their way to that node, and the next takes its place.
 
-**Test.** `Post.PilesUpNoOrdersForAPeerThatHangs` in `tests/unit/protocol/post_test.cpp`.
+The globals also piled up by a second way, if the newcomer hung while it was following tiles: their owners grew by 240 MB in 9 s. A newcomer that falls too far behind must start again, but only its halos counted towards that. Now the globals do too.
+
+**Test.** `Post.PilesUpNoOrdersForAPeerThatHangs` in `tests/unit/protocol/post_test.cpp`, and `test_a_newcomer_that_hangs_in_a_move_does_not_fill_the_owners_memory`.

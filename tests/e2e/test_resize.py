@@ -5,9 +5,10 @@ import concurrent.futures
 import signal
 import threading
 import time
+from pathlib import Path
 
 import pytest
-from harness import BALLAST, GAUNTLET, Workload, wait_until
+from harness import BALLAST, GAUNTLET, Workload, program, status_field, wait_until
 
 HEAVY = Workload("ballast --size 512 --steps {steps}")
 
@@ -234,3 +235,17 @@ def test_a_drain_that_has_no_time_for_another_superstep_takes_the_shortcut(job, 
     assert job.events.all("warning", why=lambda why: "stands still" in why)
     assert [event["step"] for event in job.events.all("switch")] == [2]
     assert not job.events.all("rollback")
+
+
+def test_a_newcomer_that_hangs_in_a_move_does_not_fill_the_owners_memory(job):
+    job.start(["old"], program("almanac"), tile="32,16", failure_timeout=600)
+    job.events.wait("step", step=200)
+    owner = job.pid_of("old")
+    at_rest_kib = status_field(owner, "VmHWM")
+    job.node("new", env={"ALMANAC_HANGS": "1"})
+    job.events.wait("resize_begin")
+    newcomer = Path(f"/proc/{job.pid_of('new')}/status")
+    wait_until(lambda: "(stopped)" in newcomer.read_text(), "the newcomer to hang")
+    # The globals of so many supersteps take 240 MB.
+    job.events.wait("step", step=job.status()["step"] + 4000)
+    assert status_field(owner, "VmHWM") - at_rest_kib < 150 * 1024

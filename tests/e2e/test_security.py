@@ -5,7 +5,6 @@ import contextlib
 import json
 import os
 import random
-import re
 import resource
 import shutil
 import signal
@@ -17,7 +16,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import BIN, GAUNTLET, Process, children_of, wait_until
+from harness import BIN, GAUNTLET, Process, children_of, status_field, wait_until
 
 ALICE, BOB = 61001, 61002
 LISTENING = "0A"
@@ -26,10 +25,6 @@ LISTENING = "0A"
 def address_of(text):
     host, port = text.removeprefix("https://").rsplit(":", 1)
     return host, int(port)
-
-
-def status_field(pid, name):
-    return int(re.search(rf"{name}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def descriptors(pid):

@@ -3,7 +3,7 @@
 from .events import History
 from .flaky_disk import FlakyDisk
 from .job import Job
-from .processes import Process, children_of, is_alive, wait_until
+from .processes import Process, children_of, is_alive, status_field, wait_until
 from .programs import BIN, program
 from .workloads import (
     BALLAST,
@@ -33,5 +33,6 @@ __all__ = [
     "is_alive",
     "program",
     "put_end_near",
+    "status_field",
     "wait_until",
 ]

@@ -1,6 +1,7 @@
 """Processes that a test owns. Each is ended by its id, and none outlives the test."""
 
 import contextlib
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -70,3 +71,7 @@ class Process:
     def kill(self):
         self._popen.kill()
         self._popen.wait()
+
+
+def status_field(pid, name):
+    return int(re.search(rf"{name}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1])

@@ -239,7 +239,7 @@ void Feeds::send_if_needed(NodeId to, const Feed& feed, Logged& logged) {
 }
 
 void Feeds::forward(const wire::Cursor& cursor) {
-  limit_logs();
+  limit_logs(cursor.ByteSizeLong());
   std::set<NodeId> followers;
   for (const auto& [tile, move] : moves_) {
     if (move.feed) followers.insert(move.to);
@@ -247,15 +247,18 @@ void Feeds::forward(const wire::Cursor& cursor) {
   for (const NodeId node : followers) *outbox_.inputs_for(node).add_cursors() = cursor;
 }
 
-/// Nothing waits for a newcomer, so the shadows that are furthest behind must start again.
-void Feeds::limit_logs() {
+/// Nothing waits for a newcomer, so the shadows that are furthest behind must start again. Their
+/// cursors count as well as their faces, since the post keeps each, with its globals, until it is
+/// received.
+void Feeds::limit_logs(std::uint64_t cursor_bytes) {
   const Step step = context_.order().cursor().step();
-  while (logged_bytes_ > max_logged_bytes_) {
+  while (!moves_.empty()) {
     const auto reached = [](const auto& entry) {
       return entry.second.feed ? entry.second.feed->step : kNoStep;
     };
     auto& last = *std::ranges::min_element(moves_, {}, reached);
     if (step < tuning::kStepsOfLag || reached(last) > step - tuning::kStepsOfLag) return;
+    if (logged_bytes_ + (step - reached(last)) * cursor_bytes <= max_logged_bytes_) return;
     close(last.second, true);
   }
 }

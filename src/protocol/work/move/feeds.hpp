@@ -74,7 +74,7 @@ class Feeds : public Supply {
   void tell_costs(NodeId to);
   void close(Move& move, bool tell);
   void send_if_needed(NodeId to, const Feed& feed, Logged& logged);
-  void limit_logs();
+  void limit_logs(std::uint64_t cursor_bytes);
 
   Context& context_;
   Replicas& replicas_;
