@@ -393,6 +393,20 @@ def test_submit_waits_for_the_scripts_of_a_job_that_has_just_been_suspended(job,
     job.events.wait("rollback", source="checkpoint")
 
 
+def test_and_for_those_of_one_that_has_just_finished(job, slurm, before, tmp_path):
+    # Whoever clears up looks at the queue, and is held there until `submit` has begun to wait.
+    hold = f"touch {tmp_path}/held; until [ -e {tmp_path}/waits ]; do sleep 0.1; done"
+    before("squeue", f'case "$PWD" in */logs) if [ -d ../final-status ]; then {hold}; fi;; esac')
+    job.command("submit", "--", *GAUNTLET.command(5), nodes=1)
+    job.events.wait("finished")
+    wait_until((tmp_path / "held").exists, "the leader to clear up")
+    job.command("amend", "--", *GAUNTLET.command(10))
+    again = job.spawn("submit", nodes=1)
+    wait_until(lambda: again.stdout or not again.running, "`submit` to look at the queue")
+    (tmp_path / "waits").touch()
+    assert again.wait() == 0, again.stderr
+
+
 def test_suspend_holds_while_the_core_gathers(job, slurm):
     submit(job, extras=0)
     job.wait_steady(2)

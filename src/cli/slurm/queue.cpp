@@ -299,10 +299,13 @@ void wait_for_last_scripts(const Job& job) {
   constexpr Seconds kPatience = 60;  // Twice Slurm's usual KillWait.
   constexpr Seconds kLookGap = 1;
   const auto are_only_stragglers_left = [&] {
-    // After `suspend`, the core's scripts still run for some seconds.
-    const bool is_clearing_up = !is_wanted(job) && job.final_status();
-    return !list_requests(job, "CF,R,S,CG").empty() &&
-           (is_clearing_up || std::ranges::none_of(list_requests(job), &Request::is_core));
+    if (list_requests(job, "CF,R,S,CG").empty()) return false;
+    // Once the job has ended or is suspended, the core's scripts still run for some seconds.
+    const bool has_stopped = job.final_status().has_value();
+    if (has_stopped && !is_wanted(job)) return true;
+    return std::ranges::none_of(list_requests(job), [&](const Request& request) {
+      return request.is_core && (request.is_pending || !has_stopped);
+    });
   };
   if (!are_only_stragglers_left()) return;
   print_line("waiting for the job's last allocations to end");
