@@ -75,6 +75,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
 - [A drain waited for a newcomer that crawled or hung](a-drain-waited-for-its-only-newcomer.md)
+- [One failed write locked a restored job for good](a-failed-first-start-took-the-credentials.md)
 - [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
 - [A warning said that the history lacked supersteps which it had](a-false-gap-in-the-history.md)
 - [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
@@ -119,6 +120,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A reserve outlived `cancel`](a-reserve-outlived-cancel.md)
+- [A backup that was restored in place believed the later ledger](a-restored-backup-believed-the-later-ledger.md)
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
 - [A node turned wrong, all nodes were lost, and its results stayed in the checkpoint](a-resume-was-not-compared.md)
 - [A job finished without results that a restore had lost](a-resume-was-silent-about-lost-results.md)
@@ -145,7 +147,9 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that had worked before was taken for a newcomer, and the job finished wrong](a-wrong-node-that-came-back-was-taken-for-new.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
+- [`amend` gave up a checkpoint that it could not see](amend-gave-up-a-checkpoint-that-it-could-not-see.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
+- [An amended job overwrote the last snapshot of its first run](amend-overwrote-the-last-snapshot.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A struct with an empty member could not be written to a file](an-empty-member-stopped-snapshots.md)
@@ -295,6 +299,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Whoever could write to a site's etcd could forge a job's answer](stranger-forged-the-answer-in-etcd.md)
 - [Another user could keep a job from being resumed on a machine](stranger-took-the-tether.md)
 - [`submit` was refused just after `suspend`](submit-was-refused-just-after-suspend.md)
+- [`submit` was refused just after a job had finished](submit-was-refused-just-after-the-end.md)
 - [A new coordinator took a written part for lost, and rolled back](successor-took-a-written-part-for-lost.md)
 - [`suspend` did not hold a job that had stopped already](suspend-did-not-hold-a-job-that-had-stopped.md)
 - [`suspend` never returned while a job waited for nodes](suspend-hung-while-waiting-for-nodes.md)

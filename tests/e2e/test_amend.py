@@ -128,13 +128,27 @@ def test_the_old_programs_output_in_the_ledger_displaces_none_of_the_new(job, ne
     assert output_of(job)[before:] == lines[len(lines) // last * step :]
 
 
+@pytest.mark.parametrize("unseen", ["checkpoints", "checkpoints/*"])
+def test_a_checkpoint_that_is_out_of_sight_is_not_given_up(job, unseen):
+    job.run(1, program("recipe", 10))
+    job.digest()
+    job.command("amend", "--", *program("recipe", 20))
+    go_on(job, 1)
+    path = max(job.path.glob(unseen))
+    away = path.rename(job.folder / "away")
+    assert "--unchecked checkpoint" in job.refused("amend", "--", *program("recipe", 30))
+    away.rename(path)
+    assert "from step 20 " in job.command("amend", "--", *program("recipe", 30))
+
+
 def test_export_takes_no_checkpoint_that_amend_passed_over(job):
     job.run(1, program("recipe", 10))
     job.digest()
     job.command("amend", "--", *program("recipe", 20))
     go_on(job, 1)
     (max(job.path.glob("checkpoints/*")) / "doubted").touch()
-    assert "from step 10 " in job.command("amend", "--", *program("recipe", 15))
+    said = job.command("amend", "--", *program("recipe", 15), unchecked="checkpoint")
+    assert "from step 10 " in said
     go_on(job, 1)
     assert "wrote step 15 " in job.command("export", job.folder / "out.h5")
 
@@ -165,7 +179,8 @@ def test_a_program_takes_over_only_where_amend_said(job, nodes):
     for part in max(job.path.glob("checkpoints/*")).glob("part-*"):
         part.write_bytes(b"x" * part.stat().st_size)
     assert job.run(nodes).wait() == 1 and "amend it again" in job.runner.stderr
-    assert "from step 10 " in job.command("amend", "--", *program("recipe", 30))
+    said = job.command("amend", "--", *program("recipe", 30), unchecked="checkpoint")
+    assert "from step 10 " in said
     assert go_on(job, nodes) == solo(program("recipe", 30))[1]
     assert '"lost"' not in job.command("events")  # Nodes that had finished are not missed.
 

@@ -317,6 +317,15 @@ def test_a_copy_at_the_originals_old_path_is_a_job_of_its_own(job, new_job):
     assert '"copied"' in job.command("events") and '"copied"' not in moved.command("events")
 
 
+def test_it_still_becomes_one_if_the_first_try_fails_half_way(job, new_job):
+    job.create(1, HEAT.command(5))
+    backup = copy_of(job, new_job)
+    job.path.rename(job.folder / "broken")
+    backup.path.rename(job.path)
+    shutil.rmtree(job.path / "credentials")  # The new ones could not be written.
+    assert job.run(1).wait() == 0
+
+
 def test_a_running_job_that_looks_like_a_copy_is_left_alone(running):
     """As through a mount at another path, whose inode numbers are made up."""
     job = running(1, failure_timeout=2)

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 import threading
@@ -155,6 +156,32 @@ def test_no_record_that_is_replayed_or_forged_ends_a_job(job, site_etcd, referen
     command = put_end_near(job, GAUNTLET)
     assert job.run(2).wait() == 0
     assert job.status()["outcome"] == reference(command)
+
+
+@pytest.mark.parametrize("resume", ["run", "node", "run, with the same key"])
+def test_a_backup_that_is_restored_in_place_ignores_the_later_record(
+    running, site_etcd, tmp_path, resume
+):
+    job = running(1, etcd=site_etcd)
+    job.command("suspend")
+    job.runner.wait()
+    backup = shutil.copytree(job.path, tmp_path / "backup", symlinks=True)
+    job.command("amend", "--", *GAUNTLET.command(pace=0.05))
+    job.run(1)
+    job.wait_steady(1)
+    job.runner.kill()
+    job.runner.wait()
+    job.events.close()
+    for part in job.path.iterdir():
+        if part.name == "credentials" and "same key" in resume:  # As `rsync` leaves it.
+            shutil.rmtree(backup / part.name)
+        else:
+            subprocess.run(["rm", "-rf", part], check=True)
+    wait_until(lambda: time.time() > (backup / "events").stat().st_mtime + 3, "the backup to age")
+    shutil.copytree(backup, job.path, symlinks=True, dirs_exist_ok=True)
+    process = job.node("a") if resume == "node" else job.run(1)
+    wait_until(lambda: not process.running or job.status()["state"] == "running", "the resume")
+    assert process.running, process.stderr
 
 
 @still_open("what-other-users-can-still-do.md")

@@ -115,7 +115,8 @@ def test_a_job_that_is_amended_to_start_afresh_has_only_the_new_programs(job, tm
     assert job.runner.wait() == 0
     older = contents(job.path / "snapshots")
     shutil.rmtree(job.path / "checkpoints")
-    assert "moved 10 of the earlier" in job.command("amend", "--", *album(2).command(4))
+    said = job.command("amend", "--", *album(2).command(4), unchecked="checkpoint")
+    assert "moved 10 of the earlier" in said
     assert job.run(1).wait() == 0
     kept = contents((job.path / "snapshots/before-amendment.1").rename(tmp_path / "kept"))
     assert contents(job.path / "snapshots") == contents(solo(album(2).command(4), tmp_path / "a"))
@@ -147,6 +148,18 @@ def test_a_job_that_is_extended_tells_of_its_last_step_once(job):
     files = [event["file"] for event in events if event["event"] == "snapshot"]
     assert [time_of(job.path / file) for file in files] == [(1, 1), (2, 2), (3, 3)]
     assert lines == ["1 of 2", "2 of 2", "3 of 3"]
+
+
+def test_nor_does_another_request_replace_the_snapshot_of_that_step(job):
+    assert job.run(1, program("clock", 2)).wait() == 0
+    last = job.path / f"snapshots/{2:012}.h5"
+    reported = last.read_bytes()
+    job.command("amend", "--", *program("clock", 3, "coarse"))
+    assert job.run(1).wait() == 0
+    assert last.read_bytes() == reported
+    assert "stays as the earlier program asked" in job.runner.stdout
+    with h5py.File(job.path / f"snapshots/{3:012}.h5") as file:
+        assert file["u"].shape == (4, 4)
 
 
 def test_an_export_has_the_globals_of_the_step_that_a_job_was_stopped_after(job):

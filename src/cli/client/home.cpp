@@ -4,11 +4,17 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <random>
 
 #include "base/check.hpp"
+#include "cli/client/coordinator_client.hpp"
+#include "cli/client/mixture.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
+#include "protocol/coordinator/office/chronicle.hpp"
+#include "store/history/history_reader.hpp"
+#include "store/history/segment.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -34,6 +40,32 @@ bool has_same_key(const wire::Home& now, const wire::Home& then) {
   const std::int64_t b = then.key_changed_ns();
   const bool is_coarse = a % kNanoseconds == 0 || b % kNanoseconds == 0;
   return a == 0 || b == 0 || a == b || (is_coarse && a / kNanoseconds == b / kNanoseconds);
+}
+
+/// As when make_own() has failed half-way.
+bool has_lost_its_key(const fs::path& folder) {
+  return access((folder / kKey).c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
+/// Whatever restores a file gives it its old time of change, and cannot give it its old ctime.
+bool has_history_been_put_back(const Job& job) {
+  constexpr time_t kSlackSeconds = 1;
+  const auto is_put_back = [&](const std::string& name) {
+    const struct stat status = status_of(job.folder.way() / name);
+    return status.st_ctime > status.st_mtime + kSlackSeconds;
+  };
+  const auto segments = store::list_segments(*job.disk);
+  return is_put_back("events") || (!segments.empty() && is_put_back(segments.back().path()));
+}
+
+/// A site's etcd that does not answer now may do so later. A private one is a part of JOB.
+bool may_ledger_know_more(const Job& job) {
+  const auto record = CoordinatorClient(job).read_record();
+  if (!record) return !job.settings.etcd().empty();
+  const store::Summary history = store::summarise(*job.disk, store::Extent::kWritten);
+  return record->term() > job.last_term() ||
+         !protocol::not_yet_logged({record->events().begin(), record->events().end()}, history)
+              .empty();
 }
 
 /// Two jobs would delete each other's checkpoints. Nothing tells whether a link that leads out of
@@ -123,7 +155,8 @@ bool is_copy(const fs::path& folder, const wire::Settings& settings) {
   if (!settings.has_home()) return false;
   const wire::Home& home = settings.home();
   const wire::Home here = home_of(folder);
-  if (here.inode() != home.inode()) return folder != home.path() || !has_same_key(here, home);
+  if (here.inode() != home.inode())
+    return folder != home.path() || !has_same_key(here, home) || has_lost_its_key(folder);
   if (folder == home.path()) return false;
   const ino_t originals = status_of(home.path() / fs::path(kKey)).st_ino;
   return status_of(home.path()).st_ino == home.inode() && originals != 0 &&
@@ -135,11 +168,21 @@ bool may_be_restored(const Job& job) {
          job.disk->size(kRestoredMark);
 }
 
+void part_from_later_ledger(const Job& job, wire::Settings& next) {
+  const bool is_restored =
+      !has_same_key(home_of(job.path), job.settings.home()) || has_history_been_put_back(job);
+  if (!is_restored || !may_ledger_know_more(job)) return;
+  next.set_job_id(unique_name());
+  next.set_bygone_term(job.last_term());
+}
+
 void remember_restore(const Job& job) {
   if (may_be_restored(job) && !job.disk->size(kRestoredMark)) job.disk->create(kRestoredMark);
 }
 
-void forget_restore(Job& job) {
+void settle_restore(Job& job) {
+  refuse_missing_results(job);
+  part_from_later_ledger(job, job.settings);
   job.disk->remove(kRestoredMark);
   job.settings.mutable_home()->set_key_changed_ns(home_of(job.path).key_changed_ns());
 }

@@ -19,8 +19,14 @@ bool is_copy(const std::filesystem::path& folder, const wire::Settings& settings
 bool may_be_restored(const Job& job);
 /// For a command that gives the job a new home, and does not look at its results.
 void remember_restore(const Job& job);
-/// For one that has looked, and then writes the settings.
-void forget_restore(Job& job);
+
+/// The ledger of a job that was restored in its own folder may tell of what came after the backup.
+/// Then `next` gets another id, and with that an empty ledger. Only for a job that is not running.
+void part_from_later_ledger(const Job& job, wire::Settings& next);
+
+/// Does that, unless it throws Error for results that are missing. For a command that is about to
+/// resume the job, and writes the settings first.
+void settle_restore(Job& job);
 
 /// 128 random bits.
 std::string unique_name();

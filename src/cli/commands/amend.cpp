@@ -29,10 +29,12 @@ using wire::Ingredient;
 
 /// For `--unchecked`. Each is the user's word for one amendment, and so is not kept.
 constexpr const char* kAudits = "audits";
+constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kHistory = "history";
 constexpr const char* kOldGlobals = "old-globals";
 constexpr const char* kNewGlobals = "new-globals";
-constexpr std::array<std::string_view, 4> kWords{kAudits, kHistory, kOldGlobals, kNewGlobals};
+constexpr std::array<std::string_view, 5> kWords{kAudits, kCheckpoint, kHistory, kOldGlobals,
+                                                 kNewGlobals};
 
 bool has_word(const JobOptions& options, const char* word) {
   return std::ranges::count(options.settings.unchecked(), word) > 0;
@@ -153,8 +155,20 @@ std::optional<wire::Manifest> choose_checkpoint(const Job& job) {
   return std::nullopt;
 }
 
+/// The amendment disowns every checkpoint beyond `step`, also one that is only out of sight.
+void refuse_to_go_back(const Job& job, Step step, const JobOptions& options) {
+  const Step told = std::max(store::summarise(*job.disk, store::Extent::kWritten).checkpoint,
+                             job.final_status().value_or(wire::JobStatus()).checkpoint_step());
+  if (step >= told || has_word(options, kCheckpoint)) return;
+  throw Error(
+      "the checkpoint of step {0} is missing from {1}/checkpoints, or is of no use; put it back, "
+      "or to give it up for good and go on from step {2}, pass `--unchecked {3}`",
+      told, job.name, step, kCheckpoint);
+}
+
 wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   wire::Settings amended = job.settings;
+  part_from_later_ledger(job, amended);
   *amended.mutable_command() = options.settings.command();
   for (const std::string& pattern : options.settings.unchecked()) {
     if (std::ranges::count(kWords, pattern) == 0) amended.add_unchecked(pattern);
@@ -231,6 +245,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
   keep_program(job.folder, amended.settings);
   const auto checkpoint = choose_checkpoint(job);
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
+  refuse_to_go_back(job, amended.settings.amended_step(), options);
   amended.settings.mutable_computation()->set_final_globals(
       static_cast<std::uint32_t>(final_globals(job.settings, amended.settings, options)));
   if (checkpoint) {

@@ -4,7 +4,6 @@
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
-#include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crew.hpp"
@@ -186,8 +185,7 @@ std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const Jo
       job, coordinator,
       fmt::format("{0} is still running; give it more nodes with `bellows add {0}`", job.name));
   slurm::refuse_if_queued(job, requests_if_known(job));
-  refuse_missing_results(job);
-  forget_restore(job);
+  settle_restore(job);
   job.settings.set_nodes(nodes);
   *job.settings.mutable_home() = home_of(job.path);
   return std::nullopt;

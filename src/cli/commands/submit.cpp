@@ -2,7 +2,6 @@
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
-#include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/nodes.hpp"
@@ -74,8 +73,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   const JobLock lock(job);
   job = reopen(job, lock);
   if (resuming) check_may_resume(job);
-  if (resuming) refuse_missing_results(job);
-  forget_restore(job);
+  if (resuming) settle_restore(job);
   job.settings.set_nodes(submission.core);
   *job.settings.mutable_home() = home_of(job.path);
   lock.write_settings(job);

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/sighting.hpp"
 #include "cli/local/program.hpp"
-#include "cli/show/text.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::cli {
@@ -28,6 +30,13 @@ void refuse_mixture(const std::string& folder) {
   const Job job = Job::open_to_run(folder);
   if (find_runner(job)) return;
   if (const auto what = find_mixture(job)) throw Error("{}", *what);
+}
+
+bool is_known_to_run(const Job& job) {
+  const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
+  CoordinatorClient coordinator(job);
+  return std::ranges::any_of(lookout.guess(), &node::Lookout::Other::is_alive) ||
+         look_at(job, coordinator).nodes_answer;
 }
 
 }  // namespace
@@ -54,16 +63,15 @@ Job open_to_start(const std::string& folder) {
 
 Job open_to_join(const std::string& folder) {
   Job seen = open_to_start(folder);
-  if (!may_be_restored(seen) || has_live_runner(seen)) return seen;
+  if (!may_be_restored(seen) || is_known_to_run(seen)) return seen;
   const JobLock lock(seen);
   Job job = reopen(seen, lock);
   const auto last = job.final_status();
   if (!may_be_restored(job) || (last && is_over(*last))) return job;
-  refuse_missing_results(job);
-  or_warn([&] {
-    forget_restore(job);
-    lock.write_settings(job);
-  });
+  CoordinatorClient coordinator(job);
+  refuse_if_running(job, coordinator, "the job has just been resumed; start the node again");
+  settle_restore(job);
+  lock.write_settings(job);
   return job;
 }
 
