@@ -43,19 +43,22 @@ bool is_same_request(wire::Snapshot one, wire::Snapshot other) {
   return one.SerializeAsString() == other.SerializeAsString();
 }
 
-/// What the last program asked for at the step of an amendment is owed, or written, as before. It
-/// gives way only to another request in the same series.
-void inherit_snapshots(const wire::Cursor& last, std::vector<wire::Snapshot>& asked) {
+/// What the last program asked for at the step of an amendment is owed, or written, as before. Its
+/// file may have been reported, so no other request takes its place. Says whether one tried.
+bool inherit_snapshots(const wire::Cursor& last, std::vector<wire::Snapshot>& asked) {
+  bool has_displaced = false;
   for (wire::Snapshot snapshot : last.snapshots()) {
     if (!snapshot.has_amendments()) snapshot.set_amendments(last.amendments());
     if (!snapshot.has_globals()) snapshot.set_globals(last.globals());
     const auto same = std::ranges::find(asked, snapshot.series(), &wire::Snapshot::series);
     if (same == asked.end()) {
       asked.push_back(std::move(snapshot));
-    } else if (is_same_request(*same, snapshot)) {
+    } else {
+      has_displaced |= !is_same_request(*same, snapshot);
       *same = std::move(snapshot);
     }
   }
+  return has_displaced;
 }
 
 }  // namespace
@@ -169,7 +172,12 @@ void Stepper::end_restoring() {
   if (!decision_) return;
   const Step step = office_.next_cursor->step();
   log_output(step, decision_->output);
-  inherit_snapshots(*office_.next_cursor, decision_->snapshots);
+  if (inherit_snapshots(*office_.next_cursor, decision_->snapshots)) {
+    office_.chronicle.warn(fmt::format(
+        "a snapshot of step {} stays as the earlier program asked for it; to have the new "
+        "program's as well, give that a series of its own",
+        step));
+  }
   office_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), step, *office_.next_cursor);
 }
