@@ -312,5 +312,30 @@ TEST_P(MuchOutput, ASickCoordinatorHandsOnItsLastSaveWithIt) {
   }
 }
 
+// The history ends with times that the job will not reach again for an hour.
+TEST_P(MuchOutput, ASuccessorLogsTheRollbacksOfAJobThatASlowerClockHasResumed) {
+  prepare_ = [&] {
+    for (Machine& it : cluster().machines()) it.clock_skew = 3600;
+  };
+  begin(4);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_until([&] { return cluster().alive().empty(); });
+  for (int number = 0; number < 4; ++number) {
+    machine(number).clock_skew = 0;
+    start(number);
+    run_until_event("joined");
+  }
+  run_until_event("saved");
+  const auto before = events("rollback").size();
+  fill_disk(40);
+  node(3).crash();
+  run_for(20);
+  node(0).crash();
+  run_for(30);
+  EXPECT_EQ(events("rollback").size(), before + 2);
+}
+
 }  // namespace
 }  // namespace bellows::sim

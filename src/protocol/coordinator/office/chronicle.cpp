@@ -65,17 +65,22 @@ std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeath
                                         const store::Summary& history) {
   // Times will do only for the rest: the history may have a later decision, and yet lack these.
   bool is_ahead = false;
+  store::Summary logged = history;
   const auto is_new = [&](const wire::Event& event) {
     if (event.has_version()) return event.version() > history.version;
     if (event.event() == "snapshot") return store::snapshot_after({}, event) > history.snapshot;
     if (is_for_output(event) && event.step() > history.last_step) return is_ahead = true;
     if (is_progress(event) && is_ahead) return true;
-    return event.event() != "output" && store::microseconds_of(event) > history.microseconds;
+    return event.event() != "output" && store::microseconds_of(event) > logged.microseconds;
   };
   std::vector<wire::Event> events;
   for (const auto& event : bequeathed) {
+    // Job time goes back if a slower clock resumes the job. But whatever the times in the history,
+    // it has nothing that came after a decision which it lacks.
+    if (event.version() > history.version)
+      logged.microseconds = std::min(logged.microseconds, store::microseconds_of(event));
     if (event.has_abridgement()) {
-      std::ranges::move(unabridge(event, history), std::back_inserter(events));
+      std::ranges::move(unabridge(event, logged), std::back_inserter(events));
     } else if (is_new(event)) {
       events.push_back(event);
     }
