@@ -12,7 +12,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
-- [A leaver brings its copies back only three times](a-leaver-brings-its-copies-back-only-three-times.md)
 - [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
 - [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
@@ -45,7 +44,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [In C, the padding of a struct that is assigned whole gets into the digest](padding-in-c-is-hashed.md)
 - [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
-- [Beside many faults at once, a save can be lost, or shown while one loss would take it](rare-lost-saves-beside-many-faults.md)
 - [Beside many faults, a job can wait too long or go back for nothing](rare-waits-and-rollbacks-beside-many-faults.md)
 - [A leaver can be late if a survivor falls behind after all its tiles have come](seeds-that-are-sent-again-wait-behind-a-save.md)
 - [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
@@ -94,6 +92,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
 - [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
+- [A leaver brought its copies back only three times](a-leaver-brings-its-copies-back-only-three-times.md)
 - [A leaver that came back went with the last copy](a-leaver-that-came-back-went-with-the-last-copy.md)
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)
 - [A leaver that was counted as lost took its copies along](a-leaver-that-was-counted-as-lost-took-its-copies-along.md)
@@ -264,6 +263,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node that was paused on another machine was taken for dead](paused-node-was-taken-for-dead.md)
 - [A spot check's poison sprang a correct program's floating-point traps](poison-sprang-a-trap.md)
 - [An extra that was preempted as it started kept its machine](preempted-before-its-step.md)
+- [Beside many faults at once, a save was lost, and another was shown while one loss would take it](rare-lost-saves-beside-many-faults.md)
 - [One node whose connections were refused evicted the whole job](refused-connections-evicted-the-job.md)
 - [With `--no-encryption`, a relay could read the grid and cancel the job](relay-read-unencrypted-connections.md)
 - [A node turned wrong and was lost, and its results stayed in the save](replay-was-not-compared.md)

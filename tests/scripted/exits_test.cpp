@@ -348,12 +348,23 @@ TEST_P(Exits, ALeaverThatIsCutOffAgainBringsItsCopiesBackAgain) {
   require_save_to_outlive_cuts(3);
 }
 
-struct ExitsExpectedToFail : Exits {};
-INSTANTIATE_TEST_SUITE_P(Seeds, ExitsExpectedToFail, ::testing::Values(1));
+TEST_P(Exits, ALeaverBringsItsCopiesBackHoweverOftenItIsCutOff) {
+  require_save_to_outlive_cuts(3 + GetParam());
+}
 
-TEST_P(ExitsExpectedToFail, ALeaverBringsItsCopiesBackHoweverOftenItIsCutOff) {
-  expect_to_fail("a-leaver-brings-its-copies-back-only-three-times.md", "the save was lost");
-  require_save_to_outlive_cuts(4);
+// Its offers get through, and nothing else does. So it is lost each time that it is taken back.
+TEST_P(Exits, ALeaverThatCannotComeBackDoesNotKeepARecoveryWaiting) {
+  const int leaver = begin_with_the_last_copy_cut_off(kWithin);
+  const Port deaf = machine(leaver).port;
+  for (const Machine& other : cluster().machines()) {
+    if (other.port == deaf) continue;
+    cluster().network().cut(other.port, deaf);
+    cluster().timeline().after(
+        600, [this, from = other.port, deaf] { cluster().network().mend(from, deaf); });
+  }
+  const Seconds lost_at = cluster().now();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - lost_at, 200);
 }
 
 TEST_P(Exits, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {

@@ -67,7 +67,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       last_copy_(office_, tree.contacts, recovery_),
       releaser_(office_, tree.contacts, saver_, checkpointer_, recovery_, last_copy_),
       detector_(office_, tree.contacts, recovery_, last_copy_, checkpointer_),
-      desk_({office_, tree.contacts, survey_, detector_, resizer_.planning(), demands_,
+      desk_({office_, tree.contacts, survey_, detector_, recovery_, resizer_.planning(), demands_,
              checkpointer_}) {
   if (succession != nullptr) inherit(office_, *succession);
   checkpointer_.inherit();

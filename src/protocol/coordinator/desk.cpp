@@ -39,12 +39,16 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   call(from, applicant);
 }
 
-/// Taken back, it will say again that it is leaving.
+/// Taken back, it will say again that it is leaving. It may be lost again and again, but that costs
+/// nothing while the job would be waiting for absentees anyway.
 void Desk::hear_offer(const wire::Join& join) {
   const auto& draft = office_.draft();
   const auto word = dismissal_of(draft, join.info().id());
   if (!word.is_taking_stock() || word.is_in_reserve() || join.amendments() != draft.amendments())
     return;
+  int& taken = offers_taken_[join.info().id()];
+  if (taken >= tuning::kMostReturns && parts_.recovery.absentees().empty()) return;
+  ++taken;
   wire::Member member;
   *member.mutable_info() = join.info();
   member.set_working(true);

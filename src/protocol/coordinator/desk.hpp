@@ -20,6 +20,7 @@ class Desk {
     Contacts& contacts;
     Survey& survey;
     Detector& detector;
+    const Recovery& recovery;
     Planning& planning;
     Demands& demands;
     Checkpointer& checkpointer;
@@ -56,6 +57,7 @@ class Desk {
   Office& office_;
   std::map<NodeId, Applicant> applicants_;                 ///< Those that are not admitted yet.
   std::map<std::uint64_t, wire::Peer> awaits_checkpoint_;  ///< By request.
+  std::map<NodeId, int> offers_taken_;                     ///< By leaver.
   wire::Reply last_checkpoint_answer_;
   std::size_t waiting_replies_ = 0;
 };

@@ -309,8 +309,8 @@ inline constexpr Seconds kWaitForLastCopy = 120;
 /// How long a node that has been put out stays with its copies, if the repair does not end. It
 /// outlasts that wait, for the other holder.
 inline constexpr Seconds kLongestReserve = 1.5 * kWaitForLastCopy;
-/// How many times a leaver that is counted as lost comes back with its copies. One whose link comes
-/// and goes must not keep a recovery from ever ending.
+/// How many times a leaver's offer of its copies is taken, unless the job is waiting anyway. One
+/// whose link comes and goes must not keep a recovery from ever ending.
 inline constexpr int kMostReturns = 3;
 /// How long one of only two nodes is kept, sick, for the save to be written. The other may be due
 /// back meanwhile, so this is well within a release's deadline.

@@ -113,8 +113,7 @@ void Exit::note_request() {
     demand_release(self->deadline() - context_.job_time());
 }
 
-/// Any other node that is counted as lost joins again with its copies. A leaver offers them only
-/// a few times, or it could keep a recovery from ever ending.
+/// Any other node that is counted as lost joins again with its copies.
 bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
   const bool is_lost =
       dismissal.why() == wire::Departure::LOST || dismissal.why() == wire::Departure::RECLAIMED;
@@ -122,7 +121,6 @@ bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
     return !save.tiles().empty() && save.step() > context_.order().checkpoint_step();
   };
   return is_lost && leave_by_ != kNever && dismissal.is_taking_stock() &&
-         times_taken_back_ < tuning::kMostReturns &&
          std::ranges::any_of(list_copies_().saves(), is_not_on_disk);
 }
 
@@ -184,10 +182,7 @@ void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
 }
 
 bool Exit::is_taken_back() {
-  if (reserve_ && is_newer(context_.record(), *reserve_)) {
-    reserve_.reset();
-    ++times_taken_back_;
-  }
+  if (reserve_ && is_newer(context_.record(), *reserve_)) reserve_.reset();
   return !reserve_;
 }
 

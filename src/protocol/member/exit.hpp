@@ -57,7 +57,6 @@ class Exit {
   Farewell farewell_;
   Tasks tasks_;
   std::optional<wire::Dismissal> reserve_;  ///< The newest, while it says to stay.
-  int times_taken_back_ = 0;
   // By this node's own clock.
   Seconds leave_by_ = kNever;
   Seconds asked_at_ = kNever;
