@@ -28,6 +28,7 @@ class FakeDisk final : public store::Disk {
   bool refuses_at_close = false;
   /// As an NFS client does, until it lists the folder that the name is in.
   bool remembers_absences = false;
+  std::optional<std::string> unreadable_folder;  ///< No name can be looked up in it.
   std::function<void(Bytes&)> on_read;   ///< May spoil what a read gives.
   std::function<void(Bytes&)> on_write;  ///< Or what an append writes.
 
@@ -91,6 +92,7 @@ class FakeDisk final : public store::Disk {
 
   std::optional<std::uint64_t> size(const std::string& path) override {
     announce();
+    if (parent(path) == unreadable_folder) throw Error("{}: Input/output error", path);
     if (seems_absent(path)) return std::nullopt;
     return live_[path]->bytes.size();
   }

@@ -174,10 +174,14 @@ std::vector<std::string> Checkpoints::make_room(const std::string& next) const {
   const auto numbers = numbers_in(next);
   const std::pair next_begun(numbers.at(1), numbers.at(2));
   std::vector<std::string> published;
-  for (const auto& [step, begun, name] : list_attempts(*job_)) {
-    if (begun < next_begun) is_published(*job_, name) ? published.push_back(name) : abandon(name);
-  }
   std::vector<std::string> troubles;
+  for (const auto& [step, begun, name] : list_attempts(*job_)) {
+    try {
+      if (begun < next_begun) is_published(*job_, name) ? published.push_back(name) : abandon(name);
+    } catch (const Error& error) {
+      troubles.emplace_back(error.what());
+    }
+  }
   for (std::size_t kept = 0; kept + 1 < published.size(); ++kept) {
     try {
       sync_path(*job_, file_of(published[kept], kManifest));
@@ -260,9 +264,13 @@ Checkpoints::Listing Checkpoints::list() const {
 
 Checkpoints::WaryListing Checkpoints::list_warily(NodeId reader, bool has_found_damage) const {
   WaryListing listing{list()};
-  listing.has_condemned = std::ranges::any_of(list_attempts(*job_), [&](const Attempt& attempt) {
-    return job_->size(file_of(attempt.name, kCondemned)).has_value();
-  });
+  for (const auto& [step, begun, name] : list_attempts(*job_)) {
+    try {
+      if (job_->size(file_of(name, kCondemned))) listing.has_condemned = true;
+    } catch (const Error& error) {
+      listing.failures.emplace(name, error.what());
+    }
+  }
   listing.may_start_again = job_->size(kStartAgain).has_value();
   if (has_found_damage || !listing.damage.empty())
     listing.may_misread = !check_reading(*job_, trial_path(reader));

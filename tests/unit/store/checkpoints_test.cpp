@@ -275,6 +275,20 @@ TEST(Checkpoints, ALateAbandonNeverTakesOneThatWasReportedPublished) {
       });
 }
 
+TEST(Checkpoints, AFolderThatCannotBeReadHidesNoOther) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const std::string oldest = make(disk, 10);
+  make(disk, 20);
+  disk->unreadable_folder = "checkpoints/" + oldest;
+  const auto listing = Checkpoints(disk).list_warily(100, false);
+  EXPECT_EQ(listing.manifests.size(), 1);
+  EXPECT_TRUE(listing.failures.contains(oldest));
+
+  make(disk, 30);
+  Checkpoints(disk).make_room(checkpoint_name(40, 1, 40));
+  EXPECT_THAT(listed(disk), ElementsAre(30));
+}
+
 TEST(Checkpoints, ADeputyWritesTheOwnersFileInWhateverOrderItGotTheTiles) {
   const auto disk = std::make_shared<FakeDisk>();
   Shelf shelf(disk, 1 << 20);
