@@ -133,6 +133,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A sick node or a leaver went just as its partner died](a-sick-node-or-a-leaver-went-as-its-partner-died.md)
 - [A sick node with the last copy ran out of time in a wait for another node](a-sick-node-ran-out-of-time-in-a-wait-for-another.md)
 - [A silent spare cost a checkpoint for every save](a-silent-spare-cost-a-checkpoint-for-every-save.md)
+- [A snapshot of tile lists was gathered on one node, and killed it](a-snapshot-of-lists-was-gathered-on-one-node.md)
 - [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)
@@ -255,6 +256,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [After a few sick nodes, one more fails the job](one-more-sick-node-fails-the-job.md)
 - [In a job of two nodes, one whose kernel fails was put out with no checkpoint](one-of-two-is-put-out-with-no-checkpoint.md)
 - [One of two snapshots of a superstep went missing](one-series-of-a-superstep-went-missing.md)
+- [One folder that could not be read hid every checkpoint](one-unreadable-folder-hid-every-checkpoint.md)
 - [A difference that had been seen could be forgotten, and the job then finished with a wrong digest](open-dispute-could-be-forgotten.md)
 - [OpenMP in main() or in a plug-in made the answer depend on a node's cores](openmp-teams-outside-kernels.md)
 - [Orders piled up for a newcomer that hung, until working nodes ran out of memory](orders-piled-up-for-a-hung-newcomer.md)

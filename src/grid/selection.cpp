@@ -27,6 +27,14 @@ Selection::Selection(const wire::Schema& schema, const wire::Snapshot& snapshot)
   }
 }
 
+std::vector<int> Selection::lists() const {
+  std::vector<int> lists;
+  for (int nth = 0; nth < field_count(); ++nth) {
+    if (field(nth).per_tile()) lists.push_back(nth);
+  }
+  return lists;
+}
+
 /// The cells that a tile has of a field, in the order in which they are packed.
 Box Selection::held_by(int nth, TileId tile) const {
   return box_of(tiling_, field(nth), tile);

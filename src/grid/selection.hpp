@@ -18,6 +18,7 @@ class Selection {
   const Tiling& tiling() const { return tiling_; }
   int field_count() const { return static_cast<int>(fields_.size()); }
   const wire::FieldSchema& field(int nth) const { return fields_.at(nth); }
+  std::vector<int> lists() const;  ///< Which of those are lists.
 
   /// The first cell that is taken, and the distance to the next.
   const Triple& origin() const { return box_.lower; }

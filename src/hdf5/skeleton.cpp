@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <map>
+#include <numeric>
 
 #include "base/check.hpp"
 #include "grid/loop/snapshot_request.hpp"
@@ -108,36 +110,49 @@ void write_attributes(hid_t file, const wire::Manifest& manifest,
   write_triple("every", selection.every());
 }
 
-struct List {
-  Bytes values;
-  std::vector<std::uint64_t> offsets{0};
-};
+/// The number of items before each tile, and then of all.
+using Table = std::vector<std::uint64_t>;
 
-List gather_list(const grid::Selection& selection, int nth, const store::Cells& cells) {
+Table count_items(const grid::Selection& selection, int nth, const store::Cells& cells) {
   const wire::FieldSchema& field = selection.field(nth);
-  List list;
+  Table table{0};
   for (TileId tile = 0; tile < selection.tiling().tile_count(); ++tile) {
-    const SharedBytes bytes = cells(nth, tile);
-    if (field.element_bytes() == 0 || bytes->size() % field.element_bytes() != 0)
+    const std::size_t bytes = cells(nth, tile)->size();
+    if (field.element_bytes() == 0 || bytes % field.element_bytes() != 0)
       throw Damage("field {} of tile {} has the wrong size", field.name(), tile);
-    list.values.append(bytes->data(), bytes->size());
-    list.offsets.push_back(list.values.size() / field.element_bytes());
+    table.push_back(table.back() + bytes / field.element_bytes());
   }
-  return list;
+  return table;
 }
 
-void write_list(hid_t file, const wire::FieldSchema& field, const List& list) {
-  const std::string group = "per_tile/" + field.name();
+/// Where an array lies that is left to the writers.
+struct Hole {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+Hole leave_hole(hid_t file, const std::string& name, const wire::FieldSchema& field, Shape shape) {
+  const hsize_t bytes =
+      std::reduce(shape.begin(), shape.end(), hsize_t{field.element_bytes()}, std::multiplies());
+  const Handle type = type_of(field, shape);
+  const Handle dataset = create_dataset(file, name, *type, shape);
+  if (H5Dget_storage_size(*dataset) != bytes)
+    throw Error("field {} has an unknown type", field.name());
+  return {bytes == 0 ? 0 : H5Dget_offset(*dataset), bytes};
+}
+
+std::string create_list_group(hid_t file, const wire::FieldSchema& field) {
+  std::string group = "per_tile/" + field.name();
   create_group(file, "per_tile");
   if (field.name().find('/') == std::string::npos) create_group(file, group);
-  Shape shape{list.offsets.back()};
-  const Handle type = type_of(field, shape);
-  const auto write = [&](const char* name, hid_t of, const Shape& size, const void* values) {
-    const Handle dataset = create_dataset(file, group + name, of, size);
-    if (size[0] > 0) checked(H5Dwrite(*dataset, of, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
-  };
-  write("/values", *type, shape, list.values.data());
-  write("/offsets", H5T_NATIVE_UINT64, {list.offsets.size()}, list.offsets.data());
+  return group;
+}
+
+/// Gives its offset.
+std::uint64_t write_table(hid_t file, const std::string& name, const Table& table) {
+  const Handle dataset = create_dataset(file, name, H5T_NATIVE_UINT64, {table.size()});
+  checked(H5Dwrite(*dataset, H5T_NATIVE_UINT64, H5S_ALL, H5S_ALL, H5P_DEFAULT, table.data()));
+  return H5Dget_offset(*dataset);
 }
 
 /// A local file for HDF5 to write in. It takes no room where the cells would be. So the library
@@ -201,12 +216,11 @@ Handle create_file(const std::string& path) {
 
 store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
-  std::map<int, List> lists;
+  std::map<int, Table> tables;
   std::uint64_t room = kRoomForMetadata + manifest.cursor().globals().size();
-  for (int nth = 0; nth < selection.field_count(); ++nth) {
-    if (!selection.field(nth).per_tile()) continue;
-    const List& list = lists[nth] = gather_list(selection, nth, cells);
-    room += list.values.size() + list.offsets.size() * sizeof(std::uint64_t);
+  for (const int nth : selection.lists()) {
+    tables[nth] = count_items(selection, nth, cells);
+    room += tables[nth].size() * sizeof(std::uint64_t);
   }
   const SparseFile sparse(folder_with_room(room));
   const auto lock = lock_library();
@@ -216,19 +230,18 @@ store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cell
   std::map<haddr_t, haddr_t> holes;
   for (int nth = 0; nth < selection.field_count(); ++nth) {
     const wire::FieldSchema& field = selection.field(nth);
+    Hole hole;
     if (field.per_tile()) {
-      write_list(*file, field, lists[nth]);
-      continue;
+      const std::string group = create_list_group(*file, field);
+      hole = leave_hole(*file, group + "/values", field, {tables[nth].back()});
+      skeleton.offsets.push_back(write_table(*file, group + "/offsets", tables[nth]));
+      skeleton.list_bytes += hole.bytes;
+    } else {
+      const Shape shape = reversed(selection.extent(nth), manifest.schema().extent_size());
+      hole = leave_hole(*file, field.name(), field, shape);
     }
-    Shape shape = reversed(selection.extent(nth), manifest.schema().extent_size());
-    const Handle type = type_of(field, shape);
-    const Handle dataset = create_dataset(*file, field.name(), *type, shape);
-    const hsize_t bytes = Box{.upper = selection.extent(nth)}.cells() * field.element_bytes();
-    if (H5Dget_storage_size(*dataset) != bytes)
-      throw Error("field {} has an unknown type", field.name());
-    if (bytes == 0) continue;
-    skeleton.offsets[nth] = H5Dget_offset(*dataset);
-    holes[skeleton.offsets[nth]] = skeleton.offsets[nth] + bytes;
+    skeleton.offsets[nth] = hole.offset;
+    if (hole.bytes > 0) holes[hole.offset] = hole.offset + hole.bytes;
   }
   file.close();
   skeleton.size = std::max(sparse.size(), holes.empty() ? 0 : holes.rbegin()->second);

@@ -259,3 +259,16 @@ def test_kestrel_writes_its_pressure_and_traces(job, tmp_path):
     heard = samples[samples["time_s"] == times[step - began]]
     x, y, z = heard["cell"].T
     assert heard["pressure"].any() and np.array_equal(heard["pressure"], pressure[step][z, y, x])
+
+
+def test_snapshots_of_large_lists_are_held_one_at_a_time(job):
+    job.run(2, program("hoarder", "--snapshots", 32, 1280), checkpoint_every=0)
+    last = job.events.wait("snapshot", step=55)
+    with h5py.File(job.path / last["file"]) as file:
+        assert file["per_tile/particles/values"].size == 32 * 1280 * 1024
+    step = 0
+    for event in job.events.all():
+        if event["event"] == "step":
+            step = event["step"]
+        elif event["event"] == "snapshot" and event["step"] < 55:
+            assert step <= event["step"] + 1

@@ -1,5 +1,6 @@
-// hoarder TILES KIB [LATER_KIB]: nearly all of its state is in lists, with so many KiB on each
-// tile. From superstep 500 on they have the later size. It never ends.
+// hoarder [--snapshots] TILES KIB [LATER_KIB]: nearly all of its state is in lists, with so many
+// KiB on each tile. From superstep 500 on they have the later size. It never ends. The snapshots
+// are of the lists, after supersteps 50 to 55.
 
 #include <bellows/bellows.hpp>
 #include <chrono>
@@ -7,8 +8,9 @@
 #include <thread>
 
 int main(int argc, char** argv) {
-  const bellows::Index tiles = std::stol(argv[1]);
-  const std::size_t first = std::stoul(argv[2]) << 10;
+  const int films = std::string(argv[1]) == "--snapshots" ? 1 : 0;
+  const bellows::Index tiles = std::stol(argv[1 + films]);
+  const std::size_t first = std::stoul(argv[2 + films]) << 10;
   const std::size_t later = std::stoul(argv[argc - 1]) << 10;
   bellows::Program program({.extent = {8, tiles}});
   program.tiles({.least = {8, 1, 0}, .most = {0, 1, 0}});
@@ -20,6 +22,10 @@ int main(int argc, char** argv) {
     // Even supersteps, since uneven ones would have the job look at its tiles anyway.
     std::this_thread::sleep_for(std::chrono::microseconds(40'000 / tiles));
   });
-  program.loop([=](auto& loop) { return loop.run(push).step() > 0; });
+  program.loop([=](auto& loop) {
+    const auto step = loop.run(push).step();
+    if (films != 0 && step >= 50 && step <= 55) loop.snapshot(particles);
+    return true;
+  });
   return program.run();
 }

@@ -216,18 +216,25 @@ void add_snapshot(const wire::Schema& schema, const wire::Snapshot& snapshot,
 store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& cells) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
   Bytes head = std::to_string(manifest.cursor().step());
-  for (int nth = 0; nth < selection.field_count(); ++nth) {
-    if (!selection.field(nth).per_tile()) continue;
-    for (TileId tile = 0; tile < selection.tiling().tile_count(); ++tile) head += *cells(nth, tile);
+  store::Skeleton skeleton{.offsets = std::vector<std::uint64_t>(selection.field_count())};
+  std::map<int, std::uint64_t> list_bytes;
+  for (const int nth : selection.lists()) {
+    skeleton.offsets.push_back(head.size());
+    for (TileId tile = 0; tile <= selection.tiling().tile_count(); ++tile) {
+      if (tile > 0) list_bytes[nth] += cells(nth, tile - 1)->size();
+      const std::uint64_t items = list_bytes[nth] / selection.field(nth).element_bytes();
+      head.append(reinterpret_cast<const char*>(&items), sizeof items);
+    }
+    skeleton.list_bytes += list_bytes[nth];
   }
-  store::Skeleton skeleton{.pieces = {{0, head}}};
-  std::uint64_t end = head.size();
+  skeleton.pieces = {{0, head}};
+  skeleton.size = head.size();
   for (int nth = 0; nth < selection.field_count(); ++nth) {
-    skeleton.offsets.push_back(end);
-    if (!selection.field(nth).per_tile())
-      end += Box{.upper = selection.extent(nth)}.cells() * sizeof(Cell);
+    skeleton.offsets[nth] = skeleton.size;
+    skeleton.size += selection.field(nth).per_tile()
+                         ? list_bytes[nth]
+                         : Box{.upper = selection.extent(nth)}.cells() * sizeof(Cell);
   }
-  skeleton.size = end;
   return skeleton;
 }
 

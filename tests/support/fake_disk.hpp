@@ -29,8 +29,8 @@ class FakeDisk final : public store::Disk {
   /// As an NFS client does, until it lists the folder that the name is in.
   bool remembers_absences = false;
   std::optional<std::string> unreadable_folder;  ///< No name can be looked up in it.
-  std::function<void(Bytes&)> on_read;   ///< May spoil what a read gives.
-  std::function<void(Bytes&)> on_write;  ///< Or what an append writes.
+  std::function<void(Bytes&)> on_read;           ///< May spoil what a read gives.
+  std::function<void(Bytes&)> on_write;          ///< Or what an append writes.
 
   /// What might be left after a power cut now. Seed zero loses all that can be lost.
   std::shared_ptr<FakeDisk> after_power_cut(unsigned seed) const {

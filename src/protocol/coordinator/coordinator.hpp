@@ -79,7 +79,7 @@ class Coordinator {
   Stepper stepper_;
   Triage triage_{office_, survey_};
   Checkpointer checkpointer_{office_, triage_};
-  Snapshotter snapshotter_{office_};
+  Snapshotter snapshotter_{office_, survey_};
   Lateness lateness_{office_, checkpointer_, snapshotter_};
   Saver saver_;
   Ending ending_;

@@ -29,6 +29,10 @@ void read_back(Disk& disk, const std::string& path, const Pieces& pieces) {
 
 }  // namespace
 
+std::size_t count_offsets(const grid::Selection& selection) {
+  return selection.field_count() + selection.lists().size();
+}
+
 void write_skeleton(Disk& disk, const std::string& path, const Skeleton& skeleton) {
   disk.remove(path);
   disk.create(path);
@@ -55,7 +59,7 @@ Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selecti
       only_compares_(share.is_written),
       next_(first_tile(selection_.tiling(), share.index, share.count)),
       end_(first_tile(selection_.tiling(), share.index + 1, share.count)) {
-  BELLOWS_CHECK(std::ssize(offsets_) == selection_.field_count());
+  BELLOWS_CHECK(offsets_.size() == count_offsets(selection_));
 }
 
 void Assembler::write(const Cells& cells) {
@@ -63,6 +67,15 @@ void Assembler::write(const Cells& cells) {
   if (!path_.substr(path_.rfind('/') + 1).starts_with("draft"))
     throw Error("{} is no draft", path_);
   if (!file_ && !only_compares_) file_ = disk_->patch(path_);
+  write_fields(cells);
+  if (next_ == end_) write_lists(cells);
+  if (next_listed_ < end_ || next_ < end_) return;
+  if (file_) file_->sync();
+  file_.reset();
+  done_ = true;
+}
+
+void Assembler::write_fields(const Cells& cells) {
   for (std::uint64_t written = 0; next_ < end_ && written < kPieceBytes;) {
     const TileId end = end_of_run();
     for (int nth = 0; nth < selection_.field_count(); ++nth) {
@@ -74,10 +87,35 @@ void Assembler::write(const Cells& cells) {
     }
     next_ = end;
   }
-  if (next_ < end_) return;
-  if (file_) file_->sync();
-  file_.reset();
-  done_ = true;
+}
+
+void Assembler::write_lists(const Cells& cells) {
+  const std::vector<int> lists = selection_.lists();
+  const TileId first = next_listed_;
+  std::vector<Bytes> items(lists.size());
+  for (std::uint64_t gathered = 0; next_listed_ < end_ && gathered < kPieceBytes; ++next_listed_) {
+    for (std::size_t list = 0; list < lists.size(); ++list) {
+      const SharedBytes bytes = cells(lists[list], next_listed_);
+      items[list].append(bytes->data(), bytes->size());
+      gathered += bytes->size();
+    }
+  }
+  for (std::size_t list = 0; list < lists.size(); ++list) {
+    const std::uint64_t item = selection_.field(lists[list]).element_bytes();
+    const std::uint64_t begin = items_before(list, first) * item;
+    if (begin + items[list].size() != items_before(list, next_listed_) * item)
+      throw Error("{} does not read back as it was laid out", path_);
+    if (!items[list].empty()) put({{offsets_[lists[list]] + begin, items[list]}});
+  }
+}
+
+std::uint64_t Assembler::items_before(std::size_t table, TileId tile) const {
+  std::uint64_t count = 0;
+  const std::uint64_t offset = offsets_[selection_.field_count() + table] + tile * sizeof count;
+  const Bytes bytes = disk_->read_patch(path_, offset, sizeof count);
+  if (bytes.size() != sizeof count) throw Error("{} was read short", path_);
+  std::memcpy(&count, bytes.data(), sizeof count);
+  return count;
 }
 
 /// The rest of the row of tiles, or as much of it as can be held in memory.
@@ -123,6 +161,10 @@ void Assembler::write_run(int nth, const Box& run) {
     pieces.emplace_back(offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
                         std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
   }
+  put(pieces);
+}
+
+void Assembler::put(const Pieces& pieces) {
   if (file_) {
     for (const auto& [offset, bytes] : pieces) file_->write_at(offset, bytes);
   }

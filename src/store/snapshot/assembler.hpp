@@ -21,14 +21,20 @@ namespace bellows::store {
 /// Gives what a snapshot takes of its nth field from a tile.
 using Cells = std::function<SharedBytes(int nth, TileId tile)>;
 
-/// All of the file but the fields' cells.
+/// All of the file but the fields' cells and the lists' items.
 struct Skeleton {
   std::vector<std::pair<std::uint64_t, Bytes>> pieces;  ///< Each with its offset.
-  std::vector<std::uint64_t> offsets;                   ///< Of each field. Unused for a list.
-  std::uint64_t size = 0;                               ///< Of the whole file.
+  /// Of each field or list, and after those, of each list's table. A table is part of the skeleton.
+  /// It has the number of items before each tile, and then of all, as 64-bit integers.
+  std::vector<std::uint64_t> offsets;
+  std::uint64_t size = 0;        ///< Of the whole file.
+  std::uint64_t list_bytes = 0;  ///< Of all lists' items.
 };
 
-/// The file format. It writes lists itself, since they are short.
+/// How many of Skeleton::offsets there are.
+std::size_t count_offsets(const grid::Selection& selection);
+
+/// The file format. It needs the cells only for the lists' lengths.
 using Format = std::function<Skeleton(const wire::Manifest&, const Cells&)>;
 
 /// Begins the file afresh.
@@ -56,9 +62,13 @@ class Assembler {
   bool is_done() const { return done_; }
 
  private:
+  void write_fields(const Cells& cells);
+  void write_lists(const Cells& cells);
+  std::uint64_t items_before(std::size_t table, TileId tile) const;
   TileId end_of_run() const;
   void gather(int nth, const Box& run, TileId end, const Cells& cells);
   void write_run(int nth, const Box& run);
+  void put(const std::vector<std::pair<std::uint64_t, std::string_view>>& pieces);
 
   std::shared_ptr<Disk> disk_;
   std::string path_;
@@ -67,6 +77,7 @@ class Assembler {
   bool only_compares_;
   std::unique_ptr<Disk::Patcher> file_;
   TileId next_;
+  TileId next_listed_ = next_;
   TileId end_;
   Bytes run_;
   bool done_ = false;

@@ -24,12 +24,14 @@ std::string mark_of(std::uint32_t share, std::string_view mark) {
 }
 
 /// A share that is less than a row of tiles is written in short pieces, so that is a last resort.
-std::uint32_t count_shares(const grid::Selection& selection, std::uint64_t share_bytes) {
+std::uint32_t count_shares(const grid::Selection& selection, const Skeleton& skeleton,
+                           std::uint64_t share_bytes) {
   constexpr std::uint64_t kEnoughRows = 16;
   const grid::Tiling& tiling = selection.tiling();
   const std::uint64_t rows = tiling.tile_count() / tiling.counts()[0];
   const std::uint64_t most = rows >= kEnoughRows ? rows : tiling.tile_count();
-  return std::clamp<std::uint64_t>(selection.bytes() / share_bytes, 1, std::min(most, kMostShares));
+  const std::uint64_t bytes = selection.bytes() + skeleton.list_bytes;
+  return std::clamp<std::uint64_t>(bytes / share_bytes, 1, std::min(most, kMostShares));
 }
 
 }  // namespace
@@ -49,7 +51,7 @@ ExportFolder ExportFolder::create(std::shared_ptr<Disk> disk, const wire::Manife
   plan.set_checkpoint(manifest.name());
   *plan.mutable_snapshot() = manifest.snapshot();
   plan.mutable_offsets()->Assign(skeleton.offsets.begin(), skeleton.offsets.end());
-  plan.set_shares(count_shares({manifest.schema(), manifest.snapshot()}, share_bytes));
+  plan.set_shares(count_shares({manifest.schema(), manifest.snapshot()}, skeleton, share_bytes));
   write_skeleton(*disk, kDraft, skeleton);
   for (std::uint32_t share = 0; share < plan.shares(); ++share) disk->create(mark_of(share, kFree));
   write_verified(*disk, kPlan, "new", with_checksum(plan.SerializeAsString(), kPlan));
@@ -61,7 +63,7 @@ ExportFolder ExportFolder::open(std::shared_ptr<Disk> disk) {
   if (!bytes) throw Error("the export is over, or its folder cannot be seen from this machine");
   wire::ExportPlan plan;
   if (!plan.ParseFromString(without_checksum(std::move(*bytes), kPlan)) ||
-      plan.offsets_size() != plan.snapshot().fields_size() || plan.shares() > kMostShares) {
+      plan.shares() > kMostShares) {
     throw Damage("the export's plan is damaged");
   }
   return {std::move(disk), std::move(plan)};
@@ -107,9 +109,12 @@ void ExportFolder::check(CheckpointReader& checkpoint, std::uint32_t share) cons
 void ExportFolder::assemble(CheckpointReader& checkpoint, Assembler::Share share) const {
   const wire::Manifest& manifest = checkpoint.manifest();
   if (manifest.job_id() != plan_.job_id()) throw Error("the export is of another job");
+  const grid::Selection selection(manifest.schema(), plan_.snapshot());
+  if (std::cmp_not_equal(plan_.offsets_size(), count_offsets(selection)))
+    throw Damage("the export's plan is damaged");
   const Cells cells = cells_of(checkpoint, plan_.snapshot());
-  Assembler assembler(disk_, kDraft, {manifest.schema(), plan_.snapshot()},
-                      {plan_.offsets().begin(), plan_.offsets().end()}, share);
+  Assembler assembler(disk_, kDraft, selection, {plan_.offsets().begin(), plan_.offsets().end()},
+                      share);
   while (!assembler.is_done()) assembler.write(cells);
 }
 

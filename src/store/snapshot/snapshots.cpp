@@ -85,7 +85,8 @@ Snapshots::LaidOut Snapshots::lay_out(const std::string& name, const Format& for
   const Skeleton skeleton = format(reader->manifest(), cells_in(reader));
   const std::string file = draft(name, term, number);
   write_skeleton(*disk_, file, skeleton);
-  return {file, skeleton.offsets};
+  const grid::Selection selection(reader->manifest().schema(), reader->manifest().snapshot());
+  return {file, skeleton.offsets, selection.bytes() + skeleton.list_bytes};
 }
 
 void Snapshots::check_lay_out(const std::string& name, const Format& format,

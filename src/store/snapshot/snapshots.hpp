@@ -24,6 +24,7 @@ class Snapshots {
   struct LaidOut {
     std::string draft;
     std::vector<std::uint64_t> offsets;
+    std::uint64_t bytes = 0;  ///< That are left to write.
   };
   /// Begins a draft, and removes earlier ones. No two calls may give the same `term` and `number`,
   /// so that a writer of one draft never finds another. Throws Damage if the parts are not whole.

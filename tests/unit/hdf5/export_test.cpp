@@ -8,6 +8,7 @@
 
 #include "grid/program.hpp"
 #include "hdf5/handle.hpp"
+#include "hdf5/skeleton.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/export_folder.hpp"
@@ -318,6 +319,17 @@ TEST_F(Export, SaysSoIfTheFileCannotGrow) {
   };
   EXPECT_EXIT(export_under_limit(), ::testing::ExitedWithCode(1), "out.h5: File too large");
   EXPECT_THAT(disk_->list(""), ElementsAre());
+}
+
+TEST(Skeleton, HoldsNoListInMemory) {
+  Numbered checkpoint({8, 8, 8});
+  checkpoint.manifest().mutable_snapshot()->add_fields(2);
+  const SharedBytes list = share(Bytes(1 << 20, 'x'));
+  const auto skeleton = lay_out(checkpoint.manifest(), [&](int, TileId) { return list; });
+  std::size_t held = 0;
+  for (const auto& [offset, bytes] : skeleton.pieces) held += bytes.size();
+  EXPECT_LT(held, list->size());
+  EXPECT_GT(skeleton.size, 8 * list->size());
 }
 
 }  // namespace

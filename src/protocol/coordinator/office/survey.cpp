@@ -78,6 +78,11 @@ void Survey::set_size(TileId tile, std::uint32_t list_units) {
   list_units_[tile] = list_units;
 }
 
+std::uint64_t Survey::list_bytes() const {
+  return std::reduce(list_units_.begin(), list_units_.end(), std::uint64_t{0}) *
+         tuning::kListUnitBytes;
+}
+
 Situation Survey::situation() const {
   return situation([](const wire::Member&) { return true; });
 }

@@ -55,6 +55,7 @@ class Survey {
   /// Returns whether it had one.
   bool lift_handicap(NodeId node) { return handicaps_.erase(node) > 0; }
 
+  std::uint64_t list_bytes() const;  ///< Of the whole job.
   double link_bytes_per_s() const;
   plan::Pulse pulse() const;
   /// Whether the nodes that stay can hold both copies of one save, beside the live tiles.

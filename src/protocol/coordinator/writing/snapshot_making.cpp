@@ -37,13 +37,15 @@ void SnapshotMaking::lay_out() {
   const auto work = [snapshots = store::Snapshots(context.config().job_disk), name = name_,
                      format = context.config().snapshot_format, term = office_.order().term(),
                      number = context.unique_number()] {
-    const auto [file, offsets] = snapshots.lay_out(name, format, term, number);
-    wire::Assembly assembly;
-    assembly.set_file(file);
-    assembly.mutable_offsets()->Assign(offsets.begin(), offsets.end());
-    return assembly;
+    return snapshots.lay_out(name, format, term, number);
   };
-  task_.run("lay out snapshot", work, [this](auto assembly) { share_out(std::move(assembly)); });
+  task_.run("lay out snapshot", work, [this](const auto& laid_out) {
+    wire::Assembly assembly;
+    assembly.set_file(laid_out.draft);
+    assembly.mutable_offsets()->Assign(laid_out.offsets.begin(), laid_out.offsets.end());
+    share_out(std::move(assembly),
+              (laid_out.bytes + tuning::kLeastShareBytes - 1) / tuning::kLeastShareBytes);
+  });
 }
 
 void SnapshotMaking::drop_draft() {
@@ -99,14 +101,11 @@ std::vector<NodeId> SnapshotMaking::assemblers() const {
   return nodes.empty() ? std::vector{in_turn} : nodes;
 }
 
-void SnapshotMaking::share_out(wire::Assembly assembly) {
+void SnapshotMaking::share_out(wire::Assembly assembly, std::uint64_t most_shares) {
   BELLOWS_CHECK(order().has_manifest() && !order().has_assembly());
   auto& context = office_.context;
   const auto nodes = assemblers();
-  const auto bytes = grid::Selection(context.settings().schema(), order().snapshot()).bytes();
-  const auto count =
-      std::min<std::uint64_t>({(bytes + tuning::kLeastShareBytes - 1) / tuning::kLeastShareBytes,
-                               nodes.size(), context.tile_count()});
+  const auto count = std::min<std::uint64_t>({most_shares, nodes.size(), context.tile_count()});
   const auto first = context.unique_number();
   for (std::uint64_t share = 0; share < count; ++share)
     assembly.add_shares()->set_node(nodes[(first + share) % nodes.size()]);
@@ -135,10 +134,11 @@ Headway SnapshotMaking::follow_shares() {
 /// Each writer has read its share back, but the file has no checksums, and others wrote on.
 Headway SnapshotMaking::begin_check() {
   auto assembly = order().assembly();
+  const int shares = assembly.shares_size();
   assembly.clear_shares();
   assembly.set_is_written(true);
   edit_order().clear_assembly();
-  share_out(std::move(assembly));
+  share_out(std::move(assembly), shares);
   shared_at_ = kNever;
   return headway();
 }

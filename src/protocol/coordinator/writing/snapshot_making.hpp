@@ -38,7 +38,7 @@ class SnapshotMaking {
   Headway follow_parts();
   Headway headway() const;
   void lay_out();
-  void share_out(wire::Assembly assembly);
+  void share_out(wire::Assembly assembly, std::uint64_t most_shares);
   std::vector<NodeId> assemblers() const;
   Headway follow_shares();
   Headway begin_check();

@@ -54,7 +54,10 @@ std::vector<wire::Snapshot> Snapshotter::owed_at(const wire::Cursor& cursor) con
 bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   const auto& context = office_.context;
   const auto bytes_of = [&](const wire::Snapshot& snapshot) {
-    return static_cast<double>(grid::Selection(context.settings().schema(), snapshot).bytes());
+    const grid::Selection selection(context.settings().schema(), snapshot);
+    // Lists are counted only all together.
+    const std::uint64_t lists = selection.lists().empty() ? 0 : survey_.list_bytes();
+    return static_cast<double>(selection.bytes() + lists);
   };
   double held = 0;
   for (const auto& making : makings_) {
@@ -67,7 +70,8 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
   if (std::ssize(makings_) >= times * tuning::kMostSnapshots) return false;
   if (held == 0 || std::ssize(makings_) < times) return true;
   for (const auto& snapshot : cursor.snapshots()) held += bytes_of(snapshot);
-  const auto state = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count());
+  const auto state = static_cast<double>(context.engine().packed_bytes(0) * context.tile_count() +
+                                         survey_.list_bytes());
   return held <= times * std::max(tuning::kTrifleBytes, tuning::kSnapshotMemory * state);
 }
 

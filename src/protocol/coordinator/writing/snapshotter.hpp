@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/writing/snapshot_making.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -29,7 +30,7 @@ class Snapshotter {
     std::string suspension;
   };
 
-  explicit Snapshotter(Office& office) : office_(office) {}
+  Snapshotter(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
 
   /// Takes up those that a predecessor left in the order.
   void inherit();
@@ -68,6 +69,7 @@ class Snapshotter {
   std::string judge_failure(const std::string& failure);
 
   Office& office_;
+  const Survey& survey_;
   std::optional<DiskTask> task_{std::in_place, office_};  ///< Of this era.
   std::list<SnapshotMaking> makings_;                     ///< As in the order.
   bool has_looked_ = false;                  ///< For those that an earlier era left on the disk.
