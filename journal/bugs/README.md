@@ -76,6 +76,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [One failed write locked a restored job for good](a-failed-first-start-took-the-credentials.md)
 - [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
 - [A warning said that the history lacked supersteps which it had](a-false-gap-in-the-history.md)
+- [A node that had been fenced off left with the last copy when it was asked for](a-fenced-node-left-with-the-last-copy.md)
 - [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
 - [The globals in a snapshot or an export were a step ahead of its cells](a-files-globals-were-a-step-ahead.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)

@@ -60,8 +60,12 @@ int exit_code_of(const Outcome& outcome) {
   return outcome.kind == Outcome::Kind::kDone ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
-/// The node has left the job, and nothing that it still does is worth its machine.
+/// The node has left the job, and nothing but a last copy is worth its machine.
 void watch_exit(const Outcome& outcome) {
+  if (outcome.may_be_missed) {
+    return watchdog::must_move_on(kWaitForTasksToRejoin, protocol::tuning::kLongestReserve,
+                                  EXIT_FAILURE, kHangsWhenFenced);
+  }
   if (outcome.kind == Outcome::Kind::kFenced)
     return watchdog::must_move_on(kWaitForTasksToRejoin, EXIT_FAILURE, kHangsWhenFenced);
   watchdog::must_move_on(outcome.linger_s + kPatienceAtExit, exit_code_of(outcome), outcome.why);
@@ -129,6 +133,7 @@ class Process {
     config.resumes_term = options_.resumes_term;
     config.resumes_holds = options_.resumes_holds;
     config.is_rejoining = is_rejoining;
+    config.may_be_missed = may_be_missed_;
     config.age_s = process_age();
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
@@ -144,7 +149,8 @@ class Process {
     std::this_thread::sleep_for(std::chrono::duration<Seconds>(outcome.linger_s));
     if (outcome.kind == Outcome::Kind::kFenced) {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
-      const std::optional<std::string> obstacle = wait_to_rejoin(world, etcd, tcp.id);
+      const std::optional<std::string> obstacle = wait_to_rejoin(world, etcd, tcp.id, outcome);
+      may_be_missed_ = outcome.may_be_missed;
       copies_ = node.copies();
       if (!obstacle) return std::nullopt;
       outcome = {Outcome::Kind::kFailed, *obstacle};
@@ -211,14 +217,19 @@ class Process {
     return {Outcome::Kind::kFailed, error.what()};
   }
 
-  /// Gives the reason not to, if there is one.
-  std::optional<std::string> wait_to_rejoin(ProcessWorld& world, ledger::Etcd& etcd,
-                                            NodeId id) const {
+  /// Gives the reason not to, if there is one. It keeps `fenced` up to date.
+  std::optional<std::string> wait_to_rejoin(ProcessWorld& world, ledger::Etcd& etcd, NodeId id,
+                                            Outcome& fenced) const {
     while (!world.wait_for_tasks(kLedgerGapToRejoin)) {
       if (caught_crash()) return "fenced off after a crash";
-      if (release_demanded_at()) return "this node was counted as lost before it could be released";
+      if (interrupted_twice()) return kInterrupted;
+      if (release_demanded_at() && !fenced.may_be_missed)
+        return "this node was counted as lost before it could be released";
       const auto entry = etcd.read();
       const auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
+      if (record && !protocol::is_taking_stock(*record) &&
+          std::exchange(fenced.may_be_missed, false))
+        watch_exit(fenced);
       const auto* retirement = record ? protocol::retirement_of(*record, id) : nullptr;
       if (retirement != nullptr && !retirement->has_on_trial())
         return "this node was retired: " + retirement->evidence();
@@ -303,7 +314,8 @@ class Process {
   Housekeeper housekeeper_;
   const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(
       scratch_.disk(), tile_budget(options_.memory_bytes), scratch_.calls());
-  protocol::Copies copies_;  ///< Between incarnations.
+  bool may_be_missed_ = false;  ///< See Outcome.
+  protocol::Copies copies_;     ///< Between incarnations.
   ExportWriter exports_{folder_.disk(), doorbell_, *log_};
 };
 

@@ -107,6 +107,7 @@ class Stillness {
 struct Orders {
   bool is_needed = false;
   Seconds patience = kNever;
+  Seconds patience_after_signal = kPatienceAfterSignal;
   int exit_code = EXIT_SUCCESS;
   std::string why = "released before it had joined";
   std::optional<Stillness> stillness;
@@ -169,7 +170,8 @@ class Watchdog {
       relay::pass_on_signals();
       const std::lock_guard lock(mutex_);
       if (orders_.is_needed) continue;
-      if (is_wanted_back()) orders_.patience = std::min(orders_.patience, kPatienceAfterSignal);
+      if (is_wanted_back())
+        orders_.patience = std::min(orders_.patience, orders_.patience_after_signal);
       orders_.patience -= kLookGap;
       if (orders_.patience <= 0) end_process(orders_.exit_code, orders_.why);
       if (orders_.stillness && orders_.stillness->has_lasted()) {
@@ -226,6 +228,13 @@ void may_be_needed() {
 
 void must_move_on(Seconds patience, int exit_code, const std::string& why) {
   the_watchdog().set({.patience = patience, .exit_code = exit_code, .why = why});
+}
+
+void must_move_on(Seconds patience, Seconds after_signal, int exit_code, const std::string& why) {
+  the_watchdog().set({.patience = patience,
+                      .patience_after_signal = after_signal,
+                      .exit_code = exit_code,
+                      .why = why});
 }
 
 void must_not_hang(Seconds patience) {

@@ -19,6 +19,8 @@ void may_be_needed();
 
 /// As holds_nothing(), but the process ends after `patience` even if no signal comes.
 void must_move_on(Seconds patience, int exit_code, const std::string& why);
+/// The same, for a node that is no member and yet may be needed for that long after a signal.
+void must_move_on(Seconds patience, Seconds after_signal, int exit_code, const std::string& why);
 
 /// Until the next of the calls above, the process also ends, with an error, if the calling thread
 /// gets nowhere for that long. Zero means never.

@@ -91,6 +91,8 @@ struct Outcome {
   Kind kind = Kind::kDone;
   std::string why;
   Seconds linger_s = 0;  ///< The process stays for this long, with its connections closed.
+  /// It is fenced off with saved copies, and the job has yet to find out whether it needs them.
+  bool may_be_missed = false;
 };
 
 /// All that the protocol asks of the outside, so that a process and a simulator run the same code.

@@ -242,3 +242,26 @@ def test_cancel_tells_how_far_the_job_got_while_it_waited_for_the_ledger(job):
     step = job.events.wait("failed")["step"]
     assert step >= max(each["step"] for each in job.events.all("step"))
     assert job.status()["step"] == step and f"step {step}" in said
+
+
+@pytest.mark.long
+def test_a_fenced_node_that_waits_for_its_kernel_keeps_the_last_copy_through_sigterm(job):
+    job.start(["a", "b", "c", "d", "e"], program("dozer"), failure_timeout=20)
+    saved = job.events.wait("saved")["step"]
+    coordinator = job.status()["coordinator"]
+    pair = next(holders for holders in job.layout()["holders"] if coordinator not in holders)
+    keeper, partner = (job.nodes[name] for name in pair)
+    keeper.signal(signal.SIGUSR1)
+    wait_until(lambda: "dozing" in keeper.stderr, "its kernel to doze")
+    keeper.signal(signal.SIGSTOP)
+    partner.kill()
+    job.events.wait("lost", node=pair[0])
+    keeper.signal(signal.SIGCONT)
+    wait_until(lambda: "fenced off" in keeper.stderr, "it to be fenced off")
+    keeper.signal(signal.SIGTERM)
+    time.sleep(6)  # The watchdog gives any other node five seconds.
+    assert keeper.running, keeper.stderr
+    keeper.signal(signal.SIGUSR1)
+    rollback = job.events.wait("rollback")
+    assert rollback["source"] == "memory" and rollback["step"] >= saved
+    keeper.wait()

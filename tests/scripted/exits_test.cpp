@@ -99,6 +99,21 @@ class Exits : public Script {
     }
   }
 
+  /// Cuts off both holders of a tile, though not from the ledger, and returns once they have begun
+  /// to join again.
+  std::vector<int> begin_and_fence_off_a_pair(Seconds lasts) {
+    begin_checked(5);
+    run_for(130);
+    const auto [pair, others] = holders_and_others(5);
+    cut(pair, others, lasts);
+    const std::set before{node(pair[0]).id(), node(pair[1]).id()};
+    run_until([&, both = pair] {
+      return std::ranges::none_of(
+          both, [&](int number) { return is_gone(number) || before.contains(node(number).id()); });
+    });
+    return pair;
+  }
+
   void expect_restore_from_memory() {
     run_until([&] { return cluster().record().has_restore(); });
     EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
@@ -383,6 +398,39 @@ TEST_P(Exits, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {
   run_until([&] { return !record().has_restore(); });
   run_until([&] { return record().has_restore(); });
   require(record().restore().source() == wire::Restore::MEMORY, "the save was lost");
+}
+
+TEST_P(Exits, NodesThatAreAskedForWhileFencedOffBringTheirCopiesBack) {
+  const auto pair = begin_and_fence_off_a_pair(GetParam() == 1 ? 2 * kWithin : 4 * kWithin);
+  for (const int number : pair) node(number).demand_release(GetParam() == 2 ? 0 : kWithin);
+  if (GetParam() == 3) take_ledger_away(250);
+  expect_restore_from_memory();
+  run_until([&] { return is_gone(pair[0]) && is_gone(pair[1]); });
+}
+
+TEST_P(Exits, TheyGoOnceTheJobHasGoneOnWithoutThem) {
+  const auto pair = begin_and_fence_off_a_pair(200);
+  for (const int number : pair) node(number).demand_release(kWithin);
+  run_until_event("rollback");
+  run_for(3);
+  EXPECT_TRUE(is_gone(pair[0]) && is_gone(pair[1]));
+}
+
+TEST_P(Exits, LeaversThatNeverHeardThatTheyWereAskedForBringTheirCopiesBack) {
+  begin_checked(5);
+  run_for(130);
+  const auto [pair, others] = holders_and_others(5);
+  wire::Request request;
+  request.mutable_release()->set_within_s(kWithin);
+  for (const int number : pair) {
+    node(number).pause(2 * kWithin);
+    request.mutable_release()->add_names(machine(number).name);
+  }
+  cut(pair, others, 2 * kWithin);
+  client().ask(request);
+  run_until([&] { return !cluster().record().has_restore(); });
+  expect_restore_from_memory();
+  run_until([&, both = pair] { return is_gone(both[0]) && is_gone(both[1]); });
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ struct NodeConfig {
   std::uint64_t resumes_holds = 0;
   /// An earlier incarnation of its process was counted as lost.
   bool is_rejoining = false;
+  /// As in that incarnation's Outcome.
+  bool may_be_missed = false;
   /// How long its process had run before this incarnation, loading the program included.
   Seconds age_s = 0;
 };

@@ -217,8 +217,8 @@ void Context::report_chores() {
   edit_report().set_cannot_be_drained(!hung_task_.empty() || streaks_.keeps_failing(Chore::kPack));
 }
 
-void Context::stop(Outcome::Kind kind, std::string why, Seconds linger_s) {
-  if (!std::exchange(stopped_, true)) world_.stop({kind, std::move(why), linger_s});
+void Context::stop(Outcome outcome) {
+  if (!std::exchange(stopped_, true)) world_.stop(std::move(outcome));
 }
 
 }  // namespace bellows::protocol

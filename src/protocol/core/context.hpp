@@ -115,7 +115,10 @@ class Context {
   wire::Traffic& sent() { return sent_; }
   std::uint64_t unique_number() { return ++last_number_; }
 
-  void stop(Outcome::Kind kind, std::string why, Seconds linger_s = 0);
+  void stop(Outcome outcome);
+  void stop(Outcome::Kind kind, std::string why, Seconds linger_s = 0) {
+    stop({kind, std::move(why), linger_s});
+  }
   bool has_stopped() const { return stopped_; }
 
  private:

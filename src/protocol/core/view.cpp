@@ -116,11 +116,15 @@ wire::Dismissal dismissal_of(const wire::Record& record, NodeId node) {
   dismissal.set_why(why_departed(record, node).value_or(wire::Departure::LOST));
   dismissal.set_evidence(evidence_against(record, node));
   if (has_ended(record)) return dismissal;
-  dismissal.set_is_taking_stock(!record.has_restore());
+  dismissal.set_is_taking_stock(is_taking_stock(record));
   for (const auto& departure : record.departures()) {
     if (departure.id() == node) dismissal.set_is_in_reserve(departure.has_reserve());
   }
   return dismissal;
+}
+
+bool is_taking_stock(const wire::Record& record) {
+  return !record.has_restore() && !has_ended(record);
 }
 
 bool is_wanted_back(const wire::Record& record, const wire::Member& member) {

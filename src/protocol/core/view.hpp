@@ -78,6 +78,8 @@ const wire::Retirement* retirement_of(const wire::Record& record, NodeId node);
 std::string evidence_against(const wire::Record& record, NodeId node);
 /// What the record has to say to a node that is not a member.
 wire::Dismissal dismissal_of(const wire::Record& record, NodeId node);
+/// The job has yet to choose what to go on from, and so may need the copies of a node that is out.
+bool is_taking_stock(const wire::Record& record);
 /// Whether the scheduler has asked for it. A sick node has a deadline too.
 bool is_wanted_back(const wire::Record& record, const wire::Member& member);
 

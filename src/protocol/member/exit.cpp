@@ -17,6 +17,7 @@ void Exit::demand_release(Seconds within) {
 void Exit::advance(bool is_coordinating, bool is_awaited) {
   if (leave_by_ == kNever) return;
   if (!context_.has_view()) {
+    if (stays_to_rejoin()) return;
     if (!is_awaited || context_.due(leave_by_ - tuning::kExitMargin)) {
       if (!is_coordinating) context_.stop(Outcome::Kind::kDone, "released before it had joined");
     }
@@ -29,6 +30,30 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
     context_.edit_report().set_leave_by(deadline);
     context_.edit_report().set_asked_at(deadline - (leave_by_ - asked_at_));
   }
+}
+
+/// The rule of the last copy, for a node that was fenced off before it was asked for. The job waits
+/// for such a node only so long, but cannot take it back without a ledger.
+bool Exit::stays_to_rejoin() {
+  may_be_missed_ = may_be_missed_ &&
+                   !context_.due(std::max(began_at_, ledger_missed_at_) + tuning::kLongestReserve);
+  if (!may_be_missed_) return false;
+  if (context_.due(next_ledger_look_)) {
+    next_ledger_look_ = kNever;
+    context_.world().read_ledger(tasks_.guard([this](const std::optional<LedgerEntry>& entry) {
+      next_ledger_look_ = context_.after(tuning::kElectionRound);
+      if (!entry) ledger_missed_at_ = context_.now();
+      const auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
+      if (record && !is_taking_stock(*record)) may_be_missed_ = false;
+    }));
+  }
+  if (context_.due(leave_by_)) say_why_it_stays("it may have the last copy of a saved tile");
+  return true;
+}
+
+void Exit::say_why_it_stays(const std::string& reason) {
+  if (std::exchange(needed_at_, context_.now()) == -kNever)
+    context_.world().log("this node stays past its deadline, since " + reason);
 }
 
 /// A deadline that is shorter than the job's own is not worth a rollback.
@@ -54,6 +79,7 @@ bool Exit::await_farewell(Seconds last_moment) {
 }
 
 void Exit::hold_deadline() {
+  if (!context_.has_view() && may_be_missed_) return;
   const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
   if (!await_farewell(last_moment)) return;
   const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies_()) : std::nullopt;
@@ -64,8 +90,7 @@ void Exit::hold_deadline() {
       context_.stop(Outcome::Kind::kFailed, kLeftUnreleased);
     return;
   }
-  if (std::exchange(needed_at_, context_.now()) == -kNever)
-    context_.world().log("this node stays past its deadline, since " + *reason);
+  say_why_it_stays(*reason);
 }
 
 void Exit::receive(const wire::Peer& from, const wire::Farewell& farewell) {
@@ -95,9 +120,14 @@ void Exit::receive(const wire::Dismissal& dismissal) {
 
 void Exit::obey(const wire::Dismissal& dismissal) {
   if (reserve_ && is_newer(*reserve_, dismissal)) return;
-  if (!context_.has_view()) return leave_as(dismissal.why(), dismissal.evidence());
-  note_request();
-  if (!dismissal.is_in_reserve() && !has_copies_to_offer(dismissal))
+  if (!context_.has_view()) {
+    may_be_missed_ = may_be_missed_ && dismissal.is_taking_stock();
+    return leave_as(dismissal.why(), dismissal.evidence());
+  }
+  note_request(dismissal);
+  may_be_missed_ = has_copies_to_offer(dismissal);
+  // Any other node than a leaver joins again with its copies.
+  if (!dismissal.is_in_reserve() && !(may_be_missed_ && leave_by_ != kNever))
     return leave_as(dismissal.why(), dismissal.evidence());
   context_.again();
   if (std::exchange(reserve_, dismissal)) return;
@@ -107,20 +137,21 @@ void Exit::obey(const wire::Dismissal& dismissal) {
 }
 
 /// The record will not tell of it any more.
-void Exit::note_request() {
+void Exit::note_request(const wire::Dismissal& dismissal) {
   const auto* self = context_.view().member(context_.self());
   if (self != nullptr && is_wanted_back(context_.record(), *self))
     demand_release(self->deadline() - context_.job_time());
+  // It was cut off before it had heard that it was asked for.
+  if (dismissal.why() == wire::Departure::RECLAIMED && leave_by_ == kNever) demand_release(0);
 }
 
-/// Any other node that is counted as lost joins again with its copies.
 bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
   const bool is_lost =
       dismissal.why() == wire::Departure::LOST || dismissal.why() == wire::Departure::RECLAIMED;
   const auto is_not_on_disk = [&](const wire::Inventory::Save& save) {
     return !save.tiles().empty() && save.step() > context_.order().checkpoint_step();
   };
-  return is_lost && leave_by_ != kNever && dismissal.is_taking_stock() &&
+  return is_lost && dismissal.is_taking_stock() &&
          std::ranges::any_of(list_copies_().saves(), is_not_on_disk);
 }
 
@@ -196,12 +227,16 @@ void Exit::leave_as(wire::Departure::Why why, const std::string& evidence) {
                              : "this node was retired: " + evidence);
   }
   const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
-  if (why == wire::Departure::RECLAIMED || leave_by_ != kNever ||
-      (self != nullptr && self->has_deadline())) {
+  const bool is_leaver = why == wire::Departure::RECLAIMED || leave_by_ != kNever ||
+                         (self != nullptr && self->has_deadline());
+  // With no view it cannot be a reserve.
+  if (is_leaver && (context_.has_view() || !may_be_missed_)) {
     return context_.stop(Kind::kFailed,
                          "this node was counted as lost before it could be released");
   }
-  context_.stop(Kind::kFenced, "this node was counted as lost");
+  context_.stop({.kind = Kind::kFenced,
+                 .why = "this node was counted as lost",
+                 .may_be_missed = may_be_missed_});
 }
 
 }  // namespace bellows::protocol

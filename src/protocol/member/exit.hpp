@@ -45,7 +45,9 @@ class Exit {
   void obey(const wire::Dismissal& dismissal);
   bool has_copies_to_offer(const wire::Dismissal& dismissal) const;
   void offer_copies(const wire::Record& record);
-  void note_request();
+  void note_request(const wire::Dismissal& dismissal);
+  bool stays_to_rejoin();
+  void say_why_it_stays(const std::string& reason);
   Seconds own_deadline();
   bool await_farewell(Seconds last_moment);
   bool await_end_of_reserve();
@@ -56,8 +58,10 @@ class Exit {
   std::function<wire::Inventory()> list_copies_;
   Farewell farewell_;
   Tasks tasks_;
-  std::optional<wire::Dismissal> reserve_;  ///< The newest, while it says to stay.
+  std::optional<wire::Dismissal> reserve_;                ///< The newest, while it says to stay.
+  bool may_be_missed_ = context_.config().may_be_missed;  ///< See Outcome.
   // By this node's own clock.
+  Seconds began_at_ = context_.now();
   Seconds leave_by_ = kNever;
   Seconds asked_at_ = kNever;
   Seconds next_look_ = 0;

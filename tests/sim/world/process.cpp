@@ -78,12 +78,11 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
         cluster_.tell(&Watcher::on_message, header);
         cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
       });
-  node_ =
-      std::make_unique<protocol::Node>(*this, make_config(earlier != nullptr), std::move(copies));
+  node_ = std::make_unique<protocol::Node>(*this, make_config(earlier), std::move(copies));
   enter([] {});
 }
 
-protocol::NodeConfig Process::make_config(bool is_rejoining) {
+protocol::NodeConfig Process::make_config(const Process* earlier) {
   const Scenario& scenario = cluster_.scenario();
   wire::NodeInfo info;
   info.set_id(id_);
@@ -109,7 +108,8 @@ protocol::NodeConfig Process::make_config(bool is_rejoining) {
                                                    : std::make_shared<protocol::NewsReader>(),
           .snapshot_format = raw_format,
           .resumes_term = resumes_term_,
-          .is_rejoining = is_rejoining};
+          .is_rejoining = earlier != nullptr,
+          .may_be_missed = earlier != nullptr && earlier->may_be_missed_};
 }
 
 template <class Call>
@@ -195,6 +195,7 @@ void Process::die_in_mid_task() {
 void Process::stop(protocol::Outcome outcome) {
   if (!alive_) return;
   log("stops: " + outcome.why);
+  may_be_missed_ = outcome.may_be_missed;
   cluster_.network().close(id_, false);
   end();
   cluster_.tell(&Watcher::on_exit, *this, outcome);

@@ -111,7 +111,7 @@ class Process : public protocol::World, public Endpoint {
     std::list<protocol::Task> running;
   };
 
-  protocol::NodeConfig make_config(bool is_rejoining);
+  protocol::NodeConfig make_config(const Process* earlier);
 
   /// Calls into the node now, or when it is no longer paused, or never if it is dead.
   template <class Call>
@@ -159,6 +159,7 @@ class Process : public protocol::World, public Endpoint {
   std::optional<protocol::Pool> hung_pool_;
   /// A crawl has made one kernel take ten times as long as it should, and over a minute so far.
   bool seems_hung_ = false;
+  bool may_be_missed_ = false;
   const protocol::Task* stuck_ = nullptr;
   Seconds paused_until_ = 0;
   std::deque<Action> held_;

@@ -306,8 +306,9 @@ std::vector<wire::Departure> Recovery::absentees() const {
   const auto counts = [&](const wire::Departure& departure) {
     if (departure.awaited_until() == 0) return false;
     if (const auto* back = member_named(record, departure.name())) {
-      return may_enlist(record, *back) &&
-             (!back->has_deadline() || back->last_deadline() > now + office_.last_moments());
+      const Seconds due_at = back->last_deadline() - office_.last_moments();
+      const bool has_stayed = !record.has_restore() && back->joined_at() >= due_at;
+      return may_enlist(record, *back) && (!back->has_deadline() || due_at > now || has_stayed);
     }
     // Job time can jump when no coordinator has handed it on.
     const Seconds left = departure.awaited_until() - now;
