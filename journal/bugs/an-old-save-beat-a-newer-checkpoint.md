@@ -6,9 +6,24 @@
 
 **Fix.** It takes a later checkpoint if no node was still keeping the save, or if more than three minutes of work lie between the two, as with a large `--save-every`. If that cannot be read, it still has the save.
 
-**Still open.** A save that is less than three minutes behind a checkpoint is still preferred, since one loss is promised to be made good from memory. That work is done again, and the checkpoint stays on disk.
-To keep both promises, every checkpoint would have to ride on a save with second copies, and be reported only after that. This has not been tried.
+Later, every checkpoint of a job at rest was made to bring a save of the same superstep with it, and to be reported after that save. So one loss goes back to no earlier than the checkpoint, and is still made good from memory.
+The checkpoint waits for the second copies for a third of its interval, and 30 s at most.
 
-**Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`. `OpenBugs.NoRollbackGoesBehindACheckpoint` is expected to fail.
+**Still open.** A checkpoint that is made during a resize or a release, or while saves fail or crawl, can still be up to three minutes ahead of the save, which one loss then goes back to.
+That costs time, and nothing that was confirmed: the checkpoint stays on disk until a further one is durable, a resume or a second loss goes on from it, and the supersteps come out the same.
 
-**Cost.** Such a recovery needs the disk, and waits for one that does not answer.
+It cannot be mended without breaking another promise. While no save can be made, either the checkpoint is held back, and checkpoints no longer go on amid resizes and sick nodes. Or it is reported, and one loss either goes back behind it or needs the disk.
+The last was tried, on 1,500 seeds of the simulator, with a save beside every checkpoint outside a drain:
+
+| | Rollbacks from memory | Of those, behind a checkpoint | Single losses that needed the disk |
+|---|---|---|---|
+| before | 438 | 59 | 0 |
+| a save with each checkpoint | 440 | 21 | 0 |
+| and always the further of the two | 421 | 0 | 14 |
+
+The last row was not kept. Those recoveries would read the whole state while leavers wait, or beside a sick mount, and would stand for as long as the disk hangs, though the nodes have all that is needed.
+
+**Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne` and `OneIsNotHeldForLongByASaveThatCrawls`.
+`OpenBugs.NoRollbackGoesBehindACheckpointThatWasMadeInADrain` is expected to fail.
+
+**Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later.

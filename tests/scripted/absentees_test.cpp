@@ -116,10 +116,16 @@ TEST_P(Absentees, OldCopiesThatComeBackDoNotUndoALaterCheckpoint) {
   EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
 }
 
+// In a drain, a checkpoint brings no save with it.
 TEST_P(Absentees, NorDoesASaveThatIsMinutesBehindIt) {
-  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(100'000); };
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(100'000);
+    scenario.fabric.chunk_scale *= 10;
+  };
   begin(3);
   run_for(200);
+  node(2).demand_release(120);
+  run_until_event("resize_begin");
   wire::Request request;
   request.mutable_checkpoint();
   client().ask(request);

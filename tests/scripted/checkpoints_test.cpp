@@ -513,5 +513,39 @@ TEST_P(Checkpoints, NoSaveIsCalledLateWhileTheLastCheckpointIsWritten) {
   EXPECT_THAT(warnings(), ::testing::Not(Contains(HasSubstr("a save is late"))));
 }
 
+// The disk is far quicker than the links, and the loss comes with the report.
+TEST_P(Checkpoints, OneLossDoesNotGoBackBehindOne) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(1000);
+    scenario.fabric.chunk_scale *= 10;
+  };
+  begin(3);
+  run_for(20);
+  const Step before = node(0).gauges().step;
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  node(GetParam() % 3).crash();
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  EXPECT_GE(cluster().record().restore().cursor().step(), before);
+}
+
+TEST_P(Checkpoints, OneIsNotHeldForLongByASaveThatCrawls) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(1000);
+    scenario.fabric.chunk_scale *= 100;
+  };
+  begin(3);
+  run_for(5);
+  const Seconds asked_at = cluster().now();
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_until_event("checkpoint");
+  EXPECT_LT(cluster().now() - asked_at, 40);
+}
+
 }  // namespace
 }  // namespace bellows::sim

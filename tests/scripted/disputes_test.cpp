@@ -919,8 +919,9 @@ TEST_P(AuditsExpectedToFail, AWrongNodeThatWorksAloneIsCaught) {
   begin_with(0, 1, 0);
 }
 
-// The checkpoint is published before another superstep has ended.
+// The checkpoint is published before another superstep has ended, as its save takes no time.
 TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits) {
+  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale = 1; };
   begin_with(1, 3, 0, 2);
   run_for(20);
   errors_ = kAlways;

@@ -31,11 +31,16 @@ TEST_P(OpenBugs, ALongPartitionCostsNoSave) {
   require(cluster().record().restore().source() == wire::Restore::MEMORY, "it cost the save");
 }
 
-TEST_P(OpenBugs, NoRollbackGoesBehindACheckpoint) {
+TEST_P(OpenBugs, NoRollbackGoesBehindACheckpointThatWasMadeInADrain) {
   expect_to_fail("an-old-save-beat-a-newer-checkpoint.md", "behind a checkpoint");
-  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(100); };
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(100);
+    scenario.fabric.chunk_scale *= 10;
+  };
   begin(3);
   run_for(20);
+  node(2).demand_release(120);
+  run_until_event("resize_begin");
   wire::Request request;
   request.mutable_checkpoint();
   client().ask(request);

@@ -392,6 +392,8 @@ inline constexpr double kLeastWritingTime = 0.1;
 inline constexpr int kMostPartsStoodBy = 2;
 /// Of the interval: how long a checkpoint that is due waits for the save under way.
 inline constexpr double kLongestWaitForSave = 1.0 / 3;
+/// One that is written waits as long for its own save's second copies, but no longer than this.
+inline constexpr Seconds kLongestWaitForCopies = 30;
 /// A snapshot gives way to a resize for this long, and no save is called late sooner.
 inline constexpr Seconds kGivesWay = 30;
 /// A drained leaver writes for this long before it asks for a deputy, as it may be nearly done.

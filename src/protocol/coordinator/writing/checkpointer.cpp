@@ -128,6 +128,18 @@ bool Checkpointer::is_wanted() const {
   return is_due() ? !awaits_end_of_iteration() : !exports_.empty() && is_between_iterations();
 }
 
+/// Otherwise the links are needed for tiles that move, or the checkpoint is what all are waiting
+/// for.
+bool Checkpointer::is_at_rest() const {
+  const auto& record = office_.draft();
+  return !is_stopping() && record.resizes().empty() && office_.has_switched() &&
+         std::ranges::none_of(record.members(), &wire::Member::has_deadline);
+}
+
+bool Checkpointer::needs_real_save() const {
+  return is_wanted() && (office_.order().checkpoint_was_lost() || is_at_rest());
+}
+
 bool Checkpointer::needs_every_boundary() const {
   return is_wanted() || awaits_end_of_iteration() || (!attempt_ && !exports_.empty());
 }
@@ -368,6 +380,19 @@ void Checkpointer::review() {
   }
 }
 
+/// One loss is made good from the save. So that is kept first, if it does not take long.
+bool Checkpointer::awaits_its_save() {
+  const auto& [save, kept] = std::tie(office_.order().save(), office_.order().kept());
+  if (save.checkpoint() != attempt_->manifest.name() || !save.replicate() ||
+      save.id() == kept.id() || !is_at_rest())
+    return false;
+  const Seconds every = office_.context.settings().checkpoint_every_s();
+  const Seconds patience = std::min(tuning::kLongestWaitForCopies,
+                                    every > 0 ? tuning::kLongestWaitForSave * every : kNever);
+  attempt_->written_at = std::min(attempt_->written_at, office_.context.now());
+  return !office_.context.due(attempt_->written_at + patience);
+}
+
 void Checkpointer::follow_parts() {
   const auto [kind, trouble] = attempt_->parts.review();
   attempt_->trouble = trouble;
@@ -378,6 +403,7 @@ void Checkpointer::follow_parts() {
   // A job that goes on from here will not come by the earlier snapshots again.
   if (attempt_->manifest.cursor().step() > office_.first_unsafe_snapshot) return;
   if (is_stopping() && office_.has_snapshots_to_finish) return;
+  if (awaits_its_save()) return;
   attempt_->is_publishing = true;
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
   // do for that, as a checkpoint is to outlast it.

@@ -53,8 +53,9 @@ class Checkpointer {
 
   /// The one under way goes on, if the job goes back to a save that is no older.
   void new_era();
-  /// Whether the next must ride on a save that is kept, so that it can outlast a loss.
-  bool needs_real_save() const { return office_.order().checkpoint_was_lost() && is_wanted(); }
+  /// Whether the next must ride on a save that is kept: so that it can outlast a loss, or so that
+  /// the job does not go back behind it after one.
+  bool needs_real_save() const;
 
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
@@ -84,6 +85,7 @@ class Checkpointer {
     bool is_publishing = false;
     std::string error;  ///< Of that, until it is known whose fault it was.
     Seconds retry_at = 0;
+    Seconds written_at = kNever;  ///< When its last part was.
   };
 
   bool is_stopping() const { return office_.is_ending() || office_.draft().restore().packed(); }
@@ -92,6 +94,8 @@ class Checkpointer {
   bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
   Seconds time_allowed() const;
   bool is_stuck(Seconds patience) const;
+  bool is_at_rest() const;
+  bool awaits_its_save();
   bool is_left_behind() const;
   void lose();
   wire::Writing writing_of(const wire::SaveOrder& save, Seconds within);
