@@ -547,5 +547,19 @@ TEST_P(Checkpoints, OneIsNotHeldForLongByASaveThatCrawls) {
   EXPECT_LT(cluster().now() - asked_at, 40);
 }
 
+TEST_P(Checkpoints, APowerCutDoesNotTakeOneOutOfTheHistory) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };
+  begin(3);
+  run_for(5);
+  ask_for_checkpoint();
+  run_until([&] { return !client().waiting(); });
+  for (Process* process : cluster().alive()) process->cut_power();
+  cluster().job_volume()->cut_server_power(cluster().random());
+  const auto is_it = [](const wire::Event& event) { return event.event() == "checkpoint"; };
+  EXPECT_EQ(std::ranges::count_if(cluster().whole_history(), is_it), 1);
+  for (const int number : {0, 1, 2}) start(number);
+  run_until_event("rollback");
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -95,7 +95,7 @@ void Checkpointer::request_last(Step least, Done done) {
   const auto& order = office_.order().checkpoint();
   if (std::exchange(reported_last_in_, std::nullopt) == office_.draft().era() &&
       last_published() >= least) {
-    office_.chronicle.after_writing(false, [step = last_published(), done] { done(step, ""); });
+    office_.chronicle.after_writing(true, [step = last_published(), done] { done(step, ""); });
   } else if (attempt_ && order.is_last() && order.is_carried_over() && order.step() >= least &&
              !is_left_behind()) {
     attempt_->waiting.push_back(std::move(done));
@@ -474,7 +474,8 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   const Seconds every = office_.context.settings().checkpoint_every_s();
   if (every > 0) order.set_checkpoint_due(std::max(began + every, now + every / 2));
   room_ = Room::kAsItIs;
-  office_.chronicle.after_writing(false, [step, waiting] {
+  // If the disk refuses the event, this is how the ledger comes to carry it.
+  office_.chronicle.after_writing(true, [step, waiting] {
     for (const auto& done : waiting) done(step, "");
   });
 }
