@@ -71,7 +71,10 @@ class SaveCheck : public Watcher {
         departed_.insert(process);
     }
     if (kind == "saved") on_saved(event.step());
-    if (kind == "saved") saved_at_ = event.t();
+    if (kind == "step") time_of_step_[event.step()] = event.t();
+    // The work that is at risk began with that superstep, however long its save took.
+    if (kind == "saved")
+      saved_at_ = time_of_step_.try_emplace(event.step(), event.t()).first->second;
     // A successor may collect a save's event only after it has logged a later loss.
     if (takes_a_copy(event)) copy_taken_at_ = event.t();
     if (kind == "saved" && event.t() < copy_taken_at_) is_save_untouched_ = false;
@@ -184,6 +187,7 @@ class SaveCheck : public Watcher {
   std::set<Step> overflowed_;
   std::set<std::uint64_t> layouts_since_save_;
   std::map<Step, std::uint64_t> layout_of_step_;
+  std::map<Step, Seconds> time_of_step_;
 };
 
 }  // namespace
