@@ -12,8 +12,9 @@ class AnswerCheck : public Watcher {
  public:
   explicit AnswerCheck(Cluster& cluster) : cluster_(cluster) {}
 
-  /// A job may stop, to be resumed, if its program is at fault or it has no node that is well. The
-  /// proof of the first is a second crash of the very same call, or more than two of any.
+  /// A job may stop, to be resumed, if its program is at fault or a sick node is its only one.
+  /// Where several fall sick, it may also stop for want of one that is well, or for what looks like
+  /// a fault of the program: a second crash of the very same call, or more than two of any.
   void on_record(const wire::Record& before, const wire::Record& written) override {
     for (const wire::Event& event : written.events()) {
       if (event.event() == "fault") failed_on_[event.why()].insert(event.node());
@@ -27,10 +28,13 @@ class AnswerCheck : public Watcher {
       return call.second.size() > 1 && written.halt().why().starts_with(call.first);
     };
     const bool is_poisoned = cluster_.machines().front().poison != nullptr;
+    const bool is_alone =
+        before.members_size() == 1 && cluster_.process(before.members(0).info().id()).has_crashed();
+    const bool are_many_sick = cluster_.scenario().harshness.several_sick &&
+                               (crashes_ > 2 || std::ranges::any_of(failed_on_, has_failed_twice) ||
+                                std::ranges::all_of(written.members(), is_sick));
     // On a full disk, the event may be logged only after later halts.
-    if (is_poisoned || crashes_ > 2 || std::ranges::any_of(failed_on_, has_failed_twice) ||
-        std::ranges::all_of(written.members(), is_sick))
-      may_fail_for_.insert(written.halt().why());
+    if (is_poisoned || is_alone || are_many_sick) may_fail_for_.insert(written.halt().why());
   }
 
   void on_fault(const Fault& fault) override {
