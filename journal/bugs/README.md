@@ -5,6 +5,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
+- [A checkpoint that had been reported went missing from the history](a-checkpoint-went-missing-from-the-history.md)
 - [Of two nodes, a coordinator that has set itself aside is waited for as if it were cut off](a-coordinator-that-set-itself-aside-is-waited-for.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
@@ -58,7 +59,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 - [A check of the loop changed the answer](a-check-of-the-loop-changed-the-answer.md)
 - [A checkpoint waited for ever on a sick node](a-checkpoint-waited-for-a-sick-node.md)
-- [A checkpoint that had been reported went missing from the history](a-checkpoint-went-missing-from-the-history.md)
 - [After a handover on a full disk, a claim to be coordinator could be too large for the ledger](a-claim-was-too-large-for-the-ledger.md)
 - [One call that hung on a full disk stopped all checkpoints](a-clean-up-that-hung-stopped-checkpoints.md)
 - [A colleague who could swap a job's folder could still have a program started](a-colleague-who-swaps-the-folder-can-still-start-a-program.md)

@@ -1,12 +1,16 @@
 # A checkpoint that had been reported went missing from the history
 
 **How it showed.** Found by a tester of the promises. After a power cut just as `bellows checkpoint` had returned, the history had no such event, and `status` showed no checkpoint.
-In the simulator (seed 40022831 of the harshest mix), the disk filled just after a suspension's checkpoint, and its event was never logged. Both checkpoints were on disk, and were resumed from.
+The checkpoint was on disk, and was resumed from.
 
 **Cause.** The event was written, but nobody waited for it to be durable. So nobody learnt in time that the disk had refused it, either.
 
 **Fix.** The history is synced after each checkpoint, before a client is answered or the job ends. If the disk refuses, the ledger carries the event.
 
+**Still open.** In the simulator (seed 40022831 of the harshest mix), the disk filled just as a suspension's checkpoint was to be logged, and the resume did not log it either. No work was lost.
+That job had been resumed before, by a clock that was two minutes behind. A successor tells by their times which of the ledger's events the history has, unless they [follow a decision that it lacks](rare-lost-saves-beside-many-faults.md), so this one seems to have looked old.
+A cure would have to number every event, which has not been tried.
+
 **Cost.** One more sync for each checkpoint.
 
-**Test.** `Checkpoints.APowerCutDoesNotTakeOneOutOfTheHistory`.
+**Test.** `Checkpoints.APowerCutDoesNotTakeOneOutOfTheHistory`. The seed is in `tests/sim/known-failures.txt`.
