@@ -169,6 +169,26 @@ def test_a_node_that_starts_during_amend_runs_the_new_program(job):
     assert job.status()["outcome"] == solo(program("recipe", 20))[1]
 
 
+def test_a_node_that_was_on_its_way_in_does_not_prune_the_amended_checkpoint(job):
+    job.start(["a"], behind_a_gate(job, "recipe", 10**9))
+    job.events.wait("step")
+    job.command("suspend")
+    job.nodes["a"].wait()
+    step = job.status()["checkpoint_step"]
+    node, let_go = held_at_the_gate(job, lambda: job.node("slow"))
+    disk = FlakyDisk(job.folder)
+    disk.spoil("write", "hang", "/settings.json")
+    amend = job.spawn("amend", "--", *program("recipe", step + 5), env=disk.env)
+    disk.wait_until_met()
+    let_go()
+    for _ in range(3):
+        job.events.wait("step", after=job.events.mark())
+        job.command("checkpoint")
+    disk.mend()
+    assert amend.wait() == 0 and node.wait() == 1
+    assert go_on(job, 1) == solo(program("recipe", step + 5))[1]
+
+
 def test_a_command_that_was_killed_holds_up_no_other(job):
     job.create(1, behind_a_gate(job, "recipe", 10))
     command = behind_a_gate(job, "recipe", 20)

@@ -140,14 +140,16 @@ std::string changes(const Job& job, const wire::Settings& after) {
   return changed.empty() ? "nothing is new" : fmt::format("new: {}", fmt::join(changed, ", "));
 }
 
-/// The checkpoint that the job would go on from, if it has any.
-std::optional<wire::Manifest> choose_checkpoint(const Job& job) {
+/// The checkpoint that the job would go on from, if it has any. It stays for as long as `hold` is
+/// kept, even if a node that was on its way in resumes the job meanwhile.
+std::optional<wire::Manifest> choose_checkpoint(const Job& job, std::shared_ptr<void>& hold) {
   const store::Checkpoints checkpoints(job.disk);
   const auto [manifests, damage, failures] = checkpoints.list();
   if (!failures.empty()) throw Error("{}", failures.begin()->second);
   for (const std::string& line : damage) complain("warning: passed over a checkpoint: " + line);
   for (const wire::Manifest& manifest : manifests) {
     if (job.has_disowned(manifest)) continue;
+    hold = checkpoints.hold(manifest.name());
     if (checkpoints.is_whole(manifest.name())) return manifest;
     complain(fmt::format("warning: passed over the checkpoint {}, which is damaged or incomplete",
                          manifest.name()));
@@ -235,6 +237,7 @@ void settle_debts(const Job& job, const JobOptions& options) {
 struct Amendment {
   Job job;
   std::string changes;
+  std::shared_ptr<void> hold;  ///< On its checkpoint, until the old program has been fenced off.
 };
 
 /// The settings are the one write that amends the job. `term` is the last in which it ran.
@@ -243,7 +246,8 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
   Job amended = job;
   amended.settings = describe_amendment(job, options);
   keep_program(job.folder, amended.settings);
-  const auto checkpoint = choose_checkpoint(job);
+  std::shared_ptr<void> hold;
+  const auto checkpoint = choose_checkpoint(job, hold);
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
   refuse_to_go_back(job, amended.settings.amended_step(), options);
   amended.settings.mutable_computation()->set_final_globals(
@@ -262,7 +266,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
     throw Error("{0} has been resumed or cancelled meanwhile; see `bellows status {0}`", job.name);
   }
   lock.write_settings(amended);
-  return {amended, what};
+  return {amended, what, hold};
 } catch (const std::exception& error) {
   // A write that reports failure may have taken effect all the same.
   if (may_be_amended(job)) {
@@ -311,7 +315,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();
-  const auto [amended, what] = commit(job, options, term, lock);
+  const auto [amended, what, hold] = commit(job, options, term, lock);
   try {
     tell_of_amendment(amended, lock);
   } catch (const std::exception& error) {
