@@ -100,6 +100,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that was counted as lost took its copies along](a-leaver-that-was-counted-as-lost-took-its-copies-along.md)
 - [Twice, a leaver was kept for nothing](a-leaver-was-kept-for-nothing.md)
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
+- [A member of the ledger was announced before it had caught up](a-ledger-member-was-announced-too-early.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A job could not go on once the link to its deck had changed](a-link-to-a-deck-had-changed.md)
 - [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)

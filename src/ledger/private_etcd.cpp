@@ -81,10 +81,15 @@ std::string choose_url(const asio::ip::address& address, net::PortRange range,
   throw Error("cannot listen on {}: {}", address.to_string(), error.message());
 }
 
-bool is_running(const fs::path& job, const Member& member) {
+Access access_to(const fs::path& job, const std::string& endpoint) {
   Access access = private_access(job);
-  access.endpoints = [&] { return std::vector{member.client_url}; };
-  return Gateway(access).call("/v3/cluster/member/list", nlohmann::json::object()).has_value();
+  access.endpoints = [endpoint] { return std::vector{endpoint}; };
+  return access;
+}
+
+bool is_running(const fs::path& job, const Member& member) {
+  Gateway gateway(access_to(job, member.client_url));
+  return gateway.call("/v3/cluster/member/list", nlohmann::json::object()).has_value();
 }
 
 std::vector<std::string> etcd_command(const std::string& program, const Member& member,
@@ -206,9 +211,9 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
   throw Error("cannot use {}: {}", error.path1().string(), error.code().message());
 }
 
-void wait_until_healthy(const fs::path& job, Seconds timeout,
+void wait_until_healthy(const fs::path& job, const std::string& endpoint, Seconds timeout,
                         const std::function<bool()>& keep_waiting) {
-  Gateway gateway(private_access(job));
+  Gateway gateway(access_to(job, endpoint));
   const Seconds give_up = steady_seconds() + timeout;
   while (!gateway.call("/v3/kv/range", {{"key", to_base64("/bellows")}})) {
     if (!keep_waiting() || steady_seconds() >= give_up) {

@@ -45,10 +45,10 @@ void move_data(const MemberOptions& options, const std::filesystem::path& to);
 /// check_may_start() refuses.
 MemberLaunch prepare_member(const MemberOptions& options);
 
-/// Blocks until the job's private ledger answers a linearizable read. Throws Error after `timeout`,
-/// or as soon as `keep_waiting` says no.
+/// Blocks until that member of the job's private ledger answers a linearizable read, and so has
+/// caught up. Throws Error after `timeout`, or as soon as `keep_waiting` says no.
 void wait_until_healthy(
-    const std::filesystem::path& job, Seconds timeout,
+    const std::filesystem::path& job, const std::string& endpoint, Seconds timeout,
     const std::function<bool()>& keep_waiting = [] { return true; });
 
 }  // namespace bellows::ledger

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -72,6 +73,46 @@ def test_damaged_data_is_replaced(running, reference):
     (job.path / "ledger/first/data/member/snap/db").write_bytes(os.urandom(1 << 16))
     job.run(2)
     assert job.digest() == reference(command)
+
+
+@pytest.mark.long
+def test_so_is_data_with_which_etcd_waits_for_ever(job):
+    """As after a kill in the moment in which it was made."""
+    job.create(1, GAUNTLET.command(5))
+    ledger = job.ledger()
+    ledger.signal(signal.SIGTERM)
+    ledger.wait()
+    logs = list(job.path.glob("ledger/first/data/member/wal/*.wal"))
+    if not logs:
+        pytest.skip("this disk is too small to keep the ledger's data")
+    os.truncate(logs[0], 100)
+    assert job.run(1).wait() == 0
+
+
+def test_the_ledger_of_a_job_that_has_been_moved_exits(job):
+    ledger = job.start(["a"], GAUNTLET.command(pace=0.1), failure_timeout=2)
+    job.events.wait("step")
+    job.command("suspend")
+    job.nodes["a"].wait()
+    ledger.signal(signal.SIGTERM)
+    ledger.wait()
+    ledger = job.ledger()
+    job.path.rename(job.folder / "moved")
+    assert ledger.wait() == 1 and "moved" in ledger.stderr
+
+
+def test_a_member_is_not_announced_before_it_has_caught_up(job, tmp_path):
+    """Whoever then takes the next member down counts on this one."""
+    job.create(1, GAUNTLET.command())
+    job.ledger(name="a")
+    job.ledger(name="b")
+    slow = tmp_path / "bin/etcd"
+    slow.parent.mkdir()
+    late = f"sleep 3; touch {tmp_path}/started"
+    slow.write_text(f'#!/bin/sh\n{late}; exec {shutil.which("etcd")} "$@"\n')
+    slow.chmod(0o755)
+    job.ledger(name="c", env={"PATH": f"{slow.parent}:{os.environ['PATH']}"})
+    assert (tmp_path / "started").exists()
 
 
 def test_a_finished_job_leaves_none(new_job):

@@ -1,6 +1,9 @@
 // The commands that start one part of a job: add, node and ledger.
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
@@ -33,6 +36,38 @@ std::optional<wire::JobStatus> end_of(const Job& job) try {
 } catch (const Error&) {
   return std::nullopt;  // The job needs its ledger most when its disk fails.
 }
+
+/// Only a job that is stopped may be moved. One that runs needs its ledger when it is back.
+class MoveWatch {
+ public:
+  explicit MoveWatch(const Job& job) : job_(job) { note_state(); }
+
+  void check() {
+    if (is_there()) return note_state();
+    if (!is_stopped_ || steady_seconds() < seen_at_ + job_.settings.failure_timeout_s()) return;
+    throw Error("{} has been moved or deleted; if it was moved, start `bellows ledger` there",
+                job_.name);
+  }
+
+ private:
+  bool is_there() const { return access(job_.path.c_str(), F_OK) == 0 || errno != ENOENT; }
+
+  void note_state() {
+    seen_at_ = steady_seconds();
+    const bool is_stopped = has_final_status();
+    if (is_there()) is_stopped_ = is_stopped;  // A job that has just been moved shows no status.
+  }
+
+  bool has_final_status() const try {
+    return job_.final_status().has_value();
+  } catch (const Error&) {
+    return false;
+  }
+
+  const Job& job_;
+  bool is_stopped_ = false;
+  Seconds seen_at_ = 0;
+};
 
 void let_resume(const wire::JobStatus& stop, node::Options& node) {
   node.resumes_term = stop.term();
@@ -132,8 +167,10 @@ void serve_ledger(const Job& job, ledger::MemberOptions options) {
   bool has_served = !found || is_cancelled(*found);
   LocalLedger member(job, std::move(options), "");
   if (stop_signal() != 0) return;
+  MoveWatch watch(job);
   print_line(fmt::format("the ledger of {} is at {}", job.name, member.endpoint()));
   for (; stop_signal() == 0; sleep_for(kLedgerPollGap)) {
+    watch.check();
     if (const auto news = member.revive()) print_line("warning: " + *news);
     const bool over = end_of(job).has_value();
     if (over && has_served) return print_line("the job is over, and needs no ledger any more");

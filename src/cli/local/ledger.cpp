@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/check.hpp"
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 
 // Long enough for the other members of a ledger of three to be started by hand.
 constexpr Seconds kStartPatience = 120;
+// A sole member waits for nobody. If it takes this long, its data will never let it start.
+constexpr Seconds kLonePatience = 30;
 constexpr Seconds kRestartGap = 2;
 
 // etcd reserves 128 MB at once, and on a small disk the checkpoints have the better claim.
@@ -89,15 +92,29 @@ bool LocalLedger::is_running() {
   return process_->running();
 }
 
-/// Returns false if etcd has exited.
+/// Returns false if etcd has exited, or has been ended for another try. One that was killed while
+/// it made its data finds no members there, not even itself, and waits for ever.
 bool LocalLedger::start_and_wait() {
+  const bool is_alone = std::ranges::all_of(
+      ledger::read_members(options_.job), [&](auto& other) { return other.name == options_.name; });
+  std::error_code ignored;
+  const bool doubts_data = is_alone && fs::exists(ledger::data_folder(options_), ignored);
   start();
   try {
-    ledger::wait_until_healthy(options_.job, kStartPatience,
+    ledger::wait_until_healthy(options_.job, endpoint_,
+                               doubts_data ? kLonePatience : kStartPatience,
                                [this] { return is_running() && stop_signal() == 0; });
-  } catch (const Error&) {
+  } catch (const Error& error) {
     if (!process_->running()) return false;
-    if (stop_signal() == 0) throw;
+    if (stop_signal() != 0) return true;
+    if (!is_alone) {
+      throw Error("{}; start its other members too, or if they are gone delete {}/ledger",
+                  error.what(), job_.name);
+    }
+    if (!doubts_data) throw;
+    process_->kill();
+    fs::remove_all(ledger::data_folder(options_), ignored);
+    return false;
   }
   return true;
 }

@@ -48,7 +48,7 @@ class EtcdTest : public ::testing::Test {
   std::unique_ptr<RunningMember> start(const std::string& name,
                                        const std::string& listen = "127.0.0.1") {
     auto member = std::make_unique<RunningMember>(MemberOptions{job_.path(), name, listen});
-    wait_until_healthy(job_.path(), 60);
+    wait_until_healthy(job_.path(), member->endpoint(), 60);
     return member;
   }
 
