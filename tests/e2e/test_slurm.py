@@ -476,6 +476,8 @@ def test_what_slurm_refuses_leaves_nothing_behind(job, slurm, option):
 def test_what_would_end_the_job_later_is_refused_at_once(job, slurm):
     command = ("--", *GAUNTLET.command())
     assert "--signal" in job.refused("submit", "--signal=USR1@600", *command, nodes=1)
+    for option in ("--wait", "-W", "--test-only"):
+        assert "would" in job.refused("submit", option, "--", *GAUNTLET.command(5), nodes=1)
     job.path = job.folder / "noise-5%and-up"
     assert "no %" in job.refused("submit", *command, nodes=1)
     assert not job.path.exists() and not slurm.queue()
@@ -644,6 +646,22 @@ def test_output_from_between_two_leaders_is_told(job, slurm):
     os.kill(script, signal.SIGKILL)
     lines = [event["text"] for event in job.events.all("output")]
     wait_until(lambda: set(lines) <= set(story_of(job).splitlines()), "every line")
+
+
+def test_and_so_is_output_that_the_last_leader_did_not_live_to_tell(job, slurm):
+    submit(job, nodes=1, extras=0)
+    (node,) = job.wait_steady(1)["nodes"]
+    script = slurm.batch_script_of(leader_of(job, slurm))
+    os.kill(script, signal.SIGSTOP)
+    job.events.wait("output", after=job.events.mark())
+    lines = [event["text"] for event in job.events.all("output")]
+    for pid in (node["pid"], script):
+        os.kill(pid, signal.SIGKILL)
+    wait_for_empty_queue(slurm)
+    mark = job.events.mark()
+    job.command("submit", nodes=1)
+    job.events.wait("rollback", after=mark)
+    assert set(lines) <= set(story_of(job).splitlines())
 
 
 def test_an_allocation_that_ends_as_it_is_cancelled_is_no_trouble(job, slurm, before):

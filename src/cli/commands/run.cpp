@@ -194,6 +194,7 @@ std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const Jo
 void commit_resume(const Job& job, const JobLock& lock) {
   lock.write_settings(job);
   store::clear_final_status(*job.disk);
+  or_warn([&] { slurm::forget_bookmark(job); });  // From here on, this command tells the story.
   print_line(fmt::format("resuming {} on {}", job.name, counted(job.settings.nodes(), "node")));
   if (const auto note = spares_note(job, job.settings.nodes())) print_line(*note);
 }

@@ -83,7 +83,6 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   slurm::close_gate(job);
   slurm::mark_wanted(job);
   slurm::forget_sick_machines(job);
-  slurm::forget_bookmark(job);
   slurm::Lease::offer(job);
   const std::string id = slurm::request_core(job, submission, submission.core, {});
   print_line(fmt::format("submitted as Slurm job {}: a core of {}, and {}", id,

@@ -40,13 +40,14 @@ Leader::Leader(const Job& job)
 
 /// What happened while nobody led is only told. The queue and the marks show what came of it.
 void Leader::catch_up_on_story() {
-  if (const auto bookmark = read_bookmark(job_)) {
+  history_.skip_to_end();
+  // A restored history may end before the bookmark, and nothing would be heard until it passed it.
+  if (const auto bookmark = read_bookmark(job_);
+      bookmark && bookmark->segment <= history_.bookmark().segment) {
     history_.go_to(*bookmark);
     history_.read_new_events([](const wire::Event& event) {
       if (const auto text = event_line(event)) print_line(*text);
     });
-  } else {
-    history_.skip_to_end();
   }
   write_bookmark(job_, history_.bookmark());
 }

@@ -66,7 +66,7 @@ Words without_inherited_settings() {
     const bool finds_cluster = name.starts_with("SLURM_CONF") || name == "SLURM_JWT";
     if ((inside_job && name.starts_with("SLURM") && !finds_cluster) ||
         name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SINFO_") ||
-        name == "SBATCH_SIGNAL") {
+        name == "SBATCH_SIGNAL" || name == "SBATCH_WAIT") {
       env.push_back("--unset=" + name);
     }
   }
@@ -382,11 +382,19 @@ void check_submission(const Job& job, const Submission& submission) {
     throw Error("Slurm cannot write its output in {}; choose a path with no % or backslash",
                 job.path.string());
   }
-  const auto is_signal = [](const std::string& option) {
-    return is_spelling_of("--signal", option.substr(0, option.find('=')));
+  const auto has = [&](const Words& options, const char* full) {
+    return std::ranges::any_of(options, [&](const std::string& option) {
+      return is_spelling_of(full, option.substr(0, option.find('=')));
+    });
   };
-  if (std::ranges::any_of(submission.core_options, is_signal))
+  if (has(submission.core_options, "--signal"))
     throw Error("--signal would kill the core's nodes; leave it out, and see --margin");
+  for (const Words& options : {submission.core_options, submission.extra_options}) {
+    if (has(options, "--wait") || std::ranges::count(options, "-W") > 0)
+      throw Error("--wait would keep the job from starting; wait with `bellows events --follow`");
+    if (has(options, "--test-only"))
+      throw Error("--test-only would submit nothing; leave it out, as Slurm is asked first anyway");
+  }
   ask(with(core_command(job, submission, submission.core), "--test-only"));
   if (submission.extras > 0) {
     ask(with(extras_command(job, submission, submission.extras), "--test-only"));
