@@ -119,6 +119,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
 - [A passing error of the disk loaded a tile of zeros](a-passing-error-of-the-disk-gave-zeros.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
+- [A mount that could only be read was taken for a copy](a-read-only-mount-was-taken-for-a-copy.md)
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A reserve outlived `cancel`](a-reserve-outlived-cancel.md)
@@ -212,6 +213,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Half of a job was counted as lost just as its links healed](half-a-job-was-lost-as-it-healed.md)
 - [After a power cut, the history had the coordinator as lost](history-loses-a-living-node.md)
 - [The history trusted a second fsync, and output was lost](history-trusted-a-second-fsync.md)
+- [Checkpoints that hung kept new nodes out of a running job](hung-checkpoints-kept-nodes-out.md)
 - [One hung thread ended all saves, and nobody was named](hung-copy-thread.md)
 - [A disk that hung took the nodes down one by one, through their own log](hung-disk-stopped-nodes-through-their-log.md)
 - [A newcomer whose kernel hung held the whole job still](hung-newcomer-stalled-a-drain.md)

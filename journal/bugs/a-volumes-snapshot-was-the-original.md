@@ -10,9 +10,13 @@ Where the original is out of sight, the snapshot looks like the original under a
 to be alive in that very folder's `runners`: it holds a lock, or changes its file's time, and neither needs room on the disk. `cancel` always asks for that proof, and without it writes only in the folder that it was given.
 The cost is a wait of up to a beat where locks do not show. If no node could even make its empty file, the job can be steered only by its usual path, and `cancel` needs room in JOB to reach it.
 
-**Still open.** Where the snapshot is mounted at the original's very path, `suspend`, `release` and `checkpoint` still act on the original. That loses no work. To ask for the proof there too would put it before every release.
-And where the original is out of sight, `status` shows the original, and a snapshot that is started keeps the original's keys, so its nodes may find the original's.
+At the usual path that wait would come before every release, so there the proof runs the other way. A command that starts or steers the job refuses if its nodes answer, and yet none can be at work in this folder:
+locks would show here, none is held, and the files in `runners` stand still for a failure timeout. A healthy job passes at once, by its first lock.
+Nothing is refused if the folder has no room for a node's file. The cost: if you delete `runners` under a running job, it may be taken for a snapshot.
+
+**Still open.** Where the original is out of sight, `status` shows the original: the proof takes longer than its 5 s. Where locks do not hold between machines, a snapshot in the original's place can still steer it, and a node on any snapshot can join it.
+A snapshot that is started while the original is stopped keeps the original's keys, and on a site's etcd its record too. Nothing on the disk tells it from a job that was moved.
 Use `cp -a` to take a job out of a snapshot before you give it commands.
 
-**Test.** `test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not`, `test_cancelling_a_snapshot_of_the_volume_spares_the_original` and `test_a_snapshot_of_the_volume_cannot_suspend_the_original`,
-in `tests/e2e/test_job_folder.py`. The first's case that unmounts the original, and the last's case `in its place`, are expected to fail.
+**Test.** `test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not`, `test_cancelling_a_snapshot_of_the_volume_spares_the_original` and the three after it,
+in `tests/e2e/test_job_folder.py`. The first's case that unmounts the original is expected to fail.

@@ -245,6 +245,37 @@ std::vector<Lookout::Other> Lookout::wait_until_deserted() {
   }
 }
 
+std::optional<std::size_t> Lookout::count_unlocked() const {
+  const std::vector<Sign> signs = read_signs(folder_);
+  const bool may_be_held = std::ranges::any_of(signs, [&](const Sign& sign) {
+    return sign.is_locked || !do_locks_reach_ || sign.name.starts_with(kNowhere);
+  });
+  return may_be_held ? std::nullopt : std::optional(signs.size());
+}
+
+bool Lookout::stands_still() const {
+  const auto beats = [this] {
+    std::map<std::string, std::string> all;
+    for (const Sign& sign : read_signs(folder_)) all[sign.name] = sign.beat;
+    return all;
+  };
+  const auto first = beats();
+  for (Seconds watched = 0; watched < patience_; watched += kLookGap) {
+    sleep_for(kLookGap);
+    if (beats() != first) return false;
+  }
+  return true;
+}
+
+bool Lookout::has_room() const {
+  std::string trial = folder_ / ".trial-XXXXXX";
+  const int file = mkostemp(trial.data(), O_CLOEXEC);
+  if (file < 0) return errno == EROFS;
+  close(file);
+  unlink(trial.c_str());
+  return true;
+}
+
 std::vector<Lookout::Other> Lookout::guess() const {
   std::vector<Other> others;
   for (const Sign& sign : read_signs(folder_)) {

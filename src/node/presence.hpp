@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -67,6 +68,15 @@ class Lookout {
 
   /// At once, and with no change: those that seem alive by this machine's clock.
   std::vector<Other> guess() const;
+
+  /// At once: how many files there are, if each one's lock would show here, and none is held.
+  std::optional<std::size_t> count_unlocked() const;
+
+  /// Whether nothing changes for as long as a silence takes to mean death. It removes no file.
+  bool stands_still() const;
+
+  /// Whether a node could have made its file here. So it could in the original of a read-only copy.
+  bool has_room() const;
 
  private:
   struct Watch {

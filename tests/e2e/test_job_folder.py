@@ -215,6 +215,23 @@ def test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not(job, then)
         pytest.fail("it would steer the original")
 
 
+def test_nor_is_a_mount_that_can_only_be_read(running):
+    """It has a device of its own, as a second mount of a file server has."""
+    job = running(1)
+    script = """cd "$1"; mkdir empty seen
+    mount -t overlay -o lowerdir=job:empty none seen || exit 77
+    key=credentials/key.pem; [ "$(stat -c %i job/$key)" = "$(stat -c %i seen/$key)" ] || exit 77
+    exec "$2" status seen --json"""
+    command = "unshare", "-m", "sh", "-c", script, "sh", job.folder, *program("bellows")
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode == 77 or result.stderr.startswith("unshare"):
+        pytest.skip("needs root, and an overlay that keeps the numbers of files")
+    assert json.loads(result.stdout)["state"] == "running", result.stdout
+
+
+TAKE_SNAPSHOT = "fsfreeze -f a; cp a.img b.img; fsfreeze -u a; mount -o loop b.img b"
+
+
 @pytest.fixture
 def snapshot(tmp_path):
     """A running job, and the same in a snapshot of its volume, which keeps every inode's number."""
@@ -225,8 +242,7 @@ def snapshot(tmp_path):
         with Job(tmp_path / "1", tmp_path / "a/job") as job:
             job.run(1, GAUNTLET.command(pace=0.1), failure_timeout=2)
             job.events.wait("step")
-            script = "fsfreeze -f a; cp a.img b.img; fsfreeze -u a; mount -o loop b.img b"
-            subprocess.run(script, shell=True, cwd=tmp_path, check=True)
+            subprocess.run(TAKE_SNAPSHOT, shell=True, cwd=tmp_path, check=True)
             yield job, tmp_path / "b/job"
     finally:
         subprocess.run(["umount", "--lazy", "a", "b"], cwd=tmp_path)
@@ -252,18 +268,39 @@ def test_cancelling_a_snapshot_of_the_volume_spares_the_original(snapshot, where
     assert job.status()["state"] == "running"
 
 
-IN_ITS_PLACE = pytest.param(
-    "in its place", marks=still_open("a-volumes-snapshot-was-the-original.md")
-)
-
-
-@pytest.mark.parametrize("where", ["beside", "alone", IN_ITS_PLACE])
+@pytest.mark.parametrize("where", ["beside", "alone", "in its place"])
 def test_a_snapshot_of_the_volume_cannot_suspend_the_original(snapshot, where):
     job, copy = snapshot
     complaint = command_on_snapshot("suspend", job, copy, where).stderr
-    if job.status()["state"] != "running":
-        pytest.fail("the original was suspended")
+    assert job.status()["state"] == "running"
     assert b"is a copy" in complaint
+
+
+@pytest.mark.parametrize("where", ["alone", "in its place"])
+@pytest.mark.parametrize("taken", ["running", "suspended"])
+def test_nor_can_a_node_that_is_started_on_it_join_the_original(snapshot, where, taken):
+    job, copy = snapshot
+    if taken == "suspended":
+        job.command("suspend")
+        job.runner.wait()
+        script = f"umount b; {TAKE_SNAPSHOT}"
+        subprocess.run(script, shell=True, cwd=copy.parent.parent, check=True)
+        job.ledger()
+        job.run(1)
+        job.wait_steady(1)
+    assert b"is a copy" in command_on_snapshot("node", job, copy, where).stderr
+    assert len(job.status()["nodes"]) == 1
+
+
+def test_a_job_whose_nodes_have_no_room_for_their_files_is_no_snapshot(running):
+    job = running(1, failure_timeout=2)
+    script = """mount -t tmpfs -o nr_inodes=2 none "$1/runners" || exit 77
+    touch "$1/runners/elsewhere-0-1-dark"; exec "$2" checkpoint "$1" """
+    command = "unshare", "-m", "sh", "-c", script, "sh", job.path, *program("bellows")
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode == 77 or result.stderr.startswith("unshare"):
+        pytest.skip("needs root")
+    assert result.returncode == 0, result.stderr
 
 
 def test_a_job_whose_working_folder_is_gone_says_so(job, tmp_path, monkeypatch):
@@ -336,6 +373,16 @@ def test_a_running_job_that_looks_like_a_copy_is_left_alone(running):
     path.write_text(settings)
     assert (job.path / "credentials/key.pem").read_text() == key
     job.command("checkpoint")
+
+
+def test_a_node_joins_though_the_checkpoints_hang(running):
+    job = running(1, checkpoint_every=0)
+    job.command("checkpoint")
+    (manifest,) = job.path.glob("checkpoints/*/manifest")
+    manifest.unlink()
+    os.mkfifo(manifest)  # Whoever opens it waits for ever.
+    job.node("b")
+    job.events.wait("joined", node="b")
 
 
 def test_a_copy_whose_history_is_behind_its_checkpoint_is_refused(running, new_job):

@@ -50,10 +50,35 @@ void CoordinatorClient::refuse_if_copy() {
     throw Error("{} is a copy of {}, and is not running; {} makes it a job of its own", job_.name,
                 home, job_.resume_command());
   }
+  refuse_if_snapshot();
   // Where the original is out of sight, a snapshot of its volume looks like another mount of it.
   if (job_.path == home || !glance() || has_live_runner(job_) || job_.final_status()) return;
   throw Error("{} is a copy of {}, and is not running: the nodes that answer are the original's",
               job_.name, home);
+}
+
+/// Nodes that have no room for a file leave no sign either, so it takes one that they have left
+/// behind, or a term of which this folder knows nothing. A disk that fails shows nothing.
+bool CoordinatorClient::do_nodes_work_elsewhere(const node::Lookout& lookout) try {
+  const std::optional<std::size_t> files = lookout.count_unlocked();
+  const std::uint64_t term = job_.last_term();
+  if (!files || term == 0) return false;
+  if (*files > 0 && glance()) return true;
+  const auto record = read_record();
+  return record && (*files > 0 || record->term() > term) && any_member_answers(*record);
+} catch (const Error&) {
+  return false;
+}
+
+void CoordinatorClient::refuse_if_snapshot() {
+  const node::Lookout lookout(job_.folder.way() / node::kRunnersFolder, job_.settings);
+  if (!do_nodes_work_elsewhere(lookout) || !lookout.has_room() || !lookout.stands_still() ||
+      !do_nodes_work_elsewhere(lookout))
+    return;
+  throw Error(
+      "{0} is a copy, as in a snapshot of its volume: the nodes that answer are the original's, "
+      "since none is alive in {0}/{1}; take the job out with `cp -a`",
+      job_.name, node::kRunnersFolder);
 }
 
 std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {

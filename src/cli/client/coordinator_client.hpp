@@ -7,6 +7,7 @@
 #include "cli/client/job.hpp"
 #include "ledger/etcd.hpp"
 #include "net/client.hpp"
+#include "node/presence.hpp"
 #include "wire/client.pb.h"
 #include "wire/record.pb.h"
 
@@ -49,8 +50,13 @@ class CoordinatorClient {
   /// nothing is left that could become one.
   void give_up_if_hopeless(Seconds heard_at);
 
+  /// Throws Error if the job's nodes answer, and it is certain that none of them works in this
+  /// folder. It takes a failure timeout to be certain, and otherwise hardly any time.
+  void refuse_if_snapshot();
+
  private:
   void refuse_if_copy();
+  bool do_nodes_work_elsewhere(const node::Lookout& lookout);
   void tell_if_starting();
   bool address(wire::Request& request);
   void follow_history();

@@ -95,17 +95,23 @@ void refuse_shared_parts(const Job& copy) {
   }
 }
 
-/// A snapshot of a volume keeps every inode, just as a second mount does. But what is made in it
-/// does not show in the other.
-bool are_one_folder(const fs::path& one, const fs::path& other) {
-  if (status_of(one).st_dev == status_of(other).st_dev) return true;
+/// Nothing if `one` cannot be written.
+std::optional<bool> does_mark_show(const fs::path& one, const fs::path& other) {
   const std::string mark = ".mark-" + unique_name();
   std::error_code error;
-  if (!fs::create_directory(one / mark, error)) return false;
+  if (!fs::create_directory(one / mark, error)) return std::nullopt;
   const fs::directory_iterator makes_nfs_look_afresh(other, error);
   const bool shows = fs::exists(other / mark, error);
   fs::remove(one / mark, error);
   return shows;
+}
+
+/// A snapshot of a volume keeps every inode, just as a second mount does. But what is made in the
+/// one does not show in the other.
+bool are_one_folder(const fs::path& one, const fs::path& other) {
+  if (status_of(one).st_dev == status_of(other).st_dev) return true;
+  const std::optional<bool> shows = does_mark_show(one, other);
+  return shows ? *shows : does_mark_show(other, one).value_or(false);
 }
 
 }  // namespace

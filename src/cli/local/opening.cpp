@@ -22,21 +22,21 @@ std::optional<std::string> find_mixture(const Job& job) try {
   return std::nullopt;
 }
 
-/// A job that runs, or is being amended, may only look so from here.
+bool is_known_to_run(const Job& job) {
+  const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
+  return std::ranges::any_of(lookout.guess(), &node::Lookout::Other::is_alive) ||
+         CoordinatorClient(job).glance();
+}
+
+/// A job that runs, or is being amended, may only look so from here. Nor may checkpoints that hang
+/// keep a node from joining it.
 void refuse_mixture(const std::string& folder) {
   const Job seen = Job::open_to_run(folder);
-  if (!find_mixture(seen)) return;
+  if ((!seen.is_copy && is_known_to_run(seen)) || !find_mixture(seen)) return;
   const JobLock lock(seen);
   const Job job = Job::open_to_run(folder);
   if (find_runner(job)) return;
   if (const auto what = find_mixture(job)) throw Error("{}", *what);
-}
-
-bool is_known_to_run(const Job& job) {
-  const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  CoordinatorClient coordinator(job);
-  return std::ranges::any_of(lookout.guess(), &node::Lookout::Other::is_alive) ||
-         look_at(job, coordinator).nodes_answer;
 }
 
 }  // namespace
@@ -58,7 +58,9 @@ Job open_to_start(const std::string& folder) {
   wait_for_writer(Job::open_to_run(folder));
   Job::open_to_run(folder).check_format();
   refuse_mixture(folder);
-  return open_as_own(folder);
+  Job job = open_as_own(folder);
+  CoordinatorClient(job).refuse_if_snapshot();
+  return job;
 }
 
 Job open_to_join(const std::string& folder) {
@@ -69,6 +71,7 @@ Job open_to_join(const std::string& folder) {
   const auto last = job.final_status();
   if (!may_be_restored(job) || (last && is_over(*last))) return job;
   CoordinatorClient coordinator(job);
+  if (look_at(job, coordinator).nodes_answer) return job;
   refuse_if_running(job, coordinator, "the job has just been resumed; start the node again");
   settle_restore(job);
   lock.write_settings(job);
