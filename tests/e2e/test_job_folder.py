@@ -162,6 +162,15 @@ def test_a_copy_must_not_share_its_checkpoints(job, new_job):
     assert "cp -aL" in copy_of(job, new_job).refused("run", nodes=1)
 
 
+@pytest.mark.parametrize("part", ["snapshots/surface", "checkpoints/000000000005-000001-000001"])
+def test_nor_a_series_of_snapshots_or_a_single_checkpoint(job, new_job, part):
+    job.create(1, HEAT.command(5))
+    (job.folder / "elsewhere").mkdir()
+    (job.path / part).parent.mkdir(exist_ok=True)
+    (job.path / part).symlink_to(job.folder / "elsewhere")
+    assert f"shares '{part}'" in copy_of(job, new_job).refused("run", nodes=1)
+
+
 def test_nor_may_the_copy_of_a_job_that_has_been_renamed(job, new_job):
     job.create(1, HEAT.command(5))
     (job.folder / "elsewhere").mkdir()

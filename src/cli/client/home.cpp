@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <random>
+#include <vector>
 
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
@@ -68,6 +69,22 @@ bool may_ledger_know_more(const Job& job) {
               .empty();
 }
 
+/// Within JOB: those at its top, and those that stand for a checkpoint or a series of snapshots.
+std::vector<fs::path> links_in(const fs::path& folder) {
+  std::vector<fs::path> links;
+  for (const fs::directory_entry& part : fs::directory_iterator(folder)) {
+    if (part.is_symlink()) links.push_back(part.path().filename());
+  }
+  for (const fs::path inner : {"checkpoints", "snapshots"}) {
+    std::error_code absent;
+    for (const fs::directory_entry& part : fs::directory_iterator(folder / inner, absent)) {
+      if (part.is_symlink() && part.is_directory(absent))
+        links.push_back(inner / part.path().filename());
+    }
+  }
+  return links;
+}
+
 /// Two jobs would delete each other's checkpoints. Nothing tells whether a link that leads out of
 /// the copy is also another's: the original may have moved, or this may be a copy of a copy.
 void refuse_shared_parts(const Job& copy) {
@@ -76,16 +93,15 @@ void refuse_shared_parts(const Job& copy) {
       copy.path != home.path() && status_of(home.path()).st_ino == home.inode();
   const bool is_marked = copy.disk->size(kOwnLinksMark).has_value();
   if (!is_original_there && is_marked) return;
-  for (const fs::directory_entry& part : fs::directory_iterator(copy.path)) {
+  for (const fs::path& name : links_in(copy.path)) {
     std::error_code absent;
-    const fs::path name = part.path().filename();
-    if (!part.is_symlink()) continue;
+    const fs::path part = copy.path / name;
     if (copy.path != home.path() && fs::equivalent(part, home.path() / name, absent)) {
       throw Error("{} shares '{}' with {}, through a link; copy the job with `cp -aL`", copy.name,
                   name.string(), home.path());
     }
     const bool leads_out =
-        part.is_directory(absent) &&
+        fs::is_directory(part, absent) &&
         !fs::canonical(part, absent).native().starts_with(copy.path.native() + "/");
     if (is_marked || !leads_out) continue;
     throw Error(
