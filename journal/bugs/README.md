@@ -85,6 +85,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node with no room for one more tile was never audited, in a job without saves](a-full-node-without-saves-was-not-audited.md)
 - [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
 - [A node was evicted with the last copy, on the word of a holder that had fallen silent since](a-holder-was-counted-on-after-it-fell-silent.md)
+- [A core of one node hung, and the job was suspended for good](a-hung-core-of-one-suspended-the-job.md)
 - [A kernel that hung during a recovery made a leaver late](a-hung-kernel-held-up-the-last-resort.md)
 - [A kernel that hung on one node was waited for without end](a-hung-kernel-was-waited-for-without-end.md)
 - [A job was set back just as its disk got room](a-job-stops-just-as-its-disk-gets-room.md)

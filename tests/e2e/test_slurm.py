@@ -238,6 +238,22 @@ def test_the_ledgers_machine_is_one_node_like_any_other(job, slurm, reference, n
     assert_resumes_exactly(job, slurm, reference)
 
 
+@pytest.mark.long
+def test_a_core_of_one_node_that_hangs_is_replaced(job, slurm):
+    submit(job, nodes=1, extras=1)
+    nodes = job.wait_steady(2)["nodes"]
+    job.events.wait("saved", after=job.events.mark())
+    (core,) = core_of(slurm)
+    (node,) = (node for node in nodes if node["host"] == slurm.show(core)["NodeList"])
+    os.kill(node["pid"], signal.SIGSTOP)
+    job.events.wait("lost", node=node["name"])
+    mark = job.events.mark()
+    wait_until(lambda: core not in core_of(slurm), "the machine to be given back", timeout=240)
+    assert core_of(slurm), "no other was asked for"
+    job.events.wait("joined", after=mark, node=lambda name: name != node["name"])
+    assert not job.events.all("suspended")
+
+
 def test_a_leader_that_was_only_paused_steps_back(job, slurm, reference):
     submit(job, "--failure-timeout=4", nodes=3, extras=0)
     job.wait_steady(3)

@@ -186,6 +186,7 @@ void Leader::drop_idle_machines(const std::vector<Request>& requests) {
   const std::set<std::string> seen_idle = std::exchange(seen_idle_, {});
   if (!status) return;
   const Seconds now = steady_seconds();
+  std::vector<Request> dropped;
   for (const Request& request : attendance_.idle(requests, *status, now - waiting_since_, now)) {
     look_within(kSettling);
     seen_idle_.insert(request.id);
@@ -193,8 +194,17 @@ void Leader::drop_idle_machines(const std::vector<Request>& requests) {
     print_line(
         fmt::format("warning: the node on {} is not in the job, and is replaced", request.machine));
     or_warn([&] { mark_sick(job_, request.machine); });
-    cancel_all({request});
+    dropped.push_back(request);
   }
+  // The replacement comes first, or the last of the core would take this for a user's `scancel`.
+  std::vector<Request> rest = requests;
+  std::erase_if(rest, [&](const Request& request) {
+    return std::ranges::count(dropped, request.id, &Request::id) > 0;
+  });
+  if (std::ranges::any_of(dropped, &Request::is_core) &&
+      std::ranges::none_of(rest, &Request::is_core))
+    top_up_core(job_, submission_, rest);
+  if (!dropped.empty()) cancel_all(dropped);
 }
 
 void Leader::renew() {
