@@ -122,6 +122,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
 - [A mount that could only be read was taken for a copy](a-read-only-mount-was-taken-for-a-copy.md)
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
+- [A copy that had been refused could not be mended as the message advised](a-refused-copy-could-not-be-mended.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A reserve outlived `cancel`](a-reserve-outlived-cancel.md)
 - [A backup that was restored in place believed the later ledger](a-restored-backup-believed-the-later-ledger.md)

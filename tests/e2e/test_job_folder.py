@@ -402,6 +402,7 @@ def test_a_copy_whose_history_is_behind_its_checkpoint_is_refused(running, new_j
     job.runner.kill()
     shutil.copytree(job.path / "checkpoints", copy.path / "checkpoints", dirs_exist_ok=True)
     assert "output would be missing" in copy.refused("run", nodes=1)
+    assert "output would be missing" in copy.refused("ledger")
     shutil.copytree(job.path / "events", copy.path / "events", dirs_exist_ok=True)
     copy.run(1)
     assert copy.events.wait("rollback")["step"] == step
@@ -468,6 +469,14 @@ def test_a_resume_is_refused_until_missing_snapshots_are_back_or_given_up(filmed
     assert f"1 snapshot that the job reported, up to snapshots/{first.name}" in job.refused(
         "run", nodes=1
     )
+
+
+def test_a_copy_that_is_refused_is_left_so_that_it_can_be_copied_again(filmed, new_job):
+    copy = copy_of(filmed, new_job)
+    shutil.rmtree(copy.path / "snapshots")
+    assert "5 snapshots" in copy.refused("run", nodes=1)
+    assert '"copied"' not in copy.command("events")
+    assert "5 snapshots" in copy.refused("ledger")
 
 
 def test_so_is_one_whose_history_has_been_cut(filmed):

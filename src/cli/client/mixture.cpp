@@ -135,19 +135,23 @@ std::optional<std::string> find_gap_in_history(const Job& job) {
   return std::nullopt;
 }
 
-void refuse_missing_results(const Job& job) {
-  if (job.disk->size(kDoWithoutMark)) {
-    // On a disk that fails at this, the word stands for the next time too.
-    or_warn([&] {
-      give_up(job, find_losses(job));
-      job.disk->remove(kDoWithoutMark);
-    });
-  } else if (const auto what = find_missing_results(job)) {
+void check_for_missing_results(const Job& job) {
+  if (job.disk->size(kDoWithoutMark)) return;
+  if (const auto what = find_missing_results(job)) {
     throw Error(
         "{0}; the job will not make them again, so put them back in {1}, or if you moved them "
         "yourself or can do without, say so with `touch {1}/{2}`",
         *what, job.name, kDoWithoutMark);
   }
+}
+
+void refuse_missing_results(const Job& job) {
+  if (!job.disk->size(kDoWithoutMark)) return check_for_missing_results(job);
+  // On a disk that fails at this, the word stands for the next time too.
+  or_warn([&] {
+    give_up(job, find_losses(job));
+    job.disk->remove(kDoWithoutMark);
+  });
 }
 
 }  // namespace bellows::cli

@@ -22,6 +22,9 @@ std::optional<std::string> find_gap_in_history(const Job& job);
 /// the history. For a job that is not running, under its lock. It reads the whole history.
 void refuse_missing_results(const Job& job);
 
+/// The same, but it changes nothing, and so needs no lock.
+void check_for_missing_results(const Job& job);
+
 bool history_has_amendment(const Job& job, std::uint32_t number);
 
 }  // namespace bellows::cli

@@ -39,6 +39,13 @@ void refuse_mixture(const std::string& folder) {
   if (const auto what = find_mixture(job)) throw Error("{}", *what);
 }
 
+/// To make a copy a job of its own seals its history, and nothing that is copied later counts.
+void refuse_incomplete_copy(const Job& job) {
+  if (!job.is_copy) return;
+  if (const auto last = job.final_status(); !last || !is_over(*last))
+    check_for_missing_results(job);
+}
+
 }  // namespace
 
 Job reopen(const Job& job, const JobLock& lock) {
@@ -58,9 +65,14 @@ Job open_to_start(const std::string& folder) {
   wait_for_writer(Job::open_to_run(folder));
   Job::open_to_run(folder).check_format();
   refuse_mixture(folder);
+  refuse_incomplete_copy(Job::open_to_run(folder));
   Job job = open_as_own(folder);
   CoordinatorClient(job).refuse_if_snapshot();
   return job;
+}
+
+Job open_to_serve(const std::string& folder) {
+  return Job::open_to_run(folder).is_copy ? open_to_start(folder) : open_as_own(folder);
 }
 
 Job open_to_join(const std::string& folder) {

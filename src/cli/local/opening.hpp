@@ -23,6 +23,9 @@ Job open_to_start(const std::string& folder);
 /// moved away must not keep that out, so missing results are refused only after a restore.
 Job open_to_join(const std::string& folder);
 
+/// For a ledger, which waits for nothing and refuses nothing, unless the job is a copy.
+Job open_to_serve(const std::string& folder);
+
 /// The rest of an amendment whose settings have been committed. It can be done again.
 void tell_of_amendment(const Job& job, const JobLock& lock);
 

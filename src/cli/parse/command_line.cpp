@@ -93,7 +93,7 @@ Examples:
       ->option_text("HOST");
   ledger.add_option("--name", args.member.name, "Which member this is (default: first)")
       ->option_text("NAME");
-  ledger.callback([&args] { serve_ledger(open_as_own(args.folder), args.member); });
+  ledger.callback([&args] { serve_ledger(open_to_serve(args.folder), args.member); });
 
   CLI::App& node = add_command(
       app, args, "node", "Be one node, in the foreground",
