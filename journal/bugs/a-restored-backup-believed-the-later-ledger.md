@@ -7,7 +7,8 @@ If it had been amended since the backup, no node could start.
 
 **Fix.** `run`, `submit` and `amend` ask whether the files have been put back, which shows in the times of the job's key and of its history. If so, and the ledger knows more than the history, the job gets a new id, and so an empty ledger.
 `bellows node` and `add` do the same if the key has been written anew. All first make sure that no node is alive.
+Another tester did the same with a private ledger, whose data the backup had met after the history. So any ledger that does not answer is now taken to know more.
 
 **Cost.** `chmod -R` looks like a restore. After that, a job that was stopped while its disk was full loses the events that only the ledger had. Its output is not among the losses: what lies beyond the checkpoint is computed again.
 
-**Test.** `test_a_backup_that_is_restored_in_place_ignores_the_later_record`, in `tests/e2e/test_ledger_data.py`.
+**Test.** `test_a_backup_that_is_restored_in_place_ignores_the_later_record` and the test after it, in `tests/e2e/test_ledger_data.py`.

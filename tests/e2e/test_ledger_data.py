@@ -225,6 +225,23 @@ def test_a_backup_that_is_restored_in_place_ignores_the_later_record(
     assert process.running, process.stderr
 
 
+def test_so_does_one_that_met_its_private_ledger_last(running, tmp_path):
+    job = running(1)
+    job.command("checkpoint")
+    backup = tmp_path / "backup"
+    subprocess.run(["cp", "-a", job.path, backup])  # Files come and go while the job runs.
+    job.command("suspend")
+    job.runner.wait()
+    job.events.close()
+    shutil.rmtree(backup / "ledger", ignore_errors=True)
+    subprocess.run(["rm", "-rf", *set(job.path.iterdir()) - {job.path / "ledger"}], check=True)
+    wait_until(lambda: time.time() > (backup / "events").stat().st_mtime + 3, "the backup to age")
+    shutil.copytree(backup, job.path, symlinks=True, dirs_exist_ok=True)
+    job.run(1)
+    wait_until(lambda: '"rollback"' in job.command("events"), "the resume")
+    assert '"suspended"' not in job.command("events")
+
+
 @still_open("what-other-users-can-still-do.md")
 def test_another_user_of_a_sites_etcd_holds_up_no_release(running, site_etcd):
     job = running(2, etcd=site_etcd)

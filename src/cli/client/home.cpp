@@ -59,10 +59,10 @@ bool has_history_been_put_back(const Job& job) {
   return is_put_back("events") || (!segments.empty() && is_put_back(segments.back().path()));
 }
 
-/// A site's etcd that does not answer now may do so later. A private one is a part of JOB.
+/// One that does not answer now may do so later. A backup may have met a private one's data last.
 bool may_ledger_know_more(const Job& job) {
   const auto record = CoordinatorClient(job).read_record();
-  if (!record) return !job.settings.etcd().empty();
+  if (!record) return true;
   const store::Summary history = store::summarise(*job.disk, store::Extent::kWritten);
   return record->term() > job.last_term() ||
          !protocol::not_yet_logged({record->events().begin(), record->events().end()}, history)
