@@ -303,6 +303,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Copies that a file server had refused counted as saved](spill-refused-at-close.md)
 - [Two tiles differed on a staggered point between two comparisons](staggered-points-differed-between-two-checks.md)
 - [Start kernels could emit only 4 MiB](start-output-over-4-mib.md)
+- [`status` named a checkpoint that had been found damaged](status-named-a-damaged-checkpoint.md)
 - [`status` showed a save that one loss would have taken](status-showed-a-save-with-one-copy.md)
 - [A stopping job trusted a checkpoint that it had condemned](stop-trusted-a-condemned-checkpoint.md)
 - [Whoever could write to a site's etcd could forge a job's answer](stranger-forged-the-answer-in-etcd.md)

@@ -201,6 +201,16 @@ def test_export_of_a_running_job_is_fresh_and_exact(running):
     assert "out.h5" in (job.folder / "out.xdmf").read_text()
 
 
+def test_status_names_no_checkpoint_once_all_have_been_found_damaged(running):
+    job = running(2, checkpoint_every=0)
+    job.command("suspend")
+    job.runner.wait()
+    for part in job.path.glob("checkpoints/*/part-*"):
+        part.write_bytes(bytes(part.stat().st_size))
+    assert job.run(2).wait() == 1 and "all damaged" in job.runner.stderr
+    assert job.status()["checkpoint_step"] == 0
+
+
 def test_export_names_a_damaged_checkpoint_and_uses_the_older(running):
     job = running(2)
     job.command("checkpoint")

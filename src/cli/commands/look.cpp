@@ -22,6 +22,7 @@
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history_reader.hpp"
+#include "wire/record_codec.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -144,7 +145,10 @@ void write_output(const std::string& out, std::string_view text) {
 void show_status(const Job& job, bool json, bool watch) {
   CoordinatorClient coordinator(job);
   while (true) {
-    const Sighting sighting = look_at(job, coordinator);
+    Sighting sighting = look_at(job, coordinator);
+    // The job itself must remember how far it had come, lest it start again unasked.
+    if (sighting.status.outcome().starts_with(wire::kNoCheckpointVerifies))
+      sighting.status.clear_checkpoint_step();
     json ? print_status_json(sighting) : print_status_page(sighting, watch);
     check_printed();
     if (!watch || has_ended(sighting.status)) return;
