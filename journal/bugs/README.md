@@ -36,6 +36,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
 - [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
+- [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
 - [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
 - [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
@@ -102,6 +103,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Twice, a leaver was kept for nothing](a-leaver-was-kept-for-nothing.md)
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
 - [A member of the ledger was announced before it had caught up](a-ledger-member-was-announced-too-early.md)
+- [A private ledger never started again, or never ended](a-ledger-that-never-started-or-never-ended.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A job could not go on once the link to its deck had changed](a-link-to-a-deck-had-changed.md)
 - [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)
@@ -117,6 +119,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A healthy newcomer was sent away after a drain](a-newcomer-was-blamed-for-a-drains-pace.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
 - [A node that joined again brought back copies that nobody had checked](a-node-brought-back-unchecked-copies.md)
+- [A node pruned the checkpoint that a slow `amend` had chosen](a-node-pruned-the-checkpoint-of-a-slow-amend.md)
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
 - [A passing error of the disk loaded a tile of zeros](a-passing-error-of-the-disk-gave-zeros.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
@@ -310,6 +313,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Another user could keep a job from being resumed on a machine](stranger-took-the-tether.md)
 - [`submit` was refused just after `suspend`](submit-was-refused-just-after-suspend.md)
 - [`submit` was refused just after a job had finished](submit-was-refused-just-after-the-end.md)
+- [`submit --wait` never started the job, and a new `submit` skipped some output](submit-with-wait-never-started.md)
 - [A new coordinator took a written part for lost, and rolled back](successor-took-a-written-part-for-lost.md)
 - [`suspend` did not hold a job that had stopped already](suspend-did-not-hold-a-job-that-had-stopped.md)
 - [`suspend` never returned while a job waited for nodes](suspend-hung-while-waiting-for-nodes.md)

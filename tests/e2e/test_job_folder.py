@@ -471,6 +471,24 @@ def test_a_resume_is_refused_until_missing_snapshots_are_back_or_given_up(filmed
     )
 
 
+@pytest.mark.parametrize(
+    "size", [0, pytest.param(100, marks=still_open("holes-in-the-check-of-a-resume.md"))]
+)
+def test_a_snapshot_that_has_been_cut_short_counts_as_missing(filmed, size):
+    os.truncate(min(filmed.path.glob("snapshots/*.h5")), size)
+    if "1 snapshot" not in filmed.attempt("run", nodes=1).stderr:
+        pytest.fail("the job went on without it")
+
+
+@still_open("holes-in-the-check-of-a-resume.md")
+def test_a_resume_by_a_node_uses_up_the_users_word(filmed):
+    (filmed.path / "do-without").touch()
+    filmed.ledger()
+    assert filmed.node("a").wait() == 0
+    if (filmed.path / "do-without").exists():
+        pytest.fail("it would cover a later loss")
+
+
 def test_a_copy_that_is_refused_is_left_so_that_it_can_be_copied_again(filmed, new_job):
     copy = copy_of(filmed, new_job)
     shutil.rmtree(copy.path / "snapshots")

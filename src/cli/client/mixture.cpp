@@ -45,8 +45,9 @@ Losses find_losses(const Job& job) {
       std::erase(losses.damage, event.why().substr(kCutOut.size()));
   });
   if (job.has_untold_amendment()) amend(job.settings.amended_step());
-  std::erase_if(losses.snapshots,
-                [&](const auto& file) { return job.disk->size(file.first).has_value(); });
+  // A copy that runs out of room leaves empty files.
+  const auto is_there = [&](const auto& file) { return job.disk->size(file.first) > 0U; };
+  std::erase_if(losses.snapshots, is_there);
   return losses;
 }
 
