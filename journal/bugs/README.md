@@ -286,6 +286,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Saves stopped while a grow was slowed for the kernels' sake](saves-stopped-in-a-slowed-grow.md)
 - [Another user could swap a node's scratch folder, and read the grid](scratch-was-swapped-by-a-stranger.md)
 - [A newcomer that had just been caught was given the same tiles unchecked](seed-was-committed-unchecked.md)
+- [Behind a short queue, a grow's seeds starved the halos](seeds-starved-the-halos-behind-a-short-queue.md)
 - [A job saw two nodes differ, and finished with a wrong digest all the same](seen-difference-was-only-a-warning.md)
 - [A drain that was short of time let wrong nodes through](shortcut-let-wrong-nodes-through.md)
 - [A shrink took the survivors over their memory](shrink-overran-memory.md)

@@ -31,6 +31,18 @@ TEST_P(Transfers, AGrowLeavesTheKernelsTheirCore) {
   EXPECT_THAT(events("resize_abort"), IsEmpty());
 }
 
+TEST_P(Transfers, AGrowLeavesTheHalosTheirLinksThoughItCausesNoDelay) {
+  const auto more = [](Scenario& scenario) {
+    scenario.fabric.starves_halos = true;
+    scenario.settings.set_save_every(0);
+  };
+  begin_at({.kernel_s = 0.002, .crossing_s = 0.05, .tiles = 216, .more = more}, 2, 4);
+  run_for(3);
+  for (int number = 2; number < 6; ++number) start(number);
+  const auto all_work = [&] { return works(2) && works(3) && works(4) && works(5); };
+  EXPECT_LT(longest_step_until(all_work), 108 * 0.002 + 2);
+}
+
 TEST_P(Transfers, SavesGoOnThroughAGrowThatIsSlowedForTheKernels) {
   const auto more = [](Scenario& scenario) {
     with_full_cores(0.055)(scenario);

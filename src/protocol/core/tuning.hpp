@@ -28,6 +28,9 @@ inline constexpr double kMostWait = 0.85;
 inline constexpr double kMostHoldUp = 0.6;
 /// The most while a grow is still seeding. It has no deadline, and its newcomer may never arrive.
 inline constexpr double kMostWaitForSeeds = 0.25;
+/// A superstep that is longer than planned by this much stops a grow's seeds until it has ended.
+/// A third of it slows them.
+inline constexpr double kOverdue = 0.35;
 /// The least and the most debt that is left for the superstep after a switch. That stall can only
 /// be predicted, where a wait is timed, so it gets less of the budget.
 inline constexpr double kLeastLeftOver = 0.05;

@@ -10,6 +10,7 @@ namespace bellows::protocol {
 
 void Allowance::start_step() {
   taken_before_.reset();
+  step_began_at_ = context_.now();
   last_overhead_s_ =
       replicas_.overhead_s() - std::exchange(overhead_before_, replicas_.overhead_s());
 }
@@ -37,6 +38,8 @@ void Allowance::advance(const Doing& doing) {
   if (!may_stall && (stays_slow || has_lost(allowed / 3)))
     restraint_ = has_lost(allowed) ? strictest : Restraint::kFewAtOnce;
 
+  if (!drains) restraint_ = std::max(restraint_, for_overdue_step());
+
   if (!drains) return clear_report();
   const Seconds noticed_s = tuning::kLeastFromKernels * budget;
   if ((lost_s > noticed_s || doing.lacks_room) && !context_.report().slows_drain())
@@ -45,6 +48,16 @@ void Allowance::advance(const Doing& doing) {
     report_stall("moves tiles with time that its kernels need");
   if (doing.spilling_s - spilling_before_ > tuning::kFromKernels * budget)
     report_stall("has no memory for a save, and waits for its scratch disk");
+}
+
+/// Seeds may be what holds it up, unseen: where queues are short they cost the halos packets, and
+/// show no delay. A grow can wait to see.
+Restraint Allowance::for_overdue_step() {
+  if (!is_resizing() || !context_.view().is_working(context_.self())) return Restraint::kNone;
+  const Seconds due_at = step_began_at_ + context_.order().steering().longest_step_s();
+  const Seconds patience = tuning::kOverdue * stall_budget(context_.settings());
+  if (context_.due(due_at + patience)) return Restraint::kNoGrow;
+  return context_.due(due_at + patience / 3) ? Restraint::kFewAtOnce : Restraint::kNone;
 }
 
 /// The first reason stands until the drain is over.

@@ -39,6 +39,7 @@ class Allowance {
   };
 
   bool is_resizing() const;
+  Restraint for_overdue_step();
   void watch_calm();
   Seconds taken_s() const;
   Seconds allowed_s(bool pins) const;
@@ -51,6 +52,7 @@ class Allowance {
   std::optional<Mark> calm_since_;
   double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
   std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.
+  Seconds step_began_at_ = kNever;
   Seconds spilling_before_ = 0;
   Seconds overhead_before_ = 0;
   Seconds last_overhead_s_ = 0;

@@ -7,6 +7,7 @@ namespace bellows::sim {
 namespace {
 
 constexpr double kHeaderBytes = 80;
+constexpr Seconds kLeastBackOff = 0.2;  ///< Of TCP, after a loss.
 constexpr Seconds kLongestBackOff = 2;
 
 bool has_faces(const wire::Message& message) {
@@ -190,6 +191,8 @@ void Network::enter(Connection& connection, double bytes, Seconds waited_to_leav
     constexpr Seconds kRetransmission = 0.6;
     time += kRetransmission;
   }
+  if (fabric_.starves_halos && lane == wire::Lane::kBulk)
+    source.halos_starve_until = std::max(source.halos_starve_until, time + kLeastBackOff);
   connection.last_arrival = std::max(connection.last_arrival, time);
   if (lane == wire::Lane::kHalo)
     connection.last_arrival += target.face_s * connection.queue.back().inputs().faces_size();
@@ -211,6 +214,10 @@ void Network::deliver(Connection& connection) {
   }
   if (closed) return fail(connection, wire::Suspicion::GONE);
   connection.stuck = false;
+  if (const Seconds until = ports_[from.port].halos_starve_until;
+      connection.lane == wire::Lane::kHalo && timeline_.now() < until) {
+    return timeline_.at(until, [this, &connection] { deliver(connection); });
+  }
   while (connection.arrived > 0 && has_trickled_through(connection)) {
     --connection.arrived;
     wire::Message message = std::move(connection.queue.front());

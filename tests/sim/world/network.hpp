@@ -31,6 +31,8 @@ struct Fabric {
   double late_faces = 0;   ///< The chance that a message with faces has to be sent again.
   Seconds handshake = 0;   ///< A new connection carries nothing for this long.
   Seconds timeout = 10;    ///< A connection that makes no headway for this long fails.
+  /// As behind a short queue, which drops packets: no halo leaves a port while its chunks do.
+  bool starves_halos = false;
 };
 
 /// A node or a client, as the network sees it.
@@ -114,6 +116,7 @@ class Network {
     std::uint32_t rack = 0;
     Link out, in;
     Link news;  ///< It is not paced, so unlike bulk data it waits for all of its own kind.
+    Seconds halos_starve_until = 0;
     Seconds face_s = 0;
     double crawl_bytes_per_s = 0;
     bool is_trickling = false;
