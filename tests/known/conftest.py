@@ -1,5 +1,6 @@
 """Bugs that are still open, and need minutes or idle cores to show: see CONTRIBUTING.md."""
 
+import contextlib
 import os
 import shutil
 
@@ -25,9 +26,9 @@ def cores():
 
 
 @pytest.fixture
-def thin_links():
+def links():
+    """Makes a network whose links have so many `mbit`."""
     if why := why_no_namespaces():
         pytest.skip(why)
-    network = Network(mbit=3)
-    yield network
-    network.close()
+    with contextlib.ExitStack() as stack:
+        yield lambda mbit: stack.enter_context(contextlib.closing(Network(mbit)))

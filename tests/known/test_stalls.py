@@ -81,22 +81,30 @@ def test_a_shrink_leaves_the_kernels_their_core(job, cores):
     judge(job, max((step["took"] for step in steps), default=0) - 4 * at_rest_s, SMALL_BUDGET_S)
 
 
-@still_open("a-grow-on-full-links-stalls.md")
-def test_a_grow_leaves_the_halos_their_links(thin_links, job):
+def stall_of_a_grow(job, network, edge, before, after):
     def grant(numbers):
         for number in numbers:
-            place = thin_links.place()
+            place = network.place()
             job.node(f"n{number}", launcher=place.launcher, listen=place.address, host_id=number)
 
-    job.create(4, program("reef", "--edge", 127, "--steps", 10**9), save_every=0)
-    job.ledger(launcher=thin_links.core.launcher, listen=thin_links.core.address)
-    grant(range(4))
+    job.create(before, program("reef", "--edge", edge, "--steps", 10**9), save_every=0)
+    job.ledger(launcher=network.core.launcher, listen=network.core.address)
+    grant(range(before))
     job.events.wait("step", step=20)
     at_rest = supersteps(job)
-    grant(range(4, 10))
-    job.events.wait("step", nodes=10, timeout=300)
+    grant(range(before, after))
+    job.events.wait("step", nodes=after, timeout=300)
     longest_s = max(step["took"] for step in supersteps(job)[len(at_rest) :])
-    judge(job, longest_s - statistics.median(step["took"] for step in at_rest))
+    return longest_s - statistics.median(step["took"] for step in at_rest)
+
+
+@still_open("a-grow-on-full-links-stalls.md")
+def test_a_grow_leaves_the_halos_their_links(links, job):
+    judge(job, stall_of_a_grow(job, links(mbit=3), edge=127, before=4, after=10))
+
+
+def test_a_grow_starves_no_halos_behind_a_short_queue(links, job):
+    judge(job, stall_of_a_grow(job, links(mbit=600), edge=451, before=2, after=11))
 
 
 def test_a_light_phase_is_not_held_for_as_long_as_a_heavy_one(job):
