@@ -34,6 +34,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
+- [With no idle core, seeds that cost much to move can stall a shrink](costly-seeds-stall-a-shrink.md)
 - [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
 - [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md)
@@ -71,6 +72,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
 - [A leaver that was cut off exited a moment after its deadline](a-cut-off-leaver-exited-a-moment-late.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
+- [In a shrink, a debt and a save together stalled the first superstep at the new size](a-debt-and-a-save-stalled-the-switch.md)
 - [A node that did not find a deck computed with the defaults](a-deck-that-a-node-did-not-find.md)
 - [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)

@@ -6,6 +6,6 @@
 
 **Fix.** The superstep itself is measured. If it lasts longer than planned, whatever the cause, working nodes send few of a grow's seeds at once. At 35% of the stall budget they start no more until it has ended. A drain is not held back so, since its deadline comes first.
 
-**Test.** `Transfers.AGrowLeavesTheHalosTheirLinksThoughItCausesNoDelay`.
+**Test.** `Transfers.AGrowLeavesTheHalosTheirLinksThoughItCausesNoDelay`, and on real links `test_a_grow_starves_no_halos_behind_a_short_queue` in `tests/known`.
 
-**Cost.** On a busy machine that grow took 9 to 11 s, where it took 6. Its longest superstep was 1.5 to 1.6 s in three runs, where it was 2.0 to 3.4 s in six.
+**Cost.** On a busy machine, in three runs each, that grow took 15 to 17 s, where it took 11 to 13. Its longest stall was 1.4 to 1.9 s, where it was 5.1 to 9.3.

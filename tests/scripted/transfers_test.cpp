@@ -11,9 +11,6 @@ using ::testing::IsEmpty;
 using ::testing::Le;
 using ::testing::SizeIs;
 
-class Transfers : public TimedScript {};
-INSTANTIATE_TEST_SUITE_P(Seeds, Transfers, ::testing::Range(1, 9));
-
 /// Each time that a tile is packed, checked, unpacked or shelved, kernels lose so long.
 std::function<void(Scenario&)> with_full_cores(Seconds copy_s) {
   return [=](Scenario& scenario) {
@@ -22,6 +19,32 @@ std::function<void(Scenario&)> with_full_cores(Seconds copy_s) {
     scenario.settings.set_save_every(0);
   };
 }
+
+class Transfers : public TimedScript {
+ protected:
+  void begin_with_four_busy_nodes(Seconds kernel_s, Seconds copy_s) {
+    const auto more = [=](Scenario& scenario) {
+      with_full_cores(copy_s)(scenario);
+      scenario.settings.set_save_every(1000);
+    };
+    begin_at(
+        {.kernel_s = kernel_s, .crossing_s = 0.07, .tiles = 216, .more = more, .is_timed = false},
+        4, 0);
+    run_for(20);
+  }
+
+  Seconds longest_step_since(std::string_view name) {
+    Seconds longest = 0;
+    Seconds last = protocol::kNever;
+    for (const auto& event : cluster().whole_history()) {
+      if (event.event() == name) last = event.t();
+      if (event.event() != "step" || last == protocol::kNever) continue;
+      longest = std::max(longest, event.t() - std::exchange(last, event.t()));
+    }
+    return longest;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Transfers, ::testing::Range(1, 9));
 
 TEST_P(Transfers, AGrowLeavesTheKernelsTheirCore) {
   begin_at({.kernel_s = 0.03, .crossing_s = 0.01, .tiles = 216, .more = with_full_cores(0.025)}, 1,
@@ -66,6 +89,35 @@ TEST_P(Transfers, AShrinkLeavesTheKernelsTheirCore) {
   reclaim(2, 4);
   EXPECT_LT(time_until_gone(2, 4), 80);
   EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Transfers, ADrainsSaveLeavesTimeForTheDebtAtTheSwitch) {
+  begin_with_four_busy_nodes(0.03, 0.01);
+  reclaim(2, 4);
+  time_until_gone(2, 4);
+  EXPECT_LT(longest_step_since("switch"), 108 * 0.03 + 1.8);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+// It depends on the moment of the request, so the job grows and shrinks until that has been met.
+TEST_P(Transfers, SeedsThatCostMuchToMoveStallNoShrink) {
+  expect_to_fail("costly-seeds-stall-a-shrink.md", "stalled for");
+  begin_with_four_busy_nodes(0.05, 0.015);
+  Seconds stall_s = 0;
+  for (int drains = 0; drains < 30 && stall_s < 2; ++drains) {
+    if (drains > 0) {
+      for (const int number : {2, 3}) start(number);
+      run_until([&] { return works(2) && works(3); });
+      run_for(20 + 0.9 * drains);
+    }
+    const auto warned = warnings().size();
+    reclaim(2, 4);
+    const auto is_over = [&] { return cluster().alive().size() == 2; };
+    stall_s =
+        longest_step_until([&] { return is_over() || warnings().size() > warned; }) - 108 * 0.05;
+    run_until(is_over);
+  }
+  require(stall_s < 2, fmt::format("a superstep stalled for {:.1f} s, unannounced", stall_s));
 }
 
 TEST_P(Transfers, ADeadlineThatLeavesNoTimeToSpareTheKernelsIsKeptAndSaysSoFirst) {

@@ -11,6 +11,8 @@ namespace bellows::protocol {
 void Allowance::start_step() {
   taken_before_.reset();
   step_began_at_ = context_.now();
+  // Until the switch, shadows may put off what they owe. Now the job waits for it.
+  debt_s_ = context_.order().handing_over() != 0 ? debt_s() : 0;
   last_overhead_s_ =
       replicas_.overhead_s() - std::exchange(overhead_before_, replicas_.overhead_s());
 }
@@ -95,12 +97,23 @@ Seconds Allowance::taken_s() const {
   return context_.world().time_taken_from_kernels() - calm_share_ * context_.now();
 }
 
-/// Copies for a save and hashes for shadows cannot be put off, so transfers get what those leave.
+/// Copies for a save, hashes for shadows and a debt that is due cannot be put off, so transfers get
+/// what those leave.
 Seconds Allowance::allowed_s(bool pins) const {
   const Seconds budget = stall_budget(context_.settings());
   const Seconds overhead_s = std::max(last_overhead_s_, replicas_.overhead_s() - overhead_before_);
   return std::max(tuning::kLeastFromKernels * budget,
-                  pins ? 0 : tuning::kFromKernels * budget - overhead_s);
+                  pins ? 0 : tuning::kFromKernels * budget - overhead_s - debt_s_);
+}
+
+/// The earlier supersteps that its tiles have yet to run.
+Seconds Allowance::debt_s() const {
+  const Step step = context_.order().cursor().step();
+  Load debt(context_.threads());
+  replicas_.for_each([&](const Replica& replica) {
+    if (replica.step < step) debt.add(replica.cost * static_cast<double>(step - replica.step));
+  });
+  return debt.seconds();
 }
 
 /// What it can lose without holding anyone up. Nobody waits for a grow's newcomers, and a drain

@@ -43,6 +43,7 @@ class Allowance {
   void watch_calm();
   Seconds taken_s() const;
   Seconds allowed_s(bool pins) const;
+  Seconds debt_s() const;
   Seconds slack_s() const;
   void report_stall(const char* why);
   void clear_report();
@@ -53,6 +54,7 @@ class Allowance {
   double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
   std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.
   Seconds step_began_at_ = kNever;
+  Seconds debt_s_ = 0;
   Seconds spilling_before_ = 0;
   Seconds overhead_before_ = 0;
   Seconds last_overhead_s_ = 0;
