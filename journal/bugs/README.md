@@ -12,6 +12,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
 - [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
+- [A core of one node hung, and the job was suspended for good](a-hung-core-of-one-suspended-the-job.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
 - [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
@@ -88,7 +89,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node with no room for one more tile was never audited, in a job without saves](a-full-node-without-saves-was-not-audited.md)
 - [A node with a full scratch disk was never named, if few saves spilled](a-full-scratch-disk-was-never-named.md)
 - [A node was evicted with the last copy, on the word of a holder that had fallen silent since](a-holder-was-counted-on-after-it-fell-silent.md)
-- [A core of one node hung, and the job was suspended for good](a-hung-core-of-one-suspended-the-job.md)
 - [A kernel that hung during a recovery made a leaver late](a-hung-kernel-held-up-the-last-resort.md)
 - [A kernel that hung on one node was waited for without end](a-hung-kernel-was-waited-for-without-end.md)
 - [A job was set back just as its disk got room](a-job-stops-just-as-its-disk-gets-room.md)

@@ -6,4 +6,6 @@
 
 **Fix.** If no core would be left, the leader asks for the replacement first.
 
-**Test.** `test_a_core_of_one_node_that_hangs_is_replaced`, in `tests/e2e/test_slurm.py`.
+**Still open.** If the job has no other node, nobody counts the hung one as lost, and it keeps its machine until the time limit. The batch script could cancel it, but a node that is only paused has the only copy of all work since the last checkpoint. Use `scancel`, and `bellows submit` again.
+
+**Test.** `test_a_core_of_one_node_that_hangs_is_replaced`, in `tests/e2e/test_slurm.py`. `test_a_jobs_only_node_is_replaced_if_it_hangs`, in `tests/known/test_sole_node.py`, is expected to fail.
