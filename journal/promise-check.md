@@ -709,3 +709,47 @@ Each finished the iteration that it had begun, as [is documented](../docs/one-co
 `ending` 1103153 was the check's own mistake: it started two nodes under one name, and one was rightly refused.
 
 **Not exercised:** as in the ninth check, and neither `heavy` nor the campaigns were played.
+
+## The twelfth check
+
+Made during the last fixes, by someone who had written none of the runtime. Every node was a process of its own, and every seed was new. **Versions after `7797e373` were not checked.**
+The first version was a trial merge, which is not in the history: `0c62469d` with the fixes that were then pending.
+
+| Version | Command, in `tests/faults` | Seeds | Rounds | No breach |
+|---|---|---|--:|--:|
+| The trial merge | `promise_check.py`: each usual scene | 1300000 to 1300048 | 49 | 38 |
+| The trial merge | Three further scenes | 1301000 to 1301054 | 55 | 51 |
+| The trial merge | All of those | 1302000 to 1302149 | 150 | 129 |
+| The trial merge | `--scenes hundred`, of 112 nodes | 1303000 | 1 | 1 |
+| `7797e373` | The usual and the further scenes | 1304000 to 1304109 | 110 | 95 |
+| `7797e373` | `--scenes hundred` | 1305000 | 1 | 1 |
+
+The further scenes kill nodes as soon as `checkpoint` returns, ask for both holders of a tile while their links come and go, and make checkpoints far more often than saves.
+A second checker, written for this check, judged saves, digests and lines. Neither it nor those scenes are in the tree, or have had a second reader.
+
+The 366 rounds had 7,037 node processes, 2,703 faults, 1,376,106 supersteps, and 1,857 rollbacks and resumes.
+The machine's load was 45 to 230 on 32 cores, so **no stall here is a clean measurement.**
+
+**345 jobs finished, and none with a wrong answer.** The second checker ran 301 of them again in one process, and every digest and line agreed. None of 242 exports and 1,062 snapshots was found wrong.
+6 jobs were cancelled on purpose, and 15 stopped in doubt, each with a wrong node or a faulty program. No loss of a single node went back past a save, and no fall back to the disk went past a checkpoint.
+In 127 trials, a kill right after a checkpoint of a job at rest never took the job back behind it.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| D31, D38 | `twosick` 1304018 | **New.** Kernels hung on two nodes, others were lost, and the job stood for 135 s, until that was cured. Tried alone, with two of four hung, a third killed and five more granted, it stood for all of 80 s in 2 runs of 3, and in none of 3 without the kill. It seems that calls which once were long on most nodes count so from then on |
+| B8 | `firewall` 1300009 | **New.** A node that was cut off while it joined exited 120.02 s after SIGTERM, in 4 runs of 4. It gave up with a second to spare, and spent that on a message that it could not send |
+| B16 | 119 rollbacks | [A save was older than a checkpoint](bugs/an-old-save-beat-a-newer-checkpoint.md) that was made near a resize or a fault. Only the second checker counts it |
+| B16 | 16 rounds, as `hidden` 1300013 | Both holders of a tile were [hidden for longer than the wait](bugs/a-majority-gave-up-the-save.md). Only the second checker counts it. In 1301022 they were back 2 s before the ledger was, but the wait had ended |
+| B3, D10 | `hosts` 1302118 | A save was begun [on one host](bugs/both-copies-in-one-place.md), and reported just after a grow to three. That host died 50 ms later |
+| B14 | 10 of `wrong` and `wronger`; `sickstops` 1304056 | The job stopped: in doubt, and for a crash with no other node at work |
+| B8 | `store` 1304073 | The store hung for all and the coordinator died, so [two leavers stayed](bugs/leavers-stay-if-the-save-cannot-be-written.md) for 147 s |
+| B7 | `stuck` 1302133, `deadlines` 1304080 | The last resort rolled back: for a kernel that hung everywhere, and for a deadline of 1 s |
+| B10 | 6 of `longsteps`; 3 of `churn` and `calm` | [A deep shrink slows before its commit](bugs/a-deep-shrink-slows-before-its-commit.md). On slow links, [stalls](bugs/a-grow-on-full-links-stalls.md) of up to 2.3 s |
+| D32 | 3 of `zombie`, as 1300012 | [The wait for the only copies of a save](bugs/a-minority-gave-up-the-save.md) |
+| D14 | 4 rounds, as `store` 1302125 | No checkpoint while the store was full, slow or hung |
+| D38 | 4 of `sickjoin`, as 1300016 | [A node too sick to join](bugs/a-node-too-sick-to-join-is-not-named.md) is never named |
+| D24, D39, D49 | 12 rounds, as `noledger` 1300028 | [Exit codes](bugs/exit-codes-where-promises-collide.md) |
+
+Five rounds of the further scenes were the check's own mistake: it waited for nodes to leave whose `release` had been refused, since they were counted as lost.
+
+**Not exercised:** as in the ninth check, and neither `heavy` nor the campaigns were played, so D12, D25 and wrong clocks were not judged.
