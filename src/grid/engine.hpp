@@ -148,6 +148,9 @@ class Engine {
   /// If not, the decision after that phase can be made before its superstep has run.
   virtual bool has_reductions(std::uint32_t phase) const = 0;
 
+  /// False for a phase that the runtime has added, which shows nothing of a node's arithmetic.
+  virtual bool is_programs_own(std::uint32_t /*phase*/) const { return true; }
+
   // These three run the program's loop, and throw Error if that does.
 
   /// `start` is what the start kernels gave. The output comes with that of the first superstep.

@@ -59,6 +59,10 @@ class ProgramEngine final : public Engine {
     return !definition_.phases.at(phase).reductions.empty();
   }
 
+  bool is_programs_own(std::uint32_t phase) const override {
+    return !is_cell_reading(definition_, phase);
+  }
+
   Decision first_decision(const Partial& start) const override { return loop_.begin(start); }
 
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,

@@ -26,6 +26,8 @@ foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP o
   target_compile_definitions(${name} PRIVATE ${variant})
   set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+add_executable(sounder sounder.cpp)
+target_link_libraries(sounder PRIVATE Bellows::bellows)
 add_executable(recipe recipe.cpp)
 target_link_libraries(recipe PRIVATE Bellows::bellows seasoning)
 

@@ -182,6 +182,30 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
   return program.definition();
 }
 
+std::shared_ptr<const grid::Definition> define_probed(TileId tiles, int probes,
+                                                      const std::shared_ptr<Workload::Plot>& plot) {
+  Program<Globals> program({.extent = {tiles * kTileSide}, .periodic = {true}});
+  const auto wave = program.field<Cell>("wave");
+  const auto kernel = [=](Tile<Globals>& tile) {
+    const auto last = tile.read(wave);
+    const auto next = tile.write(wave);
+    tile.for_each([&](Index i, Index j, Index k) {
+      next(i, j, k) = mix(mix_around(last, {i, j, k}, 1, false), tile.globals().salt + i);
+    });
+  };
+  const Phase flow = program.phase("flow").reads(wave, Halo{1}).overwrites(wave).kernel(kernel);
+  program.loop([=](auto& loop) {
+    loop.run(flow);
+    Cell seen = 0;
+    for (int probe = 0; probe < probes; ++probe) seen = mix(seen, loop.read(wave, probe % tiles));
+    loop.globals().salt = seen;
+    const Step step = (loop.iteration() + 1) * (probes + 1);
+    plot->furthest = std::max(plot->furthest, step);
+    return !plot->end || step < *plot->end;
+  });
+  return program.definition();
+}
+
 std::string digest_of(const grid::Engine& engine,
                       const std::vector<std::unique_ptr<grid::Tile>>& tiles,
                       std::string_view globals) {
@@ -260,6 +284,14 @@ Workload Workload::without_reductions(TileId tiles) {
   const Shape ring{.grid = {.extent = {tiles * kTileSide}, .periodic = {true}},
                    .seldom_reduces = true};
   const auto definition = define(ring, made.plot_);
+  made.schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
+  made.engine_ = grid::make_engine(definition, made.schema_);
+  return made;
+}
+
+Workload Workload::with_probes(TileId tiles, int probes) {
+  Workload made(tiles);
+  const auto definition = define_probed(tiles, probes, made.plot_);
   made.schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
   made.engine_ = grid::make_engine(definition, made.schema_);
   return made;

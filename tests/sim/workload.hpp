@@ -52,6 +52,8 @@ class Workload {
   explicit Workload(TileId tiles, Step heavy_every = 0);
   /// A ring of tiles, through which nodes can run ahead of the barrier.
   static Workload without_reductions(TileId tiles);
+  /// A ring of tiles, whose loop reads so many cells after each superstep of its only kernel.
+  static Workload with_probes(TileId tiles, int probes);
 
   const std::string& name() const { return name_; }
   const wire::Schema& schema() const { return schema_; }

@@ -47,6 +47,10 @@ std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Defini
   return extended;
 }
 
+bool is_cell_reading(const Definition& definition, std::uint32_t phase) {
+  return !definition.uses_between && phase + 1 == definition.phases.size();
+}
+
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
                       Index component) {
   if (field >= definition.fields.size() || definition.fields[field].per_tile)

@@ -13,6 +13,9 @@ namespace bellows::grid {
 /// The same program, with that phase and that sum as its last.
 std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Definition> definition);
 
+/// Of a definition that has been given that phase.
+bool is_cell_reading(const Definition& definition, std::uint32_t phase);
+
 /// What to append to the globals. Throws Error if there is no such cell.
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
                       Index component);

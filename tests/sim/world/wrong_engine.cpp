@@ -69,6 +69,9 @@ class WrongEngine : public grid::Engine {
     return engine_->field_bytes(tile, field);
   }
   bool has_reductions(std::uint32_t phase) const override { return engine_->has_reductions(phase); }
+  bool is_programs_own(std::uint32_t phase) const override {
+    return engine_->is_programs_own(phase);
+  }
   grid::Decision first_decision(const grid::Partial& start) const override {
     return engine_->first_decision(start);
   }

@@ -53,14 +53,22 @@ class Tempo {
   Seconds mean_busiest_s() const { return mean_busiest_s_; }
   Seconds longest_decision_s() const { return longest_decision_s_; }
 
+  /// What the busiest node computed in the heaviest phase, which may come at any time.
+  Seconds heaviest_s() const {
+    Seconds most = 0;
+    for (const auto& [number, known] : phases_)
+      most = std::max({most, known.busiest_s, known.last_busiest_s});
+    return most;
+  }
+
   /// All zero for one that has yet to run, so that no time is counted on.
   Phase of_phase(std::uint32_t phase) const {
     const auto found = phases_.find(phase);
     if (found == phases_.end()) return {};
-    Seconds heaviest_s = 0;
-    for (const auto& [number, known] : phases_) heaviest_s = std::max(heaviest_s, known.busiest_s);
+    Seconds most_s = 0;
+    for (const auto& [number, known] : phases_) most_s = std::max(most_s, known.busiest_s);
     const Known& known = found->second;
-    const Seconds average_s = std::min(mean_busiest_s_, heaviest_s);
+    const Seconds average_s = std::min(mean_busiest_s_, most_s);
     return {known.usual_s, known.busiest_s,
             known.busiest_s < average_s ? known.busiest_s / average_s : 1};
   }

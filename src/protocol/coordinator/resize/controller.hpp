@@ -38,7 +38,7 @@ struct Follower {
   Seconds seeding_s = 0;       ///< What all its seeds would take again, and what one would.
   Seconds one_seed_s = 0;
   Seconds missed_s = 0;      ///< The debt of the seeds that are still on their way.
-  bool has_matched = false;  ///< Enough shadows have, for a shortcut.
+  bool has_matched = false;  ///< Enough shadows have, in a kernel of the program's.
   /// Its two loads in the superstep under way, once any of that has been timed.
   std::optional<StepTimes> this_step;
 };

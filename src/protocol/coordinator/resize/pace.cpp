@@ -115,7 +115,13 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
   if (!resize.wave()) consider_shortcut(conditions, followers, course);
-  warn_unchecked_leavers(course.shortcut, followers);
+  course.has_matched = std::ranges::all_of(followers, &Follower::has_matched);
+  if (course.shortcut < Shortcut::kReplay) {
+    const auto can_spare = [&] { return can_spare_newcomers(course); };
+    await_a_kernel(conditions, followers, heaviest_step_after(resize), can_spare, course.ruling);
+  } else if (!course.has_matched) {
+    warn_unchecked_leavers(office_.order().cursor().layout());
+  }
   return course.ruling;
 }
 
@@ -127,23 +133,18 @@ void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>&
       first_last_deadline(context.view(), context.record().layout()) - context.job_time();
   // A coordinator that has just taken over has timed nothing yet.
   if (conditions.busiest_s == 0) conditions.busiest_s = office_.order().step_s();
-  const auto can_spare_newcomers = [&] {
-    if (!course.can_spare_newcomers) course.can_spare_newcomers = do_tiles_fit_without_newcomers();
-    return *course.can_spare_newcomers;
-  };
+  const auto can_spare = [&] { return can_spare_newcomers(course); };
   course.shortcut = may_stand_still() ? choose_shortcut(conditions, followers, course.ruling,
-                                                        course.shortcut, can_spare_newcomers)
+                                                        course.shortcut, can_spare)
                                       : Shortcut::kNone;
   if (course.shortcut != Shortcut::kNone)
     take_shortcut(course.shortcut, conditions, followers, course.ruling);
 }
 
-/// They then check themselves, while the job stands.
-void Pace::warn_unchecked_leavers(Shortcut shortcut, const std::vector<Follower>& followers) {
-  const auto in_force = office_.order().cursor().layout();
-  if (shortcut >= Shortcut::kReplay && office_.order().unchecked_layout() != in_force &&
-      !std::ranges::all_of(followers, &Follower::has_matched))
-    office_.edit_order().set_unchecked_layout(in_force);
+/// Those who own tiles in that layout then check themselves.
+void Pace::warn_unchecked_leavers(std::uint64_t layout) {
+  if (office_.order().unchecked_layout() < layout)
+    office_.edit_order().set_unchecked_layout(layout);
 }
 
 /// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.
@@ -242,6 +243,17 @@ void Pace::mark_the_needed(const wire::Resize& drain, Course& course,
   }
 }
 
+Seconds Pace::heaviest_step_after(const wire::Resize& resize) const {
+  const double before = office_.context.record().layout().nodes_size();
+  const double after = resize.wave() ? before : std::max(1, resize.target().nodes_size());
+  return office_.tempo.heaviest_s() * std::max(1.0, before / after);
+}
+
+bool Pace::can_spare_newcomers(Course& course) const {
+  if (!course.can_spare_newcomers) course.can_spare_newcomers = do_tiles_fit_without_newcomers();
+  return *course.can_spare_newcomers;
+}
+
 bool Pace::do_tiles_fit_without_newcomers() const {
   std::set<NodeId> nodes;
   for (const auto& member : office_.draft().members()) {
@@ -268,6 +280,8 @@ void Pace::committed(const wire::Resize& resize) {
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
   promise_.step = office_.order().cursor().step();
   promise_.resizes.push_back(resize);
+  if (!courses_.at(resize.id()).has_matched)
+    warn_unchecked_leavers(office_.context.record().layout().number());
   if (!stop_) return;
   auto& event = office_.changes.announce("warning");
   event.set_layout(office_.draft().layout().number());

@@ -40,6 +40,7 @@ class Pace {
     Ruling ruling;
     Shortcut shortcut = Shortcut::kNone;
     std::optional<bool> can_spare_newcomers;
+    bool has_matched = false;       ///< Every follower has.
     Seconds published_at = kNever;  ///< In job time.
     Seconds seeded_at = kNever;
     Step step = 0;
@@ -65,10 +66,12 @@ class Pace {
   Conditions conditions_of(const wire::Resize& resize) const;
   void mark_the_needed(const wire::Resize& drain, Course& course,
                        std::vector<Follower>& followers) const;
+  bool can_spare_newcomers(Course& course) const;
   bool do_tiles_fit_without_newcomers() const;
+  Seconds heaviest_step_after(const wire::Resize& resize) const;
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
-  void warn_unchecked_leavers(Shortcut shortcut, const std::vector<Follower>& followers);
+  void warn_unchecked_leavers(std::uint64_t layout);
   void consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
                          Course& course) const;
   void tell_the_nodes();

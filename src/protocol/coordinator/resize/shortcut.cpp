@@ -65,6 +65,11 @@ bool is_time_for_one(const Conditions& job, const Ruling& ruling, const Needs& n
   return shortcut_s + in_hand_s > job.time_left_s;
 }
 
+void bar_the_unproven(std::span<const Follower> followers, Ruling& ruling) {
+  for (std::size_t i = 0; i < followers.size(); ++i)
+    ruling.followers[i].bars_shortcut = is_unproven(followers[i]);
+}
+
 }  // namespace
 
 Shortcut choose_shortcut(const Conditions& job, std::span<const Follower> followers,
@@ -90,11 +95,7 @@ Shortcut choose_shortcut(const Conditions& job, std::span<const Follower> follow
 
 void take_shortcut(Shortcut shortcut, const Conditions& job, std::span<const Follower> followers,
                    Ruling& ruling) {
-  if (shortcut == Shortcut::kBarred) {
-    for (std::size_t i = 0; i < followers.size(); ++i)
-      ruling.followers[i].bars_shortcut = is_unproven(followers[i]);
-    return;
-  }
+  if (shortcut == Shortcut::kBarred) return bar_the_unproven(followers, ruling);
   const auto is_level = [](const Follower& it) {
     return it.is_seeded && it.is_caught_up && it.is_current;
   };
@@ -103,6 +104,25 @@ void take_shortcut(Shortcut shortcut, const Conditions& job, std::span<const Fol
   ruling.waits = ruling.needs_a_step = false;
   ruling.seeding_outlasts_step = true;
   ruling.seeds_first_s = 0;
+}
+
+void await_a_kernel(const Conditions& job, std::span<const Follower> followers, Seconds kernel_s,
+                    const std::function<bool()>& can_spare_newcomers, Ruling& ruling) {
+  if (!ruling.commits || std::ranges::all_of(followers, &Follower::has_matched)) return;
+  if (job.time_left_s == kNever) {
+    ruling.commits = false;
+    return;
+  }
+  if (job.stands_still || ruling.stands_still || std::ranges::none_of(followers, is_unproven))
+    return;
+  const Seconds spare_s = job.time_left_s - (tuning::kStepsToLeave + 1) * kernel_s;
+  const bool may_wait = spare_s > tuning::kTimeInHand * job.release_within_s;
+  const bool has_waited = job.seeded_for_s > tuning::kTimeToTell * job.release_within_s;
+  const Seconds seeding_s = job.age_s - job.seeded_for_s;
+  if ((has_waited || !may_wait) && spare_s > 2 * seeding_s + job.stall_budget_s &&
+      can_spare_newcomers())
+    bar_the_unproven(followers, ruling);
+  ruling.commits = !may_wait;
 }
 
 }  // namespace bellows::protocol

@@ -30,4 +30,11 @@ Shortcut choose_shortcut(const Conditions& job, std::span<const Follower> follow
 void take_shortcut(Shortcut shortcut, const Conditions& job, std::span<const Follower> followers,
                    Ruling& ruling);
 
+/// Shadows may have been checked only while the loop read cells, which shows nothing of a node's
+/// arithmetic. This puts their commit off until a kernel has run. A drain waits only for the sake
+/// of newcomers, and only with time in hand for kernels of `kernel_s`: its leavers check
+/// themselves.
+void await_a_kernel(const Conditions& job, std::span<const Follower> followers, Seconds kernel_s,
+                    const std::function<bool()>& can_spare_newcomers, Ruling& ruling);
+
 }  // namespace bellows::protocol

@@ -38,7 +38,10 @@ void Specimens::choose() {
   const auto layout = context_.layout_in_force();
   if (layout && takes_part(*layout, context_.self())) owned_in_ = layout->number();
   if (!layout || order.cursor().finished()) return;
-  for_each_cursor(order, [&](const auto& cursor) { taken_of_phase_.try_emplace(cursor.phase()); });
+  for_each_cursor(order, [&](const auto& cursor) {
+    if (context_.engine().is_programs_own(cursor.phase()))
+      taken_of_phase_.try_emplace(cursor.phase());
+  });
   if (choose_disputed(*layout) || !is_fresh_one_wanted()) return;
   if (!order.has_audit() && !takes_part(*layout, context_.self())) return;
   const auto cursor = choose_superstep();
@@ -95,18 +98,21 @@ std::uint64_t Specimens::occasion() const {
 /// A fault may show in one phase only, so they take turns. None, if that is worth waiting for.
 std::optional<wire::Cursor> Specimens::choose_superstep() {
   const auto& audit = context_.order().audit();
+  if (taken_of_phase_.empty()) return std::nullopt;
   const auto count = [](const auto& entry) { return entry.second; };
   const int fewest = std::ranges::min_element(taken_of_phase_, {}, count)->second;
   std::optional<wire::Cursor> chosen;
   for_each_cursor(context_.order(), [&](const wire::Cursor& cursor) {
-    const bool is_wanted = audit.has_disputed() ? cursor.phase() == audit.disputed().phase()
-                                                : taken_of_phase_.at(cursor.phase()) == fewest;
+    const bool is_disputed = audit.has_disputed() && cursor.phase() == audit.disputed().phase();
+    if (!is_disputed && !context_.engine().is_programs_own(cursor.phase())) return;
+    const bool is_wanted =
+        audit.has_disputed() ? is_disputed : taken_of_phase_.at(cursor.phase()) == fewest;
     if (!chosen && (is_wanted || ++passed_over_ > tuning::kStepsToAwaitPhase)) chosen = cursor;
   });
   if (!chosen) return chosen;
   // Those that were awaited in vain may never run again, and must not keep the others waiting.
   if (std::exchange(passed_over_, 0) > tuning::kStepsToAwaitPhase) taken_of_phase_.clear();
-  ++taken_of_phase_[chosen->phase()];
+  if (context_.engine().is_programs_own(chosen->phase())) ++taken_of_phase_[chosen->phase()];
   return chosen;
 }
 

@@ -60,7 +60,7 @@ void Comparisons::compare(TileId tile, Step step) {
   entry.took_there = owners->took;
   entry.tried_at = ours->began_at;
   entry.is_checked = ours->hash == owners->hash;
-  entry.has_matched = entry.has_matched || entry.is_checked;
+  entry.has_matched = entry.has_matched || (entry.is_checked && ours->is_telling);
   if (entry.is_checked || mismatch_) return;
   wire::Comparison difference;
   difference.set_tile(tile);

@@ -20,11 +20,12 @@ class Comparisons {
     Seconds took = 0;
     Seconds began_at = 0;     ///< In job time. Known only of ours.
     std::uint32_t phase = 0;  ///< Likewise.
+    bool is_telling = true;   ///< Likewise. The reading of a cell runs none of the program's code.
   };
   /// What is known of one shadow.
   struct Standing {
     bool is_checked = false;   ///< It has replayed a superstep, and matched.
-    bool has_matched = false;  ///< From this seed, or from an earlier one.
+    bool has_matched = false;  ///< In a telling superstep, from this seed or from an earlier one.
     Seconds tried_at = 0;      ///< When its last replay began.
     Seconds owners_cost = 0;   ///< Averaged over phases; zero until the owner has said.
     Seconds owners_latest = 0;

@@ -239,8 +239,10 @@ void Shadows::receive(NodeId from, const wire::Inputs& inputs) {
 
 void Shadows::replayed(const Replica& replica, const Computed& computed) {
   const Seconds began_at = context_.job_time() - (context_.now() - computed.began_at);
+  const auto phase = computed.run.cursor->phase();
+  const bool is_telling = context_.engine().is_programs_own(phase);
   comparisons_.add_ours(replica.id, replica.step,
-                        {computed.hash, computed.took, began_at, computed.run.cursor->phase()});
+                        {computed.hash, computed.took, began_at, phase, is_telling});
   subscriptions_.moved_on(replica.id);
   progress_.changed();
   const auto& order = context_.order();
