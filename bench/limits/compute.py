@@ -16,7 +16,9 @@ def kestrel_command(folder, steps):
     path = folder / "survey.h5"
     with h5py.File(path, "w") as file:
         file.update(source=[middle], receiver=[receiver], traces=[[0.0] * 2000], interval=0.002)
-        file.create_dataset("velocity", KESTREL_GRID[::-1], "f4", fillvalue=2000)
+        velocity = file.create_dataset("velocity", KESTREL_GRID[::-1], "f4")
+        for depth in range(len(velocity)):
+            velocity[depth] = 2000
     return ["kestrel", "--model", path, "--observed", path, "--steps", steps]
 
 

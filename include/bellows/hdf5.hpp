@@ -27,7 +27,8 @@ void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& 
 /// For a program that calls HDF5 itself; both arguments are a `hid_t`. HDF5 gives zeros, and no
 /// error, for cells that should lie in another file which is absent or short. This opens the files
 /// behind a virtual dataset, or one with external storage, and throws unless they have its cells:
-/// all of them, or at least those of the dataspace `wanted`.
+/// all of them, or at least those of the dataspace `wanted`. It also throws for chunks that were
+/// never written.
 void check_sources(std::int64_t dataset, std::int64_t wanted = 0);
 
 }  // namespace hdf5

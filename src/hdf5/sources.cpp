@@ -113,6 +113,52 @@ bool has_cells(hid_t source, hid_t taken, hssize_t cells) {
          std::equal(last.begin(), last.begin() + rank, extent.begin(), std::less());
 }
 
+/// Moves on to the next chunk of a box. False after the last.
+bool next_chunk(Corner& at, const Corner& first, const Corner& last, const Corner& chunk,
+                int rank) {
+  for (int d = rank - 1; d >= 0; --d) {
+    at[d] += chunk[d];
+    if (at[d] <= last[d]) return true;
+    at[d] = first[d];
+  }
+  return false;
+}
+
+bool has_chunks(hid_t dataset, hid_t creation, hid_t selection) {
+  Corner chunk{}, first{}, last{};
+  const int rank = checked(H5Pget_chunk(creation, H5S_MAX_RANK, chunk.data()));
+  checked(H5Sget_select_bounds(selection, first.data(), last.data()));
+  for (int d = 0; d < rank; ++d) first[d] -= first[d] % chunk[d];
+  Corner at = first;
+  do {
+    hsize_t bytes = 0;
+    if (H5Dget_chunk_storage_size(dataset, at.data(), &bytes) >= 0 && bytes > 0) continue;
+    Corner end{};
+    for (int d = 0; d < rank; ++d) end[d] = at[d] + chunk[d] - 1;
+    if (checked(H5Sselect_intersect_block(selection, at.data(), end.data())) > 0) return false;
+  } while (next_chunk(at, first, last, chunk, rank));
+  return true;
+}
+
+/// HDF5 knows only which chunks have storage, so one that was written in part passes.
+bool is_written(hid_t dataset, hid_t selection) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  const H5D_layout_t layout = H5Pget_layout(*creation);
+  if (layout == H5D_CHUNKED) return has_chunks(dataset, *creation, selection);
+  return layout != H5D_CONTIGUOUS || checked(H5Pget_external_count(*creation)) > 0 ||
+         H5Dget_storage_size(dataset) > 0;
+}
+
+void check_written(hid_t dataset, hid_t wanted) {
+  const Handle space(H5Dget_space(dataset));
+  const bool is_all = wanted == H5S_ALL || H5Sget_select_type(wanted) == H5S_SEL_ALL;
+  const hid_t selection = is_all ? *space : wanted;
+  if (checked(H5Sget_select_npoints(selection)) > 0 && !is_written(dataset, selection))
+    throw Error(
+        "some of its cells were never written; write them all, even those that hold its fill "
+        "value");
+}
+
 /// A name as a virtual dataset stores it has each % twice.
 std::string unescaped(std::string name) {
   for (auto at = name.find("%%"); at != std::string::npos; at = name.find("%%", at + 1))
@@ -126,12 +172,14 @@ void check(hid_t dataset, hid_t wanted, int depth) {
   if (depth > kMaxDepth) throw Error("it is among its own sources");
   std::size_t count = 0;
   checked(H5Pget_virtual_count(*creation, &count));
+  hssize_t unmapped = H5Sget_simple_extent_npoints(*Handle(H5Dget_space(dataset)));
   for (std::size_t nth = 0; nth < count; ++nth) {
     const Handle given(H5Pget_virtual_vspace(*creation, nth));
     if (is_unlimited(*given))
       throw Error(
           "it is virtual and may grow, so a missing part cannot be told; make a plain copy");
     const hssize_t cells = checked(H5Sget_select_npoints(*given));
+    unmapped -= cells;
     if (cells == 0 || !may_overlap(*given, wanted)) continue;
     const std::string path = unescaped(text_from([&](char* to, std::size_t size) {
       return H5Pget_virtual_filename(*creation, nth, to, size);
@@ -145,16 +193,23 @@ void check(hid_t dataset, hid_t wanted, int depth) {
       const Handle taken(H5Pget_virtual_srcspace(*creation, nth));
       if (!has_cells(*Handle(H5Dget_space(*source)), *taken, cells))
         throw Error("it is smaller than it should be, or has another shape");
+      // Only once, and not for each part that is read.
+      if (wanted == H5S_ALL) check_written(*source, *taken);
       check(*source, H5S_ALL, depth + 1);
     } catch (const Error& error) {
       throw Error("its source '{}' in {}: {}", name, path, error.what());
     }
   }
+  if (wanted == H5S_ALL && unmapped > 0)
+    throw Error(
+        "it is virtual, and {} of its cells have no source; give them one, or make a plain copy",
+        unmapped);
 }
 
 }  // namespace
 
 void check_sources(hid_t dataset, hid_t wanted) {
+  check_written(dataset, wanted);
   check(dataset, wanted, 0);
 }
 

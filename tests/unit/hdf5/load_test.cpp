@@ -142,6 +142,64 @@ TEST_F(Load, AVirtualDatasetNeedsAllOfItsSources) {
   EXPECT_THAT([&] { engine->start(0); }, throws_error("input.h5", "cannot be opened"));
 }
 
+/// Of the dataset that `wrap` made.
+void write_rows(const std::string& path, hsize_t first, hsize_t rows) {
+  const Handle file(H5Fopen(path.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+  const Handle data(H5Dopen2(*file, "v", H5P_DEFAULT));
+  const Handle space(H5Dget_space(*data));
+  const std::array<hsize_t, 2> start{first, 0}, size{rows, 30};
+  checked(H5Sselect_hyperslab(*space, H5S_SELECT_SET, start.data(), nullptr, size.data(), nullptr));
+  const std::vector<float> cells(rows * 30, 1);
+  const Handle in_memory(H5Screate_simple(2, size.data(), nullptr));
+  checked(H5Dwrite(*data, H5T_NATIVE_FLOAT, *in_memory, *space, H5P_DEFAULT, cells.data()));
+}
+
+void cut_into_chunks(hid_t creation, hid_t /*space*/) {
+  const std::array<hsize_t, 2> chunk{8, 7};
+  checked(H5Pset_chunk(creation, 2, chunk.data()));
+}
+
+TEST_F(Load, CellsThatWereNeverWrittenAreRefused) {
+  const auto describing = [&] { grid::describe(*loading({30, 20})); };
+  wrap(dataset.path, [](hid_t, hid_t) {});
+  EXPECT_THAT(describing, throws_error("never written"));
+  for (const bool is_compressed : {false, true}) {
+    wrap(dataset.path, [&](hid_t creation, hid_t space) {
+      cut_into_chunks(creation, space);
+      if (is_compressed) checked(H5Pset_deflate(creation, 1));
+    });
+    EXPECT_THAT(describing, throws_error("never written"));
+    write_rows(dataset.path, 0, 16);
+    EXPECT_THAT(describing, throws_error("never written"));
+    write_rows(dataset.path, 16, 4);
+    EXPECT_NO_THROW(grid::run_to_end(grid::engine_of(loading({30, 20}), Triple{4, 5, 1})));
+  }
+}
+
+TEST_F(Load, SoAreThoseOfAVirtualDataset) {
+  const std::string source = folder.path() / "source.h5";
+  wrap(source, cut_into_chunks);
+  write_rows(source, 0, 10);
+  const auto describing_halves = [&](std::vector<hsize_t> from_rows) {
+    wrap(dataset.path, [&](hid_t creation, hid_t space) {
+      const auto half = [&](hsize_t row) {
+        Handle part(H5Scopy(space));
+        const std::array<hsize_t, 2> start{row, 0}, size{10, 30};
+        checked(H5Sselect_hyperslab(*part, H5S_SELECT_SET, start.data(), nullptr, size.data(),
+                                    nullptr));
+        return part;
+      };
+      for (std::size_t nth = 0; nth < from_rows.size(); ++nth)
+        checked(
+            H5Pset_virtual(creation, *half(10 * nth), source.c_str(), "v", *half(from_rows[nth])));
+    });
+    return [&] { grid::describe(*loading({30, 20})); };
+  };
+  EXPECT_NO_THROW(describing_halves({0, 0})());
+  EXPECT_THAT(describing_halves({0, 10}), throws_error("source.h5", "never written"));
+  EXPECT_THAT(describing_halves({0}), throws_error("300 of its cells have no source"));
+}
+
 TEST_F(Load, ExternalStorageMustBeWhole) {
   const std::string raw = folder.path() / "raw";
   std::ofstream(raw) << std::string(8 + sizeof(float) * 20 * 30, '\1');
