@@ -42,7 +42,8 @@ Triple choose_extent(const Options& options, const ModelFile* model) {
 
 // This runs when the job is created as well, so a bad file is refused before any node starts.
 int run(const Options& options) {
-  const auto model = options.model_path.empty() ? nullptr : open_model(options.model_path);
+  const auto model =
+      options.model_path.empty() ? nullptr : open_model(options.model_path, options.spacing_m);
   const auto shots = options.observed_path.empty() ? nullptr : open_shots(options.observed_path);
   const Scheme scheme(options, choose_extent(options, model.get()),
                       shots ? std::optional(shots->duration_s()) : std::nullopt);

@@ -134,7 +134,57 @@ def with_short_storage(path):
     return path
 
 
+def with_header(make, **fields):
+    """A maker of files whose fourth trace has these fields."""
+
+    def altered(path):
+        with segyio.open(make(path), "r+", ignore_geometry=True) as file:
+            file.header[3].update({getattr(segyio.su, name): fields[name] for name in fields})
+        return path
+
+    return altered
+
+
+def in_feet(path):
+    with segyio.open(path, "r+", ignore_geometry=True) as file:
+        file.bin.update(mfeet=2)
+    return path
+
+
+def placed(place):
+    """A maker of models whose traces are at `place(x, y)`, in metres."""
+
+    def make(path):
+        with segyio.open(model_in(path), "r+", ignore_geometry=True) as file:
+            for trace, header in enumerate(file.header):
+                x, y = place(trace % SHAPE[2], trace // SHAPE[2])
+                header.update({segyio.su.cdpx: x, segyio.su.cdpy: y})
+        return path
+
+    return make
+
+
+def half_written(path):
+    with h5py.File(shots_in(path), "r+") as file:
+        traces = file.pop("traces")[...]
+        file.create_dataset("traces", traces.shape, "f4", chunks=(1, 50))[:3] = traces[:3]
+    return path
+
+
 BAD_FILES = {
+    "shots in feet": ("--observed", ".sgy", lambda path: in_feet(shots_in(path)), "feet"),
+    "model in feet": ("--model", ".sgy", lambda path: in_feet(model_in(path)), "feet"),
+    "late trace": ("--observed", ".sgy", with_header(shots_in, delrt=40), "delay"),
+    "deep column": ("--model", ".sgy", with_header(model_in, delrt=40), "delay"),
+    "weighted": ("--observed", ".sgy", with_header(shots_in, trwf=3), "weighting"),
+    "own interval": ("--observed", ".sgy", with_header(shots_in, dt=1000), "interval"),
+    "own length": ("--observed", ".sgy", with_header(shots_in, ns=100), "sample count"),
+    "degrees": ("--observed", ".sgy", with_header(shots_in, counit=3), "no lengths"),
+    "dead trace": ("--observed", ".sgy", with_header(shots_in, trid=2), "dead"),
+    "stretched": ("--model", ".sgy", placed(lambda x, y: (10 * x, 25 * y)), "--spacing"),
+    "mirrored": ("--model", ".sgy", placed(lambda x, y: (230 - 10 * x, 10 * y)), "-230,0"),
+    "transposed": ("--model", ".sgy", placed(lambda x, y: (10 * y, 10 * x)), "0,230"),
+    "half written": ("--observed", ".h5", half_written, "never written"),
     "lines swapped": ("--model", ".sgy", with_lines_swapped, "trace 48 is at inline"),
     "trace twice": ("--model", ".sgy", with_a_trace_twice, "trace 100 is at inline"),
     "falling inlines": ("--model", ".sgy", with_falling_inlines, "numbers fall"),
@@ -166,6 +216,12 @@ def test_a_bad_file_is_refused_before_there_is_a_job(job, tmp_path, case):
     command = program("kestrel", "--grid", "24,20,17", *options)
     assert complaint in job.refused("create", "--", *command, nodes=1)
     assert not (job.path / "settings.json").exists()
+
+
+def test_a_shot_may_not_outlast_its_traces(tmp_path):
+    files = "--model", model_in(tmp_path / "model.h5"), "--observed", shots_in(tmp_path / "s.h5")
+    assert "lower --duration" in kestrel(*files, "--steps", 1, "--duration", 0.5).stderr
+    output(*files, "--steps", 1, "--duration", 0.3)
 
 
 @pytest.mark.parametrize("kind", ["virtual", "external"])

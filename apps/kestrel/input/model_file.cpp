@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <stdexcept>
 #include <vector>
 
@@ -33,7 +34,7 @@ class Hdf5Model : public ModelFile {
 /// One trace for each column. Crosslines count along x and inlines along y.
 class SegyModel : public ModelFile {
  public:
-  explicit SegyModel(const std::string& path) : path_(path), file_(path) {
+  SegyModel(const std::string& path, double spacing_m) : path_(path), file_(path) {
     const Index traces = file_.traces();
     const auto first = lines_of(0);
     const int slow = traces > 1 && lines_of(1)[0] == first[0] ? 0 : 1;
@@ -61,6 +62,7 @@ class SegyModel : public ModelFile {
           "{} has lines whose numbers fall; sort or renumber them, so that they rise with x and y",
           path));
     }
+    check_corners(spacing_m);
   }
 
   Triple extent() const override { return extent_; }
@@ -81,6 +83,30 @@ class SegyModel : public ModelFile {
   Lines lines_of(Index trace) const {
     const SegyFile::Header header = file_.header(trace);
     return {header[SEGY_TR_CROSSLINE], header[SEGY_TR_INLINE]};
+  }
+
+  std::array<double, 2> position_of(Index trace) const {
+    const SegyFile::Header header = file_.header(trace);
+    return {header.scaled(SEGY_TR_CDP_X, SEGY_TR_SOURCE_GROUP_SCALAR),
+            header.scaled(SEGY_TR_CDP_Y, SEGY_TR_SOURCE_GROUP_SCALAR)};
+  }
+
+  /// If the file says where its traces are, the grid must not stretch, turn or mirror them.
+  void check_corners(double spacing_m) const {
+    const auto origin = position_of(0);
+    for (const int axis : {0, 1}) {
+      const auto end = position_of((extent_[axis] - 1) * stride_[axis]);
+      std::array<double, 2> due{};
+      due[axis] = static_cast<double>(extent_[axis] - 1) * spacing_m;
+      const std::array found{end[0] - origin[0], end[1] - origin[1]};
+      if (end == origin || std::hypot(found[0] - due[0], found[1] - due[1]) <= spacing_m / 2)
+        continue;
+      throw std::runtime_error(fmt::format(
+          "by their CDP X and Y, the {} of {} advance by {:g},{:g} m in all, where the grid has "
+          "{:g},{:g}; check --spacing, or clear those fields if they are in another frame than the "
+          "shots",
+          axis == 0 ? "crosslines" : "inlines", path_, found[0], found[1], due[0], due[1]));
+    }
   }
 
   /// Throws unless its header agrees with its place in the file.
@@ -105,9 +131,9 @@ class SegyModel : public ModelFile {
 
 }  // namespace
 
-std::unique_ptr<ModelFile> open_model(const std::string& path) {
+std::unique_ptr<ModelFile> open_model(const std::string& path, double spacing_m) {
   if (Hdf5File::recognises(path)) return std::make_unique<Hdf5Model>(path);
-  return std::make_unique<SegyModel>(path);
+  return std::make_unique<SegyModel>(path, spacing_m);
 }
 
 void check_velocities(const ModelFile& file, const Scheme& scheme) {

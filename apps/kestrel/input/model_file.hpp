@@ -18,8 +18,9 @@ class ModelFile {
   virtual void read(const Box& box, bellows::View<float> velocity) const = 0;
 };
 
-/// HDF5 or SEG-Y, by its contents. Throws if it is missing, truncated or not a whole box.
-std::unique_ptr<ModelFile> open_model(const std::string& path);
+/// HDF5 or SEG-Y, by its contents. Throws if it is missing, truncated, not a whole box, or
+/// says that its cells lie otherwise.
+std::unique_ptr<ModelFile> open_model(const std::string& path, double spacing_m);
 
 /// Throws if a velocity is outside the scheme's range, where time steps may be unstable.
 void check_velocities(const ModelFile& file, const Scheme& scheme);

@@ -40,6 +40,11 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
                                          path_, interval_s,
                                          1 / (interval_s * kFewestSamplesPerPeriod)));
   }
+  // What was not recorded would count as silence.
+  if (options.duration_s.value_or(0) > file.duration_s() + interval_s) {
+    throw std::runtime_error(
+        fmt::format("{} has traces of only {:.4g} s; lower --duration", path_, file.duration_s()));
+  }
   for (Index sample = 0; sample < file.samples(); ++sample) {
     const double time = static_cast<double>(sample) * interval_s / scheme.time_step_s();
     if (time >= static_cast<double>(scheme.steps_per_pass())) break;

@@ -1,14 +1,27 @@
 #include "input/segy_file.hpp"
 
+#include <fmt/core.h>
+
 #include <stdexcept>
 #include <utility>
 
 namespace kestrel {
+namespace {
+
+constexpr std::int32_t kFeet = 2;
+
+}  // namespace
 
 std::int32_t SegyFile::Header::operator[](SEGY_FIELD field) const {
   std::int32_t value = 0;
   segy_get_field(bytes.data(), field, &value);
   return value;
+}
+
+double SegyFile::Header::scaled(SEGY_FIELD field, SEGY_FIELD by) const {
+  const double value = (*this)[field];
+  const std::int32_t scalar = (*this)[by];
+  return scalar > 0 ? value * scalar : scalar < 0 ? value / -scalar : value;
 }
 
 SegyFile::SegyFile(std::string path)
@@ -29,6 +42,11 @@ SegyFile::SegyFile(std::string path)
   segy_get_bfield(binary.data(), SEGY_BIN_TRACES, &in_ensemble_);
   require(traces_ >= in_ensemble_,
           "is truncated: it has fewer traces than its binary header gives for one ensemble");
+  segy_get_bfield(binary.data(), SEGY_BIN_INTERVAL, &interval_);
+  if (interval_ == 0) interval_ = header(0)[SEGY_TR_SAMPLE_INTER];
+  std::int32_t system = 0;
+  segy_get_bfield(binary.data(), SEGY_BIN_MEASUREMENT_SYSTEM, &system);
+  require(system != kFeet, "is in feet, says its binary header; convert it to metres");
 }
 
 double SegyFile::interval_s() const {
@@ -44,7 +62,26 @@ SegyFile::Header SegyFile::header(Index trace) const {
   require(segy_traceheader(file_.get(), static_cast<int>(trace), result.bytes.data(),
                            first_trace_offset_, trace_bytes_) == SEGY_OK,
           "cannot be read");
+  require_plain(result, trace);
   return result;
+}
+
+/// Each of these would change the meaning of the samples.
+void SegyFile::require_plain(const Header& header, Index trace) const {
+  const auto refuse = [&](const char* what, std::int32_t value, const char* cure) {
+    throw std::runtime_error(
+        fmt::format("trace {} of {} has {} of {}; {}", trace, path_, what, value, cure));
+  };
+  if (const auto delay = header[SEGY_TR_DELAY_REC_TIME]; delay != 0) {
+    refuse("a delay recording time", delay,
+           "make shots begin at time zero, and models at the depth of --origin, and clear it");
+  }
+  if (const auto weight = header[SEGY_TR_WEIGHTING_FAC]; weight != 0)
+    refuse("a weighting factor", weight, "apply it to the samples, and clear it");
+  if (const auto count = header[SEGY_TR_SAMPLE_COUNT]; count != 0 && count != samples_)
+    refuse("a sample count", count, "give all traces that of the binary header");
+  if (const auto own = header[SEGY_TR_SAMPLE_INTER]; own != 0 && interval_ != 0 && own != interval_)
+    refuse("a sample interval", own, "resample all traces to that of the binary header");
 }
 
 std::vector<float> SegyFile::read(Index trace, Index first, Index last) const {

@@ -18,6 +18,8 @@ class SegyFile {
  public:
   struct Header {
     std::int32_t operator[](SEGY_FIELD field) const;
+    /// SEG-Y keeps whole numbers, and beside them a multiplier, or a divisor written as a negative.
+    double scaled(SEGY_FIELD field, SEGY_FIELD by) const;
 
     std::array<char, SEGY_TRACE_HEADER_SIZE> bytes;
   };
@@ -30,6 +32,7 @@ class SegyFile {
   Index samples() const { return samples_; }
   double interval_s() const;
 
+  /// Throws if it says that the samples are not to be taken as they stand.
   Header header(Index trace) const;
 
   /// A trace's samples from `first` up to but not including `last`.
@@ -37,6 +40,7 @@ class SegyFile {
 
  private:
   void require(bool condition, const char* complaint) const;
+  void require_plain(const Header& header, Index trace) const;
 
   std::string path_;
   mutable std::mutex mutex_;  ///< segyio seeks and then reads.
@@ -45,6 +49,7 @@ class SegyFile {
   int samples_ = 0;
   int traces_ = 0;
   std::int32_t in_ensemble_ = 0;
+  std::int32_t interval_ = 0;
   long first_trace_offset_ = 0;
   int trace_bytes_ = 0;
 };

@@ -50,11 +50,6 @@ class Hdf5Shots : public ShotFile {
   Hdf5File::Indices shape_;
 };
 
-/// SEG-Y keeps whole numbers, and beside them a multiplier, or a divisor written as a negative.
-double scaled(double value, std::int32_t scalar) {
-  return scalar > 0 ? value * scalar : scalar < 0 ? value / -scalar : value;
-}
-
 /// The number of traces in the last shot, if they seem to be only its first: their receivers begin
 /// the list of the shot before, or several shots come before that are all of one greater size.
 std::optional<Index> find_short_last_shot(const std::vector<ShotFile::Geometry>& traces) {
@@ -84,11 +79,12 @@ class SegyShots : public ShotFile {
     std::vector<Geometry> result;
     for (Index trace = 0; trace < file_.traces(); ++trace) {
       const SegyFile::Header header = file_.header(trace);
+      check_kind(header, trace);
       const auto across = [&](SEGY_FIELD field) {
-        return scaled(header[field], header[SEGY_TR_SOURCE_GROUP_SCALAR]);
+        return header.scaled(field, SEGY_TR_SOURCE_GROUP_SCALAR);
       };
       const auto vertical = [&](SEGY_FIELD field) {
-        return scaled(header[field], header[SEGY_TR_ELEV_SCALAR]);
+        return header.scaled(field, SEGY_TR_ELEV_SCALAR);
       };
       const double depth = vertical(SEGY_TR_SOURCE_DEPTH) - vertical(SEGY_TR_SOURCE_SURF_ELEV);
       result.push_back(
@@ -102,6 +98,22 @@ class SegyShots : public ShotFile {
   std::vector<float> read(Index trace) const override { return file_.read(trace, 0, samples()); }
 
  private:
+  /// Zero stands for a field that was left unset.
+  void check_kind(const SegyFile::Header& header, Index trace) const {
+    constexpr std::int32_t kLength = 1, kSeismic = 1, kPressure = 11;
+    if (const auto units = header[SEGY_TR_COORD_UNITS]; units != 0 && units != kLength) {
+      throw std::runtime_error(
+          fmt::format("trace {} of {} has coordinates that are no lengths; project them to metres",
+                      trace, path_));
+    }
+    if (const auto kind = header[SEGY_TR_TRACE_ID];
+        kind != 0 && kind != kSeismic && kind != kPressure) {
+      throw std::runtime_error(fmt::format(
+          "trace {} of {} is dead, or no record of pressure (its code is {}); leave it out", trace,
+          path_, kind));
+    }
+  }
+
   void check_last_shot(const std::vector<Geometry>& traces) const {
     const std::optional<Index> last = find_short_last_shot(traces);
     const Index declared = file_.traces_in_ensemble();
