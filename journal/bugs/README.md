@@ -74,6 +74,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that was cut off exited a moment after its deadline](a-cut-off-leaver-exited-a-moment-late.md)
 - [In a job of over nine nodes, a dead coordinator was waited for](a-dead-coordinator-was-waited-for.md)
 - [In a shrink, a debt and a save together stalled the first superstep at the new size](a-debt-and-a-save-stalled-the-switch.md)
+- [A deck on a disk below /run was not held fixed](a-deck-below-run-was-not-kept.md)
 - [A node that did not find a deck computed with the defaults](a-deck-that-a-node-did-not-find.md)
 - [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
@@ -116,6 +117,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node that could reach nobody gave up everybody's save](a-minority-gave-up-the-save.md)
 - [On a full disk, a node that misread was believed](a-misreader-was-believed-on-a-full-disk.md)
 - [A node whose mount took small files, but no part, was never named](a-mount-that-failed-only-parts-was-kept.md)
+- [A move was checked while the loop only read cells](a-move-was-checked-while-the-loop-read-cells.md)
 - [Under Slurm, a hung node was never replaced if another shared its machine](a-neighbour-stood-in-for-a-hung-node.md)
 - [A newcomer whose connections were refused deposed a healthy coordinator](a-newcomer-deposed-a-healthy-coordinator.md)
 - [A healthy newcomer was sent away after a drain](a-newcomer-was-blamed-for-a-drains-pace.md)
@@ -174,6 +176,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A moment's failure of Slurm's controller stalled a job, or ended it](busy-slurm-controller-ended-the-job.md)
 - [`cancel` dropped the decisions that only the ledger had](cancel-dropped-what-only-the-ledger-had.md)
 - [With the ledger away, `cancel` stopped the supersteps and let no node go](cancel-without-the-ledger-froze-the-job.md)
+- [Cells that were never written were loaded as zeros](cells-that-were-never-written.md)
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
@@ -229,6 +232,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An integer sum that wrapped was undefined within a tile](integer-sums-overflowed.md)
 - [With every checkpoint damaged, the job started again by itself](job-started-again-by-itself.md)
 - [Kernels read a variable that the loop had set, and only one node saw it](kernels-read-a-variable-that-the-loop-sets.md)
+- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
 - [Kestrel inverted zeros for a missing part of its HDF5 shots](kestrel-read-zeros-for-a-missing-source.md)
 - [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)

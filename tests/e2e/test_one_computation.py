@@ -305,6 +305,28 @@ def test_a_deck_that_was_empty_or_absent_stays_so(job, tmp_path):
     assert job.digest() == expected
 
 
+@pytest.mark.parametrize("folder", ["/run/media/me/disk", "/run/project", "/var/run/project"])
+def test_a_deck_on_a_disk_that_is_mounted_below_run_is_kept(job, tmp_path, folder):
+    def with_deck(text):
+        mount = f"mount -t tmpfs run /run && mkdir -p {folder} && mount -t tmpfs disk {folder}"
+        return (
+            "unshare",
+            "-m",
+            "sh",
+            "-c",
+            f'{mount} && echo {text} >{folder}/deck && exec "$@"',
+            "-",
+        )
+
+    if subprocess.run([*with_deck(0), "true"]).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    command = program("recipe", 5, "stream", f"{folder}/deck")
+    assert job.spawn("create", "--", *command, nodes=1, launcher=with_deck(0.5)).wait() == 0
+    job.ledger()
+    job.node("a", launcher=with_deck(0.625))
+    assert job.digest() == solo([*with_deck(0.5), *command])
+
+
 def test_an_empty_file_that_is_written_later_is_no_deck(job, tmp_path):
     diary, log = tmp_path / "diary", tmp_path / "log"
     command = program("recipe", 300, "diary", diary, "log", log)

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -37,11 +38,14 @@ constexpr std::array kMachineFolders{"/proc/",
                                      "/etc/",
                                      "/dev/",
                                      "/run/",
-                                     "/var/run/",
                                      "/usr/lib/ssl/",
                                      "/usr/lib/locale/",
                                      "/usr/share/locale/",
                                      "/usr/share/zoneinfo/"};
+/// Within those, these hold a user's files, even while nothing is mounted there.
+constexpr std::array kUsersFolders{"/dev/shm/", "/run/media/"};
+/// And these are mounts that do not.
+constexpr std::array kMachineMounts{"/run/lock/", "/run/secrets/", "/run/credentials/"};
 
 thread_local bool is_inside = false;
 thread_local std::map<std::string, Version> opened_here;
@@ -94,9 +98,30 @@ bool may_be_among(const Names& names, std::string_view path) {
   return std::ranges::any_of(names, [&](const auto& entry) { return entry.first.ends_with(last); });
 }
 
+/// Whether it lies, or would lie, on a file system that is mounted or linked below /run.
+bool is_mounted_in_run(fs::path name) {
+  const Inside inside;
+  struct stat run{};
+  struct stat found{};
+  if (stat("/run", &run) != 0) return false;
+  for (; stat(name.c_str(), &found) != 0; name = name.parent_path()) {
+    const bool has_failed = errno != ENOENT && errno != ENOTDIR && errno != EACCES;
+    if (has_failed || !name.has_relative_path()) return has_failed;
+  }
+  return found.st_dev != run.st_dev;
+}
+
 bool is_the_machines(const std::string& name) {
-  const auto holds_it = [&](const char* folder) { return name.starts_with(folder); };
-  return std::ranges::any_of(kMachineFolders, holds_it) && !name.starts_with("/dev/shm/");
+  const std::string plain = name.starts_with("/var/run/") ? name.substr(4) : name;
+  const auto holds_it = [&](const char* folder) { return plain.starts_with(folder); };
+  if (std::ranges::none_of(kMachineFolders, holds_it) ||
+      std::ranges::any_of(kUsersFolders, holds_it))
+    return false;
+  if (!holds_it("/run/") || std::ranges::any_of(kMachineMounts, holds_it)) return true;
+  const int error = errno;
+  const bool is_mounted = is_mounted_in_run(plain);
+  errno = error;
+  return !is_mounted;
 }
 
 /// Whether nothing that was in the file before can be read through this opening.
