@@ -336,6 +336,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Living nodes were put out together, and the save with them](trials-evicted-both-copies.md)
 - [A kernel's plain and AVX2 builds gave different sums](two-builds-of-a-kernel-differed.md)
 - [Two commands changed one job at once](two-commands-changed-one-job.md)
+- [Two hung kernels counted as "most nodes" for good, if the job was small for a moment](two-hangs-counted-as-most-nodes.md)
 - [Two nodes that fall sick together fail the job](two-sick-nodes-fail-the-job.md)
 - [Two complaints named the wrong trouble](two-untrue-complaints.md)
 - [With no limit on the stack, kernels had only 2 MiB of it](unlimited-stack-shrank-kernels.md)

@@ -233,6 +233,25 @@ TEST_P(Trial, SoDoesOneInWhichANodeHangsAfterHalfWereSetAside) {
   require_to_get_past(step, 14);
 }
 
+TEST_P(Trial, TwoHangsDoNotCountAsManyOnceTheJobHasNodesToSpareAgain) {
+  begin(4, 5);
+  const Step step = hang_on({1, 2});
+  run_for(25);
+  node(3).crash();
+  run_for(15);
+  for (int number = 4; number < 9; ++number) start(number);
+  require_to_get_past(step, 4);
+}
+
+TEST_P(Trial, KernelsThatAreLongEverywhereAreWaitedForThoughMoreNodesJoin) {
+  begin(4, 5);
+  const Step step = lengthen(200, [](TileId) { return true; });
+  run_for(40);
+  for (int number = 4; number < 9; ++number) start(number);
+  for (int minute = 0; minute < 60 && node(0).gauges().step <= step; ++minute) run_for(60);
+  EXPECT_THAT(events("set_aside"), IsEmpty());
+}
+
 TEST_P(Trial, KernelsThatAreLongOnMostNodesAreWaitedForWhileAnyReturns) {
   begin(4);
   const wire::Layout layout = cluster().record().layout();

@@ -284,10 +284,16 @@ void Trials::compare_long_calls(std::vector<Suspect> suspects) {
   if (count < 2) return;
   std::ranges::sort(suspects, std::greater(), [](const auto& s) { return s.fault.running_s(); });
   const wire::Fault& second = suspects[1].fault;
-  const bool are_many =
-      count > retirements_left(office_) || 2 * count > office_.draft().members_size();
-  if (are_many && known_long_.step != second.step()) known_long_ = {second.step(), 0};
-  if (known_long_.step == second.step())
+  // A node that has been lost since had its part in the superstep too.
+  const int members = office_.draft().members_size();
+  if (std::exchange(compared_step_, second.step()) != second.step()) members_at_first_ = members;
+  const bool are_most = 2 * count > std::max(members, members_at_first_);
+  const bool are_many = are_most || count > retirements_left(office_);
+  if (are_many && known_long_.step != second.step()) known_long_ = {second.step()};
+  if (known_long_.step != second.step()) return;
+  known_long_.is_programs |= are_most || longest_returned(second.step()) > 0;
+  // To have no node to spare says nothing of the calls, so it excuses them only while it lasts.
+  if (are_many || known_long_.is_programs)
     known_long_.up_to = std::max(known_long_.up_to, second.running_s() / tuning::kShareThatAcquits);
 }
 
@@ -354,7 +360,7 @@ void Trials::give_verdicts() {
       const Seconds took = retirement.on_trial().running_s() +
                            std::max(0.0, rejoined->joined_at() - retirement.at());
       const Seconds known = known_long_.step == step ? known_long_.up_to : 0;
-      known_long_ = {step, std::max(known, took / tuning::kShareThatAcquits)};
+      known_long_ = {step, std::max(known, took / tuning::kShareThatAcquits), true};
     }
     if (cursor.step() <= step && !cursor.finished()) continue;
     // If the job did not have to go back before the call, it did return, and nobody has repeated

@@ -36,11 +36,12 @@ class Trials {
     bool is_working = true;
   };
 
-  /// A superstep in which no node is set aside for a call that is no longer than this.
   using Call = std::tuple<NodeId, Step, TileId>;
+  /// A superstep in which no node is set aside for a call that is no longer than this.
   struct KnownLong {
     std::optional<Step> step;
     Seconds up_to = 0;
+    bool is_programs = false;  ///< They were long on most nodes, or one has returned.
   };
 
   void read_last_words();
@@ -68,11 +69,13 @@ class Trials {
   Seconds failures_settle_at_ = kNever;
   std::uint64_t read_in_era_ = 0;
   KnownLong known_long_;
-  std::set<Call> long_calls_;        ///< Of working members.
-  std::map<Call, Seconds> ran_for_;  ///< Those, and the ones before them in their superstep.
-  Seconds long_calls_since_ = 0;     ///< When one last began or returned.
-  std::optional<Step> seconded_;     ///< One that the node now trying it has found long too.
-  Seconds busy_s_ = 0;               ///< The most work that a node had in the last superstep.
+  std::optional<Step> compared_step_;  ///< The last in which several calls were long.
+  int members_at_first_ = 0;           ///< When they began to be.
+  std::set<Call> long_calls_;          ///< Of working members.
+  std::map<Call, Seconds> ran_for_;    ///< Those, and the ones before them in their superstep.
+  Seconds long_calls_since_ = 0;       ///< When one last began or returned.
+  std::optional<Step> seconded_;       ///< One that the node now trying it has found long too.
+  Seconds busy_s_ = 0;                 ///< The most work that a node had in the last superstep.
   Seconds busy_before_s_ = 0;
   Seconds seen_busy_s_ = 0;
   Seconds longest_busy_s_ = 0;
