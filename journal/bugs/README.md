@@ -34,11 +34,13 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
 - [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
+- [Cells that were never written were loaded as zeros](cells-that-were-never-written.md)
 - [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
 - [With no idle core, seeds that cost much to move can stall a shrink](costly-seeds-stall-a-shrink.md)
 - [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
 - [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
 - [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md)
+- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
 - [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
 - [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
 - [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
@@ -176,7 +178,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A moment's failure of Slurm's controller stalled a job, or ended it](busy-slurm-controller-ended-the-job.md)
 - [`cancel` dropped the decisions that only the ledger had](cancel-dropped-what-only-the-ledger-had.md)
 - [With the ledger away, `cancel` stopped the supersteps and let no node go](cancel-without-the-ledger-froze-the-job.md)
-- [Cells that were never written were loaded as zeros](cells-that-were-never-written.md)
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
 - [A network that lost only large packets stopped saves and releases](chunks-lost-for-ever.md)
@@ -232,7 +233,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An integer sum that wrapped was undefined within a tile](integer-sums-overflowed.md)
 - [With every checkpoint damaged, the job started again by itself](job-started-again-by-itself.md)
 - [Kernels read a variable that the loop had set, and only one node saw it](kernels-read-a-variable-that-the-loop-sets.md)
-- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
 - [Kestrel inverted zeros for a missing part of its HDF5 shots](kestrel-read-zeros-for-a-missing-source.md)
 - [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)

@@ -5,8 +5,10 @@ So they did for cells of a virtual dataset that no source covers. Found by a rea
 
 **Cause.** HDF5 takes that for no error.
 
-**Fix.** Such a dataset is refused when the job is created. HDF5 keeps no record of which cells within a chunk were written, so a chunk, or a dataset without chunks, that was written in part still passes.
+**Fix.** Such a dataset is refused when the job is created.
+
+**Still open.** A chunk, or a dataset without chunks, that was written in part still passes. HDF5 keeps no record of which of its cells were written, so no reader can tell them from true zeros.
 
 **Cost.** A dataset that was left sparse on purpose must be written out in full. Compression keeps it small.
 
-**Test.** `Load.CellsThatWereNeverWrittenAreRefused` and `Load.SoAreThoseOfAVirtualDataset`.
+**Test.** `Load.CellsThatWereNeverWrittenAreRefused` and `Load.SoAreThoseOfAVirtualDataset`. `test_a_chunk_that_was_written_in_part_is_refused` is expected to fail.

@@ -7,8 +7,9 @@ Each gave an inversion of something else, and no complaint. Found by a reading o
 **Cause.** It read only the fields that it uses.
 
 **Fix.** Each is refused when the job is created, with what to do about it. A field that is zero counts as unset.
-A model's own sample interval is still not compared with `--spacing`: writers put metres, millimetres or a mere default there.
+
+**Still open.** A model's own sample interval is not compared with `--spacing`. Writers put metres, millimetres or a mere default there, so a check would refuse sound files, such as those of segyio's `from_array`.
 
 **Cost.** Such files have to be converted first.
 
-**Test.** `test_a_bad_file_is_refused_before_there_is_a_job` and `test_a_shot_may_not_outlast_its_traces`.
+**Test.** `test_a_bad_file_is_refused_before_there_is_a_job` and `test_a_shot_may_not_outlast_its_traces`. `test_a_model_whose_samples_are_not_a_cell_apart_is_refused` is expected to fail.

@@ -309,3 +309,22 @@ def test_a_thick_sponge_leaves_receivers_at_its_faces():
 def test_a_value_that_is_not_a_number_is_refused(option):
     result = kestrel("--steps", 1, option, "nan")
     assert result.returncode > 0 and option in result.stderr
+
+
+@still_open("cells-that-were-never-written.md")
+def test_a_chunk_that_was_written_in_part_is_refused(tmp_path):
+    shots = shots_in(tmp_path / "shots.h5")
+    with h5py.File(shots, "r+") as file:
+        traces = file.pop("traces")[...]
+        file.create_dataset("traces", traces.shape, "f4", chunks=traces.shape)[:3] = traces[:3]
+    files = "--model", model_in(tmp_path / "model.h5"), "--observed", shots
+    if kestrel(*files, "--steps", 1).returncode == 0:
+        pytest.fail("half of the traces passed as silence")
+
+
+@still_open("kestrel-ignored-what-segy-headers-said.md")
+def test_a_model_whose_samples_are_not_a_cell_apart_is_refused(tmp_path):
+    model = tmp_path / "model.sgy"
+    segyio.tools.from_array3D(str(model), np.float32(MODEL).T.copy(), format=5, dt=25_000)
+    if kestrel("--model", model, "--spacing", 10, "--steps", 1).returncode == 0:
+        pytest.fail("samples 25 m apart were laid 10 m apart")
