@@ -66,6 +66,20 @@ TEST_P(Transfers, AGrowLeavesTheHalosTheirLinksThoughItCausesNoDelay) {
   EXPECT_LT(longest_step_until(all_work), 108 * 0.002 + 2);
 }
 
+TEST_P(Transfers, AGrowGoesOnWhileTheProgramWorksBetweenSupersteps) {
+  const auto more = [](Scenario& scenario) {
+    scenario.decision_s = 8;
+    scenario.settings.set_save_every(0);
+  };
+  begin_at({.kernel_s = 0.002, .crossing_s = 0.1, .tiles = 216, .more = more, .is_timed = false}, 2,
+           2);
+  run_for(30);
+  const Seconds began = cluster().now();
+  for (const int number : {2, 3}) start(number);
+  run_until([&] { return works(2) && works(3); });
+  EXPECT_LT(cluster().now() - began, 30);
+}
+
 TEST_P(Transfers, SavesGoOnThroughAGrowThatIsSlowedForTheKernels) {
   const auto more = [](Scenario& scenario) {
     with_full_cores(0.055)(scenario);

@@ -78,6 +78,7 @@ struct Scenario {
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;
   std::optional<Seconds> plan_s;  ///< Drawn for each plan, if this is not set.
+  Seconds decision_s = 0;         ///< The program's own work between two supersteps.
   std::optional<Seconds> copy_s;  ///< The same for packing, checking or unpacking a tile.
   std::optional<Seconds> part_s;  ///< The same for writing a part of a checkpoint.
   /// For each byte that is spilled. Tasks take turns at the disk.

@@ -72,6 +72,8 @@ inline constexpr double kTimeToMakeRoom = 0.5;
 
 // ---- Ratios.
 
+/// What is remembered of a long superstep, after each shorter one.
+inline constexpr double kFadingOfLongStep = 0.8;
 /// Of a measured superstep: how far it may be from the next one like it.
 inline constexpr double kNoise = 0.025;
 /// A newcomer whose kernels take this many times their owners' is not believed about its load.

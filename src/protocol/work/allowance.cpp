@@ -11,6 +11,10 @@ namespace bellows::protocol {
 void Allowance::start_step() {
   taken_before_.reset();
   step_began_at_ = context_.now();
+  if (!is_resizing() || step_at_rest_s_ == 0) {
+    const Seconds faded = tuning::kFadingOfLongStep * step_at_rest_s_;
+    step_at_rest_s_ = std::max<Seconds>(faded, context_.order().step_s());
+  }
   // Until the switch, shadows may put off what they owe. Now the job waits for it.
   debt_s_ = context_.order().handing_over() != 0 ? debt_s() : 0;
   last_overhead_s_ =
@@ -56,7 +60,9 @@ void Allowance::advance(const Doing& doing) {
 /// show no delay. A grow can wait to see.
 Restraint Allowance::for_overdue_step() {
   if (!is_resizing() || !context_.view().is_working(context_.self())) return Restraint::kNone;
-  const Seconds due_at = step_began_at_ + context_.order().steering().longest_step_s();
+  // The plan knows only of kernels, and not of the program's work between them.
+  const Seconds planned_s = context_.order().steering().longest_step_s();
+  const Seconds due_at = step_began_at_ + std::max(planned_s, step_at_rest_s_);
   const Seconds patience = tuning::kOverdue * stall_budget(context_.settings());
   if (context_.due(due_at + patience)) return Restraint::kNoGrow;
   return context_.due(due_at + patience / 3) ? Restraint::kFewAtOnce : Restraint::kNone;

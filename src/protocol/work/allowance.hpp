@@ -54,6 +54,7 @@ class Allowance {
   double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
   std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.
   Seconds step_began_at_ = kNever;
+  Seconds step_at_rest_s_ = 0;  ///< The longest of late.
   Seconds debt_s_ = 0;
   Seconds spilling_before_ = 0;
   Seconds overhead_before_ = 0;

@@ -408,7 +408,7 @@ Seconds Process::price(const protocol::Task& task) {
   }
   switch (task.pool) {
     case protocol::Pool::kDecide:
-      return 0;
+      return scenario.decision_s;
     case protocol::Pool::kPlan:
       return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:
