@@ -4,7 +4,7 @@
 
 **Cause.** Transfers slow down when they see a link's queue delay them. A queue of under a millisecond, as many switches have, drops packets instead. The halos lost theirs, and nothing measured that.
 
-**Fix.** The superstep itself is measured. If it lasts longer than planned, whatever the cause, working nodes send few of a grow's seeds at once. At 35% of the stall budget they start no more until it has ended. A drain is not held back so, since its deadline comes first.
+**Fix.** The superstep itself is measured. If it lasts longer than planned, whatever the cause, working nodes send few of a grow's seeds at once. At a quarter of the stall budget they start no more until it has ended. A drain is not held back so, since its deadline comes first.
 
 A tester found that this first made a grow six times as slow if the program worked for seconds between supersteps. So none now counts as overdue that is no longer than those before the grow.
 

@@ -30,7 +30,7 @@ inline constexpr double kMostHoldUp = 0.6;
 inline constexpr double kMostWaitForSeeds = 0.25;
 /// A superstep that is longer than planned by this much stops a grow's seeds until it has ended.
 /// A third of it slows them.
-inline constexpr double kOverdue = 0.35;
+inline constexpr double kOverdue = 0.25;
 /// The least and the most debt that is left for the superstep after a switch. That stall can only
 /// be predicted, where a wait is timed, so it gets less of the budget.
 inline constexpr double kLeastLeftOver = 0.05;

@@ -9,9 +9,9 @@
 namespace bellows::protocol {
 
 void Allowance::start_step() {
-  taken_before_.reset();
+  const bool was_resizing = std::exchange(taken_before_, std::nullopt).has_value();
   step_began_at_ = context_.now();
-  if (!is_resizing() || step_at_rest_s_ == 0) {
+  if (!was_resizing || step_at_rest_s_ == 0) {
     const Seconds faded = tuning::kFadingOfLongStep * step_at_rest_s_;
     step_at_rest_s_ = std::max<Seconds>(faded, context_.order().step_s());
   }
