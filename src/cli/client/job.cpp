@@ -6,6 +6,7 @@
 #include "base/clock.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/ownership.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history.hpp"
@@ -94,8 +95,7 @@ void Job::check_format() const {
 }
 
 bool Job::has_disowned(const wire::Manifest& checkpoint) const {
-  return checkpoint.cursor().amendments() < settings.amendments() &&
-         checkpoint.cursor().step() > settings.amended_step();
+  return store::is_disowned(checkpoint, settings);
 }
 
 std::string Job::explain_end(const wire::JobStatus& status) const {

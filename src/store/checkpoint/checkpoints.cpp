@@ -92,6 +92,18 @@ std::string checkpoint_name(Step step, std::uint64_t term, std::uint64_t serial)
   return fmt::format("{:012}-{:06}-{:06}", step, term, serial);
 }
 
+bool is_disowned(const wire::Manifest& checkpoint, const wire::Settings& settings) {
+  return checkpoint.cursor().amendments() < settings.amendments() &&
+         checkpoint.cursor().step() > settings.amended_step();
+}
+
+bool Checkpoints::is_disowned(const std::string& name) const try {
+  const auto manifest = settings_.amendments() > 0 ? parts(name).read_manifest() : std::nullopt;
+  return manifest && store::is_disowned(*manifest, settings_);
+} catch (const Damage&) {
+  return false;
+}
+
 PartSet Checkpoints::parts(const std::string& name) const {
   return {job_, folder_of(name), name};
 }
@@ -152,7 +164,7 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
     } else if (!is_published(*job_, name)) {
       abandon(name);
     } else if (kept < kKept && step != own->step && std::ranges::count(others, step) == 0 &&
-               is_whole(name)) {
+               is_whole(name) && !is_disowned(name)) {
       sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
       ++kept;
       others.push_back(step);
@@ -174,15 +186,23 @@ std::vector<std::string> Checkpoints::make_room(const std::string& next) const {
   const auto numbers = numbers_in(next);
   const std::pair next_begun(numbers.at(1), numbers.at(2));
   std::vector<std::string> published;
+  std::vector<std::string> disowned;
   std::vector<std::string> troubles;
   for (const auto& [step, begun, name] : list_attempts(*job_)) {
     try {
-      if (begun < next_begun) is_published(*job_, name) ? published.push_back(name) : abandon(name);
+      if (begun >= next_begun) continue;
+      if (!is_published(*job_, name)) {
+        abandon(name);
+      } else {
+        (is_disowned(name) ? disowned : published).push_back(name);
+      }
     } catch (const Error& error) {
       troubles.emplace_back(error.what());
     }
   }
-  for (std::size_t kept = 0; kept + 1 < published.size(); ++kept) {
+  const std::size_t usable = published.size();
+  published.insert(published.end(), disowned.begin(), disowned.end());
+  for (std::size_t kept = 0; kept < usable && kept + 1 < published.size(); ++kept) {
     try {
       sync_path(*job_, file_of(published[kept], kManifest));
       read_all(published[kept]);

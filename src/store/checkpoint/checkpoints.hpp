@@ -36,7 +36,9 @@ class Checkpoints {
     bool may_misread = false;  ///< There is damage, and the reader could not check its own reading.
   };
 
-  explicit Checkpoints(std::shared_ptr<Disk> job) : job_(std::move(job)) {}
+  /// It takes the job's settings to tell which are disowned, and so are not worth keeping.
+  explicit Checkpoints(std::shared_ptr<Disk> job, wire::Settings settings = {})
+      : job_(std::move(job)), settings_(std::move(settings)) {}
 
   /// This call alone does not block.
   PartSet parts(const std::string& name) const;
@@ -84,10 +86,15 @@ class Checkpoints {
   std::shared_ptr<void> hold(const std::string& name) const;
 
  private:
+  bool is_disowned(const std::string& name) const;
   void read_all(const std::string& name) const;
   std::vector<Step> prune(const std::string& published) const;
 
   std::shared_ptr<Disk> job_;
+  wire::Settings settings_;
 };
+
+/// An earlier program wrote it, beyond the step at which the present one has taken over.
+bool is_disowned(const wire::Manifest& checkpoint, const wire::Settings& settings);
 
 }  // namespace bellows::store

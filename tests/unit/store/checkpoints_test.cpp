@@ -289,6 +289,33 @@ TEST(Checkpoints, AFolderThatCannotBeReadHidesNoOther) {
   EXPECT_THAT(listed(disk), ElementsAre(30));
 }
 
+wire::Settings amended_at(Step step) {
+  wire::Settings settings;
+  settings.set_amendments(1);
+  settings.set_amended_step(step);
+  return settings;
+}
+
+TEST(Checkpoints, RoomIsNotMadeByKeepingOneThatIsDisowned) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10);
+  make(disk, 50);
+  Checkpoints(disk, amended_at(10)).make_room(checkpoint_name(20, 2, 1));
+  EXPECT_THAT(listed(disk), ElementsAre(10));
+}
+
+TEST(Checkpoints, NorDoesThatCountAsOneOfTheTwo) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10);
+  make(disk, 50);
+  for (const Step step : {20, 30}) {
+    auto manifest = write_parts(disk, step, 2);
+    manifest.mutable_cursor()->set_amendments(1);
+    Checkpoints(disk, amended_at(10)).publish(manifest);
+    EXPECT_THAT(listed(disk), ElementsAre(step, step - 10));
+  }
+}
+
 TEST(Checkpoints, ADeputyWritesTheOwnersFileInWhateverOrderItGotTheTiles) {
   const auto disk = std::make_shared<FakeDisk>();
   Shelf shelf(disk, 1 << 20);

@@ -335,9 +335,10 @@ void Checkpointer::run_out_of_room(const std::string& error) {
       store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
   const auto work = [disk = office_.context.config().job_disk, next,
                      has_been_alone = office_.draft().workers_size() == 1,
-                     amendments = office_.draft().amendments()] {
+                     amendments = office_.draft().amendments(),
+                     settings = office_.context.settings()] {
     const bool has_dropped = has_been_alone && drop_specimens(disk, amendments);
-    return std::pair(has_dropped, store::Checkpoints(disk).make_room(next));
+    return std::pair(has_dropped, store::Checkpoints(disk, settings).make_room(next));
   };
   tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto made) {
     const auto [has_dropped, troubles] =
@@ -419,7 +420,8 @@ void Checkpointer::publish() {
       std::min(attempt_->manifest.cursor().step(), office_.chronicle.synced_step()));
   note_first_run(office_, attempt_->manifest);
   // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
-  const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk),
+  const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk,
+                                                      office_.context.settings()),
                      manifest = attempt_->manifest, self = office_.context.self()] {
     auto damage = checkpoints.list().damage;
     return std::pair(std::move(damage), checkpoints.publish(manifest, self));

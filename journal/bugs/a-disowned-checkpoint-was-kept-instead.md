@@ -1,0 +1,10 @@
+# A checkpoint that had been given up was kept instead of a good one
+
+**How it showed.** Found by a reading of the code. A job is amended with `--unchecked checkpoint`, and the checkpoint that was given up is on its disk, or comes back. If the disk then runs short of room,
+the job deletes its only usable checkpoint and keeps that one. With room enough, it keeps one usable checkpoint instead of two.
+
+**Cause.** The furthest checkpoints were kept, whichever program had written them.
+
+**Fix.** One that an amendment has disowned does not count. It is deleted once a usable one has been published or read back.
+
+**Test.** `Checkpoints.RoomIsNotMadeByKeepingOneThatIsDisowned` and `NorDoesThatCountAsOneOfTheTwo`, in `tests/unit/store/checkpoints_test.cpp`.
