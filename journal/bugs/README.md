@@ -78,6 +78,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [In a shrink, a debt and a save together stalled the first superstep at the new size](a-debt-and-a-save-stalled-the-switch.md)
 - [A deck on a disk below /run was not held fixed](a-deck-below-run-was-not-kept.md)
 - [A node that did not find a deck computed with the defaults](a-deck-that-a-node-did-not-find.md)
+- [A checkpoint that had been given up was kept instead of a good one](a-disowned-checkpoint-was-kept-instead.md)
 - [An ordinary drain put more than three minutes of work at risk](a-drain-put-more-than-three-minutes-at-risk.md)
 - [A drain replaced the only save from before a dispute](a-drain-replaced-the-save-that-a-dispute-needed.md)
 - [A drain waited for a newcomer that crawled or hung](a-drain-waited-for-its-only-newcomer.md)
@@ -144,6 +145,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A save was reported after one of its holders had left](a-save-was-reported-after-its-holder-had-left.md)
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
 - [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)
+- [A short notice cost the save, though no node died](a-short-notice-ended-the-wait-for-the-save.md)
 - [With `--release-within 3`, a drain was given up after 0.7 s](a-short-notice-was-spent-on-margins.md)
 - [A sick node or a leaver went just as its partner died](a-sick-node-or-a-leaver-went-as-its-partner-died.md)
 - [A sick node with the last copy ran out of time in a wait for another node](a-sick-node-ran-out-of-time-in-a-wait-for-another.md)

@@ -7,7 +7,7 @@ And on real processes, a newcomer took over a wiped ledger while the others were
 **Cause.** A coordinator that heard a majority took every silence for a death. And once a healing link had given it a majority, it gave no more time to the last node.
 
 **Fix.** The majority still puts silent nodes out, but they [come back with their copies](an-eviction-landed-as-the-other-holder-died.md), and a recovery that lacks a tile warns and waits for them.
-It waits for as long as the work since the last checkpoint took, from two failure timeouts up to 120 s, and never into a leaver's last moments.
+It waits for as long as the work since the last checkpoint took, from two failure timeouts up to 120 s, but [after the first 60 s](a-short-notice-ended-the-wait-for-the-save.md) not into a leaver's last moments.
 A leaver would not come back, so one that may have the only copy is not put out meanwhile. Nodes that only the history remembers are waited for too. After a link heals, every node gets a failure timeout to answer.
 
 **Still open.** No wait can cover every partition, since the job must also outlive a real loss. Until a node is back, a cut looks the same as its death, so whenever the wait ends some cut lasts longer. To wait for good would need an operator after every real loss of two nodes.

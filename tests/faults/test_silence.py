@@ -95,6 +95,25 @@ def test_the_larger_side_waits_for_the_only_copies_of_the_save(new_job):
     job.settle()
 
 
+def test_a_short_notice_does_not_end_that_wait(new_job):
+    job = new_job(pace=0.2, failure_timeout=2 * TIMEOUT_S)
+    job.start(5, "--checkpoint-every", 0, "--release-within", 1)
+    coordinator = job.coordinator()
+    pair = next(names for names in job.layout()["holders"] if coordinator not in names)
+    heals = [job.faults.pause(name) for name in pair]
+    for name in pair:
+        job.client.wait("lost", node=name)
+    job.release([coordinator], "--within", 1)
+    log = job.folder / f"{coordinator}.log"
+    job.client.wait_until(
+        lambda: "stays past" in log.read_text() or coordinator not in job.alive(), "its deadline"
+    )
+    for heal in heals:
+        heal()
+    assert job.client.wait("rollback")["source"] == "memory"
+    job.settle()
+
+
 @pytest.mark.parametrize("victim", VICTIMS)
 @pytest.mark.parametrize("both_ways", [True, False], ids=["both-ways", "one-way"])
 def test_one_bad_link_starts_no_chain_of_evictions(new_job, victim, both_ways):

@@ -67,6 +67,40 @@ TEST_P(Absentees, LeaversGoOnTimeMeanwhile) {
   for (const int number : others_) start(number);
 }
 
+TEST_P(Absentees, AShortNoticeDoesNotEndTheWait) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_release_within_s(3); };
+  begin_and_work(5);
+  for (const int number : pair_) node(number).pause(50);
+  run_for(2 * GetParam());
+  for (const int number : {others_[0], others_[1]}) node(number).demand_release(3);
+  run_until([&] { return !cluster().record().has_restore(); });
+  run_until([&] { return cluster().record().has_restore(); });
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  run_until([&] { return cluster().alive().size() == 3; });
+}
+
+// The first leaver goes at its deadline, since the deaf node, which has its other copies, is heard.
+TEST_P(Absentees, ALeaverStaysForASuccessorThatHasGoneDeaf) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_release_within_s(3);
+    scenario.part_s = 5;
+  };
+  begin_and_work(4);
+  const Step saved = node(0).copies().inventory().kept_step();
+  for (const int number : {0, 2, 3}) {
+    const auto [from, to] = std::pair(machine(number).port, machine(1).port);
+    cluster().network().cut(from, to);
+    cluster().timeline().after(22, [=, this] { cluster().network().mend(from, to); });
+  }
+  run_for(0.9);
+  node(3).demand_release(3);
+  run_for(0.8);
+  node(0).demand_release(3);
+  run_until_event("rollback");
+  EXPECT_GE(cluster().record().restore().cursor().step(), saved);
+  run_until([&] { return cluster().alive().size() == 2; });
+}
+
 // No working member is left, and the one that is back has the whole save.
 TEST_P(Absentees, OneThatIsBackAloneWritesTheSaveBeforeTheJobSuspends) {
   adjust_ = [](Scenario& scenario) { scenario.machines[1].host = 0; };

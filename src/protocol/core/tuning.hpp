@@ -311,6 +311,8 @@ inline constexpr Seconds kKnockPatience = 5;
 /// How long nodes that may have the last copy of a save are waited for, when no majority can say
 /// that they are lost. It outlasts a cable that is plugged back in, or a switch that restarts.
 inline constexpr Seconds kWaitForLastCopy = 120;
+/// No leaver's deadline cuts a wait for such nodes to less than this.
+inline constexpr Seconds kWaitDespiteLeavers = kWaitForLastCopy / 2;
 /// How long a node that has been put out stays with its copies, if the repair does not end. It
 /// outlasts that wait, for the other holder.
 inline constexpr Seconds kLongestReserve = 1.5 * kWaitForLastCopy;

@@ -291,9 +291,9 @@ bool Recovery::take_back_reserves() {
 }
 
 /// Nodes that were put out may only be cut off or paused, and would come back with the copies that
-/// are missing. The wait costs less than the work. But leavers take their copies along, so it ends
-/// in time for them. That is not for one that came back too late to go on time: it has stayed for
-/// this very save.
+/// are missing. The wait costs less than the work. Leavers stay meanwhile, since they would take
+/// their copies along, so a wait that has been long ends in time for them. That is not for one that
+/// came back too late to go on time: it has stayed for this very save.
 std::vector<wire::Departure> Recovery::absentees() const {
   const auto& record = office_.draft();
   const Seconds now = office_.context.job_time();
@@ -302,7 +302,9 @@ std::vector<wire::Departure> Recovery::absentees() const {
     const Seconds due_at = member.last_deadline() - office_.last_moments();
     return member.working() && member.has_deadline() && member.joined_at() < due_at && due_at < now;
   };
-  const bool has_time = std::ranges::none_of(record.members(), ends_the_wait);
+  const bool has_time = !office_.context.has_passed(std::max(began_at_, took_office_at_) +
+                                                    tuning::kWaitDespiteLeavers) ||
+                        std::ranges::none_of(record.members(), ends_the_wait);
   const auto counts = [&](const wire::Departure& departure) {
     if (departure.awaited_until() == 0) return false;
     if (const auto* back = member_named(record, departure.name())) {

@@ -109,6 +109,7 @@ class Recovery {
   bool has_restored_ = false;     ///< In this term.
   bool has_read_failed_ = false;  ///< So a save that is still in memory has to be written again.
   Seconds began_at_ = 0;
+  Seconds took_office_at_ = office_.context.now();
   std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.
   std::uint64_t writes_first_in_ = 0;  ///< An era.
   std::uint64_t enlisted_in_ = 0;      ///< Once an era, or a trickle of newcomers would hold it up.
