@@ -98,6 +98,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A job was set back just as its disk got room](a-job-stops-just-as-its-disk-gets-room.md)
 - [A joining node undid `suspend` if the job was already suspending itself](a-joiner-undoes-a-suspension-that-was-under-way.md)
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
+- [A joining node that was cut off left a moment after its deadline](a-joining-node-left-a-moment-late.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
 - [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)

@@ -120,7 +120,8 @@ void ProcessWorld::shut_down() {
   server_.serve(nullptr);
   for (ThreadPool& pool : pools_) pool.cancel();
   // Its deadline has come, and it may be cut off.
-  const bool is_due = outcome_ && outcome_->why == protocol::kLeftUnreleased;
+  const bool is_due = outcome_ && (outcome_->why == protocol::kLeftUnreleased ||
+                                   outcome_->why == protocol::kLeftUnjoined);
   transport_->drain(is_due ? 0 : kDrainTimeout);
   transport_.reset();
 }

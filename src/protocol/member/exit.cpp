@@ -19,7 +19,7 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
   if (!context_.has_view()) {
     if (stays_to_rejoin()) return;
     if (!is_awaited || context_.due(leave_by_ - tuning::kExitMargin)) {
-      if (!is_coordinating) context_.stop(Outcome::Kind::kDone, "released before it had joined");
+      if (!is_coordinating) context_.stop(Outcome::Kind::kDone, kLeftUnjoined);
     }
     return;
   }

@@ -11,6 +11,7 @@ namespace bellows::protocol {
 
 inline constexpr const char* kLeftUnreleased =
     "this node was not released by its deadline, and left; the job has its saved tiles elsewhere";
+inline constexpr const char* kLeftUnjoined = "released before it had joined";
 
 /// A node's way out of the job: it asks to be released, and stops with the right outcome.
 class Exit {
