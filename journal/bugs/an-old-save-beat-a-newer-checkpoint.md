@@ -8,6 +8,7 @@
 
 Later, every checkpoint of a job at rest was made to bring a save of the same superstep with it, and to be reported after that save. So one loss goes back to no earlier than the checkpoint, and is still made good from memory.
 The checkpoint waits for the second copies for a third of its interval, and 30 s at most.
+At first that made checkpoints fail on nodes with no room for another save, as a tester found. So once a save has failed, checkpoints bring none until one has succeeded.
 
 **Still open.** A checkpoint that is made during a resize or a release, or while saves fail or crawl, can still be up to three minutes ahead of the save, which one loss then goes back to.
 That costs time, and nothing that was confirmed: the checkpoint stays on disk until a further one is durable, a resume or a second loss goes on from it, and the supersteps come out the same.
@@ -23,7 +24,7 @@ The last was tried, on 1,500 seeds of the simulator, with a save beside every ch
 
 The last row was not kept. Those recoveries would read the whole state while leavers wait, or beside a sick mount, and would stand for as long as the disk hangs, though the nodes have all that is needed.
 
-**Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne` and `OneIsNotHeldForLongByASaveThatCrawls`.
+**Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne` and `OneIsNotHeldForLongByASaveThatCrawls`; `FullScratch.CheckpointsDoWithoutASaveThatDoesNotFit`.
 `OpenBugs.NoRollbackGoesBehindACheckpointThatWasMadeInADrain` is expected to fail.
 
 **Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later.

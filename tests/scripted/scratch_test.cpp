@@ -72,6 +72,29 @@ TEST_P(FullScratch, ACheckpointThatWasAskedForComes) {
   EXPECT_THAT(events("sick"), ElementsAre("n2"));
 }
 
+// There is room for the kept save and for a node's own tiles, but not for further second copies.
+TEST_P(FullScratch, CheckpointsDoWithoutASaveThatDoesNotFit) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(100'000);
+    scenario.shelf_bytes = 430 * scenario.workload.engine().packed_bytes(0);
+  };
+  begin(2);
+  for (const int number : {0, 1}) node(number).scratch().set_full(true);
+  wire::Request request;
+  request.mutable_checkpoint();
+  for (int turn = 0; turn < 10; ++turn) {
+    run_for(2);
+    client().ask(request);
+    run_until([&] { return !client().waiting(); });
+  }
+  EXPECT_EQ(events("checkpoint").size(), 10);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("a save failed")));
+  EXPECT_THAT(events("sick"), IsEmpty());
+  for (const int number : {0, 1}) {
+    if (machine(number).process != nullptr) node(number).scratch().set_full(false);
+  }
+}
+
 TEST_P(FullScratch, TheFinalStateStillReachesTheDisk) {
   begin_spilling(4);
   node(2).scratch().set_full(true);

@@ -435,8 +435,11 @@ void Saver::order_if_called_for(bool may_wait) {
       current.has_save() && save.replicate() && save.layout() != in_force &&
       save.layout() == save.source_layout() && has_leavers(save.layout()) && !is_starved();
   if (current.has_save() && !holds_up_leavers) return;
+  // A checkpoint fails with its save, and may well succeed alone.
+  const bool is_for_checkpoint =
+      checkpointer_.needs_real_save() || (failures_ == 0 && checkpointer_.prefers_real_save());
   const bool replicate = office_.are_saves_on() &&
-                         (holds_up_leavers || is_due() || checkpointer_.needs_real_save()) &&
+                         (holds_up_leavers || is_due() || is_for_checkpoint) &&
                          !would_expose_needlessly(in_force);
   if (!replicate && !checkpointer_.is_wanted()) return;
   if (!may_wait || !wait_for_room()) order(in_force, replicate);

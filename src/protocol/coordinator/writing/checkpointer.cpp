@@ -136,10 +136,6 @@ bool Checkpointer::is_at_rest() const {
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
 
-bool Checkpointer::needs_real_save() const {
-  return is_wanted() && (office_.order().checkpoint_was_lost() || is_at_rest());
-}
-
 bool Checkpointer::needs_every_boundary() const {
   return is_wanted() || awaits_end_of_iteration() || (!attempt_ && !exports_.empty());
 }

@@ -53,9 +53,10 @@ class Checkpointer {
 
   /// The one under way goes on, if the job goes back to a save that is no older.
   void new_era();
-  /// Whether the next must ride on a save that is kept: so that it can outlast a loss, or so that
-  /// the job does not go back behind it after one.
-  bool needs_real_save() const;
+  /// Whether the next must ride on a save that is kept, so that it can outlast a loss.
+  bool needs_real_save() const { return office_.order().checkpoint_was_lost() && is_wanted(); }
+  /// Whether it had better, so that the job does not go back behind it after one.
+  bool prefers_real_save() const { return is_wanted() && is_at_rest(); }
 
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
