@@ -24,6 +24,8 @@ The last was tried, on 1,500 seeds of the simulator, with a save beside every ch
 
 The last row was not kept. Those recoveries would read the whole state while leavers wait, or beside a sick mount, and would stand for as long as the disk hangs, though the nodes have all that is needed.
 
+The three minutes are also only an estimate, from the length of the last superstep. So one loss can be made good from a checkpoint that is a little less far ahead, which needs the disk but loses less (seed 40027690, in `tests/sim/known-failures.txt`).
+
 **Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne` and `OneIsNotHeldForLongByASaveThatCrawls`; `FullScratch.CheckpointsDoWithoutASaveThatDoesNotFit`.
 `OpenBugs.NoRollbackGoesBehindACheckpointThatWasMadeInADrain` is expected to fail.
 

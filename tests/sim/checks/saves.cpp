@@ -160,7 +160,8 @@ class SaveCheck : public Watcher {
                               (is_said_to_overflow_ && may_overflow) || is_exposed_;
     is_said_to_overflow_ = false;
     // A checkpoint that is minutes further on is better than memory.
-    const bool is_further = saved_ && event.step() > *saved_ && event.t() > saved_at_ + 180;
+    const Seconds reached_at = time_of_step_.try_emplace(event.step(), event.t()).first->second;
+    const bool is_further = saved_ && event.step() > *saved_ && reached_at > saved_at_ + 180;
     if (saved_ && one_loss_at_most() && !(survived && is_that_save) && !is_further) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
                     *saved_, losses_.size(), event.step(), event.source());
