@@ -103,6 +103,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
 - [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
+- [A leaver that was cut off left while the job was waiting for its copies](a-leaver-believed-an-earlier-recovery.md)
 - [A leaver brought its copies back only three times](a-leaver-brings-its-copies-back-only-three-times.md)
 - [A leaver that came back went with the last copy](a-leaver-that-came-back-went-with-the-last-copy.md)
 - [A leaver that had already gone was reported released](a-leaver-that-had-gone-was-called-released.md)

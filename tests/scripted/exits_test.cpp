@@ -400,6 +400,23 @@ TEST_P(Exits, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {
   require(record().restore().source() == wire::Restore::MEMORY, "the save was lost");
 }
 
+// The other holder dies in the repair, after the history has told that the job goes on.
+TEST_P(Exits, ALeaverThatIsCutOffStaysIfTheJobHasStoppedAgain) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_release_within_s(kWithin);
+    scenario.fabric.chunk_scale *= 30;
+  };
+  begin(5);
+  run_for(130 + 0.13 * GetParam());
+  const auto pair = holders_and_others(5).first;
+  cut_off_and_reclaim({pair[0]}, 5, kWithin + 10);
+  run_until_event("rollback");
+  node(pair[1]).cut_power();
+  run_until([&] { return !cluster().record().has_restore(); });
+  expect_restore_from_memory();
+  run_until([&] { return is_gone(pair[0]); });
+}
+
 TEST_P(Exits, NodesThatAreAskedForWhileFencedOffBringTheirCopiesBack) {
   const auto pair = begin_and_fence_off_a_pair(GetParam() == 1 ? 2 * kWithin : 4 * kWithin);
   for (const int number : pair) node(number).demand_release(GetParam() == 2 ? 0 : kWithin);

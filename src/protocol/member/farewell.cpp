@@ -30,7 +30,7 @@ class Farewell::Story {
       if (!is_out_ && line.find("\"version\"") == std::string_view::npos) return;
       if (const auto event = store::parse_event(line)) follow(*event);
     });
-    return has_gone_on_;
+    return has_gone_on_ || (has_recovered_ && !has_lost_since_);
   }
 
  private:
@@ -41,9 +41,13 @@ class Farewell::Story {
       is_out_ = (is_out_ && kind != "joined") || kind == "lost" || kind == "set_aside";
       has_gone_on_ = has_gone_on_ || kind == "released";
     }
-    const bool goes_on = kind == "restoring" || kind == "saved" || kind == "suspended" ||
-                         kind == "failed" || kind == "finished";
-    has_gone_on_ = has_gone_on_ || (is_out_ && goes_on);
+    if (!is_out_) return;
+    has_gone_on_ = has_gone_on_ || kind == "saved" || kind == "suspended" || kind == "failed" ||
+                   kind == "finished";
+    // Until the next save, a further loss can leave the job waiting for this node after all.
+    has_recovered_ = has_recovered_ || kind == "restoring";
+    if (kind == "lost" || kind == "set_aside") has_lost_since_ = true;
+    if (kind == "restoring" || kind == "step") has_lost_since_ = false;
   }
 
   const std::shared_ptr<store::Disk> disk_;
@@ -54,6 +58,8 @@ class Farewell::Story {
   store::HistoryReader reader_{*disk_};
   bool is_out_ = false;
   bool has_gone_on_ = false;
+  bool has_recovered_ = false;
+  bool has_lost_since_ = false;  ///< It last restored or computed.
 };
 
 std::optional<std::string> Farewell::reason_to_stay(const wire::Inventory& held) {
