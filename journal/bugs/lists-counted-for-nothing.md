@@ -10,6 +10,8 @@ A layout notes the sizes that it was planned with, for the next coordinator. The
 A tester of the first fix found that it missed many small lists, and went by sizes that were up to a minute old. Both are mended.
 After a loss, 4 MiB of lists may go in what a process has set aside for itself, or a job that only just fitted before would now be suspended.
 
-A job that has yet to compute, as when it is resumed with a new ledger, does not know the sizes. So do not resume it on fewer nodes than can hold its lists.
+A tester of the clients then found that a new coordinator went by the sizes of the last resize, however long ago. A job whose lists had been emptied since was suspended, and could not be resumed on those nodes. One whose lists had grown, or whose ledger was new, was resumed on too few.
+So until it has measured them itself, a coordinator now takes the sizes from what it restores: the holders of a save tell them, and a checkpoint's manifest notes them. These are two more optional fields.
+A job that has never computed cannot know them.
 
-**Test.** `test_a_drain_counts_what_is_in_lists` and the test after it, in `tests/e2e/test_failing_saves.py`.
+**Test.** `test_a_resume_counts_what_is_in_lists` and the three after it, in `tests/e2e/test_failing_saves.py`.

@@ -119,6 +119,40 @@ def hoard(job, tmp_path, *sizes):
     job.events.wait("saved", step=lambda step: step > 1)
 
 
+def test_a_resume_counts_what_is_in_lists(job, tmp_path):
+    hoard(job, tmp_path, 32, 4096)
+    job.command("suspend")
+    for node in job.nodes.values():
+        node.wait()
+    runner = job.run(1, memory="150M", scratch=tmp_path)
+    wait_until(lambda: not runner.running or job.events.all("rollback"), "an outcome")
+    assert "does not fit" in runner.stderr
+    job.run(4, memory="150M", scratch=tmp_path)
+    job.events.wait("rollback", source="checkpoint")
+
+
+@pytest.mark.parametrize("then", ["resume", "losses"])
+def test_lists_that_have_been_emptied_since_the_last_resize_count_no_more(job, tmp_path, then):
+    hoard(job, tmp_path, 32, 4096, 1)
+    job.release(any=1)
+    job.events.wait("step", step=510)
+    if then == "resume":
+        job.command("suspend")
+        runner = job.run(1, memory="150M", scratch=tmp_path)
+        wait_until(lambda: not runner.running or job.events.all("rollback"), "an outcome")
+        assert runner.running, runner.stderr
+        return
+    for losses in (1, 2):
+        reached = job.wait_steady(4 - losses)["step"]
+        job.events.wait("saved", step=lambda step: step > reached)
+        job.nodes[job.status()["coordinator"]].kill()
+        wait_until(
+            lambda: len(job.events.all("rollback")) == losses or job.events.all("suspended"),
+            "an outcome",
+        )
+        assert not job.events.all("suspended")
+
+
 def test_a_drain_counts_what_is_in_lists(job, tmp_path):
     hoard(job, tmp_path, 32, 4096)
     job.command("release", any=1)

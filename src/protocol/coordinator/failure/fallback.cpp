@@ -118,7 +118,8 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     *restore.mutable_cursor() = manifest.cursor();
     if (manifest.has_first_run() && !is_earlier_programs)
       *restore.mutable_first_run() = manifest.first_run();
-    return Choice{std::move(restore)};
+    const auto& lists = manifest.list_units();
+    return Choice{.restore = std::move(restore), .list_units = {lists.begin(), lists.end()}};
   }
   return Choice{.objection = objection_to_start(listing)};
 }

@@ -25,6 +25,7 @@ class Fallback {
   struct Choice {
     std::optional<wire::Restore> restore;  ///< None if no checkpoint is left.
     std::string objection;                 ///< Why the job may not go back to its start either.
+    std::vector<std::uint32_t> list_units;
   };
   /// Suspends the job, once any save that is in memory has been written.
   using Stop = std::function<void(const std::string& why)>;

@@ -244,14 +244,13 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   if (lacks_save && (take_back_reserves() || waits_for_absentees())) return;
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
-    if (save && !is_on_disk(save->cursor))
-      return restore_from_memory(std::move(situation), std::move(*save));
+    if (save && !is_on_disk(save->cursor)) return restore_from_memory(std::move(*save));
     if (may_halt(began_at_ + tuning::kHaltAwaitsAudit)) halt();
     return;
   }
   if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor)) &&
       !is_outdone_by_disk(save->cursor.step())) {
-    restore_from_memory(std::move(situation), std::move(*save));
+    restore_from_memory(std::move(*save));
   } else if (!enlist_everyone()) {
     restore_from_disk(save ? save->cursor.step() : 0);
   }
@@ -475,6 +474,9 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
       if (listed.has_cursor() && has_cursor.insert(listed.step()).second)
         save.cursor = listed.cursor();
       for (const TileId tile : listed.tiles()) save.holders.at(tile).push_back(node);
+      save.list_units.resize(save.holders.size());
+      for (int nth = 0; nth < std::min(listed.tiles_size(), listed.list_units_size()); ++nth)
+        save.list_units.at(listed.tiles(nth)) = listed.list_units(nth);
       for (const TileId tile : listed.unreadable())
         unreadable.emplace_back(listed.step(), tile, node);
     }
@@ -540,7 +542,9 @@ void Recovery::discharge_the_empty_handed() {
 
 /// A second copy that survives stays where it is, on a leaver too: the links of those who stay are
 /// needed for the drain, which makes a save of its own.
-void Recovery::restore_from_memory(Situation situation, Save save) {
+void Recovery::restore_from_memory(Save save) {
+  survey_.assume_lists(save.list_units);
+  Situation situation = survey_.situation(is_working);
   for (const auto& holders : save.holders) {
     BELLOWS_CHECK(!holders.empty());
     auto& copies = office_.recovered_copies.emplace_back();
@@ -583,6 +587,7 @@ void Recovery::restore_from_disk(Step in_memory) {
     office_.edit_order().set_checkpoint_step(restore.cursor().step());
     office_.needs_review = true;
   } else if (choice->objection.empty()) {
+    survey_.assume_lists(choice->list_units);
     lay_out_afresh(restore);
   } else {
     office_.halt(wire::SUSPENDED, choice->objection);

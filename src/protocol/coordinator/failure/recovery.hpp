@@ -74,6 +74,7 @@ class Recovery {
   struct Save {
     wire::Cursor cursor;
     std::vector<std::vector<plan::NodeIndex>> holders;
+    std::vector<std::uint32_t> list_units;
   };
 
   bool should_write_first(const wire::Restore& restore) const;
@@ -89,7 +90,7 @@ class Recovery {
   bool waits_for_absentees();
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
-  void restore_from_memory(Situation situation, Save save);
+  void restore_from_memory(Save save);
   void halt();
   void restore_from_disk(Step in_memory);
   void lay_out_afresh(wire::Restore restore);

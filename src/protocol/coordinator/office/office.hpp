@@ -98,6 +98,8 @@ class Office {
   bool is_saving_first = false;
   /// A sentence for the save, and one for the checkpoint, if it is overdue.
   std::vector<std::string> late;
+  /// How much of each tile is in lists, by the last census or restore. Empty before either.
+  std::vector<std::uint32_t> measured_lists;
   /// Something has happened that the parts which look at every member should see.
   bool needs_review = true;
 

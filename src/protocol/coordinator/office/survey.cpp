@@ -71,6 +71,13 @@ Survey::Survey(Office& office)
   for (TileId tile = 0; tile < bytes_.size(); ++tile) set_size(tile, has_lists ? lists[tile] : 0);
 }
 
+void Survey::assume_lists(const std::vector<std::uint32_t>& units) {
+  if (has_measured_) return;
+  for (TileId tile = 0; tile < bytes_.size(); ++tile)
+    set_size(tile, units.size() == bytes_.size() ? units[tile] : 0);
+  office_.measured_lists = list_units_;
+}
+
 void Survey::set_size(TileId tile, std::uint32_t list_units) {
   const std::uint64_t list_bytes = list_units * tuning::kListUnitBytes;
   bytes_[tile] = office_.context.engine().packed_bytes(tile) + list_bytes;
@@ -170,6 +177,8 @@ void Survey::observe(NodeId node, const wire::Costs& costs) {
   handicaps_.erase(node);
   bottleneck_.observe(node, costs);
   if (--awaited_ > 0) return;
+  has_measured_ = true;
+  office_.measured_lists = list_units_;
   bottleneck_.census_ended();
   prices_.learn([this] {
     ++censuses_;

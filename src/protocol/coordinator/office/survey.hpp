@@ -38,6 +38,9 @@ class Survey {
   void step_ended(const wire::StepTally& tally);
   void observe(NodeId node, const wire::Costs& costs);
   void advance();
+  /// Before the first census, what is restored tells the sizes of lists better than the layout,
+  /// which may have been planned long ago. Empty if all are small.
+  void assume_lists(const std::vector<std::uint32_t>& units);
 
   /// Counts the censuses that are complete.
   std::uint64_t censuses() const { return censuses_; }
@@ -72,6 +75,7 @@ class Survey {
   std::vector<std::uint64_t> bytes_;
   std::vector<std::uint64_t> live_bytes_;
   std::vector<std::uint32_t> list_units_;
+  bool has_measured_ = false;
   std::map<NodeId, double> handicaps_;
   std::map<NodeId, Seconds> busy_;
   std::map<NodeId, std::uint64_t> answered_;

@@ -1,6 +1,9 @@
 #include "protocol/work/save/copies.hpp"
 
+#include <algorithm>
 #include <utility>
+
+#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -93,6 +96,20 @@ wire::Inventory Copies::inventory() const {
     listed.mutable_unreadable()->Assign(save.unreadable.begin(), save.unreadable.end());
   }
   return inventory;
+}
+
+void Copies::measure_lists(const grid::Engine& engine, wire::Inventory& inventory) const {
+  for (auto& listed : *inventory.mutable_saves()) {
+    std::uint64_t total = 0;
+    for (const TileId tile : listed.tiles()) {
+      std::uint64_t bytes = 0;
+      for (const auto& field : find(listed.step(), tile)->fields) bytes += field.blob->size();
+      bytes -= std::min(bytes, engine.packed_bytes(tile));
+      total += bytes;
+      listed.add_list_units(bytes / tuning::kListUnitBytes);
+    }
+    if (total < tuning::kTrivialListBytes) listed.clear_list_units();
+  }
 }
 
 }  // namespace bellows::protocol

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "grid/engine.hpp"
 #include "store/shelf/shelf.hpp"
 #include "wire/message.pb.h"
 
@@ -48,6 +49,8 @@ class Copies {
   void hold_in_reserve();
 
   wire::Inventory inventory() const;
+  /// Adds the sizes of lists to one that has just been taken.
+  void measure_lists(const grid::Engine& engine, wire::Inventory& inventory) const;
 
  private:
   struct Save {
