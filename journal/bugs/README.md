@@ -62,6 +62,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Fixed
 
+- [A backup missed a snapshot that was still being made](a-backup-missed-a-snapshot-in-the-making.md)
 - [A check of the loop changed the answer](a-check-of-the-loop-changed-the-answer.md)
 - [A checkpoint waited for ever on a sick node](a-checkpoint-waited-for-a-sick-node.md)
 - [After a handover on a full disk, a claim to be coordinator could be too large for the ledger](a-claim-was-too-large-for-the-ledger.md)

@@ -497,6 +497,24 @@ def test_a_copy_that_is_refused_is_left_so_that_it_can_be_copied_again(filmed, n
     assert "5 snapshots" in copy.refused("ledger")
 
 
+def test_so_is_a_backup_that_missed_a_snapshot_in_the_making(job, new_job):
+    job.create(1, film(20))
+    obstacle = job.path / "snapshots/movie.xdmf"
+    (obstacle / "folder").mkdir(parents=True)
+    job.run(1)
+    job.events.wait("warning", why=lambda why: "snapshot cannot be written" in why)
+    job.events.wait("step", step=16)
+    job.command("suspend")
+    job.runner.wait()
+    shutil.rmtree(obstacle)
+    backup = copy_of(job, new_job)
+    shutil.rmtree(backup.path / "snapshots")
+    assert "that the job was making" in backup.refused("run", nodes=1)
+    (backup.path / "do-without").touch()
+    assert backup.run(1).wait() == 0 and "snapshot_lost" in backup.command("events")
+    assert job.run(1).wait() == 0 and len(list(job.path.glob("snapshots/*.h5"))) == 10
+
+
 def test_so_is_one_whose_history_has_been_cut(filmed):
     segment = min(filmed.path.glob("events/*.jsonl"))
     os.truncate(segment, segment.stat().st_size // 2)

@@ -11,6 +11,7 @@
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -21,14 +22,32 @@ constexpr std::string_view kCutOut = "some of the job's events and output are mi
 
 /// What was reported and is not in JOB, but for what the history has given up already.
 struct Losses {
-  std::map<std::string, Step> snapshots;  ///< By file.
+  std::map<std::string, Step> snapshots;   ///< By file.
+  std::map<std::string, Step> unfinished;  ///< Snapshots that were never reported.
   std::vector<std::string> damage;
 
-  bool empty() const { return snapshots.empty() && damage.empty(); }
+  bool empty() const { return snapshots.empty() && unfinished.empty() && damage.empty(); }
 };
 
+/// The snapshots that were being made at the newest checkpoint, and whose parts are not there. If
+/// that cannot be read now, the job has its own ways to wait for it.
+std::map<std::string, Step> find_unfinished(const Job& job) try {
+  std::map<std::string, Step> files;
+  for (const wire::Manifest& manifest : store::Checkpoints(job.disk).list().manifests) {
+    if (job.has_disowned(manifest)) continue;
+    for (const auto& snapshot : manifest.unfinished_snapshots()) {
+      if (!store::Snapshots(job.disk).has_parts_of(snapshot.step()))
+        files[snapshot.file()] = snapshot.step();
+    }
+    break;
+  }
+  return files;
+} catch (const Error&) {
+  return {};
+}
+
 Losses find_losses(const Job& job) {
-  Losses losses{.damage = store::find_damage(*job.disk)};
+  Losses losses{.unfinished = find_unfinished(job), .damage = store::find_damage(*job.disk)};
   // What the earlier program made beyond its checkpoint is no longer the job's.
   const auto amend = [&](Step from) {
     std::erase_if(losses.snapshots,
@@ -40,6 +59,7 @@ Losses find_losses(const Job& job) {
     const wire::Event event = store::parse_event(line).value_or(wire::Event());
     if (event.event() == "snapshot") losses.snapshots[event.file()] = event.step();
     if (event.event() == "snapshot_lost") losses.snapshots.erase(event.file());
+    if (event.event().starts_with("snapshot")) losses.unfinished.erase(event.file());
     if (event.event() == "amended") amend(event.step());
     if (event.event() == "warning" && event.why().starts_with(kCutOut))
       std::erase(losses.damage, event.why().substr(kCutOut.size()));
@@ -48,6 +68,7 @@ Losses find_losses(const Job& job) {
   // A copy that runs out of room leaves empty files.
   const auto is_there = [&](const auto& file) { return job.disk->size(file.first) > 0U; };
   std::erase_if(losses.snapshots, is_there);
+  std::erase_if(losses.unfinished, is_there);
   return losses;
 }
 
@@ -57,6 +78,11 @@ std::string describe(const Losses& losses) {
     parts.push_back(fmt::format("{} that the job reported, up to {}, cannot be found",
                                 counted(losses.snapshots.size(), "snapshot"),
                                 losses.snapshots.rbegin()->first));
+  }
+  if (!losses.unfinished.empty()) {
+    parts.push_back(fmt::format("{} that the job was making, up to {}, cannot be found",
+                                counted(losses.unfinished.size(), "snapshot"),
+                                losses.unfinished.rbegin()->first));
   }
   if (!losses.damage.empty()) parts.push_back(fmt::format("{}{}", kCutOut, losses.damage.front()));
   return fmt::format("{}", fmt::join(parts, ", and "));
@@ -74,7 +100,9 @@ void give_up(const Job& job, const Losses& losses) {
     event.set_why(why);
     return event;
   };
-  for (const auto& [file, step] : losses.snapshots) {
+  auto snapshots = losses.snapshots;
+  snapshots.insert(losses.unfinished.begin(), losses.unfinished.end());
+  for (const auto& [file, step] : snapshots) {
     wire::Event& event = add("snapshot_lost", "it is no longer in JOB, and the user does without");
     event.set_file(file);
     event.set_step(step);

@@ -1,5 +1,7 @@
 #include "store/snapshot/snapshots.hpp"
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
 #include "store/snapshot/xdmf.hpp"
@@ -118,6 +120,14 @@ std::vector<std::string> Snapshots::begun_before(const std::string& next) const 
       names.push_back(entry.substr(1));
   }
   return names;
+}
+
+bool Snapshots::has_parts_of(Step step) const {
+  return std::ranges::any_of(disk_->list(folder_), [&](const std::string& entry) {
+    const auto numbers = numbers_in(entry.substr(1));
+    return entry.starts_with('.') && numbers.size() == 3 && numbers[0] == step &&
+           disk_->size(parts(entry.substr(1)).manifest_path());
+  });
 }
 
 /// Among the snapshots, which may be on a disk of their own. No series has a dot in its name.

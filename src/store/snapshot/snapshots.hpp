@@ -42,6 +42,8 @@ class Snapshots {
 
   /// The names of those in the making that were begun before one named `next`.
   std::vector<std::string> begun_before(const std::string& next) const;
+  /// Whether one of that superstep is in the making, and has its manifest.
+  bool has_parts_of(Step step) const;
 
   /// Notes that the files from `first` on will be an earlier program's, if the job comes to have
   /// had so many amendments. It changes nothing else, so it goes ahead of the amendment itself.

@@ -9,6 +9,7 @@
 #include "protocol/coordinator/office/holders.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -76,12 +77,28 @@ void note_first_run(const Office& office, wire::Manifest& manifest) {
   run.set_globals_hash(hash_bytes(cursor.globals()));
 }
 
+/// No resume makes them again, and a backup may have missed both their parts and their events.
+void note_unfinished_snapshots(const Office& office, Step step, wire::Manifest& manifest) {
+  const store::Snapshots snapshots(office.context.config().job_disk);
+  for (const auto& making : office.order().snapshots()) {
+    const std::string file = snapshots.path(making.snapshot(), making.step());
+    const auto is_it = [&](const auto& noted) { return noted.file() == file; };
+    if (making.step() >= step || std::ranges::any_of(manifest.unfinished_snapshots(), is_it))
+      continue;
+    auto& noted = *manifest.add_unfinished_snapshots();
+    noted.set_step(making.step());
+    noted.set_file(file);
+  }
+}
+
 }  // namespace
 
 Checkpointer::Attempt::Attempt(Office& office, const wire::Writing& order)
     : manifest(manifest_of(office.context, order)),
       parts(office, order.name()),
-      began_at(order.began_at()) {}
+      began_at(order.began_at()) {
+  note_unfinished_snapshots(office, order.step(), manifest);
+}
 
 // ---- Beginning one.
 
@@ -417,6 +434,7 @@ void Checkpointer::publish() {
   attempt_->manifest.set_told_step(
       std::min(attempt_->manifest.cursor().step(), office_.chronicle.synced_step()));
   note_first_run(office_, attempt_->manifest);
+  note_unfinished_snapshots(office_, attempt_->manifest.cursor().step(), attempt_->manifest);
   // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.
   const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk,
                                                       office_.context.settings()),
