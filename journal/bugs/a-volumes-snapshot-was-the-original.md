@@ -11,7 +11,7 @@ to be alive in that very folder's `runners`: it holds a lock, or changes its fil
 The cost is a wait of up to a beat where locks do not show. If no node could even make its empty file, the job can be steered only by its usual path, and `cancel` needs room in JOB to reach it.
 
 At the usual path that wait would come before every release, so there the proof runs the other way. A command that starts or steers the job refuses if its nodes answer, and yet none can be at work in this folder:
-locks would show here, none is held, and the files in `runners` stand still for a failure timeout. A healthy job passes at once, by its first lock.
+locks would show here, none is held, and the files in `runners` stand still for a failure timeout. A healthy job passes at once, by its locks, and after 2 s if one of those files hangs (`test_and_commands_work_though_a_nodes_file_hangs`).
 Nothing is refused if the folder has no room for a node's file. The cost: if you delete `runners` under a running job, it may be taken for a snapshot.
 
 **Still open.** Where the original is out of sight, `status` shows the original: the proof takes longer than its 5 s. Where locks do not hold between machines, a snapshot in the original's place can still steer it, and a node on any snapshot can join it.

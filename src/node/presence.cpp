@@ -13,6 +13,7 @@
 #include <future>
 #include <random>
 #include <sstream>
+#include <system_error>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -33,6 +34,7 @@ constexpr Seconds kLookGap = 0.05;
 constexpr Seconds kLongestLookGap = 0.5;  // A disk that hung for everyone shows nobody's death.
 constexpr Seconds kLongestPatience = 30;
 constexpr std::chrono::milliseconds kRemovalPatience{500};
+constexpr std::chrono::seconds kReadingPatience{2};
 constexpr const char* kNowhere = "nowhere";
 
 /// A large job must not keep the file server busy.
@@ -114,6 +116,21 @@ std::vector<Sign> read_signs(const fs::path& folder) {
          .changed_at = static_cast<Seconds>(status.st_mtim.tv_sec)});
   }
   return signs;
+}
+
+/// Nothing if a file hangs, or no thread can be had to wait for it.
+std::optional<std::vector<Sign>> read_signs_promptly(const fs::path& folder) try {
+  std::packaged_task<std::vector<Sign>()> task([folder] { return read_signs(folder); });
+  auto signs = task.get_future();
+  std::thread reader(std::move(task));
+  if (signs.wait_for(kReadingPatience) != std::future_status::ready) {
+    reader.detach();
+    return std::nullopt;
+  }
+  reader.join();
+  return signs.get();
+} catch (const std::system_error&) {
+  return std::nullopt;
 }
 
 }  // namespace
@@ -246,11 +263,12 @@ std::vector<Lookout::Other> Lookout::wait_until_deserted() {
 }
 
 std::optional<std::size_t> Lookout::count_unlocked() const {
-  const std::vector<Sign> signs = read_signs(folder_);
-  const bool may_be_held = std::ranges::any_of(signs, [&](const Sign& sign) {
+  const auto signs = read_signs_promptly(folder_);
+  if (!signs) return std::nullopt;
+  const bool may_be_held = std::ranges::any_of(*signs, [&](const Sign& sign) {
     return sign.is_locked || !do_locks_reach_ || sign.name.starts_with(kNowhere);
   });
-  return may_be_held ? std::nullopt : std::optional(signs.size());
+  return may_be_held ? std::nullopt : std::optional(signs->size());
 }
 
 bool Lookout::stands_still() const {

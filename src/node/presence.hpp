@@ -69,7 +69,7 @@ class Lookout {
   /// At once, and with no change: those that seem alive by this machine's clock.
   std::vector<Other> guess() const;
 
-  /// At once: how many files there are, if each one's lock would show here, and none is held.
+  /// Promptly: how many files there are, if each one's lock would show here, and none is held.
   std::optional<std::size_t> count_unlocked() const;
 
   /// Whether nothing changes for as long as a silence takes to mean death. It removes no file.

@@ -1,5 +1,6 @@
 """Who can use a job's folder, and what a copy of it is."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -394,6 +395,14 @@ def test_a_node_joins_though_the_checkpoints_hang(running):
     job.events.wait("joined", node="b")
 
 
+def test_and_commands_work_though_a_nodes_file_hangs(running):
+    job = running(1)
+    os.mkfifo(job.path / "runners/elsewhere-0-1-dark")
+    job.command("checkpoint")
+    job.node("b")
+    job.events.wait("joined", node="b")
+
+
 def test_a_copy_whose_history_is_behind_its_checkpoint_is_refused(running, new_job):
     job = running(1, failure_timeout=2)
     copy = copy_of(job, new_job)
@@ -557,6 +566,18 @@ def test_a_backup_that_is_unpacked_over_an_amended_job_is_refused(job, tmp_path)
     for command in (["run", "--nodes", 1], ["export", tmp_path / "out.h5"]):
         assert "two programs" in job.refused(*command)
     assert "two programs" in job.refused("amend", "--", *HEAT.command(10))
+
+
+def test_also_while_a_node_that_was_lost_lingers(job, tmp_path):
+    job.run(1, HEAT.command(5))
+    job.digest()
+    job.command("amend", "--", *HEAT.command(10))
+    backup = shutil.copytree(job.path, tmp_path / "backup", symlinks=True)
+    job.command("amend", "--", *HEAT.command(20))
+    subprocess.run(["cp", "-af", f"{backup}/.", job.path], check=True)
+    with (job.path / "runners/elsewhere-0-1-dark").open("w") as held:
+        fcntl.lockf(held, fcntl.LOCK_EX)
+        assert "two programs" in job.refused("run", nodes=1)
 
 
 def test_nor_may_the_history_be_from_before_an_amendment(job, tmp_path):

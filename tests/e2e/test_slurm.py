@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -645,6 +646,21 @@ def test_a_sick_node_that_is_not_slurms_spoils_no_request(job, slurm):
     (job.path / "slurm" / "sick" / "workstation").touch()
     slurm.run("scontrol", "release", *slurm.queue())
     job.wait_steady(2)
+
+
+def test_a_job_that_looks_restored_can_be_amended_while_it_waits(job, slurm):
+    job.run(1, GAUNTLET.command(pace=0.1))
+    job.events.wait("step")
+    job.command("suspend")
+    job.runner.wait()
+    written = max(path.stat().st_mtime for path in job.path.glob("events/*"))
+    wait_until(lambda: time.time() > written + 3, "the history to age")
+    subprocess.run(["chmod", "-R", "go-rwx", job.path], check=True)
+    job.command("submit", "--hold", nodes=1)
+    job.command("amend", "--", *GAUNTLET.command(pace=0.2))
+    slurm.run("scontrol", "release", *slurm.queue())
+    wait_until(lambda: job.events.all("rollback") or not slurm.queue(), "an outcome")
+    assert job.events.all("rollback"), story_of(job)
 
 
 def test_a_job_that_waits_in_the_queue_is_not_run_by_hand_as_well(job, slurm):

@@ -59,14 +59,29 @@ bool has_history_been_put_back(const Job& job) {
   return is_put_back("events") || (!segments.empty() && is_put_back(segments.back().path()));
 }
 
-/// One that does not answer now may do so later. A backup may have met a private one's data last.
+/// A site's etcd that does not answer now may do so later.
 bool may_ledger_know_more(const Job& job) {
   const auto record = CoordinatorClient(job).read_record();
-  if (!record) return true;
+  if (!record) return !job.settings.etcd().empty();
   const store::Summary history = store::summarise(*job.disk, store::Extent::kWritten);
   return record->term() > job.last_term() ||
          !protocol::not_yet_logged({record->events().begin(), record->events().end()}, history)
               .empty();
+}
+
+/// A private ledger cannot be asked before it is started, and a backup may have met its data last.
+/// It is left behind only once, since a node or a batch script may have the id that was drawn then.
+bool may_have_later_private_ledger(const Job& job) {
+  if (!job.settings.etcd().empty()) return false;
+  const bool has_parted = job.settings.bygone_term() == job.last_term();
+  const bool is_restored = !has_same_key(home_of(job.path), job.settings.home()) ||
+                           (!has_parted && has_history_been_put_back(job));
+  return is_restored && !CoordinatorClient(job).read_record();
+}
+
+void leave_ledger_behind(const Job& job, wire::Settings& next) {
+  next.set_job_id(unique_name());
+  next.set_bygone_term(job.last_term());
 }
 
 /// Within JOB: those at its top, and those that stand for a checkpoint or a series of snapshots.
@@ -193,9 +208,7 @@ bool may_be_restored(const Job& job) {
 void part_from_later_ledger(const Job& job, wire::Settings& next) {
   const bool is_restored =
       !has_same_key(home_of(job.path), job.settings.home()) || has_history_been_put_back(job);
-  if (!is_restored || !may_ledger_know_more(job)) return;
-  next.set_job_id(unique_name());
-  next.set_bygone_term(job.last_term());
+  if (is_restored && may_ledger_know_more(job)) leave_ledger_behind(job, next);
 }
 
 void remember_restore(const Job& job) {
@@ -205,6 +218,7 @@ void remember_restore(const Job& job) {
 void settle_restore(Job& job) {
   refuse_missing_results(job);
   part_from_later_ledger(job, job.settings);
+  if (may_have_later_private_ledger(job)) leave_ledger_behind(job, job.settings);
   job.disk->remove(kRestoredMark);
   job.settings.mutable_home()->set_key_changed_ns(home_of(job.path).key_changed_ns());
 }

@@ -22,17 +22,26 @@ std::optional<std::string> find_mixture(const Job& job) try {
   return std::nullopt;
 }
 
+/// A lock in `runners` would not do: a node that was lost can outlive the job's end.
+bool does_coordinator_answer(const Job& job) try {
+  if (job.is_copy || job.final_status()) return false;
+  const auto status = CoordinatorClient(job).glance();
+  return status && !has_ended(*status);
+} catch (const Error&) {
+  return false;
+}
+
 bool is_known_to_run(const Job& job) {
   const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  return std::ranges::any_of(lookout.guess(), &node::Lookout::Other::is_alive) ||
-         CoordinatorClient(job).glance();
+  return does_coordinator_answer(job) ||
+         std::ranges::any_of(lookout.guess(), &node::Lookout::Other::is_alive);
 }
 
 /// A job that runs, or is being amended, may only look so from here. Nor may checkpoints that hang
 /// keep a node from joining it.
 void refuse_mixture(const std::string& folder) {
   const Job seen = Job::open_to_run(folder);
-  if ((!seen.is_copy && is_known_to_run(seen)) || !find_mixture(seen)) return;
+  if (does_coordinator_answer(seen) || !find_mixture(seen)) return;
   const JobLock lock(seen);
   const Job job = Job::open_to_run(folder);
   if (find_runner(job)) return;
