@@ -8,10 +8,18 @@ And one EIO went unnoticed on a deck that only kernels read, on a switch for whi
 **Fix.** We now list the errors that can be the truth about a file, such as "no such file" or, for a write, "read-only". Any other, on any file but the machine's own, is a fault, and the node is given up or refused.
 So is "permission denied" on an input, on a file that is already open, or on one whose rights allow reading. A call that a signal interrupts is made again. Pipes, sockets and devices are left alone.
 
-**Test.** Those with "an_error" in their names, in `tests/e2e/test_like_one_process.py`. One of them checks that honest errors cost no node.
+That left errors that the C library meets in its own calls, and errors that look true. With those too, jobs finished with a wrong answer. Now:
 
-**Cost.** A fault costs the node even on a file that does not matter, unless that is named with `--unchecked`. A failed call may take one more call to judge.
+- Every `FILE` reads and seeks through Bellows, so `fread`, `fscanf` and all their kin are covered at once. This replaces two entries in a table of glibc's, in processes that `bellows` starts.
+- So are `readv`, `lseek`, and listings: `opendir`, `readdir`, `scandir`, `glob`, `ftw`, `nftw` and `std::filesystem`.
+- "No such file" is checked by a second question, past the mount's cache. If the file is there, the call is made again, and if it keeps failing, that is a fault.
+  So it is if a kernel has missed a file that is there when the kernel ends, and is older than the node.
+- A kernel's "permission denied" goes on record in JOB, as a missing file does. The job stops if one node is denied what another has read.
 
-**Still open.** A mount that says "no such file", or steadily "permission denied", for a file that is no input of `main()` cannot be told from the truth by the error alone. Reads inside the C library, as by `fread`, and listings of folders, are not seen.
-A program that then goes on with a default can finish with a wrong answer, and no warning. No fix was tried for these. So fail if a file is missing, and look at `ferror`.
-`test_an_error_that_looks_true_or_is_met_inside_libc_is_noticed` is expected to fail, for a false "no such file" and for an error inside `fread`.
+**Test.** Those with "an_error" in their names, in `tests/e2e/test_like_one_process.py`. Three of them check that honest errors cost no node.
+
+**Cost.** A fault costs the node even on a file that does not matter, unless that is named with `--unchecked`. A failed call may take one more call to judge, and on a network mount a missing file may take one more trip to the server.
+
+**Still open.** A mount may tell every question, on every node that asks, that a file is missing or forbidden. If `main()` did not meet that file at `create`, nothing is left to compare with: the job has seen just what it would see if that were true.
+The same holds for a lie that outlasts the second question, if it is told to `main()` or the loop, or of a file that is younger than the node. And `fts_read` and bare system calls are not watched.
+So fail if a file is missing, and open it once in `main()`. The case `always` of `test_an_error_that_looks_true_is_noticed` is expected to fail.

@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import h5py
@@ -162,24 +163,107 @@ def test_a_node_is_refused_if_main_meets_an_error_of_the_disk(job, way, call, er
     assert "deck could not be read on this node" in node.stderr
 
 
-@still_open("errors-of-the-disk-that-were-not-on-the-list.md")
-@pytest.mark.parametrize(
-    "way, call, error", [("optional", "open", "ENOENT"), ("streamed", "fread", "EIO")]
-)
-def test_an_error_that_looks_true_or_is_met_inside_libc_is_noticed(job, way, call, error):
-    os.truncate("deck", 65 << 20)  # Too large to be kept.
-    command = homebody(way, LATE)
-    job.create(1, command, unchecked="libhiccup.so")
+STREAMS = ["fread", "fgets", "fscanf", "fgetwc", "ifstream", "readv", "ftell", "lseek"]
+LISTINGS = ["readdir", "scandir", "glob", "nftw", "filesystem"]
+
+
+def stumbler(*args):
+    Path("deck").write_text("3\n\n")
+    Path("decks").mkdir()
+    Path("decks/only").touch()
+    return program("stumbler", *args)
+
+
+@pytest.mark.parametrize("way", STREAMS + LISTINGS)
+def test_a_node_is_refused_if_main_meets_an_error_inside_the_c_library(job, way):
+    command = stumbler(way)
+    assert alone(command) != alone(command, STUMBLE="1")
+    job.create(1, command)
     job.ledger()
-    node = job.node("hit", threads=1, env=hiccup(call, error, 0))
-    if node.wait() == 0 and job.digest() != alone(command):
+    node = job.node("hit", env={"STUMBLE": "1"})
+    assert node.wait() != 0
+    assert "could not be read on this node" in node.stderr
+    job.node("good")
+    assert job.digest() == alone(command)
+
+
+@pytest.mark.parametrize("way", ["fread", "readdir"])
+def test_an_error_that_a_kernel_meets_inside_the_c_library_costs_only_its_node(job, way):
+    command = stumbler(way, LATE)
+    job.create(2, command)
+    job.ledger()
+    job.node("good")
+    job.node("hit", env={"STUMBLE": "1"})
+    assert job.digest() == alone(command)
+    assert job.events.all("sick", node="hit")
+
+
+def age_deck():
+    """Of a file that is only seconds old, a node cannot tell that it was there before."""
+    time.sleep(max(0, os.stat("deck").st_ctime + 6.1 - time.time()))
+
+
+def run_with_optional_deck(job, env):
+    """Gives the one node's exit code."""
+    os.truncate("deck", 65 << 20)  # Too large to be kept.
+    job.create(1, homebody("optional", LATE), unchecked="libhiccup.so")
+    job.ledger()
+    if "HICCUP_ECHO" in env:
+        age_deck()
+    return job.node("hit", threads=1, env=env).wait()
+
+
+def test_an_error_that_says_no_such_file_once_is_put_right(job):
+    assert run_with_optional_deck(job, hiccup("open", "ENOENT", 1)) == 0
+    assert job.digest() == alone(homebody("optional", LATE))
+
+
+@pytest.mark.parametrize(
+    "echo",
+    [
+        None,
+        "once",
+        pytest.param("always", marks=still_open("errors-of-the-disk-that-were-not-on-the-list.md")),
+    ],
+)
+def test_an_error_that_looks_true_is_noticed(job, echo):
+    env = {**hiccup("open", "ENOENT", 0), **({"HICCUP_ECHO": echo} if echo else {})}
+    if run_with_optional_deck(job, env) == 0 and job.digest() != alone(homebody("optional", LATE)):
         pytest.fail("the job has finished with another answer")
+
+
+@pytest.mark.parametrize("error, echo", [("ENOENT", "always"), ("EACCES", "once")])
+def test_an_error_that_looks_true_may_not_differ_between_nodes(job, error, echo):
+    command = homebody("optional", LATE)
+    job.create(2, command, unchecked="libhiccup.so")
+    job.ledger()
+    good = job.node("good")
+    hit = job.node("hit", env={**hiccup("open", error, 0), "HICCUP_ECHO": echo})
+    codes = [hit.wait(), good.wait()]
+    assert 0 not in codes or job.digest() == alone(command)
+
+
+def test_an_error_on_a_detour_to_a_deck_costs_no_node(job):
+    age_deck()
+    job.run(1, homebody("detour", LATE))
+    assert job.digest() == alone(homebody("detour", LATE))
+
+
+def test_an_error_that_every_node_hears_costs_none(job):
+    command = homebody("optional", LATE)
+    env = {**hiccup("open", "EACCES", 0), "HICCUP_ECHO": "once"}
+    job.create(2, command, unchecked="libhiccup.so")
+    job.ledger()
+    nodes = [job.node(name, env=env) for name in "ab"]
+    assert job.digest() == alone(command, **env)
+    assert [node.wait() for node in nodes] == [0, 0]
 
 
 def test_an_error_that_is_the_truth_about_a_file_costs_no_node(job):
     os.mkfifo("queue")
     os.mkfifo("unused-queue")
     Path("circle").symlink_to("circle")
+    Path("dangling").symlink_to("nowhere")
     expected = alone(homebody("canonical"))
     job.run(1, homebody("honest"))
     assert job.digest() == expected

@@ -1,7 +1,8 @@
 // Preloaded into a node. HICCUP is "open", "pread" or "access", and that call fails with the error
 // whose number is HICCUP_ERROR. It does so for the first two tries at a file named *.part that come
 // while HDF5 is reading a dataset, or else for try number HICCUP_TRY at the file "deck" (0: for
-// all). If HICCUP is "fread", the C library meets a true EIO whenever that function reads "deck".
+// all). With HICCUP_ECHO, the next question of another kind gets the same error, and if that is
+// "always", so does every stat() of the deck.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -13,14 +14,15 @@
 #include <cerrno>
 #include <cstdarg>
 #include <cstdint>
-#include <cstdio>
 #include <cstdlib>
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace {
 
 thread_local bool is_reading = false;
+thread_local bool has_failed = false;
 std::atomic<int> tries = 0;
 
 bool fails(std::string_view call, std::string_view path) {
@@ -28,6 +30,10 @@ bool fails(std::string_view call, std::string_view path) {
   if (const char* const nth = std::getenv("HICCUP_TRY"))
     return path == "deck" && (std::atoi(nth) == 0 || ++tries == std::atoi(nth));
   return is_reading && path.ends_with(".part") && ++tries <= 2;
+}
+
+bool is_borne_out() {
+  return std::exchange(has_failed, false) && std::getenv("HICCUP_ECHO") != nullptr;
 }
 
 std::string path_of(int descriptor) {
@@ -58,7 +64,8 @@ extern "C" int open(const char* path, int flags, ...) {
   va_start(rest, flags);
   const int mode = (flags & O_CREAT) != 0 ? va_arg(rest, int) : 0;
   va_end(rest);
-  if (fails("open", path)) return failure();
+  has_failed = fails("open", path);
+  if (has_failed) return failure();
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
 }
 
@@ -67,15 +74,23 @@ extern "C" ssize_t pread(int descriptor, void* to, size_t bytes, off_t from) {
   return syscall(SYS_pread64, descriptor, to, bytes, from);
 }
 
-extern "C" size_t fread(void* to, size_t size, size_t count, FILE* file) {
-  if (std::getenv("HICCUP") == std::string_view("fread") &&
-      path_of(fileno(file)).ends_with("/deck")) {
-    // Nothing is mapped at address 0.
-    const int broken = static_cast<int>(syscall(SYS_openat, AT_FDCWD, "/proc/self/mem", O_RDONLY));
-    syscall(SYS_dup3, broken, fileno(file), 0);
-    close(broken);
-  }
-  return reinterpret_cast<decltype(&fread)>(dlsym(RTLD_NEXT, "fread"))(to, size, count, file);
+extern "C" int faccessat(int folder, const char* path, int rights, int flags) {
+  if (is_borne_out()) return failure();
+  return static_cast<int>(syscall(SYS_faccessat2, folder, path, rights, flags));
+}
+
+extern "C" int failing_stat(const char* path, void* to) __asm__("stat");
+extern "C" int failing_stat(const char* path, void* to) {
+  const char* const echo = std::getenv("HICCUP_ECHO");
+  if (echo != nullptr && echo == std::string_view("always") &&
+      std::string_view(path).ends_with("/deck"))
+    return failure();
+  return static_cast<int>(syscall(SYS_newfstatat, AT_FDCWD, path, to, 0));
+}
+
+extern "C" int statx(int folder, const char* path, int flags, unsigned mask, void* to) {
+  if (is_borne_out()) return failure();
+  return static_cast<int>(syscall(SYS_statx, folder, path, flags, mask, to));
 }
 
 extern "C" int access(const char* path, int rights) {

@@ -61,14 +61,14 @@ double read_digit() {
   return digit - '0';
 }
 
-/// The same by fread(), with no look at ferror().
-double read_digit_from_stream() {
-  std::FILE* const file = std::fopen("deck", "re");
-  if (file == nullptr) return 1;
-  char digit = '1';
-  if (std::fread(&digit, 1, 1, file) != 1) digit = '1';
-  std::fclose(file);
-  return digit - '0';
+bool hears_honest_errors_of_streams() {
+  const auto fails = [](const char* path, const char* mode) {
+    std::FILE* const file = std::fopen(path, mode);
+    const bool has_failed = std::fgetc(file) == EOF && std::fseek(file, -1, SEEK_SET) != 0;
+    std::fclose(file);
+    return has_failed;
+  };
+  return fails(".", "re") && fails("log", "we");
 }
 
 /// Calls that fail for a good reason, and alike on every node.
@@ -77,13 +77,15 @@ bool hears_honest_errors() {
   const auto fails = [](auto outcome, int error) { return outcome < 0 && errno == error; };
   const int folder = open(".", O_RDONLY | O_CLOEXEC);
   const int queue = open("queue", O_RDWR | O_NONBLOCK | O_CLOEXEC);
-  const bool are_plain = fails(read(folder, byte.data(), 1), EISDIR) &&
-                         fails(read(queue, byte.data(), 1), EAGAIN) &&
-                         fails(open(".", O_RDWR | O_CLOEXEC), EISDIR) &&
-                         fails(open("deck/more", O_RDONLY | O_CLOEXEC), ENOTDIR) &&
-                         fails(open("circle", O_RDONLY | O_CLOEXEC), ELOOP) &&
-                         fails(access(std::string(300, 'x').c_str(), F_OK), ENAMETOOLONG) &&
-                         read_digit() == 3 && fails(access("deck", X_OK), EACCES);
+  const bool are_plain =
+      fails(read(folder, byte.data(), 1), EISDIR) && fails(read(queue, byte.data(), 1), EAGAIN) &&
+      fails(open(".", O_RDWR | O_CLOEXEC), EISDIR) &&
+      fails(open("deck/more", O_RDONLY | O_CLOEXEC), ENOTDIR) &&
+      fails(open("circle", O_RDONLY | O_CLOEXEC), ELOOP) &&
+      fails(access(std::string(300, 'x').c_str(), F_OK), ENAMETOOLONG) &&
+      fails(open("dangling", O_RDONLY | O_CLOEXEC), ENOENT) &&
+      fails(lseek(queue, 0, SEEK_END), ESPIPE) && hears_honest_errors_of_streams() &&
+      read_digit() == 3 && fails(access("deck", X_OK), EACCES);
   close(folder);
   close(queue);
   struct sigaction action{};
@@ -119,7 +121,6 @@ double rate_by(const std::string& way) {
   if (way == "both") return (read_deck("deck") + rate_by("followed")) / 2;
   if (way == "asked") return access("deck", F_OK) == 0 ? 3 : 1;
   if (way == "twice") return (read_digit() + read_digit()) / 2;
-  if (way == "streamed") return read_digit_from_stream();
   if (way == "honest") return hears_honest_errors() ? 3 : 1;
   if (way == "listed") {
     for (const fs::path& deck : fs::directory_iterator("decks")) return read_deck(deck);
@@ -163,6 +164,7 @@ int main(int argc, char** argv) {
     for (const double more : table) gain += more;
     if (way == "allocated") *allocated = gain;
     if (static_cast<bellows::Index>(tile.step()) < first) return;
+    if (way == "detour") gain = read_deck("missing/../deck") * read_digit();
     if (way == "optional") gain = read_digit();
     const auto cells = tile.write(u);
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });

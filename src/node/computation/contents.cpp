@@ -23,6 +23,7 @@ namespace {
 using wire::Ingredient;
 
 constexpr const char* kJustPresent = "present";
+constexpr const char* kDenial = "denied";
 constexpr const char* kAnswersFile = "/asked";
 
 std::string text_of(const Ingredient& ingredient) {
@@ -38,7 +39,12 @@ std::string text_of_answer(const std::string& name, bool exists) {
   return (exists ? "+" : "-") + name;
 }
 
+bool is_unread(const std::string& text) {
+  return text == kJustPresent || text == kDenial || text == text_of_presence(false);
+}
+
 bool agree(const std::string& one, const std::string& other) {
+  if (one == kDenial || other == kDenial) return is_unread(one) && is_unread(other);
   const std::string absent = text_of_presence(false);
   return one == other ||
          ((one == kJustPresent || other == kJustPresent) && one != absent && other != absent);
@@ -108,9 +114,11 @@ bool Contents::admit(const Ingredient& ingredient) const {
 
 bool Contents::admit_presence(const std::string& name, bool exists) const {
   if (admit(input_named(name), text_of_presence(exists)) || exists) return true;
-  return std::ranges::all_of(job_->list(record_of(input_named(name))), [](const std::string& text) {
-    return text == text_of_presence(true) || text == text_of_presence(false);
-  });
+  return std::ranges::all_of(job_->list(record_of(input_named(name))), is_unread);
+}
+
+bool Contents::admit_denial(const std::string& name) const {
+  return admit(input_named(name), kDenial);
 }
 
 bool Contents::contradicts(const std::string& name, bool exists) const {

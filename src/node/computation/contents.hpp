@@ -28,6 +28,9 @@ class Contents {
   /// this gives false only if one has gone that the job has read.
   bool admit_presence(const std::string& name, bool exists) const;
 
+  /// For one that it was not allowed to read. Gives false if the job has read it.
+  bool admit_denial(const std::string& name) const;
+
   /// Whether the job has had the other answer.
   bool contradicts(const std::string& name, bool exists) const;
   /// That answer, if it can be given again: the job has had no other, and has not read the file.

@@ -11,27 +11,26 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <concepts>
 #include <cstdarg>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <memory>
 #include <string_view>
 #include <tuple>
 
+#include "node/computation/inner_calls.hpp"
 #include "node/computation/twin.hpp"
+#include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
 namespace {
 
-/// The definition that would have been used but for ours.
-template <class Function>
-Function* next(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+[[gnu::constructor(101)]] void watch_stdio_before_main() {
+  if (std::getenv(kKeptInputsVariable) != nullptr) watch_stdio();
 }
 
 void make_up(int /*rights*/, const Answer& /*answer*/) {}
@@ -58,71 +57,6 @@ Answer answer_kernel(Inputs& inputs, const std::string& name, bool exists) {
   return {twin != nullptr ? twin->answer(name, exists) : exists};
 }
 
-/// What a call is about.
-struct Subject {
-  int folder;               ///< Or the file itself, if there is no `path`.
-  const char* path;         ///< As the program gave it.
-  const char* place;        ///< That, or the job's copy.
-  bool wants_more = false;  ///< Than to read.
-};
-
-/// Whether `error` may be the truth about the file or the call, which every node would hear. Any
-/// other is a fault of the disk or the machine.
-bool may_be_true(int error, const Subject& file) {
-  constexpr std::array kOfCalls{EBADF, EFAULT, EINVAL, EISDIR};
-  constexpr std::array kOfNames{ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG, EACCES};
-  constexpr std::array kOfWrites{EPERM, EROFS, ETXTBSY, EEXIST, ENOSPC, EDQUOT, EOPNOTSUPP};
-  const auto is_among = [&](const auto& errors) { return std::ranges::count(errors, error) > 0; };
-  return is_among(kOfCalls) || (file.path != nullptr && is_among(kOfNames)) ||
-         (file.wants_more && is_among(kOfWrites));
-}
-
-/// Pipes, sockets and devices have errors of their own, and a program may count on EINTR there.
-bool is_stream(const Subject& file) {
-  struct stat status{};
-  return fstatat(file.folder, file.place, &status, AT_EMPTY_PATH) == 0 &&
-         !S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode);
-}
-
-bool is_fault(int error, const Subject& file) {
-  const Inside inside;
-  if (!may_be_true(error, file)) return !is_stream(file);
-  // A denial that the file's rights do not bear out.
-  return error == EACCES && !file.wants_more && faccessat(file.folder, file.place, R_OK, 0) == 0;
-}
-
-bool has_failed(std::integral auto outcome) {
-  return outcome < 0;
-}
-bool has_failed(FILE* file) {
-  return file == nullptr;
-}
-
-/// Makes `call`, and tells Inputs if it meets a fault, which the program may well swallow.
-template <class Call>
-auto call_watched(const Subject& file, Call call) {
-  constexpr int kMostInterruptions = 100;
-  for (int interruptions = 0;; ++interruptions) {
-    const auto outcome = call();
-    if (!has_failed(outcome) || own_work() == Work::kRuntime) return outcome;
-    const int error = errno;
-    Inputs* const inputs = Inputs::of_process();
-    if (inputs != nullptr && is_fault(error, file)) {
-      if (error == EINTR && interruptions < kMostInterruptions) continue;
-      inputs->could_not_read(file.folder, file.path != nullptr ? file.path : "", error);
-    } else if (inputs != nullptr && error == EACCES && !file.wants_more && file.path != nullptr) {
-      inputs->could_not_reach(file.folder, file.path, error);
-    }
-    errno = error;
-    return outcome;
-  }
-}
-
-template <class Call>
-auto read_watched(int descriptor, Call call) {
-  return call_watched({descriptor, nullptr, ""}, call);
-}
-
 bool wants_more(int rights) {
   return (rights & (W_OK | X_OK)) != 0;
 }
@@ -133,6 +67,12 @@ bool wants_more(void* /*status*/) {
 void before_reading(int descriptor) {
   Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
   if (inputs != nullptr) inputs->reading(descriptor);
+}
+
+/// A search for a hole, or for data, has errors of its own.
+template <class Seek>
+off_t seek_watched(int descriptor, int whence, Seek seek) {
+  return whence <= SEEK_END ? read_watched(descriptor, seek) : seek();
 }
 
 /// A link that main() only follows must agree with the copy that it comes to, as in its size.
@@ -277,17 +217,7 @@ bool takes_mode(int flags) {
 
 }  // namespace
 
-// Each gets its symbol by a label, since the headers may declare the name as a macro or inline.
 // NOLINTBEGIN(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
-#define BELLOWS_STANDS_IN(name, Result, ...)                        \
-  using Call_##name = Result(__VA_ARGS__);                          \
-  [[gnu::weak]] Result stand_in_##name(__VA_ARGS__) __asm__(#name); \
-  static Call_##name* next_##name() {                               \
-    static Call_##name* const found = next<Call_##name>(#name);     \
-    return found;                                                   \
-  }                                                                 \
-  Result stand_in_##name(__VA_ARGS__)
-
 #define BELLOWS_TAKE_MODE                                           \
   va_list rest;                                                     \
   va_start(rest, flags);                                            \
@@ -460,15 +390,37 @@ BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   return read_watched(descriptor, [&] { return next_read()(descriptor, to, bytes); });
 }
 
-#define BELLOWS_READS(suffix)                                                                  \
-  BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes,       \
-                    off_t from) {                                                              \
-    before_reading(descriptor);                                                                \
-    return read_watched(descriptor,                                                            \
-                        [&] { return next_pread##suffix()(descriptor, to, bytes, from); });    \
-  }                                                                                            \
-  BELLOWS_STANDS_IN(fstat##suffix, int, int descriptor, void* status) {                        \
-    return read_watched(descriptor, [&] { return next_fstat##suffix()(descriptor, status); }); \
+BELLOWS_STANDS_IN(__read_chk, ssize_t, int descriptor, void* to, std::size_t bytes,
+                  std::size_t room) {
+  return bytes <= room ? stand_in_read(descriptor, to, bytes)
+                       : next___read_chk()(descriptor, to, bytes, room);
+}
+
+BELLOWS_STANDS_IN(readv, ssize_t, int descriptor, const void* parts, int count) {
+  before_reading(descriptor);
+  return read_watched(descriptor, [&] { return next_readv()(descriptor, parts, count); });
+}
+
+#define BELLOWS_READS(suffix)                                                                    \
+  BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes,         \
+                    off_t from) {                                                                \
+    before_reading(descriptor);                                                                  \
+    return read_watched(descriptor,                                                              \
+                        [&] { return next_pread##suffix()(descriptor, to, bytes, from); });      \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(__pread##suffix##_chk, ssize_t, int descriptor, void* to, std::size_t bytes, \
+                    off_t from, std::size_t room) {                                              \
+    return bytes <= room ? stand_in_pread##suffix(descriptor, to, bytes, from)                   \
+                         : next___pread##suffix##_chk()(descriptor, to, bytes, from, room);      \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(preadv##suffix, ssize_t, int descriptor, const void* parts, int count,       \
+                    off_t from) {                                                                \
+    before_reading(descriptor);                                                                  \
+    return read_watched(descriptor,                                                              \
+                        [&] { return next_preadv##suffix()(descriptor, parts, count, from); });  \
+  }                                                                                              \
+  BELLOWS_STANDS_IN(fstat##suffix, int, int descriptor, void* status) {                          \
+    return read_watched(descriptor, [&] { return next_fstat##suffix()(descriptor, status); });   \
   }
 
 BELLOWS_READS()
@@ -492,7 +444,12 @@ BELLOWS_STANDS_IN(ftruncate, int, int descriptor, off_t size) {
 BELLOWS_STANDS_IN(lseek, off_t, int descriptor, off_t offset, int whence) {
   Inputs* const inputs = whence == SEEK_SET ? Inputs::of_process() : nullptr;
   if (inputs != nullptr) inputs->seeking(descriptor);
-  return next_lseek()(descriptor, offset, whence);
+  return seek_watched(descriptor, whence, [&] { return next_lseek()(descriptor, offset, whence); });
+}
+
+BELLOWS_STANDS_IN(lseek64, off_t, int descriptor, off_t offset, int whence) {
+  return seek_watched(descriptor, whence,
+                      [&] { return next_lseek64()(descriptor, offset, whence); });
 }
 
 BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* attributes,

@@ -1,5 +1,6 @@
 #include "node/computation/input_watch.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 using wire::Ingredient;
 
 constexpr Seconds kWeedingGap = 1;
+/// A file server may keep whole seconds, by a clock of its own.
+constexpr std::time_t kClockSlackS = 5;
 constexpr const char* kChangedInUse = "has changed while the program was using it";
 constexpr const char* kChangedSinceUse = "has changed since the job first used it";
 
@@ -41,6 +44,23 @@ std::optional<std::set<std::string>> names_in_use() {
       names.insert(line.substr(slash + 1));
   }
   return names;
+}
+
+/// Whether neither the file nor any link or folder on the way to it has been put there since. To
+/// move a folder sets the time of its change alone, and a new entry in it sets both its times.
+bool has_stood_since(const std::string& name, std::time_t time) {
+  std::error_code gone;
+  for (const fs::path& way : {fs::path(name), fs::canonical(name, gone)}) {
+    for (fs::path part = way; part.has_relative_path(); part = part.parent_path()) {
+      struct stat status{};
+      if (lstat(part.c_str(), &status) != 0) return false;
+      const bool is_only_busy = part != way && S_ISDIR(status.st_mode) &&
+                                status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
+                                status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
+      if (status.st_ctim.tv_sec >= time && !is_only_busy) return false;
+    }
+  }
+  return !gone;
 }
 
 }  // namespace
@@ -67,26 +87,31 @@ void InputWatch::check() {
   const std::lock_guard lock(mutex_);
   if (!failure_.empty()) throw Error("{}", failure_);
   is_at_ease_ = false;
+  for (const auto& file : inputs_.take_opened_late()) pending_.insert(file);
+  for (const auto& [name, outcome] : opened_here) take_outcome(name, outcome);
   if (const auto trouble = find_unreadable_file(inputs_, settings_)) throw Error("{}", *trouble);
   if (loadings > loadings_seen_) take_libraries();
   loadings_seen_ = std::max<std::uint64_t>(loadings, loadings_seen_);
-  for (const auto& file : inputs_.take_opened_late()) pending_.insert(file);
-  for (const auto& [name, opened] : opened_here) {
-    // If it has come or gone by now, the kernel has done that.
-    const bool is_own_doing = (opened == kAbsent || is_only_asked_for(opened)) &&
-                              (opened == kFound) == (version_of(name) == kAbsent);
-    if (!is_own_doing) pending_.emplace(name, opened);
-  }
   openings_seen_ = std::max<std::uint64_t>(openings, openings_seen_);
   for (auto file = pending_.begin(); file != pending_.end(); file = pending_.erase(file))
     take_file(file->first, file->second);
   // They may have been edited as they were read, and be closed by now.
   for (const auto& [name, opened] : opened_here) {
-    if (opened != kAbsent && !is_only_asked_for(opened))
+    if (!is_missed(opened) && !is_only_asked_for(opened))
       check_unchanged(name, opened, version_of(name));
   }
   look_at_watched();
   is_at_ease_ = watched_.empty();
+}
+
+/// If a file has come or gone by now, the kernel may have done that. But if it has been there all
+/// along, the disk has denied it for a while.
+void InputWatch::take_outcome(const std::string& name, const Version& outcome) {
+  const bool has_come = (outcome == kAbsent || outcome == kNotFound) && version_of(name) != kAbsent;
+  const bool has_gone = outcome == kFound && version_of(name) == kAbsent;
+  if (has_come && has_stood_since(name, began_ - kClockSlackS))
+    inputs_.could_not_read(AT_FDCWD, name.c_str(), ENOENT);
+  if (!has_come && !has_gone) pending_.emplace(name, outcome);
 }
 
 std::optional<Answer> InputWatch::find_other_answer(const std::string& name, bool exists) try {
@@ -143,7 +168,11 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
     if (asked != contradictions_.end() && !asked->second) contradictions_.erase(asked);
     return;
   }
-  if (known == files_.end() || known->second != opened) {
+  if (opened == kDenied) {
+    if (known != files_.end() && known->second == opened) return;
+    if (!contents_.admit_denial(name))
+      fail(input, "may be read on some nodes, or at some times, and not on others");
+  } else if (known == files_.end() || known->second != opened) {
     const auto large = inputs_.not_kept().find(name);
     if (large != inputs_.not_kept().end() && !large->second.looks_like(opened))
       fail(input, "has changed since the job was created");
@@ -153,7 +182,7 @@ void InputWatch::take_file(const std::string& name, const Version& opened) {
     compare_with_record(*found);
   }
   files_[name] = opened;
-  if (opened != kAbsent) watch(name, opened);
+  if (!is_missed(opened)) watch(name, opened);
 }
 
 /// If only its stamp has changed, its bytes decide.

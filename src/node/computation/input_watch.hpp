@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <ctime>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -46,6 +47,7 @@ class InputWatch {
     std::string real_name;  ///< Without its folder, once links have been followed.
   };
 
+  void take_outcome(const std::string& name, const Version& outcome);
   void take_libraries();
   void take_file(const std::string& name, const Version& opened);
   void check_unchanged(const std::string& name, const Version& was, const Version& now);
@@ -58,6 +60,7 @@ class InputWatch {
   Inputs& inputs_;
   const wire::Settings settings_;
   const Contents contents_;
+  const std::time_t began_ = std::time(nullptr);
 
   // While nothing is watched and these counts stand, check() takes no lock.
   std::atomic<std::uint64_t> openings_seen_ = 0;

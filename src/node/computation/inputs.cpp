@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -346,6 +347,9 @@ std::optional<std::string> Inputs::looked_for(int folder, const char* path,
     return std::nullopt;
   const Inside inside;
   const std::string name = name_of(folder, path);
+  // The way may have failed at a folder that `name` leaves out, as in "missing/../deck".
+  if (outcome != kFound && std::strstr(path, "/..") != nullptr && version_of(name) != kAbsent)
+    return std::nullopt;
   const std::lock_guard lock(mutex_);
   const bool is_settled = kept_.contains(name) || not_kept_.contains(name);
   if (is_settled || is_the_machines(name + "/") || written_.contains(name)) return std::nullopt;
@@ -467,7 +471,7 @@ void Inputs::forget_missed() {
   const std::lock_guard lock(mutex_);
   for (auto* files : {&opened_here, &opened_by_threads_})
     std::erase_if(*files, [](const auto& file) {
-      return file.second == kAbsent || file.second == kNotFound;
+      return is_missed(file.second) || file.second == kNotFound;
     });
 }
 
@@ -541,7 +545,7 @@ std::map<std::string, Version> Inputs::take_opened_here() {
   have_threads_opened_ = false;
   // A program looks for a file before it writes that, and Fortran's OPEN always does.
   std::erase_if(files, [&](const auto& file) {
-    return (is_only_asked_for(file.second) || file.second == kAbsent) &&
+    return (is_only_asked_for(file.second) || is_missed(file.second)) &&
            written_.contains(file.first);
   });
   return files;

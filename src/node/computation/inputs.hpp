@@ -41,6 +41,11 @@ inline constexpr Version kAbsent{.modified_ns = -1};
 /// Of one for which the program has only asked.
 inline constexpr Version kFound{.modified_ns = -2};
 inline constexpr Version kNotFound{.modified_ns = -3};
+/// Of one that it was not allowed to read.
+inline constexpr Version kDenied{.modified_ns = -4};
+inline bool is_missed(const Version& version) {
+  return version == kAbsent || version == kDenied;
+}
 inline bool is_only_asked_for(const Version& version) {
   return version == kFound || version == kNotFound;
 }
@@ -113,7 +118,7 @@ class Inputs {
   void changing(int folder, const char* path);
 
   /// The program has asked for a file, or failed to open it and may have carried on without.
-  /// `outcome` is one of the three constants. Gives the file's name, if it counts as a kernel's.
+  /// `outcome` is one of the four constants. Gives the file's name, if it counts as a kernel's.
   std::optional<std::string> looked_for(int folder, const char* path, const Version& outcome);
   /// This thread's kernel has not. Its node may lack a mount, which is no standard for others.
   void forget_missed();

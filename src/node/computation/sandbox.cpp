@@ -40,7 +40,8 @@ constexpr std::array kHarmlessCalls{
 /// These must succeed, or a program that checks its log would take another course.
 constexpr std::array kPrintingCalls{SYS_write, SYS_writev};
 
-constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2, SYS_getcwd,
+constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2,
+                                  SYS_getcwd,     SYS_statx,
 #ifdef SYS_access
                                   SYS_access
 #endif

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <dlfcn.h>
+
+#include <cerrno>
+#include <concepts>
+
+#include "node/computation/inputs.hpp"
+
+// What our stand-ins for the C library's calls have in common.
+namespace bellows::node {
+
+/// The definition that would have been used but for ours.
+template <class Function>
+Function* next(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+// Each gets its symbol by a label, since the headers may declare the name as a macro or inline.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define BELLOWS_STANDS_IN(name, Result, ...)                        \
+  using Call_##name = Result(__VA_ARGS__);                          \
+  [[gnu::weak]] Result stand_in_##name(__VA_ARGS__) __asm__(#name); \
+  static Call_##name* next_##name() {                               \
+    static Call_##name* const found = next<Call_##name>(#name);     \
+    return found;                                                   \
+  }                                                                 \
+  Result stand_in_##name(__VA_ARGS__)
+// NOLINTEND(bugprone-macro-parentheses)
+
+/// What a call is about.
+struct Subject {
+  int folder;               ///< Or the file itself, if there is no `path`.
+  const char* path;         ///< As the program gave it.
+  const char* place;        ///< That, or the job's copy.
+  bool wants_more = false;  ///< Than to read.
+};
+
+/// Whether `error` may be the truth about the file or the call, which every node would hear. Any
+/// other is a fault of the disk or the machine.
+bool may_be_true(int error, const Subject& file);
+
+/// The program's call has failed. Gives true if it is to be made again, and otherwise tells Inputs
+/// of a fault, which the program may well swallow.
+bool calls_for_retry(int error, const Subject& file, bool may_retry);
+
+bool has_failed(std::integral auto outcome) {
+  return outcome < 0;
+}
+inline bool has_failed(const void* outcome) {
+  return outcome == nullptr;
+}
+
+template <class Call>
+auto call_watched(const Subject& file, Call call) {
+  constexpr int kMostRetries = 100;
+  for (int retries = 0;; ++retries) {
+    const auto outcome = call();
+    if (!has_failed(outcome) || own_work() == Work::kRuntime) return outcome;
+    const int error = errno;
+    if (calls_for_retry(error, file, retries < kMostRetries)) continue;
+    errno = error;
+    return outcome;
+  }
+}
+
+template <class Call>
+auto read_watched(int descriptor, Call call) {
+  return call_watched({descriptor, nullptr, ""}, call);
+}
+
+}  // namespace bellows::node
