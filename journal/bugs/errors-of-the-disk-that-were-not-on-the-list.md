@@ -14,7 +14,8 @@ That left errors that the C library meets in its own calls, and errors that look
 - So are `readv`, `lseek`, and listings: `opendir`, `readdir`, `scandir`, `glob`, `ftw`, `nftw` and `std::filesystem`.
 - "No such file" is checked by a second question, past the mount's cache. If the file is there, the call is made again, and if it keeps failing, that is a fault.
   So it is if a kernel has missed a file that is there when the kernel ends, and is older than the node.
-- A kernel's "permission denied" goes on record in JOB, as a missing file does. The job stops if one node is denied what another has read.
+- A kernel's "permission denied" goes on record in JOB, as a missing file does. A node that misses what another has read is given up.
+  If the one that missed it came first, the *healthy* node used to be given up, and the job finished without the file. Now the job stops, with its last save, and names the file.
 
 **Test.** Those with "an_error" in their names, in `tests/e2e/test_like_one_process.py`. Three of them check that honest errors cost no node.
 

@@ -17,4 +17,9 @@ Error impurity(std::string_view what);
 bool is_slip(std::string_view error);
 bool is_impurity(std::string_view error);
 
+/// No slip, and what is saved is sound. But a second try would pass on just the nodes that may be
+/// wrong, so this too stops the job at once.
+Error for_the_user(std::string_view what);
+bool is_for_the_user(std::string_view error);
+
 }  // namespace bellows::grid

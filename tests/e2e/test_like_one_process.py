@@ -10,7 +10,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
-from harness import BIN, program
+from harness import BIN, program, wait_until
 from harness.known import still_open
 
 LATE = 45  # No probe gets as far as this superstep.
@@ -233,14 +233,24 @@ def test_an_error_that_looks_true_is_noticed(job, echo):
 
 
 @pytest.mark.parametrize("error, echo", [("ENOENT", "always"), ("EACCES", "once")])
-def test_an_error_that_looks_true_may_not_differ_between_nodes(job, error, echo):
+@pytest.mark.parametrize("first", ["good", "hit"])
+def test_an_error_that_looks_true_may_not_differ_between_nodes(job, error, echo, first):
+    """The node that is first to look sets the job's standard."""
     command = homebody("optional", LATE)
     job.create(2, command, unchecked="libhiccup.so")
     job.ledger()
-    good = job.node("good")
-    hit = job.node("hit", env={**hiccup("open", error, 0), "HICCUP_ECHO": echo})
-    codes = [hit.wait(), good.wait()]
-    assert 0 not in codes or job.digest() == alone(command)
+    envs = {"good": {}, "hit": {**hiccup("open", error, 0), "HICCUP_ECHO": echo}}
+    nodes = [
+        job.node(name, env={**env, **({} if name == first else {"WAIT_FOR": "turn"})})
+        for name, env in envs.items()
+    ]
+    wait_until(lambda: list(job.path.glob("**/opened/*/*")), "a look at the deck")
+    Path("turn").touch()
+    if first == "good":
+        assert job.digest() == alone(command)
+    else:
+        assert all(node.wait() != 0 for node in nodes)
+        assert "deck has changed: it is found here" in job.events.wait("failed")["why"]
 
 
 def test_an_error_on_a_detour_to_a_deck_costs_no_node(job):

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <hdf5.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -59,6 +60,12 @@ double read_digit() {
   if (read(file, &digit, 1) != 1) digit = '1';
   close(file);
   return digit - '0';
+}
+
+/// So that a test can choose which node is the first to open the deck. Bellows does not see this.
+void wait_for_turn() {
+  const char* const cue = std::getenv("WAIT_FOR");
+  while (cue != nullptr && syscall(SYS_faccessat, AT_FDCWD, cue, F_OK) != 0) usleep(1000);
 }
 
 bool hears_honest_errors_of_streams() {
@@ -165,6 +172,7 @@ int main(int argc, char** argv) {
     if (way == "allocated") *allocated = gain;
     if (static_cast<bellows::Index>(tile.step()) < first) return;
     if (way == "detour") gain = read_deck("missing/../deck") * read_digit();
+    wait_for_turn();
     if (way == "optional") gain = read_digit();
     const auto cells = tile.write(u);
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });

@@ -121,6 +121,12 @@ bool Contents::admit_denial(const std::string& name) const {
   return admit(input_named(name), kDenial);
 }
 
+bool Contents::has_done_without(const std::string& name) const {
+  return std::ranges::any_of(job_->list(record_of(input_named(name))), [](const std::string& text) {
+    return text == kDenial || text == text_of_presence(false);
+  });
+}
+
 bool Contents::contradicts(const std::string& name, bool exists) const {
   return std::ranges::count(job_->list(record_of(input_named(name))), text_of_presence(!exists)) >
          0;

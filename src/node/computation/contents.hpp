@@ -31,6 +31,9 @@ class Contents {
   /// For one that it was not allowed to read. Gives false if the job has read it.
   bool admit_denial(const std::string& name) const;
 
+  /// Whether the job has found it absent or forbidden, and has computed without it.
+  bool has_done_without(const std::string& name) const;
+
   /// Whether the job has had the other answer.
   bool contradicts(const std::string& name, bool exists) const;
   /// That answer, if it can be given again: the job has had no other, and has not read the file.

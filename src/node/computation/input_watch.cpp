@@ -11,6 +11,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "grid/slip.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/libraries.hpp"
@@ -44,6 +45,12 @@ std::optional<std::set<std::string>> names_in_use() {
       names.insert(line.substr(slash + 1));
   }
   return names;
+}
+
+std::string explain_failure(const Ingredient& ingredient, std::string_view how) {
+  const bool is_input = ingredient.kind() == Ingredient::INPUT;
+  return explain(ingredient, how) +
+         (is_input ? ", naming it with `--unchecked` if no result depends on it" : "");
 }
 
 /// Whether neither the file nor any link or folder on the way to it has been put there since. To
@@ -193,8 +200,17 @@ void InputWatch::check_unchanged(const std::string& name, const Version& was, co
 }
 
 void InputWatch::compare_with_record(const Ingredient& ingredient) {
-  if (!is_exempt(ingredient, settings_) && !contents_.admit(ingredient))
+  if (is_exempt(ingredient, settings_) || contents_.admit(ingredient)) return;
+  const bool is_found =
+      ingredient.kind() == Ingredient::INPUT && ingredient.modified_ns() != kAbsent.modified_ns;
+  if (!is_found || !contents_.has_done_without(ingredient.name()))
     fail(ingredient, kChangedSinceUse);
+  // Those that missed it may have a bad mount, and would go on to the end without this node.
+  failure_ = grid::for_the_user(explain_failure(ingredient,
+                                                "has changed: it is found here, and was missing or "
+                                                "forbidden where the job first looked"))
+                 .what();
+  throw Error("{}", failure_);
 }
 
 void InputWatch::watch(const std::string& name, const Version& version) {
@@ -233,9 +249,7 @@ void InputWatch::forget_closed() {
 
 /// For good, since the program may have kept what it read.
 void InputWatch::fail(const Ingredient& ingredient, std::string_view how) {
-  failure_ = explain(ingredient, how);
-  if (ingredient.kind() == Ingredient::INPUT)
-    failure_ += ", naming it with `--unchecked` if no result depends on it";
+  failure_ = explain_failure(ingredient, how);
   throw Error("{}", failure_);
 }
 

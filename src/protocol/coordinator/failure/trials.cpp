@@ -141,6 +141,8 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
   const auto& record = office_.draft();
   auto toll = toll_of(office_, true);
   for (const auto& [node, fault, is_working] : suspects) {
+    if (grid::is_for_the_user(fault.what()))
+      return fmt::format("{} (on {})", fault.what(), node.name());
     ++toll.gone;
     if (find_member(record, node.id()) != nullptr && retirement_of(record, node.id()) == nullptr)
       --toll.well;
