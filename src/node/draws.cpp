@@ -30,6 +30,10 @@ void note_draw() {
   ++draws;
 }
 
+void forget_draws() {
+  draws = 0;
+}
+
 std::uint64_t own_draws() {
   return draws;
 }

@@ -22,6 +22,7 @@
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
+#include "node/main_thread.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
@@ -168,7 +169,8 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);
   if (const auto options = take_variable(kNodeVariable)) {
     grid::let_loops_try_apart(try_in_sandbox);
-    return run_node(std::move(definition), decode_options(*options));
+    return spare_main_thread_if_needed(
+        [&] { return run_node(std::move(definition), decode_options(*options)); });
   }
   run_solo(std::move(definition));
   return EXIT_SUCCESS;

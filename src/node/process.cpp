@@ -21,6 +21,7 @@
 #include "node/job_folder.hpp"
 #include "node/log.hpp"
 #include "node/machine.hpp"
+#include "node/main_thread.hpp"
 #include "node/presence.hpp"
 #include "node/process_world.hpp"
 #include "node/relay.hpp"
@@ -82,10 +83,7 @@ class Process {
         settings_(pass_the_door(*definition, options_, job_)),
         folder_(job_, settings_),
         presence_(job_.way() / kRunnersFolder, settings_, Presence::IfAbsent::kMakeAgain),
-        engine_(grid::make_engine(with_input_checks(*with_spot_checks(std::move(definition),
-                                                                      steady_seconds, proved_slip_),
-                                                    folder_.disk(), settings_),
-                                  settings_.schema())),
+        engine_(grid::make_engine(with_all_checks(std::move(definition)), settings_.schema())),
         log_(make_log(options_.name, STDERR_FILENO)),
         scratch_(options_.scratch),
         housekeeper_(options_, settings_.job_id()) {}
@@ -99,6 +97,13 @@ class Process {
   }
 
  private:
+  std::shared_ptr<const grid::Definition> with_all_checks(
+      std::shared_ptr<const grid::Definition> plain) const {
+    auto checked = with_input_checks(*with_spot_checks(plain, steady_seconds, proved_slip_),
+                                     folder_.disk(), settings_);
+    return with_checks_on_main_thread(std::move(checked), std::move(plain));
+  }
+
   /// Once a job has run, its ledger is waited for as long as it takes.
   void wait_for_first_ledger() const {
     if (!settings_.etcd().empty()) return;

@@ -341,11 +341,25 @@ def test_a_program_that_needs_the_thread_of_main_is_refused(job, way):
     assert checked.returncode == 1 and "thread-local" in checked.stderr
 
 
-@still_open("thread-local-variables-were-lost.md")
-@pytest.mark.parametrize("way", ["constant", "table"])
+@pytest.mark.parametrize(
+    "way",
+    [
+        "constant",
+        "table",
+        "corner",
+        pytest.param("brief", marks=still_open("thread-local-variables-were-lost.md")),
+    ],
+)
 def test_a_thread_local_variable_that_counts_only_late_is_noticed(job, way):
     command = homebody(way, LATE)
-    if job.attempt("create", "--", *command, nodes=1).returncode == 0:
-        job.run(1)
-        if job.runner.wait() == 0 and job.digest() != alone(command):
-            pytest.fail("the job has finished with another answer")
+    job.create(2, command, tile=8)
+    run = job.attempt("run", nodes=2, threads=1)
+    if run.returncode == 0 and job.digest() != alone(command, BELLOWS_TILE="8"):
+        pytest.fail("the job has finished with another answer")
+    assert "thread-local" in run.stderr
+
+
+def test_the_loop_sees_the_thread_local_variables_of_main(job):
+    command = homebody("loop", LATE)
+    job.run(2, command)
+    assert job.digest() == alone(command)

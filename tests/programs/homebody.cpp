@@ -154,7 +154,7 @@ int main(int argc, char** argv) {
   // From this superstep on the rate counts, which may be later than any probe looks.
   const bellows::Index first = argc > 2 ? std::atoi(argv[2]) : 0;
   static double rate = rate_by(way);
-  if (way == "constant" || way == "corner") constant = 3;
+  if (way == "constant" || way == "corner" || way == "brief") constant = 3;
   if (way == "scratch" || way == "edge-scratch") rate = by_way_of_scratch(3);
   if (way == "loop") stride = 0.5;
   if (way == "table") table = {2};
@@ -172,13 +172,15 @@ int main(int argc, char** argv) {
     if (way == "allocated") *allocated = gain;
     if (static_cast<bellows::Index>(tile.step()) < first) return;
     if (way == "detour") gain = read_deck("missing/../deck") * read_digit();
+    if (way == "brief" && static_cast<bellows::Index>(tile.step()) > first) return;
     wait_for_turn();
     if (way == "optional") gain = read_digit();
     const auto cells = tile.write(u);
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });
   });
   program.loop([=](auto& loop) {
-    loop.globals().dt = way == "loop" ? stride : 0.5;
+    loop.globals().dt =
+        way == "loop" && static_cast<bellows::Index>(loop.step()) >= first ? stride : 0.5;
     return loop.run(grow).step() < 50;
   });
   return program.run();

@@ -13,6 +13,16 @@ namespace bellows::grid {
 namespace {
 
 std::atomic<Apart> try_apart = nullptr;
+std::atomic<Host> loops_host = nullptr;
+
+template <class Code>
+Decision run_loop_code(const Call& call, const Code& code) {
+  const Host host = loops_host;
+  if (host == nullptr) return run_user_code(call, code);
+  Decision decision;
+  host([&] { decision = run_user_code(call, code); });
+  return decision;
+}
 
 wire::Trail parse(std::string_view bytes) {
   wire::Trail trail;
@@ -30,6 +40,10 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
 
 void let_loops_try_apart(Apart apart) {
   try_apart = apart;
+}
+
+void let_loops_run_by(Host host) {
+  loops_host = host;
 }
 
 bool is_same_course(const Decision& one, const Decision& other) {
@@ -71,7 +85,7 @@ Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {
 
 Decision TimeLoop::begin(const Partial& start) const {
   if (has_begun_.exchange(true)) is_interrupted_ = true;
-  return run_user_code(call(0), [&] {
+  return run_loop_code(call(0), [&] {
     wire::Trail trail;
     std::vector<std::uint32_t> reductions(start.columns().size());
     std::iota(reductions.begin(), reductions.end(), 0);
@@ -86,7 +100,7 @@ Decision TimeLoop::begin(const Partial& start) const {
 
 Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globals,
                           std::string_view trail, const Partial& total) const {
-  return run_user_code(call(step), [&] {
+  return run_loop_code(call(step), [&] {
     if (has_contradicted_itself_) give_up();
     const Question question{step, phase, globals, trail, total};
     std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
@@ -164,7 +178,7 @@ void TimeLoop::give_up() const {
 
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
   is_interrupted_ = true;
-  return run_user_code(call(step), [&] {
+  return run_loop_code(call(step), [&] {
     globals = globals.substr(0, definition_.first_globals.size());
     wire::Trail trail = parse(bytes);
     trail.clear_phases_run();  // They were the other program's.

@@ -173,6 +173,11 @@ void set_own_work(Work work) {
   inherited_work = work;
 }
 
+void forget_opened_here() {
+  opened_here.clear();
+  repeats_here.clear();
+}
+
 Version version_of(const struct stat& status) {
   const auto nanoseconds = [](const timespec& time) {
     return time.tv_sec * 1'000'000'000 + time.tv_nsec;

@@ -78,6 +78,9 @@ enum class Work : std::uint8_t { kRuntime, kMain, kLoop, kKernel };
 Work own_work();
 void set_own_work(Work work);
 
+/// After a run of a kernel whose result is not used. See Inputs::take_opened_here().
+void forget_opened_here();
+
 /// The files that the program opens, as file_calls.cpp reports them. Those that the job keeps are
 /// read from its copies, so an edit to the original changes nothing. Thread-safe.
 class Inputs {
