@@ -28,6 +28,22 @@ std::uint64_t hash_of(const PhaseSpec& phase, std::uint64_t seed) {
   return hash_bytes(phase.name, seed) + phase.reductions.size();
 }
 
+std::uint32_t short_hash_of(const PhaseSpec& phase) {
+  return static_cast<std::uint32_t>(hash_bytes(phase.name));
+}
+
+/// Whether, in some piece, `before` has become `one` and `other` in a way that `pick` picks. The
+/// globals' members are not known, so they are compared in pieces that hold a whole number.
+template <class Pick>
+bool has_piece(std::string_view before, std::string_view one, std::string_view other, Pick pick) {
+  constexpr std::size_t kPiece = sizeof(double);
+  for (std::size_t at = 0; at < std::min(one.size(), other.size()); at += kPiece) {
+    if (pick(before.substr(at, kPiece), one.substr(at, kPiece), other.substr(at, kPiece)))
+      return true;
+  }
+  return false;
+}
+
 /// Without its numbers, since an amendment makes "5 of 8" of "5 of 5".
 std::uint64_t hash_of_words(std::string_view line) {
   std::string words;
@@ -133,6 +149,7 @@ Decision LoopRun::take_decision() {
 
 void LoopRun::hold_opening(std::vector<std::string> lines) {
   std::ranges::move(decision_.output, std::back_inserter(lines));
+  trail_.clear_opening();
   if (decision_.phase) trail_.mutable_opening()->Assign(lines.begin(), lines.end());
   conclude();
   if (!decision_.phase) decision_.output = std::move(lines);
@@ -152,7 +169,7 @@ void LoopRun::conclude() {
   decision_.trail = trail_.SerializeAsString();
   trail_.set_globals(std::move(top));
   std::size_t allowed = kMaxTrailBytes;  // Output has a limit of its own.
-  allowed += trail_.closing().ByteSizeLong();
+  allowed += trail_.closing().ByteSizeLong() + trail_.said().ByteSizeLong();
   for (const std::string& line : trail_.opening()) allowed += line.size() + kLineOverheadBytes;
   if (decision_.trail.size() > allowed) {
     throw Error("one iteration took over {} MiB of reductions; let the body return more often",
@@ -179,6 +196,8 @@ void LoopRun::iterate() {
   }
   has_strayed_ = is_replaying();
   trail_.set_has_returned(true);
+  trail_.clear_pending();
+  trail_.clear_said();
   trail_.mutable_closing()->MergeFrom(closing_);
   decision_.phase.reset();
 }
@@ -186,6 +205,7 @@ void LoopRun::iterate() {
 bool LoopRun::run_body() {
   const bool goes_on = call_body();
   compare_final_globals();
+  compare_with_pending(nullptr);
   if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
     const std::uint64_t next = goes_on ? std::uint64_t{planned.id} + 1 : 0;
     at_return(hash_bytes(globals, phases_hash_ + 31 * globals_hash_ + next));
@@ -214,7 +234,7 @@ void LoopRun::say(std::string_view line) {
   output_.emit(line);
 }
 
-/// If the body had returned before the job was amended, the history has what it said then. A line
+/// The history has what the body said at this point before the job was amended. A line
 /// with other numbers is one of those, unless there are now more with its words.
 void LoopRun::release_lines() {
   if (recited_.empty()) return;
@@ -272,26 +292,14 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
     fiber_.quit(std::make_exception_ptr(
         Error("it ran a superstep inside an OpenMP parallel region: remove that directive")));
   }
+  if (!is_replaying()) compare_with_pending(&definition_.phases[phase]);
   for (const wire::Trail::Amendment& amendment : trail_.amendments()) {
     if (amendment.step() == step && amendment.globals().size() == globals.size())
       globals = amendment.globals();
   }
   const bool is_done_already = is_replaying();
   if (is_done_already) globals_seen_ = globals;
-  if (!is_done_already) {
-    compare_final_globals();
-    release_lines();
-    decision_.phase = phase;
-    decision_.globals = globals;
-    decision_.globals += after_globals;
-    const bool is_debut =
-        definition_.marks_debuts && std::ranges::count(trail_.phases_run(), phase) == 0;
-    decision_.is_debut = is_debut;
-    trail_.set_has_returned(false);
-    trail_.clear_closing();
-    fiber_.pause();
-    if (is_debut) trail_.add_phases_run(phase);
-  }
+  if (!is_done_already) await(phase, after_globals);
   ++step;
   decision_ = {};
   output_ = {};
@@ -309,18 +317,47 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   if (has_strayed_) fiber_.pause();  // For good.
 }
 
-/// The globals' members are not known, so they are compared in pieces that hold a whole number.
+void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
+  compare_final_globals();
+  release_lines();
+  decision_.phase = phase;
+  decision_.globals = globals;
+  decision_.globals += after_globals;
+  const bool is_debut =
+      definition_.marks_debuts && std::ranges::count(trail_.phases_run(), phase) == 0;
+  decision_.is_debut = is_debut;
+  trail_.set_has_returned(false);
+  trail_.set_pending(short_hash_of(definition_.phases[phase]));
+  trail_.clear_said();
+  if (!trail_.closing().hashes().empty()) *trail_.mutable_said() = trail_.closing();
+  if (!closing_.hashes().empty()) trail_.mutable_said()->MergeFrom(closing_);
+  trail_.clear_closing();
+  fiber_.pause();
+  if (is_debut) trail_.add_phases_run(phase);
+}
+
 void LoopRun::compare_final_globals() {
-  constexpr std::size_t kPiece = sizeof(double);
-  const Bytes earlier = std::exchange(final_globals_, {});
-  for (std::size_t at = 0; at < std::min(earlier.size(), globals.size()); at += kPiece) {
-    const auto differ = [&](const Bytes& one, const Bytes& other) {
-      return one.compare(at, kPiece, other, at, kPiece) != 0;
-    };
-    if (differ(earlier, globals_seen_) && differ(globals, globals_seen_) &&
-        differ(earlier, globals))
-      disagrees_ = true;
-  }
+  const auto are_at_odds = [](auto seen, auto earlier, auto ours) {
+    return earlier != seen && ours != seen && earlier != ours;
+  };
+  if (has_piece(globals_seen_, std::exchange(final_globals_, {}), globals, are_at_odds))
+    disagrees_ = true;
+}
+
+/// The earlier program's globals take the place of ours at the `next` superstep. So what it has
+/// done to them on its way there must not still lie ahead of us, nor ours be lost. If the body
+/// returns instead, ours stand, and must be those that the tiles have seen.
+void LoopRun::compare_with_pending(const PhaseSpec* next) {
+  const Bytes earlier = std::exchange(pending_globals_, {});
+  if (earlier.empty() || earlier == globals) return;
+  const bool is_exact = globals_hash_ == trail_.globals_hash();
+  const auto lies_ahead = [](auto seen, auto its, auto ours) {
+    return its != seen && ours == seen;
+  };
+  has_turned_off_ = next == nullptr
+                        ? !is_exact
+                        : (trail_.has_pending() && trail_.pending() != short_hash_of(*next)) ||
+                              (is_exact && has_piece(globals_seen_, earlier, globals, lies_ahead));
 }
 
 /// Those of a phase must be the ones that it declares, in that order. Nothing else tells two of a

@@ -35,6 +35,11 @@ class LoopRun final : private LoopContext {
   /// After it: whether both programs have changed a value since its last superstep, and not alike.
   bool disagrees() const { return disagrees_; }
 
+  /// Before a replay of one that it left unfinished, with these globals ready for its next phase.
+  void expect_pending(std::string_view its_globals) { pending_globals_ = its_globals; }
+  /// After it: whether this body has come to another place, which those globals do not suit.
+  bool has_turned_off() const { return has_turned_off_; }
+
   /// Is given a hash of the course of an iteration that has just ended, and of all that it leaves.
   using AtReturn = std::function<void(std::uint64_t course)>;
 
@@ -75,6 +80,8 @@ class LoopRun final : private LoopContext {
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
   void take_results();
   void compare_final_globals();
+  void compare_with_pending(const PhaseSpec* next);
+  void await(std::uint32_t phase, std::string_view after_globals);
   void say(std::string_view line);
   void release_lines();
   void conclude();
@@ -99,6 +106,8 @@ class LoopRun final : private LoopContext {
   Bytes globals_seen_;   ///< By the kernels of the last superstep that was replayed.
   Bytes final_globals_;  ///< Until they have been compared.
   bool disagrees_ = false;
+  Bytes pending_globals_;  ///< Until they have been compared.
+  bool has_turned_off_ = false;
   Output output_;
   wire::Trail::Lines closing_;        ///< This iteration's lines since its last superstep.
   std::vector<std::string> recited_;  ///< The same, if the history may have some of them.

@@ -176,33 +176,47 @@ void TimeLoop::give_up() const {
       "keeps a variable of its own between iterations: keep that in the globals");
 }
 
+/// The earlier program was waiting for a superstep, with these globals.
+Decision TimeLoop::go_on_inside(Step step, std::string_view globals, wire::Trail trail) const {
+  const Step done = step - trail.first_step();
+  if (done > 0) {
+    wire::Trail::Amendment& amendment = *trail.add_amendments();
+    amendment.set_step(step);
+    amendment.set_globals(std::string(globals));
+  }
+  *trail.mutable_closing() = trail.said();
+  auto run = std::make_unique<LoopRun>(definition_, globals, trail);
+  if (done > 0) run->expect_pending(globals);
+  if (!run->replay(step, false)) {
+    throw Error(
+        "the job stopped {} supersteps into an iteration, which this program begins with other "
+        "phases or reductions; resume the job and stop it elsewhere, or change only the later "
+        "part",
+        done);
+  }
+  if (run->has_turned_off()) {
+    throw Error(
+        "the job stopped {} supersteps into an iteration, with its globals made ready for a phase "
+        "that this program does not come to next; resume the job and stop it elsewhere",
+        done);
+  }
+  // An older Bellows did not note what the body had said, and the history may have all of it.
+  if (trail.has_pending()) run->hold_opening({trail.opening().begin(), trail.opening().end()});
+  Decision decision = keep(std::move(run));
+  if (!trail.has_pending()) decision.output.clear();
+  return decision;
+}
+
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
   is_interrupted_ = true;
   return run_loop_code(call(step), [&] {
     globals = globals.substr(0, definition_.first_globals.size());
     wire::Trail trail = parse(bytes);
     trail.clear_phases_run();  // They were the other program's.
-    const bool had_returned = trail.has_returned();
-    if (!had_returned && step > trail.first_step()) {
-      wire::Trail::Amendment& amendment = *trail.add_amendments();
-      amendment.set_step(step);
-      amendment.set_globals(std::string(globals));
-    }
+    if (!trail.has_returned()) return go_on_inside(step, globals, std::move(trail));
     // The last iteration is run again, to hear whether it is still the last. But it may have been
     // special, with a shorter time step say. Then it is left as it was, and the next one begins.
     auto run = std::make_unique<LoopRun>(definition_, globals, trail);
-    if (!had_returned) {
-      if (run->replay(step, false)) {
-        Decision decision = keep(std::move(run));
-        decision.output.clear();  // The history has what the other program said at this point.
-        return decision;
-      }
-      throw Error(
-          "the job stopped {} supersteps into an iteration, which this program begins with other "
-          "phases or reductions; resume the job and stop it elsewhere, or change only the later "
-          "part",
-          step - trail.first_step());
-    }
     if (definition_.final_globals != FinalGlobals::kAsNow) run->compare_with(globals);
     const bool is_same_iteration = run->replay(step, true);
     const bool disagrees = is_same_iteration && run->disagrees();

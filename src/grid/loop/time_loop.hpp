@@ -8,6 +8,7 @@
 #include "bellows/detail/definition.hpp"
 #include "grid/call.hpp"
 #include "grid/engine.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::grid {
 
@@ -60,6 +61,7 @@ class TimeLoop {
   void make_up_for_missed_iterations() const;
   void expect(const Question& question, std::uint64_t course) const;
   [[noreturn]] void give_up() const;
+  Decision go_on_inside(Step step, std::string_view globals, wire::Trail trail) const;
   Decision keep(std::unique_ptr<LoopRun> run) const;
 
   const Definition& definition_;

@@ -50,6 +50,7 @@ class TimeLoop : public ::testing::Test {
     void amend(std::shared_ptr<const Engine> amended) {
       engine = std::move(amended);
       decision = engine->take_over(step, decision.globals, decision.trail);
+      output.insert(output.end(), decision.output.begin(), decision.output.end());
     }
     void finish() {
       while (decision.phase) advance();
@@ -485,6 +486,56 @@ TEST_F(TimeLoop, NewKernelsRewriteNoGlobalsOfAFinishedJobUnasked) {
       EXPECT_EQ(job.globals().rounds, (rule == kAsNow ? 3 : 100) + stride);
     }
   }
+}
+
+TEST_F(TimeLoop, GlobalsThatWereMadeReadyForOnePhaseGoToNoOther) {
+  for (const Phase after : {add, measure}) {
+    const auto solving = [=, this](int sweeps) {
+      return engine([=, this](Loop<Globals>& loop) {
+        for (int sweep = 0; sweep < sweeps; ++sweep) loop.run(measure);
+        ++loop.globals().rounds;
+        loop.run(after);
+        return false;
+      });
+    };
+    for (const int steps : {1, 2}) {
+      for (const int sweeps : {steps, 3}) {
+        Job job(solving(2));
+        for (int step = 0; step < steps; ++step) job.advance();
+        const bool is_elsewhere = (steps == 2) != (steps == sweeps);
+        if (is_elsewhere && (after.id == add.id || steps == 2)) {
+          EXPECT_THAT([&] { job.amend(solving(sweeps)); }, throws_error("stop it elsewhere"));
+        } else if (!is_elsewhere) {
+          job.amend(solving(sweeps));
+          job.finish();
+          EXPECT_EQ(job.globals().rounds, 1);
+        }
+      }
+    }
+  }
+}
+
+TEST_F(TimeLoop, AJobThatIsAmendedMidwayLosesNoLineAndRepeatsNone) {
+  const auto lasting = [this](std::uint64_t steps, bool has_header) {
+    return engine([=, this](Loop<Globals>& loop) {
+      loop.emit(fmt::format("{} of {}", loop.step(), steps));
+      if (has_header && loop.step() == 1) loop.emit("header");
+      if (loop.step() >= steps) return loop.emit("result"), false;
+      loop.run(add);
+      return true;
+    });
+  };
+  Job ended(lasting(9, false));
+  ended.advance();
+  ended.amend(lasting(1, false));
+  EXPECT_THAT(ended.output, ElementsAre("0 of 9", "1 of 9", "result"));
+  Job twice(lasting(9, false));
+  twice.advance();
+  twice.amend(lasting(5, true));
+  twice.amend(lasting(2, true));
+  twice.engine = lasting(2, true);  // As on another node, which replays.
+  twice.finish();
+  EXPECT_THAT(twice.output, ElementsAre("0 of 9", "1 of 9", "header", "2 of 2", "result"));
 }
 
 TEST_F(TimeLoop, NorIfEachProgramChangesAnotherHalfOfANumber) {
