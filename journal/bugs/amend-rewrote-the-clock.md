@@ -11,9 +11,13 @@ Otherwise, if both programs change a value after that superstep, and not alike, 
 At first the old value was silently put back. A tester showed that no such rule is right: it kept a time step of zero, which the old end had cut short, and the job went on for ever.
 Another found that a large clock slipped through if each program changed another half of it, and that keeping the old globals skipped any further phases of that iteration. The first is now seen, and the second refused.
 
-**Cost.** Two more fields in the settings. A program that plans its next time step by its end, and cannot be probed, needs `--unchecked new-globals` to be extended.
+That still let a change through if the probe of the first superstep did not show it: with a first time step of zero, say.
+So where the two programs would leave other globals, `amend` now probes both again: at the job's own step, with the globals from before and after its last iteration, and on up to 64 tiles. Unless all is alike, it asks.
 
-**Still open.** A change of the kernels that the probe does not show is taken for none, as when it acts only in other tiles, or not with the first globals. So keep a time step in the globals, with its clock.
+**Cost.** Two more fields in the settings. A program that plans its next time step by its end, and cannot be probed, needs `--unchecked new-globals` to be extended.
+`amend` runs `main()` three more times for such a program, once of them the old one's.
+
+**Still open.** A change of the kernels that neither probe shows is taken for none: it acts only where cells have certain values, or in a few tiles of a large grid. So keep a time step in the globals, with its clock.
 To ask at every amendment would refuse the commonest one, a later end.
 
-**Test.** `TimeLoop.NewKernelsRewriteNoGlobalsOfAFinishedJobUnasked`, and `test_the_clock_of_a_finished_job_goes_with_its_cells` and the two after it in `tests/e2e/test_amend.py`. The last is expected to fail.
+**Test.** `TimeLoop.NewKernelsRewriteNoGlobalsOfAFinishedJobUnasked`, and `test_the_clock_of_a_finished_job_goes_with_its_cells` and the two after it in `tests/e2e/test_amend.py`. The case `hot` of the last is expected to fail.

@@ -119,6 +119,12 @@ void judge_deposits(const grid::Engine& engine, store::Disk& job, std::uint32_t 
   if (!trouble.empty()) throw Error("{}", trouble);
 }
 
+int answer_with(const wire::Computation& found) {
+  if (!found.SerializeToFileDescriptor(kDescriptionDescriptor))
+    throw Error("cannot answer `bellows`");
+  return EXIT_SUCCESS;
+}
+
 int repeat_self(const grid::Definition& definition, const wire::Candidacy& asked,
                 const std::string& folder) {
   if (asked.is_plain()) {
@@ -130,10 +136,7 @@ int repeat_self(const grid::Definition& definition, const wire::Candidacy& asked
       throw Error("{}", *difference);
     note_what_main_found(job, store::posix_disk(folder));
   }
-  if (!repeat(definition, asked.settings().computation())
-           .SerializeToFileDescriptor(kDescriptionDescriptor))
-    throw Error("cannot answer `bellows`");
-  return EXIT_SUCCESS;
+  return answer_with(repeat(definition, asked.settings().computation()));
 }
 
 int verify_self(const std::shared_ptr<const grid::Definition>& definition,
@@ -144,6 +147,11 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   if (asked.wants_repeat()) return repeat_self(*definition, asked, folder);
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
+  if (asked.wants_probe()) {
+    wire::Computation found;
+    *found.mutable_probe() = probe_at(*definition, job.schema().tiles(), asked.cursor());
+    return answer_with(found);
+  }
   auto amended = std::make_shared<grid::Definition>(*definition);
   amended->final_globals = static_cast<grid::FinalGlobals>(job.computation().final_globals());
   const auto engine = grid::make_engine(std::move(amended), job.schema());

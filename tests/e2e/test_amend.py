@@ -61,14 +61,22 @@ def test_so_it_does_if_the_probe_sees_nothing_of_the_change(job):
     assert go_on(job, 1) == solo(program("pacer", 1, 20, "list"))[1]
 
 
-@still_open("amend-rewrote-the-clock.md")
-def test_or_if_the_first_globals_hide_it(job):
-    job.run(1, program("pacer", 1, 10, "late"))
+@pytest.mark.parametrize(
+    "way",
+    ["late", "edge", "timed", pytest.param("hot", marks=still_open("amend-rewrote-the-clock.md"))],
+)
+def test_or_if_the_first_superstep_hides_it(job, way):
+    job.run(1, program("pacer", 1, 10, way))
     job.digest()
-    if job.attempt("amend", "--", *program("pacer", 0.25, 20, "late")).returncode == 0:
+    amendment = job.attempt("amend", "--", *program("pacer", 0.25, 20, way))
+    if amendment.returncode == 0:
         go_on(job, 1)
         if output_of(job)[-1] != "20.000000 20.000000":
             pytest.fail("the clock no longer goes with the cells")
+    assert "other globals" in amendment.stderr
+    job.command("amend", "--", *program("pacer", 1, 20, way))
+    go_on(job, 1)
+    assert output_of(job)[-1] == "20.000000 20.000000"
 
 
 def test_a_finished_job_with_between_goes_on_under_a_scheduler(job):

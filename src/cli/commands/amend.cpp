@@ -116,6 +116,36 @@ grid::FinalGlobals final_globals(const wire::Settings& before, const wire::Setti
              : kMustAgree;
 }
 
+bool are_phases_alike_at(const Job& job, const wire::Settings& after,
+                         const wire::Cursor& cursor) try {
+  const wire::Probe then = probe_program(job.folder, job.settings, cursor);
+  const wire::Probe now = probe_program(job.folder, after, cursor);
+  return std::ranges::all_of(now.results(), [&](const Ingredient& result) {
+    const auto earlier = std::ranges::find(then.results(), result.name(), &Ingredient::name);
+    return earlier != then.results().end() && earlier->hash() == result.hash();
+  });
+} catch (const Error&) {
+  return false;
+}
+
+/// The probe of a program's first superstep may show nothing of a change. So where the new globals
+/// would rewrite the job's, both programs are probed again, at the job's own step.
+void check_takeover(const Job& job, const wire::Settings& after, const wire::Cursor& cursor,
+                    const JobOptions& options) {
+  using enum grid::FinalGlobals;
+  const auto rule = static_cast<grid::FinalGlobals>(after.computation().final_globals());
+  if (rule == kAsNow && cursor.finished() && !has_word(options, kNewGlobals)) {
+    wire::Settings strict = after;
+    strict.mutable_computation()->set_final_globals(static_cast<std::uint32_t>(kMustAgree));
+    try {
+      return check_program(job.folder, strict, &cursor);
+    } catch (const Error&) {
+      if (!are_phases_alike_at(job, after, cursor)) throw;
+    }
+  }
+  check_program(job.folder, after, &cursor);
+}
+
 std::string changes(const Job& job, const wire::Settings& after) {
   const wire::Settings& before = job.settings;
   const node::Contents earlier(job.disk, before.computation());
@@ -254,7 +284,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
       static_cast<std::uint32_t>(final_globals(job.settings, amended.settings, options)));
   if (checkpoint) {
     check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
-    check_program(job.folder, amended.settings, &checkpoint->cursor());
+    check_takeover(job, amended.settings, checkpoint->cursor(), options);
   }
   amended.settings.set_bygone_term(term);
   const std::string what = changes(job, amended.settings);

@@ -14,6 +14,7 @@
 #include <limits>
 #include <memory>
 #include <numeric>
+#include <set>
 
 #ifdef __x86_64__
 #include <cpuid.h>
@@ -144,24 +145,29 @@ bool has_taken_over(const wire::Probe::Reduced& then, const wire::Probe::Reduced
   return false;
 }
 
-/// The middle tile or the first, with no neighbours to tell it anything. Only for a sandbox.
+Triple counts_of(const TileCounts& tiles) {
+  Triple counts{1, 1, 1};
+  std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
+  return counts;
+}
+
+TileId middle_of(const TileCounts& tiles) {
+  const Triple counts = counts_of(tiles);
+  return (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
+}
+
+/// One tile, with no neighbours to tell it anything. Only for a sandbox.
 class LoneTile {
  public:
   enum class Cells : std::uint8_t { kMadeUp, kOfTheStart };
-  enum class Place : std::uint8_t { kMiddle, kCorner };
 
-  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells,
-           Place place = Place::kMiddle)
-      : definition_(definition) {
+  LoneTile(const grid::Definition& definition, const TileCounts& tiles, Cells cells, TileId id)
+      : definition_(definition), id_(id) {
     mallopt(M_PERTURB, 0xff);  // Cells that are left unwritten are then zero on any thread.
     auto tried = std::make_shared<grid::Definition>(definition);
     if (cells == Cells::kMadeUp)
       tried->starts = {[&](grid::KernelContext& tile) { make_up_cells(definition, tile); }};
-    Triple counts{1, 1, 1};
-    std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
-    engine_ = grid::make_engine(tried, grid::schema_of(definition, counts));
-    if (place == Place::kMiddle)
-      id_ = (counts[2] / 2 * counts[1] + counts[1] / 2) * counts[0] + counts[0] / 2;
+    engine_ = grid::make_engine(tried, grid::schema_of(definition, counts_of(tiles)));
     tile_ = engine_->start(id_);
   }
 
@@ -193,8 +199,8 @@ class LoneTile {
 
  private:
   const grid::Definition& definition_;
+  const TileId id_;
   std::shared_ptr<const grid::Engine> engine_;
-  TileId id_ = 0;
   std::unique_ptr<grid::Tile> tile_;
 };
 
@@ -202,7 +208,8 @@ class LoneTile {
 /// value of each reduction.
 Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
                  std::optional<std::uint32_t> phase) {
-  LoneTile tile(definition, tiles, phase ? LoneTile::Cells::kMadeUp : LoneTile::Cells::kOfTheStart);
+  LoneTile tile(definition, tiles, phase ? LoneTile::Cells::kMadeUp : LoneTile::Cells::kOfTheStart,
+                middle_of(tiles));
   const grid::Partial partial =
       phase ? tile.compute(*phase, definition.first_globals) : tile.take_start();
   Words words{tile.hash_cells(tile.results_of(partial).hash())};
@@ -216,9 +223,9 @@ Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
 
 /// The first supersteps, as if the tile were the whole grid. With the first globals alone a kernel
 /// often does nothing, since the time step is still zero.
-Words try_loop(const grid::Definition& definition, const TileCounts& tiles, LoneTile::Place place) {
+Words try_loop(const grid::Definition& definition, const TileCounts& tiles, TileId id) {
   constexpr std::uint64_t kBytesInAll = std::uint64_t{16} << 20;
-  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp, place);
+  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp, id);
   const Step last = std::clamp<Step>(kBytesInAll / (tile.bytes() + 1), 4, 32);
   grid::Decision next = tile.engine().first_decision(tile.results_of(tile.take_start()));
   std::string course;
@@ -228,6 +235,33 @@ Words try_loop(const grid::Definition& definition, const TileCounts& tiles, Lone
     next = tile.engine().decide(step, *next.phase, next.globals, next.trail, total);
   }
   return {tile.hash_cells(hash_bytes(course))};
+}
+
+Words try_kernel_at(grid::Definition definition, const TileCounts& tiles, TileId id,
+                    std::uint32_t phase, Step step, std::string_view globals) {
+  grid::Kernel& kernel = definition.phases[phase].kernel;
+  kernel = [step, plain = kernel](grid::KernelContext& tile) {
+    tile.step = step;
+    plain(tile);
+  };
+  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp, id);
+  return {tile.hash_cells(tile.results_of(tile.compute(phase, globals)).hash())};
+}
+
+/// All of a small grid. Of a large one the first, the last, the middle, and some that are
+/// scattered.
+std::set<TileId> sample_of(const grid::Definition& definition, const TileCounts& tiles) {
+  constexpr std::uint64_t kCellsInAll = std::uint64_t{1} << 24;
+  constexpr std::uint64_t kMostTiles = 64;
+  const Triple counts = counts_of(tiles);
+  const auto count = static_cast<TileId>(counts[0] * counts[1] * counts[2]);
+  std::uint64_t cells = 1;
+  for (const Index extent : definition.grid.extent) cells *= extent;
+  const auto wanted = std::min<std::uint64_t>({count, kMostTiles, kCellsInAll * count / cells});
+  std::set<TileId> sample{0, middle_of(tiles), count - 1};
+  for (std::uint64_t nth = 0; sample.size() < wanted; ++nth)
+    sample.insert(hash_bytes(std::to_string(nth)) % count);
+  return sample;
 }
 
 struct Trial {
@@ -245,10 +279,8 @@ std::vector<Trial> trials_of(const grid::Definition& definition, const TileCount
                       [&, phase] { return try_kernel(definition, tiles, phase); }});
   }
   trials.push_back({"the start", {}, [&] { return try_kernel(definition, tiles, {}); }});
-  using enum LoneTile::Place;
-  trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles, kMiddle); }});
-  trials.push_back(
-      {"the loop, in a corner,", {}, [&] { return try_loop(definition, tiles, kCorner); }});
+  trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles, middle_of(tiles)); }});
+  trials.push_back({"the loop, in a corner,", {}, [&] { return try_loop(definition, tiles, 0); }});
   return trials;
 }
 
@@ -334,6 +366,32 @@ bool are_phases_alike(const wire::Probe& before, const wire::Probe& after) {
            earlier->hash() == result.hash();
   };
   return std::ranges::count_if(after.results(), is_as_before) == after.phases();
+}
+
+wire::Probe probe_at(const grid::Definition& definition, const TileCounts& tiles,
+                     const wire::Cursor& cursor) {
+  wire::Trail trail;
+  if (!trail.ParseFromString(cursor.trail())) throw Error("the record of its iteration is damaged");
+  // Either may hold a time step of zero: one that is yet to be set, or that the end has cut short.
+  std::set<std::string> all_globals{cursor.globals().substr(0, definition.first_globals.size())};
+  if (trail.has_globals()) all_globals.insert(trail.globals());
+  wire::Probe probe;
+  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase) {
+    if (!definition.phases[phase].kernel) continue;
+    Ingredient& result = *probe.add_results();
+    result.set_name(definition.phases[phase].name);
+    for (const std::string& globals : all_globals) {
+      for (const TileId id : sample_of(definition, tiles)) {
+        const auto run = [&] {
+          return try_kernel_at(definition, tiles, id, phase, cursor.step(), globals);
+        };
+        const std::optional<Words> words = run_in_sandbox(run, kAtTheDoor.each, Words{0});
+        if (!words) throw Error("phase '{}' cannot be probed", result.name());
+        result.set_hash(31 * result.hash() + words->front());
+      }
+    }
+  }
+  return probe;
 }
 
 std::optional<std::string> find_traded_reductions(const wire::Probe& before,
