@@ -21,7 +21,7 @@ A kernel may also ask once, and keep the answer for a later superstep. So each t
 Such a kernel is split at the second, fourth, eighth... question alone, and the copy ends at its first such call. So the file is missed if it also bears on the results. The case `busy-rare-switch` is expected to fail.
 
 A kernel that does such things only now and then is rehearsed until it first does. A tester of this fix found one that then waited, for 1000 polls, for a file that had long been there. So a rehearsal hears the truth once it has asked for a second, and four times the longest real run.
-That costs a poll or two. And a kernel whose rehearsal has made, renamed or removed a file, where the real run has not, is never rehearsed again. But that one rehearsal cannot be taken back: a dump that the user has turned off is still written once by each node's thread that meets it.
+That costs a poll or two. And a kernel whose rehearsal has made, renamed or removed more files than the real run is never rehearsed again. (At first any change by the real run hid those of the rehearsal, so a tester's kernel that also wrote a progress file dumped every time.) But that one rehearsal cannot be taken back: a dump that the user has turned off is still written once by each node's thread that meets it.
 To send it nowhere would break a program that reads it back or renames it. One case of `test_a_kernel_stops_the_dumps_that_a_file_has_turned_off` is expected to fail.
 
 **Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` `...found_may_not_vanish`, `test_a_kernel_does_not_wait_for_a_file_that_has_long_been_there`, `test_a_fortran_kernel_that_inquires_once...` and `test_nodes_that_ask_at_once_may_not_find_otherwise`, in `tests/e2e/test_one_computation.py`.

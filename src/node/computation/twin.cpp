@@ -141,7 +141,7 @@ void Twin::compare_with_rehearsal(std::uint64_t ours) {
   const Seconds real_s = steady_seconds() - rehearsed_at_;
   cues_.note_real_run(real_s);
   cues_.note_pace(rehearsal_s_ > kUnnoticed + 10 * real_s);
-  if (has_changed_in_rehearsal_ && !has_changed_for_real_) {
+  if (changes_in_rehearsal_ > real_changes_) {
     for (const auto& [name, existed] : rehearsed_) cues_.distrust_for_good(name);
   }
 }

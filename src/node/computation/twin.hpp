@@ -40,9 +40,7 @@ class Twin {
   bool answer(const std::string& name, bool exists);
 
   /// The kernel is about to make, overwrite, rename or remove a file.
-  void note_change() {
-    (is_rehearsing_ ? has_changed_in_rehearsal_ : has_changed_for_real_) = true;
-  }
+  void note_change() { ++(is_rehearsing_ ? changes_in_rehearsal_ : real_changes_); }
 
   /// The kernel has returned. Throws Error if the copy or the rehearsal got other results. If that
   /// failed, or ran out of time, nothing is proved.
@@ -62,8 +60,8 @@ class Twin {
   std::string last_lie_;
   std::uint64_t rehearsed_hash_ = 0;
   Seconds lies_end_at_ = 0;
-  bool has_changed_in_rehearsal_ = false;
-  bool has_changed_for_real_ = false;
+  std::uint64_t changes_in_rehearsal_ = 0;
+  std::uint64_t real_changes_ = 0;
   Seconds rehearsal_s_ = 0;
   Seconds rehearsed_at_ = 0;
 
