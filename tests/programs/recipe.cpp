@@ -167,7 +167,8 @@ int main(int argc, char** argv) {
     while (lazy[0] == "gate" && !is_there() && tile.step() + 1 >= steps) sleep(1);
     if (lazy[0] == "dump" && !is_there() && tile.step() > steps / 2 && tile.step() % 10 == 0)
       std::ofstream(lazy[1] + "-" + std::to_string(tile.step())) << "dump\n";
-    if (lazy[0] == "dump" && tile.step() % 10 == 0) std::ofstream(lazy[1] + ".progress") << tile.step();
+    if (lazy[0] == "dump" && tile.step() % 10 == 0)
+      std::ofstream(lazy[1] + ".progress") << tile.step();
     const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
                          (is_switched ? 1 : 0) + (*mapped - '0');
     const auto in = tile.read(u);

@@ -207,6 +207,16 @@ Decision TimeLoop::go_on_inside(Step step, std::string_view globals, wire::Trail
   return decision;
 }
 
+/// Whether this body, given the phases and results of a last iteration, goes on within it.
+bool TimeLoop::would_run_more(Step step, std::string_view globals, const wire::Trail& trail) const
+    try {
+  LoopRun run(definition_, globals, trail);
+  return run.replay(step, false) && run.decision().phase &&
+         parse(run.decision().trail).iteration() == trail.iteration();
+} catch (const std::exception&) {
+  return false;  // Its globals and those results do not belong together.
+}
+
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
   is_interrupted_ = true;
   return run_loop_code(call(step), [&] {
@@ -235,6 +245,13 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
           "a new "
           "time step would rewrite, or `--unchecked new-globals`, as for a time step that the old "
           "end had cut short");
+    }
+    if (!is_same_iteration && definition_.final_globals != FinalGlobals::kAsBefore &&
+        would_run_more(step, globals, trail)) {
+      throw Error(
+          "it gives the job's last iteration other globals, such as a longer time step, and then "
+          "runs more phases in it, which would be left out; have it run that iteration as before, "
+          "or to leave them out, pass `--unchecked old-globals`");
     }
     if (!is_same_iteration || disagrees) {
       wire::Trail next;

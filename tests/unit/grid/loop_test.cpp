@@ -538,6 +538,31 @@ TEST_F(TimeLoop, AJobThatIsAmendedMidwayLosesNoLineAndRepeatsNone) {
   EXPECT_THAT(twice.output, ElementsAre("0 of 9", "1 of 9", "header", "2 of 2", "result"));
 }
 
+TEST_F(TimeLoop, TheRestOfAnIterationThatTheEndCutShortIsNotLeftOutUnasked) {
+  for (const bool has_rest : {false, true}) {
+    const auto lasting = [=, this](std::int64_t end) {
+      return engine([=, this](Loop<Globals>& loop) {
+        auto& [gain, time] = loop.globals();
+        gain = std::min<std::int64_t>(2, end - time);
+        loop.run(add);
+        if ((time += gain) >= end) return false;
+        if (has_rest) loop.run(measure);
+        return true;
+      });
+    };
+    detail::definition_of(program).final_globals = FinalGlobals::kAsNow;
+    Job job(lasting(3));
+    job.finish();
+    if (has_rest) {
+      EXPECT_THAT([&] { job.amend(lasting(9)); }, throws_error("left out"));
+      detail::definition_of(program).final_globals = FinalGlobals::kAsBefore;
+    }
+    job.amend(lasting(9));
+    job.finish();
+    EXPECT_EQ(job.globals().rounds, 9);
+  }
+}
+
 TEST_F(TimeLoop, NorIfEachProgramChangesAnotherHalfOfANumber) {
   detail::definition_of(program).final_globals = FinalGlobals::kMustAgree;
   const auto counting = [this](std::int64_t stride) {
