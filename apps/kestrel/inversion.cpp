@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <stdexcept>
 #include <utility>
 
 #include "text.hpp"
@@ -24,7 +25,8 @@ Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey&
       earth_(scheme),
       noise_(options.noise_seed),
       load_(options, scheme.extent()),
-      program_(bellows::Grid{.extent = {scheme.extent().begin(), scheme.extent().end()}}),
+      program_(bellows::Grid{.extent = {scheme.extent().begin(), scheme.extent().end()}},
+               {.survey = survey.fingerprint()}),
       fields_(program_),
       wave_(scheme, fields_),
       misfit_(program_, scheme, fields_, survey),
@@ -183,6 +185,12 @@ void Inversion::retreat(Tile& tile) const {
 
 /// One iteration of the time loop.
 bool Inversion::work_on_shot(Loop& loop) const {
+  // Only the start reads the traces, and an amended job does not start again.
+  if (loop.globals().survey != 0 && loop.globals().survey != survey_.fingerprint()) {
+    throw std::runtime_error(
+        "the job holds traces that were made from other shots, or with another frequency or "
+        "duration; export it, and start a new job with that as its --model");
+  }
   if (loop.iteration() == 0) introduce(loop);
   const bool is_observing = survey_.is_synthetic() && loop.iteration() < survey_.sources().size();
   if (is_observing) {
@@ -196,8 +204,8 @@ bool Inversion::work_on_shot(Loop& loop) const {
     run_pass(loop, adjoint_);
     run(loop, clear_);
   }
-  std::int64_t& shot = loop.globals().shot;
-  shot = (shot + 1) % std::ssize(survey_.sources());
+  std::int32_t& shot = loop.globals().shot;
+  shot = static_cast<std::int32_t>((shot + 1) % std::ssize(survey_.sources()));
   return is_observing || shot > 0 || update_model(loop);
 }
 

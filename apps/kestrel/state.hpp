@@ -13,10 +13,11 @@ namespace kestrel {
 
 /// Where the inversion has got to.
 struct Globals {
-  std::int64_t shot = 0;
-  Index time = 0;      ///< Steps into the pass.
-  double misfit = 0;   ///< Of the shots so far, on this model.
-  Spectrum signature;  ///< The factor that best fits this shot's traces to the observed ones.
+  std::int32_t shot = 0;
+  std::uint32_t survey = 0;  ///< The fingerprint of the one whose traces the tiles hold.
+  Index time = 0;            ///< Steps into the pass.
+  double misfit = 0;         ///< Of the shots so far, on this model.
+  Spectrum signature;        ///< The factor that best fits this shot's traces to the observed ones.
   std::array<double, kFrequencies> weight{};  ///< Of this shot's frequencies in the misfit.
   Descent descent;
 };

@@ -25,6 +25,9 @@ class Survey {
   /// In order of shot.
   virtual std::vector<Trace> traces_in(const Box& box) const = 0;
 
+  /// Of what the traces were made from. Zero if there is none to compare.
+  virtual std::uint32_t fingerprint() const { return 0; }
+
   /// If so, the traces come empty, and the job first fills them by shooting the true model.
   virtual bool is_synthetic() const = 0;
 };

@@ -224,6 +224,19 @@ def test_a_shot_may_not_outlast_its_traces(tmp_path):
     output(*files, "--steps", 1, "--duration", 0.3)
 
 
+def test_a_job_is_not_amended_with_other_shots(job, tmp_path):
+    shots = shots_in(tmp_path / "shots.h5")
+    options = "--model", model_in(tmp_path / "model.h5"), "--observed", shots
+    job.run(1, program("kestrel", *options, "--steps", 5))
+    job.digest()
+    longer = "--", *program("kestrel", *options, "--steps", 9)
+    assert "other shots" in job.refused("amend", *longer, "--frequency", 15)
+    job.command("amend", *longer)
+    with h5py.File(shots, "r+") as file:
+        file["traces"][4, 20] += 1
+    assert "other shots" in job.refused("amend", *longer)
+
+
 @pytest.mark.parametrize("kind", ["virtual", "external"])
 def test_the_file_behind_a_dataset_is_kept_by_the_job(job, tmp_path, kind):
     part = in_two_files(tmp_path / "shots.h5", kind)

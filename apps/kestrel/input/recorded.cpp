@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <span>
 #include <stdexcept>
 
 #include "text.hpp"
@@ -60,6 +61,23 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
         {shot->second, nearest_cell(receiver, options, scheme.extent()), std::ssize(entries_)});
   }
   std::ranges::stable_sort(entries_, {}, &Entry::shot);
+  fingerprint_ = take_fingerprint();
+}
+
+// FNV-1a, of all positions, and of the spectra of traces from all over the file.
+std::uint32_t RecordedSurvey::take_fingerprint() const {
+  constexpr std::size_t kMostTraces = 1024;
+  std::uint32_t hash = 2166136261U;
+  const auto add = [&](const auto& values) {
+    for (const std::byte byte : std::as_bytes(std::span(values)))
+      hash = (hash ^ std::to_integer<std::uint32_t>(byte)) * 16777619U;
+  };
+  add(sources_);
+  add(entries_);
+  const std::size_t count = std::min(entries_.size(), kMostTraces);
+  for (std::size_t nth = 0; nth < count; ++nth)
+    add(spectrum_of(entries_[nth * entries_.size() / count].number));
+  return hash | 1;
 }
 
 std::vector<Trace> RecordedSurvey::traces_in(const Box& box) const {

@@ -8,7 +8,8 @@
 
 namespace kestrel {
 
-/// A survey from a file. Every node reads the headers, but only the samples that its tiles need.
+/// A survey from a file. Every node reads the headers, the samples that its tiles need, and those
+/// for the fingerprint.
 /// Sources and receivers are moved to the nearest cell, and traces with the same source make a
 /// shot.
 class RecordedSurvey : public Survey {
@@ -18,6 +19,7 @@ class RecordedSurvey : public Survey {
 
   const std::vector<Triple>& sources() const override { return sources_; }
   std::vector<Trace> traces_in(const Box& box) const override;
+  std::uint32_t fingerprint() const override { return fingerprint_; }
   bool is_synthetic() const override { return false; }
 
  private:
@@ -28,12 +30,14 @@ class RecordedSurvey : public Survey {
   };
 
   Spectrum spectrum_of(Index number) const;
+  std::uint32_t take_fingerprint() const;
 
   const ShotFile& file_;
   std::string path_;
   std::vector<Triple> sources_;
   std::vector<Entry> entries_;
   std::vector<Spectrum> phasors_;  ///< For each sample that falls within a pass.
+  std::uint32_t fingerprint_ = 0;
 };
 
 }  // namespace kestrel
