@@ -163,6 +163,22 @@ class Comparer {
   Seconds spent_ = 0;
 };
 
+/// A comparison takes two more runs, which a timeout or a resize may have no room for. So it waits
+/// until the kernel has been seen to be short.
+grid::Kernel with_comparisons(std::shared_ptr<Comparer> comparer, grid::Kernel kernel,
+                              const grid::PhaseSpec& plain) {
+  constexpr Seconds kLongestRun = 0.5;
+  constexpr double kFading = 0.9;  // A run that lost its core for a while is soon forgotten.
+  return [comparer = std::move(comparer), kernel = std::move(kernel),
+          phase = std::make_shared<const grid::PhaseSpec>(plain),
+          run_s = std::make_shared<std::atomic<Seconds>>(kLongestRun)](grid::KernelContext& real) {
+    if (*run_s < kLongestRun) comparer->check_if_due(*phase, real);
+    const Seconds began = steady_seconds();
+    kernel(real);
+    *run_s = std::max(steady_seconds() - began, kFading * *run_s);
+  };
+}
+
 }  // namespace
 
 int spare_main_thread_if_needed(const std::function<int()>& node) {
@@ -190,11 +206,7 @@ std::shared_ptr<const grid::Definition> with_checks_on_main_thread(
   auto compared = std::make_shared<grid::Definition>(*checked);
   const auto comparer = std::make_shared<Comparer>(plain);
   const auto wrap = [&](grid::Kernel& kernel, const grid::PhaseSpec& phase) {
-    kernel = [comparer, kernel,
-              phase = std::make_shared<const grid::PhaseSpec>(phase)](grid::KernelContext& real) {
-      comparer->check_if_due(*phase, real);
-      kernel(real);
-    };
+    kernel = with_comparisons(comparer, std::move(kernel), phase);
   };
   for (std::size_t nth = 0; nth < plain->starts.size(); ++nth)
     wrap(compared->starts[nth], as_phase(*plain, plain->starts[nth]));

@@ -328,6 +328,12 @@ def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
     assert job.digest() == alone(command, BELLOWS_TILE="4")
 
 
+def test_a_long_kernel_is_not_run_again_on_the_thread_of_main(job):
+    job.run(1, homebody("slow-scratch"), tile=16)
+    job.digest()
+    assert not Path("on-main").exists()
+
+
 def test_a_thread_has_its_stack_besides_its_thread_local_variables(job):
     job.run(1, program("large_scratch"), launcher=("prlimit", f"--stack={8 << 20}"))
     assert job.digest() == alone(program("large_scratch"))
