@@ -3,11 +3,17 @@
 **How it showed.** Found by a tester of programs. The loop shortened its last time step to fit the end, ran a drift, and returned there, before the kick. The finished job was amended with a later end.
 One kick was never run, and two fields stayed half a step apart, as in no run of either program.
 
-**Cause.** The new program would have given that iteration a longer time step, so the iteration was left as it was, and the next one began. Nobody looked whether it had been whole.
+A tester of the first fix found the same with a loop that ends with a report: one more phase, which only sums. The extended job lost a time step, or half of one. With another report and the same end, it ran one too many.
 
-**Fix.** The new body is run through that iteration once more, whatever its globals. If it then goes on to another phase in it, `amend` refuses. `--unchecked old-globals` leaves those phases out, which is right if they only prepare or report.
-To run them with the job's globals would be a guess, since the body may work out more on its way to them.
+**Cause.** The new program would have run the last iteration otherwise, so that was left as it was, and the next one began. Nobody looked whether it had been whole.
 
-**Cost.** Such a program must test for its end at the top or the bottom of its body, or be extended from an end that needed no short step.
+**Fix.** A finished job notes which phases of its last iteration changed a field. If none did, the new program runs that iteration anew, from its top.
 
-**Test.** `TimeLoop.TheRestOfAnIterationThatTheEndCutShortIsNotLeftOutUnasked`.
+Otherwise the new body is run through it on trial, whatever its globals. The next iteration begins only if the body ends this one after the same phases, or goes on where the old one ran only a report; and if it then changes no global that the old one had left alone.
+If not, `amend` refuses. `--unchecked old-globals` goes on with the next iteration all the same.
+To run the missing phases with the job's globals would be a guess, since the body may work out more on its way to them.
+
+**Cost.** Nine bytes in a finished job's record. A program should test for its end at the very top or the very bottom of its body.
+To extend a finished job with renamed phases, or with other reductions in them, now takes that option. So does one with a closing report that an older Bellows ran.
+
+**Test.** `TimeLoop.TheRestOfAnIterationThatTheEndCutShortIsNotLeftOutUnasked`, `TimeLoop.AClosingReportCostsAnExtendedJobNoPartOfAnIteration` and the one after it.

@@ -6,8 +6,8 @@ for the other in the iteration at which it had stopped or finished, and gave a w
 **Cause.** The results of an iteration were on record by their numbers alone.
 
 **Fix.** Each is recorded with its kind and type, and a replay must find the same numbers, kinds and sizes in the same order as
-the phase's `reduces()`. Otherwise a job that stopped inside an iteration refuses the program, and one that had finished leaves
-its last iteration as it was.
+the phase's `reduces()`. Otherwise a job that stopped inside an iteration refuses the program, and one that had finished
+[runs its last iteration anew, or refuses it too](amend-skipped-the-rest-of-an-iteration.md).
 
 Two of the very same kind, swapped both where they are declared and in `reduces()`, leave every declaration as it was. They are known by what the kernel gives for each on
 [the probe's](door-never-compared-a-result.md) made-up cells. If each now gives what the other gave, to within 3% of their difference, `amend` refuses.

@@ -32,6 +32,11 @@ std::uint32_t short_hash_of(const PhaseSpec& phase) {
   return static_cast<std::uint32_t>(hash_bytes(phase.name));
 }
 
+bool changes_a_field(const PhaseSpec& phase) {
+  const auto changes = [](const FieldUse& use) { return use.access > Access::kRead; };
+  return !phase.swaps.empty() || std::ranges::any_of(phase.uses, changes);
+}
+
 /// Whether, in some piece, `before` has become `one` and `other` in a way that `pick` picks. The
 /// globals' members are not known, so they are compared in pieces that hold a whole number.
 template <class Pick>
@@ -118,6 +123,20 @@ bool LoopRun::replay(Step last, bool exactly) {
   return true;
 }
 
+bool LoopRun::has_no_more_to_do(Step last, std::string_view final_globals) {
+  const bool is_known = trail_.has_changes_hash();
+  const std::uint64_t its_changes = trail_.changes_hash();
+  is_last_iteration_ = true;
+  replay_until_ = last;
+  fiber_.resume();
+  if (!goes_on_) return false;
+  if (is_replaying() && !(*goes_on_ && is_known && changes_hash_ == its_changes)) return false;
+  const auto is_ours_alone = [](auto seen, auto its, auto ours) {
+    return ours != seen && its == seen;
+  };
+  return !has_piece(globals_seen_, final_globals, globals, is_ours_alone);
+}
+
 void LoopRun::advance(const Partial& total, AtReturn at_return) {
   BELLOWS_CHECK(decision_.phase.has_value());
   record_results(definition_, definition_.phases[*decision_.phase].reductions, step + 1, total,
@@ -196,6 +215,7 @@ void LoopRun::iterate() {
   }
   has_strayed_ = is_replaying();
   trail_.set_has_returned(true);
+  trail_.set_changes_hash(changes_hash_);
   trail_.clear_pending();
   trail_.clear_said();
   trail_.mutable_closing()->MergeFrom(closing_);
@@ -204,6 +224,7 @@ void LoopRun::iterate() {
 
 bool LoopRun::run_body() {
   const bool goes_on = call_body();
+  goes_on_ = goes_on;
   compare_final_globals();
   compare_with_pending(nullptr);
   if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
@@ -266,7 +287,7 @@ void LoopRun::begin_iteration() {
     next.set_planned(definition_.phases[planned.id].name);
   }
   trail_ = std::move(next);
-  phases_hash_ = globals_hash_ = 0;
+  phases_hash_ = changes_hash_ = globals_hash_ = 0;
   results_taken_ = 0;
   results_.clear();
   closing_.Clear();
@@ -308,6 +329,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   trail_.clear_globals_at_export();
   last_phase_ = &definition_.phases[phase];
   phases_hash_ = hash_of(*last_phase_, phases_hash_);
+  if (changes_a_field(*last_phase_)) changes_hash_ = hash_of(*last_phase_, changes_hash_);
   globals_hash_ = hash_bytes(globals, globals_hash_);
   if (is_done_already && !is_replaying()) {
     has_strayed_ = phases_hash_ != trail_.phases_hash() ||
@@ -327,6 +349,7 @@ void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
       definition_.marks_debuts && std::ranges::count(trail_.phases_run(), phase) == 0;
   decision_.is_debut = is_debut;
   trail_.set_has_returned(false);
+  trail_.clear_changes_hash();
   trail_.set_pending(short_hash_of(definition_.phases[phase]));
   trail_.clear_said();
   if (!trail_.closing().hashes().empty()) *trail_.mutable_said() = trail_.closing();

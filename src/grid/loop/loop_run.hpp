@@ -35,6 +35,11 @@ class LoopRun final : private LoopContext {
   /// After it: whether both programs have changed a value since its last superstep, and not alike.
   bool disagrees() const { return disagrees_; }
 
+  /// In place of such a replay, if it would stray: whether this body ends that iteration with no
+  /// more than was done in it. Its globals may be others, and it may go on where the earlier one
+  /// only reported. The run is of no use afterwards.
+  bool has_no_more_to_do(Step last, std::string_view final_globals);
+
   /// Before a replay of one that it left unfinished, with these globals ready for its next phase.
   void expect_pending(std::string_view its_globals) { pending_globals_ = its_globals; }
   /// After it: whether this body has come to another place, which those globals do not suit.
@@ -108,6 +113,8 @@ class LoopRun final : private LoopContext {
   bool disagrees_ = false;
   Bytes pending_globals_;  ///< Until they have been compared.
   bool has_turned_off_ = false;
+  std::uint64_t changes_hash_ = 0;
+  std::optional<bool> goes_on_;  ///< What the body last returned.
   Output output_;
   wire::Trail::Lines closing_;        ///< This iteration's lines since its last superstep.
   std::vector<std::string> recited_;  ///< The same, if the history may have some of them.

@@ -24,6 +24,26 @@ Decision run_loop_code(const Call& call, const Code& code) {
   return decision;
 }
 
+wire::Trail next_iteration(Step step, const wire::Trail& last) {
+  wire::Trail next;
+  next.set_iteration(last.iteration() + 1);
+  next.set_first_step(step);
+  return next;
+}
+
+/// From its top once more. The first iteration has the results of the start.
+wire::Trail same_iteration(Step step, const wire::Trail& last) {
+  wire::Trail again;
+  again.set_iteration(last.iteration());
+  again.set_first_step(step);
+  if (last.has_globals()) again.set_globals(last.globals());
+  again.set_planned(last.planned());
+  for (const wire::Trail::Result& result : last.results()) {
+    if (result.step() <= last.first_step()) *again.add_results() = result;
+  }
+  return again;
+}
+
 wire::Trail parse(std::string_view bytes) {
   wire::Trail trail;
   if (!trail.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
@@ -207,14 +227,21 @@ Decision TimeLoop::go_on_inside(Step step, std::string_view globals, wire::Trail
   return decision;
 }
 
-/// Whether this body, given the phases and results of a last iteration, goes on within it.
-bool TimeLoop::would_run_more(Step step, std::string_view globals, const wire::Trail& trail) const
-    try {
-  LoopRun run(definition_, globals, trail);
-  return run.replay(step, false) && run.decision().phase &&
-         parse(run.decision().trail).iteration() == trail.iteration();
-} catch (const std::exception&) {
-  return false;  // Its globals and those results do not belong together.
+/// For a last iteration that this body runs otherwise. If it has changed no field, it can simply be
+/// run anew. If not, it stays as it was, and nothing that the body does in it may be lost.
+wire::Trail TimeLoop::sequel_of(Step step, std::string_view globals,
+                                const wire::Trail& last) const {
+  if (definition_.final_globals == FinalGlobals::kAsBefore) return next_iteration(step, last);
+  if (last.has_changes_hash() && last.changes_hash() == 0) return same_iteration(step, last);
+  try {
+    if (LoopRun(definition_, globals, last).has_no_more_to_do(step, globals))
+      return next_iteration(step, last);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): those results do not suit it.
+  }
+  throw Error(
+      "it runs the job's last iteration otherwise, with other phases, reductions or globals, and "
+      "part of what it does there might be left out; have it run that iteration as before, or to "
+      "go on with the next one all the same, pass `--unchecked old-globals`");
 }
 
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
@@ -246,17 +273,8 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
           "time step would rewrite, or `--unchecked new-globals`, as for a time step that the old "
           "end had cut short");
     }
-    if (!is_same_iteration && definition_.final_globals != FinalGlobals::kAsBefore &&
-        would_run_more(step, globals, trail)) {
-      throw Error(
-          "it gives the job's last iteration other globals, such as a longer time step, and then "
-          "runs more phases in it, which would be left out; have it run that iteration as before, "
-          "or to leave them out, pass `--unchecked old-globals`");
-    }
     if (!is_same_iteration || disagrees) {
-      wire::Trail next;
-      next.set_iteration(trail.iteration() + 1);
-      next.set_first_step(step);
+      wire::Trail next = disagrees ? next_iteration(step, trail) : sequel_of(step, globals, trail);
       run = std::make_unique<LoopRun>(definition_, globals, std::move(next));
       run->replay(step, true);
     }

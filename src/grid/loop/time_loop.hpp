@@ -62,7 +62,7 @@ class TimeLoop {
   void expect(const Question& question, std::uint64_t course) const;
   [[noreturn]] void give_up() const;
   Decision go_on_inside(Step step, std::string_view globals, wire::Trail trail) const;
-  bool would_run_more(Step step, std::string_view globals, const wire::Trail& trail) const;
+  wire::Trail sequel_of(Step step, std::string_view globals, const wire::Trail& last) const;
   Decision keep(std::unique_ptr<LoopRun> run) const;
 
   const Definition& definition_;

@@ -368,7 +368,9 @@ TEST(Amending, NeverGivesOneReductionsResultForAnothers) {
                 throws_error("reductions"));
     run.advance();
     const Decision next = swapped->take_over(2, run.decision().globals, run.decision().trail);
-    EXPECT_EQ(detail::from_bytes<double>(next.globals), 7);
+    // That iteration has changed no field, so it is run anew, from the globals of its top.
+    EXPECT_EQ(next.phase, 0);
+    EXPECT_EQ(detail::from_bytes<double>(next.globals), 0);
   }
 }
 
@@ -561,6 +563,44 @@ TEST_F(TimeLoop, TheRestOfAnIterationThatTheEndCutShortIsNotLeftOutUnasked) {
     job.finish();
     EXPECT_EQ(job.globals().rounds, 9);
   }
+}
+
+TEST_F(TimeLoop, AClosingReportCostsAnExtendedJobNoPartOfAnIteration) {
+  const auto lasting = [this](int place, std::uint64_t end, std::int64_t late_gain) {
+    return engine([=, this](Loop<Globals>& loop) {
+      for (int part = 0; part <= 2; ++part) {
+        if (part == place && loop.iteration() >= end)
+          return loop.emit(std::to_string(loop.run(measure).result(total))), false;
+        if (part < 2) loop.run(add);
+      }
+      loop.globals().gain += late_gain;
+      return true;
+    });
+  };
+  for (const int place : {0, 1, 2}) {
+    for (const std::int64_t late_gain : {0, 1}) {
+      Job whole(lasting(place, 4, late_gain));
+      whole.finish();
+      Job job(lasting(place, 2, late_gain));
+      job.finish();
+      const auto extend = [&] { job.amend(lasting(place, 4, late_gain)); };
+      if (place == 1 || (place == 2 && late_gain > 0)) {
+        EXPECT_THAT(extend, throws_error("left out"));
+        continue;
+      }
+      extend();
+      job.engine = lasting(place, 4, late_gain);  // As on another node, which replays.
+      job.finish();
+      EXPECT_EQ(job.output.back(), whole.output.back()) << place;
+    }
+  }
+}
+
+TEST_F(TimeLoop, AnotherClosingReportAddsNoIteration) {
+  Job job(engine([this](Loop<Globals>& loop) { return loop.run(add).run(measure), false; }));
+  job.finish();
+  const auto silent = engine([this](Loop<Globals>& loop) { return loop.run(add), false; });
+  EXPECT_THAT([&] { job.amend(silent); }, throws_error("last iteration otherwise"));
 }
 
 TEST_F(TimeLoop, NorIfEachProgramChangesAnotherHalfOfANumber) {
