@@ -321,6 +321,17 @@ def test_a_deck_that_the_program_adds_to_may_not_be_edited(job, first):
     assert job.digest() == expected
 
 
+@pytest.mark.parametrize("loses_times", [False, True])
+def test_a_stale_cache_is_stale_on_a_node_too(job, loses_times):
+    Path("old-cache").write_text("2")
+    os.utime("old-cache", (time.time() - 3600,) * 2)
+    job.create(1, homebody("dated", LATE))
+    if loses_times:  # As `cp -r` of the job does.
+        next(job.path.glob("program/*/inputs/**/old-cache")).touch()
+    job.run(1)
+    assert job.digest() == alone(homebody("canonical", LATE))
+
+
 @pytest.mark.parametrize("way", ["scratch", "edge-scratch"])
 def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
     command = homebody(way, LATE)

@@ -133,6 +133,11 @@ double rate_by(const std::string& way) {
     return fs::file_size("deck") == 1 ? read_deck(fs::read_symlink("deck")) : 1;
   if (way == "both") return (read_deck("deck") + rate_by("followed")) / 2;
   if (way == "asked") return access("deck", F_OK) == 0 ? 3 : 1;
+  if (way == "dated") {
+    const double fresh = read_deck("deck");
+    const double cached = read_deck("old-cache");
+    return fs::last_write_time("old-cache") >= fs::last_write_time("deck") ? cached : fresh;
+  }
   if (way == "twice") return (read_digit() + read_digit()) / 2;
   if (way == "honest") return hears_honest_errors() ? 3 : 1;
   if (way == "listed") {

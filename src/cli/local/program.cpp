@@ -169,6 +169,17 @@ void copy_into(const store::Folder& job, const fs::path& from, const fs::path& t
   store::sync_path(*disk, to);
 }
 
+/// A program may go by its inputs' times, as to pass over a stale cache. This is done at each
+/// launch, since to copy JOB may lose them.
+void give_copies_their_times(const store::Folder& job, const wire::Computation& computation) {
+  for (const Ingredient& input : computation.ingredients()) {
+    if (!input.kept()) continue;
+    const fs::path name = input.name();
+    node::set_modified(job.way() / computation.folder() / "inputs" / name.relative_path(),
+                       input.modified_ns());
+  }
+}
+
 /// Here and not in the program, which has only minutes to answer. It then finds the hashes in JOB.
 void hash_large_inputs(const fs::path& job, const wire::Computation& computation) {
   const node::Contents contents(store::posix_disk(job), computation);
@@ -323,6 +334,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   const wire::Computation& computation = settings.computation();
   const fs::path folder = computation.folder();
   check_program_is_ours(job, folder);
+  give_copies_their_times(job, computation);
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(name, value),
                 settings.directory()};

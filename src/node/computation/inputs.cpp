@@ -141,6 +141,7 @@ std::string private_copy_of(const std::string& path) {
   const std::string copy = fmt::format("/proc/self/fd/{}", memfd_create("input", MFD_CLOEXEC));
   // If this fails, so does the program's opening, or the door finds the difference.
   std::ofstream(copy, std::ios::binary) << std::ifstream(path, std::ios::binary).rdbuf();
+  set_modified(copy, version_of(path).modified_ns);
   return copy;
 }
 
@@ -189,6 +190,14 @@ Version version_of(const struct stat& status) {
 Version version_of(const std::string& name) {
   struct stat status{};
   return stat(name.c_str(), &status) == 0 ? version_of(status) : kAbsent;
+}
+
+void set_modified(const std::string& name, std::int64_t modified_ns) {
+  constexpr std::int64_t kBillion = 1'000'000'000;
+  if (version_of(name).modified_ns == modified_ns) return;
+  const std::int64_t rest = (modified_ns % kBillion + kBillion) % kBillion;
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {(modified_ns - rest) / kBillion, rest}}};
+  utimensat(AT_FDCWD, name.c_str(), times.data(), 0);
 }
 
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {

@@ -53,6 +53,9 @@ inline bool is_only_asked_for(const Version& version) {
 Version version_of(const struct stat& status);
 Version version_of(const std::string& name);
 
+/// Gives a copy the time of its original, if the file system lets it.
+void set_modified(const std::string& name, std::int64_t modified_ns);
+
 /// Of all of an input's bytes if it is small enough to be kept, and otherwise of a sample.
 std::uint64_t hash_of_input(std::string_view bytes, bool is_whole);
 inline constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
