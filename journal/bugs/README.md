@@ -157,6 +157,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A snapshot or an export that was spoilt in the making was published](a-spoilt-draft-was-published.md)
 - [A spot check caught a slip, a healthy node was blamed, and the job finished](a-spot-check-blamed-a-healthy-node.md)
 - [A spot check took fifty times a flat tile's memory](a-spot-check-outgrew-the-memory.md)
+- [On a node, a stale cache seemed fresh](a-stale-cache-seemed-fresh.md)
 - [After one long kernel, a switch stood still for as long again](a-standstill-after-a-long-kernel.md)
 - [A job that had stopped on a full disk made no saves, and two losses minutes apart took its last](a-stopped-job-made-no-saves-on-a-full-disk.md)
 - [A new coordinator waited for a node that was lost long before](a-successor-waited-for-an-old-loss.md)
@@ -167,10 +168,13 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that had worked before was taken for a newcomer, and the job finished wrong](a-wrong-node-that-came-back-was-taken-for-new.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
+- [`amend` dropped the last lines of a job that it ended](amend-dropped-the-last-lines.md)
+- [`amend` gave one phase the globals that were meant for another](amend-gave-another-phase-the-old-globals.md)
 - [`amend` gave up a checkpoint that it could not see](amend-gave-up-a-checkpoint-that-it-could-not-see.md)
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [An amended job overwrote the last snapshot of its first run](amend-overwrote-the-last-snapshot.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
+- [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A struct with an empty member could not be written to a file](an-empty-member-stopped-snapshots.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
@@ -238,6 +242,8 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An integer sum that wrapped was undefined within a tile](integer-sums-overflowed.md)
 - [With every checkpoint damaged, the job started again by itself](job-started-again-by-itself.md)
 - [Kernels read a variable that the loop had set, and only one node saw it](kernels-read-a-variable-that-the-loop-sets.md)
+- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
+- [Kestrel, amended with new shots, inverted the old ones](kestrel-inverted-the-old-shots.md)
 - [Kestrel inverted zeros for a missing part of its HDF5 shots](kestrel-read-zeros-for-a-missing-source.md)
 - [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)
