@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -185,7 +186,11 @@ int spare_main_thread_if_needed(const std::function<int()>& node) {
   forget_draws();
   if (dl_iterate_phdr(has_changed_variables, nullptr) == 0) return node();
   main_thread = new Servant;
-  grid::let_loops_run_by([](const std::function<void()>& code) { main_thread.load()->run(code); });
+  // A sandbox is a copy of the process, with only the thread that made it.
+  static const pid_t owner = getpid();
+  grid::let_loops_run_by([](const std::function<void()>& code) {
+    getpid() == owner ? main_thread.load()->run(code) : code();
+  });
   std::packaged_task<int()> task(node);
   std::future<int> outcome = task.get_future();
   std::thread thread([&] {

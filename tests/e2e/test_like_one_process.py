@@ -339,6 +339,16 @@ def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
     assert job.digest() == alone(command, BELLOWS_TILE="4")
 
 
+def test_a_node_probes_the_loop_though_main_has_used_its_scratch(job):
+    """The first time step is zero, so only the probe of the loop shows the rate."""
+    job.create(1, homebody("scratch-and-signed"))
+    Path("deck").write_text("4")
+    job.ledger()
+    node = job.node("edited")
+    assert node.wait() != 0
+    assert "deck is written by the program too" in node.stderr
+
+
 def test_a_long_kernel_is_not_run_again_on_the_thread_of_main(job):
     job.run(1, homebody("slow-scratch"), tile=16)
     job.digest()
@@ -367,11 +377,13 @@ def test_a_program_that_needs_the_thread_of_main_is_refused(job, way):
         pytest.param("brief", marks=still_open("thread-local-variables-were-lost.md")),
     ],
 )
-def test_a_thread_local_variable_that_counts_only_late_is_noticed(job, way):
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_thread_local_variable_that_counts_only_late_is_noticed(job, way, nodes):
     command = homebody(way, LATE)
-    job.create(2, command, tile=8)
-    run = job.attempt("run", nodes=2, threads=1)
-    if run.returncode == 0 and job.digest() != alone(command, BELLOWS_TILE="8"):
+    options, env = ({"tile": 8}, {"BELLOWS_TILE": "8"}) if nodes > 1 else ({}, {})
+    job.create(nodes, command, **options)
+    run = job.attempt("run", nodes=nodes, threads=1)
+    if run.returncode == 0 and job.digest() != alone(command, **env):
         pytest.fail("the job has finished with another answer")
     assert "thread-local" in run.stderr
 

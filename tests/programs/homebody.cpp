@@ -167,6 +167,7 @@ int main(int argc, char** argv) {
   static double rate = rate_by(way);
   if (way == "constant" || way == "corner" || way == "brief") constant = 3;
   if (way.ends_with("scratch")) rate = by_way_of_scratch(3);
+  if (way == "scratch-and-signed") rate = by_way_of_scratch(rate_by("signed"));
   if (way == "loop") stride = 0.5;
   if (way == "table") table = {2};
   if (way == "allocated") allocated = new double;
