@@ -242,7 +242,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An integer sum that wrapped was undefined within a tile](integer-sums-overflowed.md)
 - [With every checkpoint damaged, the job started again by itself](job-started-again-by-itself.md)
 - [Kernels read a variable that the loop had set, and only one node saw it](kernels-read-a-variable-that-the-loop-sets.md)
-- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
 - [Kestrel, amended with new shots, inverted the old ones](kestrel-inverted-the-old-shots.md)
 - [Kestrel inverted zeros for a missing part of its HDF5 shots](kestrel-read-zeros-for-a-missing-source.md)
 - [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)

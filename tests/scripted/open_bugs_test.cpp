@@ -73,6 +73,8 @@ TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
   };
   begin(4);
   run_for(1);
+  // Near the end of a stretch, too little of it is left to show the bug.
+  run_until([&, step = node(0).gauges().step] { return node(0).gauges().step != step; });
   std::ranges::fill(cluster().scenario().kernel_s, 10);
   run_for(2);
   require_release_without_rollback(3, 4);
