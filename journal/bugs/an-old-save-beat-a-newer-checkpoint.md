@@ -29,4 +29,4 @@ The three minutes are also only an estimate, from the length of the last superst
 **Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne` and `OneIsNotHeldForLongByASaveThatCrawls`; `FullScratch.CheckpointsDoWithoutASaveThatDoesNotFit`.
 `OpenBugs.NoRollbackGoesBehindACheckpointThatWasMadeInADrain` is expected to fail.
 
-**Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later.
+**Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later. The next one waits for the rest of that save, too: on links of 20 Mbit/s a tester saw checkpoints take 31 s and then 70 to 80 s, where each had taken 1 s.
