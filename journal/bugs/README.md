@@ -26,6 +26,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
 - [If the loop's body works for long in one iteration, releasing the coordinator stalls the job](a-successor-replays-the-loop-in-one-stall.md)
 - [`cancel` in a snapshot of the volume cancelled the original](a-volumes-snapshot-was-the-original.md)
+- [While the loop reads cells, a waiting newcomer can hold a leaver](a-waiting-newcomer-holds-a-leaver.md)
 - [A shell that waits, and then becomes a node, does not resume the job](a-waiting-shell-counts-as-an-old-node.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
