@@ -6,6 +6,7 @@ and warned that a node "reaches no more than half of the job's nodes". It then w
 **Cause.** The coordinator sets itself aside for its long kernel, and asks to join again as a newcomer. Its old self answers no more, but its process lives, so nothing proves that it is gone.
 Its successor has no majority, and [waits for the last copy of the save](a-majority-gave-up-the-save.md), even if there is no save yet.
 
-**Still open.** It was found late, and no fix was tried. The job should not wait for a member that it has set aside and whose name asks to join, nor for a save that does not exist. Until then, set `--kernel-timeout` above your longest kernel.
+**Fix.** Of two working nodes, each has a copy of every saved tile. So a node that has no copy, and has heard of no save, does not wait for a partner that was set aside. If there is a save, it has all of that itself.
+Nor is a node waited for that worked alone and has kept no save. Real jobs came to that case when the kernel was long on the second node too.
 
-**Test.** `TrialExpectedToFail.NobodyWaitsForACoordinatorThatHasSetItselfAside`. The coordinator returns there under its name from another machine, since a simulated node would report its old self as dead.
+**Test.** `Trial.NobodyWaitsForACoordinatorThatHasSetItselfAside` and `NorIfItWorkedAlone`. The coordinator returns there under its name from another machine, since a simulated node would report its old self as dead.

@@ -5,6 +5,8 @@ The job stood for 135 s, until the fault was cured, and that node was never name
 
 **Cause.** A job of that size retires at most eight nodes in ten minutes, since more suggest a fault of the site or the program. Past that bound, a hung kernel is given up only after the job has stood still for ten minutes.
 
-**Still open.** Two promises collide here: that bound, and that a hung kernel is soon found. It was seen late, and no fix was tried. The warning does give the name of the node.
+**Fix.** Past that bound, one hung call at a time still gets its second try, as long as half of the job's nodes are left. The bound is kept: like a ninth that crashes, that node is named in a `lost` event, with the evidence, and not as `sick`.
 
-**Test.** `TrialExpectedToFail.AHangIsFoundThoughEightNodesWereJustRetired`.
+**Test.** `Trial.AHangIsFoundThoughEightNodesWereJustRetired`.
+
+**Cost.** A sound kernel that outlasts its timeout now costs a rollback at such a time too, as it does at any other.

@@ -402,20 +402,7 @@ TEST_P(Trial, ANodeWhoseLongKernelReturnsIsNotCalledSickAsItWorksOn) {
   EXPECT_THAT(events("sick"), IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Trial, ::testing::Range(0, 6));
-
-class TrialExpectedToFail : public Trial {};
-INSTANTIATE_TEST_SUITE_P(Seeds, TrialExpectedToFail, ::testing::Values(1));
-
-TEST_P(TrialExpectedToFail, AJobGoesOnThoughMostOfItsNodesCrashAtOnce) {
-  expect_to_fail("many-crashes-stop-the-job.md", "nodes have failed of late");
-  begin(6);
-  for (const int number : {1, 2, 3, 4}) node(number).ail(Ailment::kCrash);
-  run_until_event("saved");
-}
-
-TEST_P(TrialExpectedToFail, AHangIsFoundThoughEightNodesWereJustRetired) {
-  expect_to_fail("a-ninth-hung-kernel-holds-the-job.md", "no node to spare");
+TEST_P(Trial, AHangIsFoundThoughEightNodesWereJustRetired) {
   constexpr int kSick = 8;
   begin(6, kSick);
   for (int number = 0; number < kSick && cluster().failure().empty(); ++number) {
@@ -432,15 +419,21 @@ TEST_P(TrialExpectedToFail, AHangIsFoundThoughEightNodesWereJustRetired) {
   run_for(200);
   require(node(kSick + 1).gauges().step > step + 3,
           "the job stood still: " + ::testing::PrintToString(warnings()));
-  require(events("sick").size() == kSick + 1, "the ninth was not named");
+  // As with a ninth that crashes, the bound is kept: it is named as lost, with the evidence.
+  require(events("sick").size() == kSick, "more than eight were retired");
+  require(std::ranges::count(events("lost"), machine(kSick + 2).name) == 1,
+          "the ninth was not named");
 }
 
-TEST_P(TrialExpectedToFail, NobodyWaitsForACoordinatorThatHasSetItselfAside) {
-  expect_to_fail("a-coordinator-that-set-itself-aside-is-waited-for.md",
-                 "reaches no more than half");
+TEST_P(Trial, NobodyWaitsForACoordinatorThatHasSetItselfAside) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(4); };
   prepare_ = [this] {
     machine(0).poison = [](TileId, Step) { return std::optional(Ailment::kHang); };
+    if (GetParam() % 2 == 0) {  // The kernel is just as long on the other node.
+      cluster().timeline().after(6, [this] { machine(1).next_kernel_delay = 12; });
+    } else {  // The first is found sick and stays out, so it takes a third to make a save.
+      cluster().timeline().after(30, [this] { start(3); });
+    }
     // A real node joins again once its kernel has returned, from the same process, so it does not
     // report its old self as dead. A simulated one would, unless it came from another machine.
     cluster().timeline().after(12, [this] {
@@ -448,8 +441,35 @@ TEST_P(TrialExpectedToFail, NobodyWaitsForACoordinatorThatHasSetItselfAside) {
       start(2);
     });
   };
-  begin(2, 1);
+  begin(2, 2);
   require(cluster().now() < 60, "the job stood still: " + ::testing::PrintToString(warnings()));
+}
+
+TEST_P(Trial, NorIfItWorkedAlone) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(4); };
+  prepare_ = [this] {
+    machine(0).poison = [](TileId, Step) { return std::optional(Ailment::kHang); };
+    cluster().timeline().after(2, [this] { start(1); });
+    cluster().timeline().after(12, [this] {
+      machine(2).name = machine(0).name;
+      start(2);
+    });
+  };
+  begin(1, 2);
+  run_until_event("saved");
+  require(cluster().now() < 60, "the job stood still: " + ::testing::PrintToString(warnings()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Trial, ::testing::Range(0, 6));
+
+class TrialExpectedToFail : public Trial {};
+INSTANTIATE_TEST_SUITE_P(Seeds, TrialExpectedToFail, ::testing::Values(1));
+
+TEST_P(TrialExpectedToFail, AJobGoesOnThoughMostOfItsNodesCrashAtOnce) {
+  expect_to_fail("many-crashes-stop-the-job.md", "nodes have failed of late");
+  begin(6);
+  for (const int number : {1, 2, 3, 4}) node(number).ail(Ailment::kCrash);
+  run_until_event("saved");
 }
 
 }  // namespace

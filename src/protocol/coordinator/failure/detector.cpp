@@ -9,6 +9,23 @@
 #include "protocol/coordinator/sickness/retirement.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// Whether a node that was set aside can have no save. Of two working nodes,
+/// each has a copy of every saved tile, so this one would have some of a superstep that has ended.
+bool has_nothing_to_bring_back(const Office& office, NodeId node) {
+  const auto& record = office.draft();
+  if (!is_set_aside(record, node) || office.saved_step > 0 || office.order().saved_step() > 0)
+    return false;
+  const auto working = std::ranges::count_if(record.members(), &wire::Member::working);
+  if (working == 1) return record.layout().nodes_size() == 1 && office.order().kept().step() == 0;
+  const auto& own = office.report_of(office.context.self());
+  return working == 2 && record.layout().nodes_size() == 2 &&
+         takes_part(record.layout(), office.context.self()) && own.has_inventory() &&
+         std::ranges::none_of(own.inventory().saves(), &wire::Inventory::Save::has_cursor);
+}
+
+}  // namespace
 
 void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
   const auto& draft = office_.draft();
@@ -196,6 +213,7 @@ bool Detector::would_take_the_save_along(const wire::Member& member, Seconds sin
 bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_case) {
   const Seconds since = open_case.pressed_at;
   if (!member.working() || contacts_.is_dead(member)) return false;
+  if (has_nothing_to_bring_back(office_, member.info().id())) return false;
   auto& context = office_.context;
   // When a link heals, nodes answer one by one, and the last of them is no more lost than the
   // first.

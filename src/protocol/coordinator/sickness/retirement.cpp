@@ -31,6 +31,21 @@ int count_well_besides(const wire::Record& record, NodeId node) {
   }));
 }
 
+/// How many more may go before half of the job has.
+int half_left(const Toll& toll) {
+  return (toll.well + toll.gone + 1) / 2 - toll.gone;
+}
+
+/// The bound on retirements is for naming nodes sick. A second try at one call at a time costs a
+/// job that has nodes to spare no more than a rollback.
+bool may_try_past_bound(const Office& office) {
+  const auto& all = office.draft().retirements();
+  Toll toll = toll_of(office, false);
+  toll.gone += static_cast<int>(std::ranges::count_if(
+      all, [&](const auto& one) { return one.is_past_bound() && is_remembered(office, one); }));
+  return half_left(toll) > 0 && std::ranges::none_of(all, &wire::Retirement::has_on_trial);
+}
+
 /// Null if no more may be retired.
 wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node,
                                  bool is_of_no_use = false) {
@@ -76,8 +91,9 @@ bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault&
                   bool is_given_up) {
   const bool is_known = retirement_of(office.draft(), node.id()) != nullptr;
   const bool has_failed = fault.running_s() == 0;
-  auto* retirement = is_known ? &edit_retirement(office, node.id())
-                              : add_retirement(office, node, has_failed || is_given_up);
+  const bool goes_anyway = has_failed || is_given_up || may_try_past_bound(office);
+  auto* retirement =
+      is_known ? &edit_retirement(office, node.id()) : add_retirement(office, node, goes_anyway);
   if (retirement == nullptr) return false;
   retirement->set_has_failed(has_failed);
   retirement->set_evidence(fault.running_s() > 0
@@ -136,8 +152,8 @@ Toll toll_of(const Office& office, bool only_failures) {
 }
 
 int retirements_left(const Office& office) {
-  const auto [retired, gone, well, most] = toll_of(office, false);
-  return std::max(0, std::min(most - retired, (well + gone + 1) / 2 - gone));
+  const Toll toll = toll_of(office, false);
+  return std::max(0, std::min(toll.most - toll.retired, half_left(toll)));
 }
 
 std::vector<wire::Retirement> overdue_retirements(const Office& office) {
