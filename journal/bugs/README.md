@@ -17,7 +17,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
 - [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
-- [After eight retirements, a ninth hung kernel holds the job](a-ninth-hung-kernel-holds-the-job.md)
 - [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
@@ -29,7 +28,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [While the loop reads cells, a waiting newcomer can hold a leaver](a-waiting-newcomer-holds-a-leaver.md)
 - [A shell that waits, and then becomes a node, does not resume the job](a-waiting-shell-counts-as-an-old-node.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
-- [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
+- [A wrong node's lines of output outlived their replay](a-wrong-line-outlived-its-replay.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
@@ -72,6 +71,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Tiles were committed to a newcomer that was already suspected dead](a-commit-went-to-a-suspect.md)
 - [A kernel that only compared undeclared corners passed every check](a-compared-corner-passed-every-check.md)
 - [One costly tile made its node seem three times as fast](a-cooling-tile-made-its-node-seem-fast.md)
+- [Of two nodes, a coordinator that has set itself aside is waited for as if it were cut off](a-coordinator-that-set-itself-aside-is-waited-for.md)
 - [A copy of a job that had been renamed deleted the original's checkpoints](a-copy-of-a-renamed-job-shared-its-checkpoints.md)
 - [Under Slurm, a core that could not start its ledger was held to its time limit](a-core-without-a-leader-was-held.md)
 - [A coordinator whose link crawled stood down with the last copy](a-crawling-coordinator-took-the-last-copy.md)
@@ -118,6 +118,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A job could not go on once the link to its deck had changed](a-link-to-a-deck-had-changed.md)
 - [A virtual dataset that was named through a link was loaded as zeros](a-link-to-a-virtual-dataset-gave-zeros.md)
 - [The history said that a node behind a firewall had stopped](a-living-node-was-said-to-have-stopped.md)
+- [A node that was left alone replaced its good sample by a wrong one](a-lone-node-replaced-its-good-sample.md)
 - [A node that was lost while its kernel hung was never named, and stayed](a-lost-node-with-a-hung-kernel-stays.md)
 - [A coordinator whose mount had healed never finished its checkpoint](a-manifest-was-never-tried-again.md)
 - [A shared library with a marked function crashed the program as it was loaded](a-marked-library-crashed-the-loader.md)
@@ -129,8 +130,10 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A newcomer whose connections were refused deposed a healthy coordinator](a-newcomer-deposed-a-healthy-coordinator.md)
 - [A healthy newcomer was sent away after a drain](a-newcomer-was-blamed-for-a-drains-pace.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
+- [After eight retirements, a ninth hung kernel holds the job](a-ninth-hung-kernel-holds-the-job.md)
 - [A node that joined again brought back copies that nobody had checked](a-node-brought-back-unchecked-copies.md)
 - [A node pruned the checkpoint that a slow `amend` had chosen](a-node-pruned-the-checkpoint-of-a-slow-amend.md)
+- [A node turned wrong and then died, and no reduction showed it](a-node-turned-wrong-and-died.md)
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
 - [A passing error of the disk loaded a tile of zeros](a-passing-error-of-the-disk-gave-zeros.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
@@ -164,11 +167,14 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A new coordinator waited for a node that was lost long before](a-successor-waited-for-an-old-loss.md)
 - [A suspension waited for its superstep until the leavers were killed](a-suspension-waited-past-the-deadline.md)
 - [A program that checked its log was called impure](a-trial-in-a-copy-blamed-a-correct-program.md)
+- [A trifling superstep stood in for the audit of a wrong kernel](a-trifle-stood-in-for-the-audit.md)
 - [A want of memory in the compressor was taken for a bug, or for damage](a-want-of-memory-in-zstd-was-taken-for-a-bug.md)
 - [The warning of a late release named one leaver of many](a-warning-named-one-leaver-of-many.md)
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that had worked before was taken for a newcomer, and the job finished wrong](a-wrong-node-that-came-back-was-taken-for-new.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
+- [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
+- [`amend` on a machine that computed wrongly approved that machine's work](amend-cleared-its-own-machine.md)
 - [`amend` dropped the last lines of a job that it ended](amend-dropped-the-last-lines.md)
 - [`amend` gave one phase the globals that were meant for another](amend-gave-another-phase-the-old-globals.md)
 - [`amend` gave up a checkpoint that it could not see](amend-gave-up-a-checkpoint-that-it-could-not-see.md)
@@ -275,6 +281,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node that was added from outside a container died at once](node-added-from-outside-a-container-died.md)
 - [A node that started before `amend` computed with the old arguments](node-computed-with-old-arguments.md)
 - [A node's process stayed after its release, or ignored SIGTERM](node-outlived-its-release.md)
+- [Nodes of one wrong machine cleared each other](nodes-of-one-host-cleared-each-other.md)
 - [Nodes that came and went kept a recovery waiting for good](nodes-that-came-and-went-kept-a-recovery-waiting.md)
 - [A stop that all nodes had died in ended the next run](old-stop-ended-the-next-run.md)
 - [When all nodes were reclaimed, one bad mount blocked the last checkpoint](one-bad-mount-blocked-the-last-checkpoint.md)
@@ -346,6 +353,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [Floating-point traps that main() set killed the runtime's own threads](traps-crashed-the-runtime.md)
 - [Living nodes were put out together, and the save with them](trials-evicted-both-copies.md)
 - [A kernel's plain and AVX2 builds gave different sums](two-builds-of-a-kernel-differed.md)
+- [Two nodes that had differed from each other were suspended again and again](two-challengers-were-suspended-without-end.md)
 - [Two commands changed one job at once](two-commands-changed-one-job.md)
 - [Two hung kernels counted as "most nodes" for good, if the job was small for a moment](two-hangs-counted-as-most-nodes.md)
 - [Two nodes that fall sick together fail the job](two-sick-nodes-fail-the-job.md)

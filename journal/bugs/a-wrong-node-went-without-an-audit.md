@@ -29,9 +29,9 @@ If a halt cannot have every sample judged, `amend` needs the earlier program, or
 - It was of the first superstep, often a long set-up. Those who resumed the job had seen only short ones, took the judge's kernel for one that hangs, and put healthy nodes out as sick.
   Now a lone node takes a fresh sample if its kernel was long, and over twice as long as a whole superstep now is. Test: `test_a_lone_nodes_long_first_superstep_gets_nobody_blamed`.
 
-**Still open.** Both remain in narrower forms, for lack of time. Neither gives a wrong answer.
+Both came back in narrower forms, and were mended again.
 
-- In a job that has had nodes of two names, samples still hold their room against a checkpoint, so the job waits, and a leaver stays. Make room, or delete `JOB/audits` if you trust those nodes.
-  Not tried: to have them judged at once. `test_so_do_those_of_a_job_that_has_had_two_nodes` is expected to fail.
-- A sample's kernel may still outlast the kernel timeout of those who judge it: if the job stopped straight after its set-up, say, or the node had no memory to take a fresh one.
-  Healthy judges are then called sick. Not tried: the sample says how long it took. `test_nor_if_it_was_suspended_straight_after_that` is expected to fail.
+- In a job that had had nodes of two names, samples still held their room. Now they are judged at once, and the checkpoint waits up to 10 s for that. Test: `test_so_do_those_of_a_job_that_has_had_two_nodes`.
+  A sample that no other node can judge still keeps its room, since it may be the only proof of a wrong answer: that of a node which was left alone, or of nodes with no memory to judge. Delete `JOB/audits` if you trust them.
+- A sample's kernel could still outlast the timeout of its judges, if the job had stopped straight after its set-up. Now a sample says how long it took, and its judge is given four times that.
+  A judge that really hangs is found that much later. Test: `test_nor_if_it_was_suspended_straight_after_that`.

@@ -17,6 +17,7 @@
 #include "grid/float_mode.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/program.hpp"
+#include "node/amended_deposits.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/probe.hpp"
@@ -26,8 +27,6 @@
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
-#include "protocol/core/deposits.hpp"
-#include "protocol/work/audit/specimen.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
@@ -104,21 +103,6 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   return EXIT_FAILURE;
 }
 
-void judge_deposits(const grid::Engine& engine, store::Disk& job, std::uint32_t amendments) {
-  std::string trouble;
-  for (const auto& specimen : protocol::list_deposits(job, amendments).specimens) {
-    try {
-      const wire::Comparison comparison = protocol::compute_again(
-          protocol::unpack_specimen(engine, protocol::read_specimen(job, specimen.path)));
-      if (comparison.hash() != comparison.owners_hash()) return;
-      job.remove(specimen.path);
-    } catch (const std::exception& error) {
-      trouble = error.what();
-    }
-  }
-  if (!trouble.empty()) throw Error("{}", trouble);
-}
-
 int answer_with(const wire::Computation& found) {
   if (!found.SerializeToFileDescriptor(kDescriptionDescriptor))
     throw Error("cannot answer `bellows`");
@@ -157,8 +141,16 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   const auto engine = grid::make_engine(std::move(amended), job.schema());
   const wire::Cursor& cursor = asked.cursor();
   if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
-  if (take_variable(kJudgeVariable))
-    judge_deposits(*engine, *store::posix_disk(folder), job.amendments());
+  if (take_variable(kJudgeVariable)) {
+    wire::Computation found;
+    found.set_agrees_with_deposits(
+        agrees_with_deposits(*engine, *store::posix_disk(folder), job.amendments()));
+    return answer_with(found);
+  }
+  if (const auto path = take_variable(kHandOnVariable)) {
+    hand_on_deposit(*engine, store::posix_disk(folder), *path, asked,
+                    take_variable(kAlikeVariable).has_value());
+  }
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -18,9 +18,13 @@ inline constexpr const char* kParentVariable = "BELLOWS_PARENT";
 /// How it asks whether a node would be let in to the job in this folder. A wire::Candidacy is read
 /// from the descriptor, and the answer is the exit code.
 inline constexpr const char* kVerifyVariable = "BELLOWS_VERIFY";
-/// Beside it: the program also judges the job's deposited specimens, and deletes each that it
-/// agrees with. It stops at one that differs, and that is no failure.
+/// Beside it: the program also judges the job's deposited specimens, and answers whether it agrees
+/// with them all. A difference is no failure. An older program gives no answer, and deletes them.
 inline constexpr const char* kJudgeVariable = "BELLOWS_JUDGE";
+/// Or else: an amended program deposits a specimen in place of the earlier program's at this path.
+inline constexpr const char* kHandOnVariable = "BELLOWS_HAND_ON";
+/// It may try that very superstep, since its phases seem to be the same.
+inline constexpr const char* kAlikeVariable = "BELLOWS_ALIKE";
 inline constexpr int kDescriptionDescriptor = 3;
 
 /// What a program's main ends in. As the environment says, it describes the program, runs as one

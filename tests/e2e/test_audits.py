@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from harness import program, wait_until
 from harness.job import Job
-from harness.known import still_open
 from harness.programs import BIN
 
 
@@ -81,33 +80,38 @@ def test_sound_nodes_with_no_room_for_one_more_tile_and_no_saves_finish(job, ref
     assert not list(job.path.glob("audits/*"))
 
 
-def suspend_unaudited(job, is_wrong):
+def suspend_unaudited(job, is_wrong, hosts):
     """Nodes with no room judge only at the job's end. Gives the words that amend it."""
     endless = program("ballast", "--size", 128, "--steps", 10**6, "--pace", 0.1)
     job.create(2, endless, tile="128,64", no_balancing=True)
     job.ledger()
-    job.node("a", memory="60M", scratch=job.folder)
-    job.node("b", memory="60M", scratch=job.folder, env={"BALLAST_ODD": "1"} if is_wrong else {})
+    for name, host in zip("ab", hosts):
+        env = {"BALLAST_ODD": "1"} if is_wrong and name == "b" else {}
+        job.node(name, memory="60M", scratch=job.folder, host_id=host, env=env)
     job.events.wait("step")
     job.command("suspend")
     for node in job.nodes.values():
         node.wait()
-    assert len(list(job.path.glob("audits/*"))) == 2
+    owners = {file.name.split("-")[1] for file in job.path.glob("audits/*")}
+    assert len(owners - {"0"}) == 2  # A host's own specimen has no owner.
     return ("amend", "--", *program("ballast", "--size", 128, "--steps", 4))
 
 
 @pytest.mark.parametrize("is_wrong", [False, True])
-def test_amend_judges_what_a_suspension_has_left_unaudited(job, is_wrong):
-    amend = suspend_unaudited(job, is_wrong)
+@pytest.mark.parametrize("hosts", ["xx", "xy"])
+def test_amend_judges_what_a_suspension_has_left_unaudited(job, hosts, is_wrong):
+    amend = suspend_unaudited(job, is_wrong, hosts)
     if is_wrong:
         assert "came out differently" in job.refused(*amend)
         shutil.rmtree(job.path / "audits")
     job.command(*amend)
-    assert not list(job.path.glob("audits/*"))
+    handed_on = ["1"] if hosts == "xx" and not is_wrong else []
+    assert [file.name.split("-")[0] for file in job.path.glob("audits/*")] == handed_on
 
 
-def test_amend_lets_no_wrong_node_pass_though_the_earlier_program_cannot_run(job):
-    amend = suspend_unaudited(job, is_wrong=True)
+@pytest.mark.parametrize("hosts", ["xx", "xy"])
+def test_amend_lets_no_wrong_node_pass_though_the_earlier_program_cannot_run(job, hosts):
+    amend = suspend_unaudited(job, is_wrong=True, hosts=hosts)
     next(job.path.glob("program/*/bin/ballast")).unlink()
     assert "--unchecked audits" in job.refused(*amend)
     job.command("amend", "--unchecked", "audits", *amend[1:])
@@ -135,14 +139,39 @@ def test_those_who_resume_a_job_judge_the_one_node_that_it_had(job, reference, i
         assert not list(job.path.glob("audits/*"))
 
 
-@still_open("wrong-node-that-no-audit-meets.md")
-def test_amend_on_a_wrong_machine_does_not_clear_its_own_specimen(job):
-    suspend_alone(job, "odd")
-    amended = program("fickle", "--steps", 201, "--pace", 0.02)
-    assert job.spawn("amend", "--", *amended, env={"FICKLE": "odd"}).wait() == 0
+@pytest.mark.parametrize("is_wrong", [False, True])
+@pytest.mark.parametrize("steps", [1, 201])
+def test_amend_on_a_wrong_machine_does_not_clear_its_own_specimen(job, steps, is_wrong):
+    fickle = "odd" if is_wrong else ""
+    suspend_alone(job, fickle)
+    amended = program("fickle", "--steps", steps, "--pace", 0.02)
+    assert job.spawn("amend", "--", *amended, env={"FICKLE": fickle}).wait() == 0
     job.node("b").wait()
-    if job.status()["state"] == "finished":
-        pytest.fail("the job finished with a's results")
+    assert job.status()["state"] == ("failed" if is_wrong else "finished")
+    assert ("computed different results" in job.status()["outcome"]) == is_wrong
+
+
+@pytest.mark.parametrize("is_wrong", [False, True])
+def test_nor_if_it_changes_the_kernel(job, is_wrong):
+    fickle = "odd" if is_wrong else ""
+    suspend_alone(job, fickle)
+    amended = program("fickle", "--steps", 201, "--pace", 0.02, "--weight", 0.19)
+    assert job.spawn("amend", "--", *amended, env={"FICKLE": fickle}).wait() == 0
+    assert list(job.path.glob("audits/1-*"))
+    job.node("b").wait()
+    assert job.status()["state"] == ("failed" if is_wrong else "finished")
+    assert ("computed different results" in job.status()["outcome"]) == is_wrong
+
+
+@pytest.mark.parametrize("options", [("--kernel-ms", 50), (), ("--reduces",)], ids=str)
+def test_no_trifling_superstep_stands_in_for_a_wrong_kernel(job, options):
+    job.create(3, program("probed", *options), tile="32,16")
+    job.ledger()
+    for name in "abc":
+        job.node(name, env={"PROBED_ODD": "1"} if name == "b" else {})
+    for node in job.nodes.values():
+        node.wait()
+    assert "computed different results" in job.status()["outcome"]
 
 
 def blamed_after_a_long_start(job, suspends_in_it):
@@ -167,7 +196,6 @@ def test_a_lone_nodes_long_first_superstep_gets_nobody_blamed(job):
     assert not blamed_after_a_long_start(job, suspends_in_it=False)
 
 
-@still_open("a-wrong-node-went-without-an-audit.md")
 def test_nor_if_it_was_suspended_straight_after_that(job):
     if blamed_after_a_long_start(job, suspends_in_it=True):
         pytest.fail("a healthy judge was called sick")
@@ -203,7 +231,6 @@ def test_a_lone_nodes_specimens_give_way_to_its_checkpoint(tmp_path, small_disk,
     assert not fails_for_room(tmp_path, small_disk, names)
 
 
-@still_open("a-wrong-node-went-without-an-audit.md")
 def test_so_do_those_of_a_job_that_has_had_two_nodes(tmp_path, small_disk):
     if fails_for_room(tmp_path, small_disk, "ab"):
         pytest.fail("specimens hold the room of the only checkpoint")

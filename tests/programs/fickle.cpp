@@ -57,6 +57,7 @@ void sleep_for(double seconds) {
 int main(int argc, char** argv) {
   std::uint64_t steps = 120;
   double pace = 0.08;
+  double weight = 0.2;
   std::string place = "tile";
   CLI::App app("A program that misbehaves in superstep 60");
   app.add_option("--steps", steps, "Supersteps to run");
@@ -64,6 +65,7 @@ int main(int argc, char** argv) {
                  "Where: one `tile`, `all` tiles, `between`, or `often` there. With `start`, "
                  "supersteps 1 and 2 are long instead, on every node");
   app.add_option("--pace", pace, "Seconds that a superstep takes on one thread");
+  app.add_option("--weight", weight, "Of each cell in the stencil");
   CLI11_PARSE(app, argc, argv);
   const std::string how = std::getenv("FICKLE") != nullptr ? std::getenv("FICKLE") : "";
   is_odd = how == "odd";
@@ -89,7 +91,7 @@ int main(int argc, char** argv) {
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](Index i, Index j, Index) {
-          out(i, j) = (errs ? 0.1999 : 0.2 - bias) *
+          out(i, j) = (errs ? 0.1999 : weight - bias) *
                       (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1));
         });
       });

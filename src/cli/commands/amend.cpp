@@ -230,11 +230,24 @@ void refuse_if_nodes_may_hide(const Job& job) {
       job.name, node::kRunnersFolder);
 }
 
+/// The specimen that stands for them all, if all are of one host, which may be this one.
+std::optional<std::string> specimen_to_hand_on(const protocol::Deposits& deposits) {
+  using Specimen = protocol::Deposits::Specimen;
+  const auto& all = deposits.specimens;
+  const auto is_of_same_host = [&](const Specimen& it) {
+    return it.owners_host == all.front().owners_host;
+  };
+  if (all.empty() || !std::ranges::all_of(all, is_of_same_host)) return std::nullopt;
+  const auto latest = std::ranges::find(all, Specimen::Kind::kLatest, &Specimen::kind);
+  return (latest != all.end() ? latest : std::ranges::min_element(all, {}, &Specimen::kind))->path;
+}
+
 /// Another program could not repeat what the job still owes an audit for, so this one does it now.
-/// To amend a job that has stopped in doubt is the user's word for all of that.
-void settle_debts(const Job& job, const JobOptions& options) {
+/// To amend a job that has stopped in doubt is the user's word for all of that. Gives the
+/// specimen that is still to be judged by another machine, if there is one.
+std::optional<std::string> settle_debts(const Job& job, const JobOptions& options) {
   const auto last = job.final_status();
-  if (last && wire::is_in_doubt(last->outcome())) return;
+  if (last && wire::is_in_doubt(last->outcome())) return std::nullopt;
   const auto list = [&] { return protocol::list_deposits(*job.disk, job.settings.amendments()); };
   const auto refusal = [&] {
     return Error(
@@ -248,13 +261,15 @@ void settle_debts(const Job& job, const JobOptions& options) {
   // A job that ended in good order has the differences in its history.
   if (!last && std::ranges::any_of(deposits.findings, &wire::Finding::has_difference))
     throw refusal();
-  if (deposits.specimens.empty()) return;
+  if (deposits.specimens.empty()) return std::nullopt;
+  const auto left = has_word(options, kAudits) ? std::nullopt : specimen_to_hand_on(deposits);
   try {
-    judge_deposits(job.folder, job.settings);
+    if (judge_deposits(job.folder, job.settings)) return left;
   } catch (const Error& error) {
-    if (has_word(options, kAudits)) return;
-    // Had it gone on alone, the job would have finished with no second opinion too.
-    if (store::loose_ends(*job.disk).workers.size() == 1) return;
+    // Had it gone on where it was, the job would have finished with no second opinion too.
+    if (has_word(options, kAudits) || store::loose_ends(*job.disk).workers.size() == 1 ||
+        std::ranges::all_of(deposits.specimens, &protocol::Deposits::Specimen::is_of_host))
+      return left;
     throw Error(
         "some nodes' work has yet to be audited, and the earlier program cannot repeat it ({}); "
         "mend "
@@ -262,6 +277,19 @@ void settle_debts(const Job& job, const JobOptions& options) {
         error.what(), kAudits);
   }
   if (!list().specimens.empty()) throw refusal();
+  return std::nullopt;
+}
+
+/// A program that cannot compute it fails on the nodes too, which say more of that.
+void hand_on(const Job& job, const wire::Settings& amended, const std::string& specimen,
+             const wire::Manifest& checkpoint) try {
+  const bool is_alike =
+      job.settings.binary_hash() == amended.binary_hash() ||
+      node::are_phases_alike(job.settings.computation().probe(), amended.computation().probe());
+  hand_on_deposit(job.folder, amended, specimen, checkpoint.name(), is_alike);
+} catch (const Error& error) {
+  complain(
+      fmt::format("warning: no other machine can check the job's work so far: {}", error.what()));
 }
 
 struct Amendment {
@@ -271,8 +299,8 @@ struct Amendment {
 };
 
 /// The settings are the one write that amends the job. `term` is the last in which it ran.
-Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
-                 const JobLock& lock) try {
+Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock,
+                 const std::optional<std::string>& specimen) try {
   Job amended = job;
   amended.settings = describe_amendment(job, options);
   keep_program(job.folder, amended.settings);
@@ -286,6 +314,8 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term,
     check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
     check_takeover(job, amended.settings, checkpoint->cursor(), options);
   }
+  protocol::drop_later_deposits(*job.disk, job.settings.amendments());
+  if (checkpoint && specimen) hand_on(job, amended.settings, *specimen, *checkpoint);
   amended.settings.set_bygone_term(term);
   const std::string what = changes(job, amended.settings);
   store::replace_file(*job.disk, amended.untold_amendment_path(), "new", what);
@@ -319,6 +349,12 @@ void set_aside_snapshots(const Job& job) try {
       error.what()));
 }
 
+void drop_earlier_deposits(const Job& amended) try {
+  protocol::list_deposits(*amended.disk, amended.settings.amendments());
+} catch (const Error&) {
+  return;  // The next coordinator does it.
+}
+
 void refuse_mixture(const Job& job, const JobOptions& options) {
   if (const auto what = find_later_program(job)) throw Error("{}", *what);
   if (has_word(options, kHistory)) return;
@@ -340,12 +376,12 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
-  settle_debts(job, options);
+  const auto specimen = settle_debts(job, options);
   remember_restore(job);
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();
-  const auto [amended, what, hold] = commit(job, options, term, lock);
+  const auto [amended, what, hold] = commit(job, options, term, lock, specimen);
   try {
     tell_of_amendment(amended, lock);
   } catch (const std::exception& error) {
@@ -353,6 +389,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
                          error.what()));
   }
   set_aside_snapshots(amended);
+  drop_earlier_deposits(amended);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, what,
                          amended.settings.amended_step(), resume_command));
 }

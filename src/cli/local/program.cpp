@@ -379,11 +379,22 @@ wire::Probe probe_program(const store::Folder& job, const wire::Settings& settin
       .probe();
 }
 
-void judge_deposits(const store::Folder& job, const wire::Settings& settings) {
+bool judge_deposits(const store::Folder& job, const wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   Launch launch = program_launch(job, settings, node::kVerifyVariable, job.way());
   launch.set(node::kJudgeVariable, "1");
+  return verify_program(launch, asked).agrees_with_deposits();
+}
+
+void hand_on_deposit(const store::Folder& job, const wire::Settings& amended,
+                     const std::string& path, const std::string& checkpoint, bool is_alike) {
+  wire::Candidacy asked;
+  *asked.mutable_settings() = amended;
+  asked.set_checkpoint(checkpoint);
+  Launch launch = program_launch(job, amended, node::kVerifyVariable, job.way());
+  launch.set(node::kHandOnVariable, path);
+  if (is_alike) launch.set(node::kAlikeVariable, "1");
   verify_program(launch, asked);
 }
 

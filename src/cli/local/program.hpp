@@ -38,8 +38,11 @@ void check_program(const store::Folder& job, const wire::Settings& settings,
 wire::Probe probe_program(const store::Folder& job, const wire::Settings& settings,
                           const wire::Cursor& cursor);
 
-/// Has the job's program judge the deposited specimens on this machine. Unless it throws, any that
-/// are left show that one differs.
-void judge_deposits(const store::Folder& job, const wire::Settings& settings);
+/// Has the job's program judge the deposited specimens on this machine. False if one differs.
+bool judge_deposits(const store::Folder& job, const wire::Settings& settings);
+
+/// Has an amended program leave a specimen in place of the earlier program's at that path.
+void hand_on_deposit(const store::Folder& job, const wire::Settings& amended,
+                     const std::string& path, const std::string& checkpoint, bool is_alike);
 
 }  // namespace bellows::cli

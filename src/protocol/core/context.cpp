@@ -167,12 +167,22 @@ void Context::report_difference(const wire::Comparison& difference) {
   *edit_report().mutable_difference() = difference;
 }
 
+std::shared_ptr<void> Context::expect_call(Seconds took) {
+  auto token = std::make_shared<char>();
+  expected_calls_.emplace_back(token, took);
+  return token;
+}
+
 void Context::watch_calls() {
   auto call = world_.watch_calls();
   watch_tasks(call.has_value());
   if (has_failed()) return;
-  const Seconds ordinary_s =
-      std::max(failure_timeout(), tuning::kStepsToReportCall * order_.step_s());
+  Seconds ordinary_s = std::max(failure_timeout(), tuning::kStepsToReportCall * order_.step_s());
+  // The world may go on showing a call for a moment after it has returned.
+  if (!call || call->running_s() < ordinary_s)
+    std::erase_if(expected_calls_, [](const auto& expected) { return expected.first.expired(); });
+  for (const auto& [token, took] : expected_calls_)
+    ordinary_s = std::max(ordinary_s, took / tuning::kShareThatAcquits);
   if (!call || (call->running_s() > 0 && call->running_s() < ordinary_s)) {
     if (report_.has_fault()) edit_report().clear_fault();
   } else if (!report_.has_fault() ||

@@ -104,6 +104,9 @@ class Context {
   /// Reports a call of the program's that has crashed, or is taking far longer than a superstep;
   /// and a task of the runtime's own that does not end.
   void watch_calls();
+  /// For as long as the result is kept, on any thread: a call is under way that took so long on
+  /// another node, whatever the supersteps take now.
+  std::shared_ptr<void> expect_call(Seconds took);
   /// One of the runtime's own tasks there has outlasted its limit.
   bool has_hung(Pool pool) const { return hung_pools_.contains(pool); }
   void drop_reported_costs() { report_.clear_costs(); }
@@ -141,6 +144,7 @@ class Context {
   wire::Report report_;
   Step works_from_ = kNoStep;
   Streaks streaks_;
+  std::vector<std::pair<std::weak_ptr<void>, Seconds>> expected_calls_;
   Seconds tasks_watched_at_ = world_.now();
   std::string hung_task_;
   std::set<Pool> hung_pools_;

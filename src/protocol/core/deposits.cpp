@@ -28,14 +28,40 @@ std::optional<wire::Finding> read_finding(store::Disk& disk, const std::string& 
   }
 }
 
+Deposits::Specimen specimen_at(const std::string& path, const std::vector<std::uint64_t>& numbers) {
+  Deposits::Specimen specimen{path, numbers[1], numbers[2]};
+  if (numbers.size() < 6) return specimen;
+  specimen.phase = static_cast<std::uint32_t>(numbers[3]);
+  specimen.owners_host = numbers[4];
+  specimen.kind = static_cast<Deposits::Specimen::Kind>(numbers[5]);
+  return specimen;
+}
+
 }  // namespace
 
 std::string finding_path(const NodeConfig& finder) {
   return fmt::format("{}/{}-{}", kFolder, finder.settings.amendments(), finder.info.id());
 }
 
-std::string specimen_path(const NodeConfig& owner) {
-  return fmt::format("{}-{}", finding_path(owner), hash_bytes(owner.info.name()));
+std::string specimen_path(const NodeConfig& owner, std::uint32_t phase,
+                          Deposits::Specimen::Kind kind) {
+  Deposits::Specimen specimen{.owners_host = hash_bytes(owner.info.host()), .kind = kind};
+  // A host has only one, however often the job is resumed there.
+  if (!specimen.is_of_host()) {
+    specimen.owner = owner.info.id();
+    specimen.owners_name = hash_bytes(owner.info.name());
+    specimen.phase = phase;
+  }
+  return specimen.path_under(owner.settings.amendments());
+}
+
+std::string Deposits::Specimen::path_under(std::uint32_t amendments) const {
+  return fmt::format("{}/{}-{}-{}-{}-{}-{}", kFolder, amendments, owner, owners_name,
+                     phase.value_or(0), owners_host, static_cast<int>(kind));
+}
+
+bool Deposits::Specimen::is_from(const std::string& host) const {
+  return hash_bytes(host) == owners_host;
 }
 
 bool Deposits::Specimen::is_of(const std::string& name) const {
@@ -43,17 +69,18 @@ bool Deposits::Specimen::is_of(const std::string& name) const {
 }
 
 Deposits list_deposits(store::Disk& disk, const wire::Record& record,
-                       const std::set<NodeId>& judged) {
+                       const std::function<bool(const Deposits::Specimen&)>& is_cleared) {
   Deposits deposits;
   for (const std::string& name : disk.list(std::string(kFolder))) {
     const auto numbers = store::numbers_in(name);
     if (numbers.size() < 2 || numbers[0] > record.amendments()) continue;
     const auto path = fmt::format("{}/{}", kFolder, name);
     const bool is_specimen = numbers.size() > 2;
-    if (numbers[0] < record.amendments() || (is_specimen && judged.contains(numbers[1]))) {
+    if (numbers[0] < record.amendments() ||
+        (is_specimen && is_cleared(specimen_at(path, numbers)))) {
       store::try_remove(disk, path);
     } else if (is_specimen) {
-      deposits.specimens.push_back({path, numbers[1], numbers[2]});
+      deposits.specimens.push_back(specimen_at(path, numbers));
     } else if (auto finding = read_finding(disk, path); finding && is_recorded(record, *finding)) {
       store::try_remove(disk, path);
     } else if (finding) {
@@ -66,7 +93,15 @@ Deposits list_deposits(store::Disk& disk, const wire::Record& record,
 Deposits list_deposits(store::Disk& disk, std::uint32_t amendments) {
   wire::Record record;
   record.set_amendments(amendments);
-  return list_deposits(disk, record, {});
+  return list_deposits(disk, record, [](const Deposits::Specimen&) { return false; });
+}
+
+void drop_later_deposits(store::Disk& disk, std::uint32_t amendments) {
+  for (const std::string& name : disk.list(std::string(kFolder))) {
+    const auto numbers = store::numbers_in(name);
+    if (!numbers.empty() && numbers[0] > amendments)
+      disk.remove(fmt::format("{}/{}", kFolder, name));
+  }
 }
 
 bool is_recorded(const wire::Record& record, const wire::Finding& finding) {

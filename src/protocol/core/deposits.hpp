@@ -1,7 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,26 +14,46 @@
 // account of it, so it outlives its node, the coordinator and the ledger.
 namespace bellows::protocol {
 
-std::string specimen_path(const NodeConfig& owner);
 std::string finding_path(const NodeConfig& finder);
 
 struct Deposits {
+  /// All of this is in the file's name, so that one specimen replaces only its like.
   struct Specimen {
+    enum class Kind : std::uint8_t {
+      kOrdinary,
+      kLatest,  ///< Of a node that was left alone. Its earlier one may be of when it was sound.
+      /// Stands for a host whose nodes have judged only one another. It is kept in case another
+      /// host comes, and nothing waits for it otherwise.
+      kOfHost,
+    };
+
     std::string path;
     NodeId owner = 0;
-    std::uint64_t owners_name = 0;  ///< Its hash.
+    std::uint64_t owners_name = 0;       ///< Its hash.
+    std::optional<std::uint32_t> phase;  ///< An older Bellows gave neither this nor what follows.
+    std::uint64_t owners_host = 0;       ///< Its hash.
+    Kind kind = Kind::kOrdinary;
 
     bool is_of(const std::string& name) const;
+    bool is_from(const std::string& host) const;
+    bool is_of_host() const { return kind == Kind::kOfHost; }
+    /// Where it belongs in a job that has had so many amendments.
+    std::string path_under(std::uint32_t amendments) const;
   };
   std::vector<Specimen> specimens;
   std::vector<wire::Finding> findings;
 };
 
-/// Leaves out, and deletes, the specimens of owners that are `judged`, the differences that the
-/// record has, and all that an earlier program left, which this one cannot compute again.
+std::string specimen_path(const NodeConfig& owner, std::uint32_t phase,
+                          Deposits::Specimen::Kind kind);
+
+/// Leaves out, and deletes, the specimens that are cleared, the differences that the record has,
+/// and all that an earlier program left, which this one cannot compute again.
 /// Not for the protocol's thread.
 Deposits list_deposits(store::Disk& disk, const wire::Record& record,
-                       const std::set<NodeId>& judged);
+                       const std::function<bool(const Deposits::Specimen&)>& is_cleared);
+/// Deletes what an amendment that failed has left.
+void drop_later_deposits(store::Disk& disk, std::uint32_t amendments);
 /// For those who have no record.
 Deposits list_deposits(store::Disk& disk, std::uint32_t amendments);
 

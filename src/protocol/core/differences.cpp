@@ -31,6 +31,12 @@ Step first_step_to_repeat(const wire::Record& record) {
   return first == nullptr || is_answer_in_doubt(record) ? kNoStep : first->comparison().step();
 }
 
+bool explains_a_replay(const wire::Record& record, Step from) {
+  return std::ranges::any_of(record.disputes(), [&](const wire::Dispute& dispute) {
+    return dispute.comparison().step() >= from;
+  });
+}
+
 const wire::Dispute* challenge_by(const wire::Record& record, const wire::Member& member) {
   const auto found = std::ranges::find_if(record.disputes(), [&](const wire::Dispute& dispute) {
     return !dispute.is_settled() && dispute.challenger_id() != 0 &&

@@ -21,6 +21,10 @@ bool is_answer_in_doubt(const wire::Record& record);
 /// The job may have to go back to before this step, to settle a dispute. Otherwise kNoStep.
 Step first_step_to_repeat(const wire::Record& record);
 
+/// Whether a replay from the save of that step may rightly differ from the first run. A newcomer
+/// that differed just after its switch is the very reason for such a rollback.
+bool explains_a_replay(const wire::Record& record, Step from);
+
 /// An open dispute in which a node of this name is the challenger. It is given no tiles meanwhile.
 const wire::Dispute* challenge_by(const wire::Record& record, const wire::Member& member);
 inline bool is_challenger(const wire::Record& record, const wire::Member& member) {

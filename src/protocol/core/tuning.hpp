@@ -243,6 +243,8 @@ inline constexpr std::size_t kLargestFaceInOffer = 64 << 10;
 inline constexpr std::uint64_t kSpecimenBlockBytes = 1 << 20;
 /// So many specimens may wait on disk for the end of the job, however few tiles it has.
 inline constexpr std::size_t kFewDebts = 32;
+/// A keeper holds no more fingerprints than this, however long no save is kept.
+inline constexpr std::size_t kMostFingerprints = 1024;
 /// A suspension waits so long for its audit, and then leaves that to the resume.
 inline constexpr Seconds kSuspensionAwaitsAudit = 10;
 /// What a node's check of itself is given beyond twice its kernel's time.

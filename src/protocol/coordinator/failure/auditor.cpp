@@ -3,17 +3,20 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace bellows::protocol {
 namespace {
 
-/// Far enough round the ring to leave the host, and another each time. No two judge each other, if
-/// that can be helped, so that a faulty node is at odds with two.
+/// Another each time, and always such that the ring passes through all nodes. So every host is
+/// judged by another, and no two nodes judge each other if that can be helped, so that a faulty one
+/// is at odds with two.
 std::uint32_t choose_offset(std::uint32_t nodes, std::uint32_t round) {
   if (nodes <= 2) return 1;
-  const std::uint32_t offset = 1 + (nodes / 2 + round) % (nodes - 1);
-  return 2 * offset == nodes ? offset + 1 : offset;
+  std::uint32_t offset = 1 + (nodes / 2 + round) % (nodes - 1);
+  while (std::gcd(offset, nodes) != 1) ++offset;
+  return offset;
 }
 
 }  // namespace
@@ -24,7 +27,22 @@ void Auditor::review() {
     last_.reset();
     debts_.forget_judged_members();
   }
+  if (!office_.needs_room_of_deposits()) is_making_room_ = false;
+  // The last audit goes first, but not if it is itself waiting for the disk.
+  const bool may_make_room =
+      !office_.is_ending() || is_last_over() || (last_ && last_->wants_deposits);
+  if (office_.needs_room_of_deposits() && may_make_room) return make_room();
   office_.is_ending() ? review_last() : review_routine();
+}
+
+/// A checkpoint needs what the deposits take, so they are judged at once.
+void Auditor::make_room() {
+  if (!std::exchange(is_making_room_, true)) debts_.look_again();
+  if (!is_open(Kind::kDebts)) withdraw();
+  if (!debts_.has_looked() || pay_debts(1, false) || !debts_.has_looked()) return;
+  debts_.forget_judged_members();
+  office_.rooms_given = office_.rooms_wanted;
+  office_.needs_review = true;
 }
 
 /// It gives way to any resize or release, and does not begin while the job lacks a whole save.
@@ -77,8 +95,9 @@ void Auditor::follow_last() {
     const auto& report = office_.report_of(node);
     have_all_answered = have_all_answered && report.opinion().audit() == round_.id;
     if (report.opinion().audit() != round_.id || !report.opinion().has_comparison()) continue;
-    last_->awaited.erase(report.opinion().comparison().owner());
-    debts_.note_judged(report.opinion().comparison().owner());
+    const auto& comparison = report.opinion().comparison();
+    last_->awaited.erase(comparison.owner());
+    debts_.note_judged(comparison.owner(), comparison.phase());
   }
   if (is_last_over()) {
     if (last_->wants_deposits) debts_.look_again();
@@ -198,9 +217,13 @@ bool Auditor::pay_debts(int tries, bool frees_tiles) {
     const auto opinions = collect();
     if (!opinions) return true;
     for (const auto& [judge, comparison] : *opinions) {
-      debts_.note_judged(comparison.owner());
+      debts_.note_paid(round_.paths.at(judge), comparison);
       // That compares the judge with another machine too, and there may be no second judge.
-      if (office_.draft().has_halt()) debts_.note_judged(judge);
+      const bool is_alone = round_.judges.size() == 1 && judges_of_debts().size() == 1;
+      const bool is_anothers = comparison.owner() != judge;
+      const bool gives_way = office_.needs_room_of_deposits() && is_alone && is_anothers;
+      if (office_.draft().has_halt() || gives_way) debts_.clear_all_of(judge);
+      if (gives_way && last_) last_->awaited.erase(judge);
     }
     if (opinions->size() < round_.judges.size()) {
       debts_.look_again();  // Its owner may have replaced it since it was listed.
@@ -255,7 +278,10 @@ void Auditor::open(Kind kind, wire::Audit audit) {
   audit.set_is_thorough(kind != Kind::kRoutine);
   round_ = {kind, audit.id(), in_force, office_.context.now()};
   round_.judges.assign(audit.judges().begin(), audit.judges().end());
-  for (const auto& debt : audit.debts()) round_.judges.push_back(debt.judge());
+  for (const auto& debt : audit.debts()) {
+    round_.judges.push_back(debt.judge());
+    round_.paths[debt.judge()] = debt.path();
+  }
   if (kind != Kind::kDebts && layout->nodes_size() > 1)
     round_.judges.insert(round_.judges.end(), layout->nodes().begin(), layout->nodes().end());
   *office_.edit_order().mutable_audit() = std::move(audit);

@@ -50,6 +50,7 @@ class Auditor {
     std::uint64_t layout = 0;
     Seconds began_at = 0;
     std::vector<NodeId> judges;
+    std::map<NodeId, std::string> paths;  ///< Of debts, by judge.
   };
 
   /// The last audit is over once each owner has been judged, or has deposited its specimen.
@@ -61,6 +62,7 @@ class Auditor {
     bool has_freed_tiles = false;
   };
 
+  void make_room();
   void review_routine();
   void review_last();
   void begin_last();
@@ -88,6 +90,7 @@ class Auditor {
   Seconds longest_s_ = 0;  ///< A specimen may be of a far longer superstep than the last.
   std::optional<Last> last_;
   Seconds next_debts_at_ = 0;
+  bool is_making_room_ = false;
   std::uint64_t halts_in_ = 0;  ///< An era.
 };
 

@@ -1,9 +1,30 @@
 #include "protocol/coordinator/failure/debts.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace bellows::protocol {
+
+/// A fault may show in one phase only, so no other stands in for one that is part of the loop. A
+/// set-up's kernel may be very long, and is not worth that.
+bool Debts::Cleared::operator()(const Deposits::Specimen& specimen) const {
+  if (paid.contains(specimen.path) || wholly.contains(specimen.owner)) return true;
+  if (specimen.is_of_host()) return last_host && specimen.is_from(*last_host);
+  const auto phases = judged.find(specimen.owner);
+  return phases != judged.end() && (!specimen.phase || !recurring.contains(*specimen.phase) ||
+                                    phases->second.contains(*specimen.phase));
+}
+
+std::optional<std::string> Debts::last_host() const {
+  if (!office_.order().cursor().finished()) return std::nullopt;
+  std::set<std::string> hosts;
+  for (const auto& member : office_.draft().members()) {
+    if (office_.may_be_in(office_.order().cursor().layout(), member.info().id()))
+      hosts.insert(member.info().host());
+  }
+  return hosts.size() == 1 ? std::optional(*hosts.begin()) : std::nullopt;
+}
 
 void Debts::review() {
   const auto& departures = office_.draft().departures();
@@ -11,8 +32,9 @@ void Debts::review() {
   if (std::exchange(last_gone_, gone) != gone) look_again();
   if (is_current() || !office_.context.due(next_look_)) return;
   next_look_ = kNever;
+  cleared_.last_host = last_host();
   const auto work = [disk = office_.context.config().job_disk, view = office_.context.shared_view(),
-                     judged = judged_] { return list_deposits(*disk, view->record(), judged); };
+                     cleared = cleared_] { return list_deposits(*disk, view->record(), cleared); };
   const auto done = [this, wanted = wanted_](Result<Deposits> found) {
     office_.needs_review = true;
     tried_ = wanted;
@@ -21,7 +43,11 @@ void Debts::review() {
     next_look_ = office_.context.after(is_in_order ? 0 : tuning::kRetry);
     if (!found.value) return;
     deposits_ = std::move(*found.value);
-    std::erase_if(deposits_.specimens, [&](const auto& it) { return judged_.contains(it.owner); });
+    std::erase_if(deposits_.specimens, std::cref(cleared_));
+    // To judge one of these clears a set-up's.
+    std::ranges::stable_partition(deposits_.specimens, [&](const auto& it) {
+      return it.phase && cleared_.recurring.contains(*it.phase);
+    });
     // A finding goes only once the record has it.
     if (is_in_order) listed_ = wanted;
   };
@@ -41,23 +67,50 @@ std::vector<wire::Finding> Debts::take_findings() {
   return std::exchange(deposits_.findings, {});
 }
 
-void Debts::note_judged(NodeId owner) {
-  if (!judged_.insert(owner).second) return;
-  const auto is_its = [&](const auto& specimen) { return specimen.owner == owner; };
-  if (std::erase_if(deposits_.specimens, is_its) > 0) look_again();
+void Debts::note_phase(const wire::Cursor& cursor) {
+  if (!cursor.is_debut() && !cursor.finished()) cleared_.recurring.insert(cursor.phase());
+}
+
+void Debts::note_judged(NodeId owner, std::uint32_t phase) {
+  if (cleared_.judged[owner].insert(phase).second) drop_the_cleared();
+}
+
+void Debts::note_paid(const std::string& path, const wire::Comparison& comparison) {
+  cleared_.paid[path] = comparison.owner();
+  const bool is_of_host = std::ranges::any_of(
+      specimens(), [&](const auto& it) { return it.path == path && it.is_of_host(); });
+  if (!is_of_host && cleared_.recurring.contains(comparison.phase()))
+    cleared_.judged.try_emplace(comparison.owner());
+  drop_the_cleared();
+}
+
+void Debts::clear_all_of(NodeId owner) {
+  if (cleared_.wholly.insert(owner).second) drop_the_cleared();
+}
+
+void Debts::drop_the_cleared() {
+  if (std::erase_if(deposits_.specimens, std::cref(cleared_)) > 0) look_again();
 }
 
 void Debts::forget_judged_members() {
-  std::erase_if(judged_,
-                [&](NodeId node) { return find_member(office_.draft(), node) != nullptr; });
+  const auto is_member = [&](NodeId node) { return find_member(office_.draft(), node) != nullptr; };
+  std::erase_if(cleared_.judged, [&](const auto& entry) { return is_member(entry.first); });
+  std::erase_if(cleared_.paid, [&](const auto& entry) { return is_member(entry.second); });
+  std::erase_if(cleared_.wholly, is_member);
 }
 
-/// A member's own waits for the end, since it may yet be replaced.
+/// A member's own waits for the end, since it may yet be replaced; or for a suspension's audit, or
+/// until its room is needed.
 bool Debts::is_to_try(const Deposits::Specimen& specimen, int tries) const {
   const auto tried = tries_.find(specimen.path);
-  return (tried == tries_.end() || tried->second < tries) &&
-         (office_.order().cursor().finished() || office_.draft().has_halt() ||
-          find_member(office_.draft(), specimen.owner) == nullptr);
+  if (tried != tries_.end() && tried->second >= tries) return false;
+  if (office_.order().cursor().finished()) return true;
+  if (specimen.is_of_host()) return false;
+  const auto& record = office_.draft();
+  const bool is_due = office_.needs_room_of_deposits() ||
+                      (record.suspending() && cleared_.judged.contains(specimen.owner));
+  return record.has_halt() || find_member(record, specimen.owner) == nullptr ||
+         (is_due && record.layout().nodes_size() > 1);
 }
 
 bool Debts::has_any_to_try(int tries) const {
@@ -82,24 +135,40 @@ bool Debts::must_judge_itself(const std::vector<NodeId>& judges) {
   return office_.context.due(alone_since_ + 2 * tuning::kDiskPatience);
 }
 
-/// No machine judges its own, if another can. A second try begins with another judge.
+/// No node judges its own, and no host, if another can. A second try begins with another judge.
+/// Null if those that should are all taken.
+const wire::Member* Debts::choose_judge(const Deposits::Specimen& specimen,
+                                        const std::vector<NodeId>& judges,
+                                        const std::set<NodeId>& taken, bool is_alone) const {
+  const auto tried = tries_.find(specimen.path);
+  const std::size_t first = tried == tries_.end() ? 0 : tried->second;
+  const wire::Member* on_its_host = nullptr;
+  bool has_other_host = false;
+  for (std::size_t nth = 0; nth < judges.size(); ++nth) {
+    const auto* member = find_member(office_.draft(), judges[(nth + first) % judges.size()]);
+    if (member == nullptr || !can_judge(*member)) continue;
+    if (!is_alone && specimen.is_of(member->info().name())) continue;
+    const bool is_elsewhere = !specimen.is_from(member->info().host());
+    has_other_host = has_other_host || is_elsewhere;
+    if (taken.contains(member->info().id())) continue;
+    if (is_elsewhere) return member;
+    if (on_its_host == nullptr) on_its_host = member;
+  }
+  return has_other_host ? nullptr : on_its_host;
+}
+
 void Debts::assign(const std::vector<NodeId>& judges, int tries, wire::Audit& audit) {
   std::set<NodeId> taken;
   const bool is_alone = must_judge_itself(judges);
   for (const auto& specimen : specimens()) {
     if (!is_to_try(specimen, tries)) continue;
-    for (std::size_t nth = 0; nth < judges.size(); ++nth) {
-      const NodeId judge = judges[(nth + tries_[specimen.path]) % judges.size()];
-      const auto* member = find_member(office_.draft(), judge);
-      if (member == nullptr || !can_judge(*member)) continue;
-      if (!is_alone && specimen.is_of(member->info().name())) continue;
-      if (!taken.insert(judge).second) continue;
-      auto& debt = *audit.add_debts();
-      debt.set_judge(judge);
-      debt.set_path(specimen.path);
-      ++tries_[specimen.path];
-      break;
-    }
+    const auto* judge = choose_judge(specimen, judges, taken, is_alone);
+    if (judge == nullptr) continue;
+    taken.insert(judge->info().id());
+    auto& debt = *audit.add_debts();
+    debt.set_judge(judge->info().id());
+    debt.set_path(specimen.path);
+    ++tries_[specimen.path];
   }
 }
 

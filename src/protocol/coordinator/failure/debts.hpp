@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -30,7 +31,14 @@ class Debts {
   bool are_too_many() const;
   std::vector<wire::Finding> take_findings();
 
-  void note_judged(NodeId owner);
+  /// As cursors are issued.
+  void note_phase(const wire::Cursor& cursor);
+  /// Another node has judged a specimen of that owner's, in that phase.
+  void note_judged(NodeId owner, std::uint32_t phase);
+  /// That very deposit has been judged.
+  void note_paid(const std::string& path, const wire::Comparison& comparison);
+  /// It has agreed with another machine, and none of its deposits can be kept.
+  void clear_all_of(NodeId owner);
   /// They have computed since, and may have deposited another.
   void forget_judged_members();
   bool can_judge(const wire::Member& member) const;
@@ -41,13 +49,30 @@ class Debts {
   void forget_tries() { tries_.clear(); }
 
  private:
+  /// What need not be judged any more. A copy goes with each look.
+  struct Cleared {
+    /// By owner, with the phases that a fresh specimen has been judged in.
+    std::map<NodeId, std::set<std::uint32_t>> judged;
+    std::set<NodeId> wholly;
+    std::map<std::string, NodeId> paid;    ///< The owners, by path.
+    std::set<std::uint32_t> recurring;     ///< Phases that have run more than once.
+    std::optional<std::string> last_host;  ///< If the job has finished on only one.
+
+    bool operator()(const Deposits::Specimen& specimen) const;
+  };
+
+  void drop_the_cleared();
+  std::optional<std::string> last_host() const;
+  const wire::Member* choose_judge(const Deposits::Specimen& specimen,
+                                   const std::vector<NodeId>& judges, const std::set<NodeId>& taken,
+                                   bool is_alone) const;
   bool is_to_try(const Deposits::Specimen& specimen, int tries) const;
   bool must_judge_itself(const std::vector<NodeId>& judges);
 
   Office& office_;
   Tasks tasks_;
   Deposits deposits_;
-  std::set<NodeId> judged_;  ///< Owners.
+  Cleared cleared_;
   std::map<std::string, int> tries_;
   /// Counts the reasons for a look. Nobody has come before the first coordinator.
   std::uint64_t wanted_ = office_.draft().term() > 1 ? 1 : 0;

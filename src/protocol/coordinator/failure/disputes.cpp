@@ -31,12 +31,17 @@ std::string accusation(const std::string& name, const std::string& evidence) {
 std::string find_fault(const wire::Record& record) {
   std::map<std::string, std::set<std::string>> opponents;
   for (const auto& dispute : record.disputes()) {
-    if (dispute.is_settled()) continue;
+    if (dispute.is_settled() || dispute.comparison().is_of_replay()) continue;
     opponents[dispute.owner()].insert(dispute.challenger());
     opponents[dispute.challenger()].insert(dispute.owner());
   }
   const wire::Dispute& first = *first_dispute(record);
   const std::string evidence = summary(first);
+  if (first.comparison().is_of_replay()) {
+    return evidence +
+           " when the job went back, so the kernel is impure or a node is faulty, perhaps one that "
+           "was lost";
+  }
   if (first.owner() == first.challenger()) return accusation(first.owner(), evidence);
   const auto has_several = [](const auto& entry) { return entry.second.size() > 1; };
   const auto odd = std::ranges::find_if(opponents, has_several);
@@ -82,14 +87,10 @@ void Disputes::compare_with_first_run() {
   const auto& run = office_.order().first_run();
   bool differs = false;
   for_each_cursor(office_.order(), [&](const wire::Cursor& cursor) {
+    debts_.note_phase(cursor);
     if (cursor.step() == run.step()) differs = hash_bytes(cursor.globals()) != run.globals_hash();
   });
-  // A newcomer that differed just after its switch is the very reason for such a rollback.
-  const auto explains_it = [&](const wire::Dispute& dispute) {
-    return dispute.comparison().step() >= run.from();
-  };
-  if (!differs || run.step() == 0 || std::ranges::any_of(office_.draft().disputes(), explains_it))
-    return;
+  if (!differs || run.step() == 0 || explains_a_replay(office_.draft(), run.from())) return;
   stop_in_doubt(fmt::format(
       "its globals after superstep {} were different when it went back and computed them again, so "
       "the program is impure or a node is faulty, perhaps one that was lost",

@@ -96,6 +96,11 @@ class Office {
   /// The disk has refused a stopped job's checkpoint, and the next try waits for the save under
   /// way.
   bool is_saving_first = false;
+  /// A checkpoint has found no room, and no older one can go. It holds until the deposits are
+  /// judged. The checkpointer counts up the first number, and the auditor the second.
+  bool needs_room_of_deposits() const { return rooms_wanted > rooms_given; }
+  std::uint64_t rooms_wanted = 0;
+  std::uint64_t rooms_given = 0;
   /// A sentence for the save, and one for the checkpoint, if it is overdue.
   std::vector<std::string> late;
   /// How much of each tile is in lists, by the last census or restore. Empty before either.

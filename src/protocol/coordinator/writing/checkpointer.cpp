@@ -22,13 +22,20 @@ void enclose_layout(const Context& context, wire::Writing& order) {
   order.mutable_owners()->clear_keepers();
 }
 
+enum class Specimens : std::uint8_t { kNotInTheWay, kDropped, kToBeJudged };
+
 /// A job that has had only one node could finish with no second opinion, so that node's specimens
-/// are not worth its work. They go once no older checkpoint can. Returns whether any did.
-bool drop_specimens(const std::shared_ptr<store::Disk>& disk, std::uint32_t amendments) {
-  if (store::Checkpoints(disk).list().manifests.size() > 1) return false;
-  const auto specimens = list_deposits(*disk, amendments).specimens;
-  for (const auto& specimen : specimens) disk->remove(specimen.path);
-  return !specimens.empty();
+/// are not worth its work. They go once no older checkpoint can. So does a host's.
+Specimens drop_specimens(const std::shared_ptr<store::Disk>& disk, std::uint32_t amendments,
+                         bool has_been_alone) {
+  if (store::Checkpoints(disk).list().manifests.size() > 1) return Specimens::kNotInTheWay;
+  auto result = Specimens::kNotInTheWay;
+  for (const auto& specimen : list_deposits(*disk, amendments).specimens) {
+    const bool goes = has_been_alone || specimen.is_of_host();
+    if (goes) disk->remove(specimen.path);
+    result = std::max(result, goes ? Specimens::kDropped : Specimens::kToBeJudged);
+  }
+  return result;
 }
 
 bool works(const Office& office, NodeId node) {
@@ -69,12 +76,16 @@ std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::La
 /// If all nodes are lost, those who resume the job then have a second opinion on them all the same.
 /// But the globals may be a wrong newcomer's, which a rollback has undone or is about to.
 void note_first_run(const Office& office, wire::Manifest& manifest) {
+  if (!office.draft().disputes().empty()) return;
   const auto& cursor = office.order().cursor();
-  if (cursor.step() <= manifest.cursor().step() || !office.draft().disputes().empty()) return;
-  auto& run = *manifest.mutable_first_run();
-  run.set_from(manifest.cursor().step());
-  run.set_step(cursor.step());
-  run.set_globals_hash(hash_bytes(cursor.globals()));
+  // The job may be stopping half-way through a replay.
+  wire::FirstRun run = office.order().first_run();
+  if (cursor.step() >= run.step()) {
+    run.set_from(manifest.cursor().step());
+    run.set_step(cursor.step());
+    run.set_globals_hash(hash_bytes(cursor.globals()));
+  }
+  if (run.step() > manifest.cursor().step()) *manifest.mutable_first_run() = run;
 }
 
 /// No resume makes them again, and a backup may have missed both their parts and their events.
@@ -141,7 +152,7 @@ bool Checkpointer::awaits_end_of_iteration() const {
 }
 
 bool Checkpointer::is_wanted() const {
-  if (attempt_ || room_ == Room::kBeingMade) return false;
+  if (attempt_ || awaits_room()) return false;
   return is_due() ? !awaits_end_of_iteration() : !exports_.empty() && is_between_iterations();
 }
 
@@ -232,7 +243,7 @@ void Checkpointer::overtake_save() {
   const auto& cursor = order.cursor();
   const Seconds every = office_.context.settings().checkpoint_every_s();
   const bool has_waited =
-      every > 0 && is_due() && room_ != Room::kBeingMade &&
+      every > 0 && is_due() && !awaits_room() &&
       office_.context.has_passed(due_since_ + tuning::kLongestWaitForSave * every);
   // Just after a switch, a tile may be a shadow that has yet to be checked.
   if (!has_waited || !order.has_save() || order.handing_over() != 0 || office_.is_ending() ||
@@ -350,22 +361,26 @@ void Checkpointer::run_out_of_room(const std::string& error) {
                      has_been_alone = office_.draft().workers_size() == 1,
                      amendments = office_.draft().amendments(),
                      settings = office_.context.settings()] {
-    const bool has_dropped = has_been_alone && drop_specimens(disk, amendments);
-    return std::pair(has_dropped, store::Checkpoints(disk, settings).make_room(next));
+    const Specimens specimens = drop_specimens(disk, amendments, has_been_alone);
+    return std::pair(specimens, store::Checkpoints(disk, settings).make_room(next));
   };
   tasks_.run(Pool::kCleanUp, "make room", {}, work, [this](auto made) {
-    const auto [has_dropped, troubles] =
-        made.value.value_or(std::pair(false, std::vector<std::string>()));
-    if (has_dropped) {
+    const auto [specimens, troubles] =
+        made.value.value_or(std::pair(Specimens::kNotInTheWay, std::vector<std::string>()));
+    if (specimens == Specimens::kDropped) {
       office_.chronicle.warn(
           "the samples in the job's audits folder were deleted to make room, so no other machine "
-          "may check the work that its one node has done so far");
+          "may check the work that its one machine has done so far");
     }
     for (const auto& trouble : troubles)
       office_.chronicle.remind(
           trouble, "an older checkpoint stays, in spite of the lack of room: " + trouble);
     room_ = Room::kMade;
     office_.needs_review = true;
+    if (specimens != Specimens::kToBeJudged || office_.draft().restore().packed()) return;
+    office_.rooms_wanted = office_.rooms_given + 1;
+    room_ = Room::kBeingJudged;
+    room_awaited_until_ = office_.context.after(tuning::kSuspensionAwaitsAudit);
   });
 }
 
@@ -379,6 +394,10 @@ void Checkpointer::review() {
   }
   // The call that is to make room may hang, while the disk gets room in some other way.
   if (room_ == Room::kBeingMade && office_.context.due(room_awaited_until_)) room_ = Room::kMade;
+  if (room_ == Room::kBeingJudged &&
+      (!office_.needs_room_of_deposits() || !office_.has_time_for_audits() ||
+       office_.draft().restore().packed() || office_.context.due(room_awaited_until_)))
+    room_ = Room::kMade;
   due_since_ = is_due() ? std::min(due_since_, office_.context.now()) : kNever;
   if (is_publishing()) {
     attempt_->trouble =

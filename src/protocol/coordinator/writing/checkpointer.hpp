@@ -91,6 +91,7 @@ class Checkpointer {
 
   bool is_stopping() const { return office_.is_ending() || office_.draft().restore().packed(); }
   bool is_due() const;
+  bool awaits_room() const { return room_ == Room::kBeingMade || room_ == Room::kBeingJudged; }
   bool is_between_iterations() const;
   bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
   Seconds time_allowed() const;
@@ -124,7 +125,7 @@ class Checkpointer {
 
   /// The older of two checkpoints goes once a third is durable. Only if that third has just found
   /// no room does it go first.
-  enum class Room : std::uint8_t { kAsItIs, kBeingMade, kMade };
+  enum class Room : std::uint8_t { kAsItIs, kBeingMade, kBeingJudged, kMade };
   Room room_ = Room::kAsItIs;
   Seconds room_awaited_until_ = 0;
   bool was_short_of_room_ = false;

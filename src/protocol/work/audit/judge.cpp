@@ -93,7 +93,8 @@ void Judge::compute(Cargo cargo) {
     if (audit != audit_) return;
     if (!result.value) return computed({.error = result.error});
     const TileId tile = result.value->specimen.tile();
-    auto work = [unpacked = std::move(*result.value)] { return compute_again(unpacked); };
+    const auto expected = context_.expect_call(result.value->specimen.took_s());
+    auto work = [unpacked = std::move(*result.value), expected] { return compute_again(unpacked); };
     tasks_.run(Pool::kCompute, "compute", tile, std::move(work), computed);
   };
   auto work = [engine = context_.config().engine, cargo = std::move(cargo)]() mutable {

@@ -79,8 +79,7 @@ bool Specimens::is_fresh_one_wanted() const {
   if (!has_room_ && !audit.has_disputed())
     return (has_room_to_take_ || is_at_the_start()) && kept_.number == 0 && !taken_for_;
   if (!taken_for_) return true;
-  // Those who resume the job will know only its present supersteps, and would take a far longer
-  // kernel, such as that of a set-up, for one that hangs.
+  // A far longer kernel than the present ones, such as that of a set-up, would hold up the end.
   const Seconds step_s = context_.order().step_s();
   const bool is_untypical = is_too_long_for_routine() && step_s > 0 && kept_.took > 2 * step_s;
   if (is_alone() && is_untypical && !taking_ && packing_ == 0) return true;
@@ -155,15 +154,21 @@ void Specimens::computed(const Computed& computed) {
   specimen.set_owner(context_.self());
   specimen.set_owner_name(context_.config().info.name());
   specimen.set_hash(computed.hash);
+  specimen.set_took_s(computed.took);
   *specimen.mutable_cursor() = *computed.run.cursor;
   specimen.mutable_cursor()->clear_trail();
   const auto work = [taking, specimen] {
     return pack_specimen(std::move(*taking->seed), std::move(taking->faces), specimen);
   };
-  const auto done = [this, nth = taken_, took = computed.took](Result<Cargo> cargo) {
+  const auto done = [this, nth = taken_, took = computed.took,
+                     phase = specimen.cursor().phase()](Result<Cargo> cargo) {
     if (nth != packing_) return;
     packing_ = 0;
-    if (cargo.value) kept_ = {std::move(cargo.value), took, kept_.number + 1, kept_.deposited};
+    if (!cargo.value) return;
+    kept_.cargo = std::move(cargo.value);
+    kept_.took = took;
+    kept_.phase = phase;
+    ++kept_.number;
   };
   tasks_.run(Pool::kCopy, "specimen", taking->tile, work, done);
 }
@@ -174,12 +179,17 @@ Supply::Stock Specimens::stock(NodeId /*receiver*/, const wire::Pull& pull) cons
   const auto& order = context_.order();
   if (!context_.is_stepping() || pull.audit() != order.audit().id()) return Stock::kMissing;
   const bool goes_on = !order.cursor().finished() && !context_.record().suspending();
-  return taking_ || packing_ != 0 || (goes_on && is_fresh_one_wanted()) ? Stock::kComing
-                                                                        : Stock::kHere;
+  const bool is_busy = taking_ || packing_ != 0 || !context_.has_passed(judges_wait_until_);
+  return is_busy || (goes_on && is_fresh_one_wanted()) ? Stock::kComing : Stock::kHere;
 }
 
 bool Specimens::is_too_long_for_routine() const {
   return kept_.took > tuning::kLongestUnfeltAudit * stall_budget(context_.settings());
+}
+
+bool Specimens::is_quick_to_recheck() const {
+  return kept_.cargo && has_room_ && !is_too_long_for_routine() &&
+         context_.engine().packed_bytes(0) <= tuning::kLargestUnfeltSpecimenBytes;
 }
 
 void Specimens::load(NodeId /*receiver*/, const wire::Pull& /*pull*/, Loaded loaded) {
@@ -191,6 +201,7 @@ void Specimens::load(NodeId /*receiver*/, const wire::Pull& /*pull*/, Loaded loa
 
 void Specimens::advance(bool is_checking_itself) {
   if (!context_.is_stepping()) return;
+  deposit_for_host();
   const auto& audit = context_.order().audit();
   const bool has_answer = audit.wants_deposits() && is_deposited() && !is_checking_itself;
   if (const auto answered = has_answer ? audit.id() : 0;
@@ -206,6 +217,39 @@ void Specimens::advance(bool is_checking_itself) {
     takes_back_since_ = std::min(takes_back_since_, context_.now());
     call_disk(true);  // Its tiles have been compared in a move.
   }
+}
+
+/// The first of several nodes that own all tiles, and are on one host.
+bool Specimens::stands_for_host() const {
+  const auto& nodes = context_.record().layout().nodes();
+  const auto is_here = [&](NodeId node) {
+    const auto* member = context_.view().member(node);
+    return member != nullptr && member->info().host() == context_.config().info.host();
+  };
+  return nodes.size() > 1 && nodes[0] == context_.self() && std::ranges::all_of(nodes, is_here);
+}
+
+/// Nodes of one host may all err alike, and others may go on from their checkpoint. It is written
+/// once there is one, and afresh for a suspension, whose audit waits a moment for it.
+void Specimens::deposit_for_host() {
+  const auto& order = context_.order();
+  const auto layout = context_.record().layout().number();
+  if (std::exchange(hosts_counted_in_, layout) != layout) stands_for_host_ = stands_for_host();
+  const bool is_suspending = context_.record().suspending() && order.audit().is_thorough();
+  const bool is_due = is_suspending ? deposited_for_host_ != kept_.number
+                                    : deposited_for_host_ == 0 && order.checkpoint_s() > 0;
+  if (!context_.due(judges_wait_until_) || !stands_for_host_ || !is_due || !kept_.cargo ||
+      order.cursor().finished() || context_.record().restore().packed())
+    return;
+  deposited_for_host_ = kept_.number;
+  judges_wait_until_ = context_.after(tuning::kSelfCheckSlack);
+  const auto work =
+      [disk = context_.config().job_disk, cargo = *kept_.cargo,
+       path = specimen_path(context_.config(), kept_.phase, Deposits::Specimen::Kind::kOfHost)] {
+        write_specimen(*disk, path, cargo);
+      };
+  tasks_.run(Pool::kCheckpoint, "deposit specimen", {}, work,
+             [this](auto) { judges_wait_until_ = 0; });
 }
 
 bool Specimens::is_alone() const {
@@ -237,9 +281,14 @@ bool Specimens::shed() {
 void Specimens::call_disk(bool takes_back) {
   if (!context_.due(next_disk_call_)) return;
   next_disk_call_ = kNever;
-  const auto work = [disk = context_.config().job_disk, path = specimen_path(context_.config()),
+  using enum Deposits::Specimen::Kind;
+  const bool is_latest = is_alone() && kept_.deposited != 0 && context_.record().workers_size() > 1;
+  const auto path = specimen_path(context_.config(), kept_.phase, is_latest ? kLatest : kOrdinary);
+  if (!takes_back) kept_.paths.insert(path);
+  const auto work = [disk = context_.config().job_disk, path, paths = kept_.paths,
                      cargo = takes_back ? std::nullopt : kept_.cargo] {
-    cargo ? write_specimen(*disk, path, *cargo) : disk->remove(path);
+    if (cargo) return write_specimen(*disk, path, *cargo);
+    for (const auto& each : paths) disk->remove(each);
   };
   const auto done = [this, number = takes_back ? 0 : kept_.number](auto result) {
     if (result.value) kept_.deposited = number;

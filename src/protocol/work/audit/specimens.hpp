@@ -3,8 +3,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 
 #include "protocol/bulk/sender.hpp"
+#include "protocol/core/deposits.hpp"
 #include "protocol/work/audit/rota.hpp"
 #include "protocol/work/move/seed.hpp"
 #include "protocol/work/tiles/replicas.hpp"
@@ -22,6 +25,8 @@ class Specimens : public Supply {
     Seconds took = 0;
     std::uint64_t number = 0;     ///< Counts specimens.
     std::uint64_t deposited = 0;  ///< The number of the one on disk, or zero.
+    std::uint32_t phase = 0;
+    std::set<std::string> paths;  ///< Of all its deposits.
   };
 
   Specimens(Context& context, Kept& kept)
@@ -33,6 +38,8 @@ class Specimens : public Supply {
   bool has_room() const { return has_room_; }
 
   const Kept& kept() const { return kept_; }
+  /// There is one, and to compute it again would not be felt.
+  bool is_quick_to_recheck() const;
   bool is_deposited() const { return packing_ == 0 && !is_only_here(); }
   /// To be called until it is.
   void deposit();
@@ -79,6 +86,8 @@ class Specimens : public Supply {
   bool is_too_long_for_routine() const;
   bool is_only_here() const { return kept_.cargo && kept_.deposited != kept_.number; }
   void call_disk(bool takes_back);
+  bool stands_for_host() const;
+  void deposit_for_host();
 
   Context& context_;
   Kept& kept_;
@@ -87,7 +96,11 @@ class Specimens : public Supply {
   bool has_room_to_take_ = true;
   std::uint64_t owned_in_ = 0;  ///< The last layout in force, of this era, that gave it tiles.
   Seconds takes_back_since_ = kNever;
-  Seconds next_disk_call_ = 0;  ///< Never, while one is under way.
+  Seconds next_disk_call_ = 0;          ///< Never, while one is under way.
+  std::uint64_t hosts_counted_in_ = 0;  ///< A layout.
+  bool stands_for_host_ = false;
+  std::uint64_t deposited_for_host_ = 0;  ///< The number of the last that was tried.
+  Seconds judges_wait_until_ = 0;         ///< For that.
   std::shared_ptr<Taking> taking_;
   std::uint64_t packing_ = 0;  ///< The newest that is being packed, by count.
   std::uint64_t taken_ = 0;
