@@ -10,20 +10,19 @@ with probability (1 - p)^k. So the first two have no fix short of [computing eve
 - The job runs on one machine to its end, and that is wrong from the start. It errs in the same way each time.
 - The node is wrong only on some tiles, or in some phases. Audits go round every tile in every phase, but a job may end first. One sweep of all tiles would cost a superstep and a save, and
   would not close this either: a processor knows no tiles, so such a fault goes by the values, and need not show in that superstep.
-- The node turns wrong after one audit, and before the next it goes with no chance to [check itself](a-wrong-node-went-without-an-audit.md): it dies, crashes, is cut off, throws in every kernel,
-  or is let go by a deadline's last resort. Its results are in a save. [The replay is compared](replay-was-not-compared.md), but only if the job had passed the save,
-  and a reduction had carried the error into the globals. If all nodes are lost, [it must have passed it before the checkpoint was published](a-resume-was-not-compared.md).
+- The node turns wrong after one audit, and before the next it goes with no chance to [check itself](a-wrong-node-went-without-an-audit.md). Its results are in a save.
+  [Its fingerprints](a-node-turned-wrong-and-died.md) show that, unless it goes before one kernel has ended after that save, which is likely if saves are few kernels apart; or unless the job halts before the replay.
+  A phase with reductions has no fingerprints. There [the globals are compared](replay-was-not-compared.md), so its superstep must have ended, and a reduction must show the error.
+  If all nodes are lost, it has checked itself with the checkpoint, unless they die within about a superstep of that, its kernels take over 0.2 s, its tiles have over 64 MiB, or a node was leaving. Then [only the globals are compared](a-resume-was-not-compared.md).
 - The node has no time to check itself: its kernel takes over 30 s, or would not end 3 s before a deadline. Or it can reach neither a judge nor the disk.
 - The node has no memory for one more tile, in a job without saves that was resumed from a checkpoint. A node with too little memory to keep its sample cannot check itself either.
-- A job that has had only one node is amended, and its earlier program can no longer run, since an input has changed, say. To refuse that would hinder every such amendment,
-  in a job that could as well have finished with no second opinion.
-- `amend` is given on the very machine that is wrong, as is usual for a job of one node. It agrees with its own sample, and deletes it. So amend on another machine if you can.
-  A fix would keep the sample, and the earlier program, for the next machine; there was no time to try that. Found by a tester of the fix.
-- A job that has had only one node [deletes its samples](a-wrong-node-went-without-an-audit.md), with a warning, when its checkpoint finds no room.
+- A job that has had only one host [is amended](amend-cleared-its-own-machine.md) with other kernels, and then has no superstep left; or the new kernels do not show that machine's fault;
+  or it is amended on another machine, where the earlier program can no longer run.
+- A job that has had only one host [deletes its samples](a-wrong-node-went-without-an-audit.md), with a warning, when its checkpoint finds no room.
 
-**What was tried** for the third: each node renews its sample with every save, and puts it on disk every 10 s. That catches a node which has been wrong for that long, and no other.
-But it costs every job copies and writes, and failed the tests of release estimates and of the barrier's cost. Renewing only with checkpoints failed those of a disk with little room.
-Not tried: each node reports the hash of one tile in the superstep after a save, for the replay to be compared with, and the history keeps those hashes.
+**What was tried** for the third, before fingerprints: each node renews its sample with every save, and puts it on disk every 10 s. That costs every job copies and writes, and failed the tests of release estimates and
+of the barrier's cost. Fingerprints of every phase worked on real processes, but their messages shifted the simulator's timing, so that a test met [a rare miss of a release's estimate](an-estimate-can-be-a-third-too-long.md), and another missed its pace by one superstep. There was no time to mend those.
+To close what is left, a save would have to wait for a kernel of the next superstep, and so could not be made while the job stands still.
 
-**Test.** These are expected to fail: the three of `AuditsExpectedToFail` and `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`, in `tests/scripted/disputes_test.cpp`, and
-`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer` and `test_amend_on_a_wrong_machine_does_not_clear_its_own_specimen`.
+**Test.** These are expected to fail: those of `AuditsExpectedToFail` and `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`, in `tests/scripted/disputes_test.cpp`, and
+`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer`.

@@ -58,6 +58,7 @@ class Node::Parts {
   Findings findings_{context_};
   Copies copies_;
   Specimens::Kept specimen_;
+  Fingerprints::Kept fingerprints_;
   DiskWork::Checkpoint checkpoint_;
   Exit exit_{context_, contacts_, [this] { return copies_.inventory(); }};
   std::optional<Work> work_;
@@ -170,7 +171,7 @@ void Node::Parts::follow_view() {
   if (!exit_.is_taken_back()) return;
   if (!previous || previous->record().term() != record.term()) election_.reset();
   if (!work_ || work_->era() != record.era())
-    work_.emplace(context_, copies_, checkpoint_, specimen_);
+    work_.emplace(context_, copies_, checkpoint_, specimen_, fingerprints_);
   contacts_.forget_strangers();
   gather_.view_changed();
   watch_.view_changed();

@@ -53,6 +53,14 @@ class Dispute : public Script {
     adjust_ = [=](Scenario& scenario) { std::ranges::fill(scenario.kernel_s, each); };
   }
 
+  void do_without_reductions() {
+    adjust_ = [](Scenario& scenario) {
+      scenario.workload = Workload::without_reductions(64);
+      *scenario.settings.mutable_schema() = scenario.workload.schema();
+      scenario.fabric.chunk_scale = 1;
+    };
+  }
+
   void run_until_disputed() {
     run_until([&] { return !cluster().record().disputes().empty(); });
   }
@@ -364,6 +372,70 @@ TEST_P(Dispute, SoIsOneThatWasAloneFromTheStart) {
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("n0"));
 }
 
+TEST_P(Dispute, NodesOfOneWrongHostDoNotClearEachOther) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.machines[1].host = 0;
+    scenario.fabric.chunk_scale = 1;  // Or the checkpoint would know of later globals.
+  };
+  prepare_ = [this] {
+    for (const int number : {0, 1}) machine(number).errs = [] { return true; };
+  };
+  begin(2, 2);
+  run_for(5);
+  if (GetParam() % 2 == 0) {
+    ask_to_suspend();
+    run_until_stopped();
+  } else {
+    checkpoint();
+    run_for(1);
+    lose_all_nodes_and_the_ledger();
+  }
+  for (const int number : {2, 3}) start(number);
+  cluster().scenario().workload.end_at(100);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n0"));
+}
+
+TEST_P(Dispute, ANodeThatWasLeftAloneKeepsTheSpecimenOfWhenItWasSound) {
+  make_kernels_long();
+  begin_with(1, 2, 0, 2);
+  run_until_event("saved");
+  node(0).demand_release(120);
+  run_until_event("released");
+  run_for(100);
+  errors_ = kAlways;
+  run_for(200);
+  cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, ASuspensionInAReplayDoesNotForgetTheFirstRun) {
+  begin_with(1, 3, 0);
+  run_for(20);
+  if (GetParam() % 2 == 0) checkpoint();  // The resume then prefers this one.
+  run_for(1);
+  errors_ = kAlways;
+  run_for(5);
+  node(1).crash();
+  run_until_event("rollback");
+  ask_to_suspend();
+  run_until_stopped();
+  for (const int number : {0, 2}) start(number);
+  cluster().scenario().workload.end_at(100);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
+}
+
+TEST_P(Dispute, TwoNodesThatHaveChallengedEachOtherAreNotSuspendedWithoutEnd) {
+  begin_with(1, 2, 0);
+  errors_ = kAlways;
+  run_until([&] { return cluster().record().disputes_size() == 2; });
+  for (Process* process : cluster().alive()) process->crash();
+  for (int tries = 0; tries < 2 && events("failed").empty(); ++tries) {
+    for (const int number : {0, 1}) start(number);
+    run_until_stopped();
+  }
+  run_until_in_doubt();
+}
+
 TEST_P(Dispute, ALoneNodeThatHasTurnedWrongIsCaughtAsTheJobIsSuspendedOrEnds) {
   begin_with(0, 1, 0);
   run_for(5);
@@ -502,7 +574,10 @@ TEST_P(Dispute, AWrongCoordinatorThatIsLostBetweenTwoAuditsIsCaught) {
 }
 
 TEST_P(Dispute, AWrongNodeIsCaughtThoughAllAreLostAfterACheckpointThatOutlastedASuperstep) {
-  adjust_ = [](Scenario& scenario) { scenario.part_s = 1.5; };
+  adjust_ = [](Scenario& scenario) {
+    std::ranges::fill(scenario.kernel_s, 0.3);  // Too long for the node to catch itself.
+    scenario.part_s = 20;
+  };
   begin_with(1, 3, 0, 2);
   run_for(20);
   errors_ = kAlways;
@@ -510,6 +585,34 @@ TEST_P(Dispute, AWrongNodeIsCaughtThoughAllAreLostAfterACheckpointThatOutlastedA
   lose_all_nodes_and_the_ledger();
   for (const int number : {0, 2}) start(number);
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("went back"));
+}
+
+// The checkpoint is published before another superstep has ended, as its save takes no time.
+TEST_P(Dispute, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits) {
+  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale = 1; };
+  begin_with(1, 3, 0, 2);
+  run_for(20);
+  errors_ = kAlways;
+  checkpoint();
+  lose_all_nodes_and_the_ledger();
+  for (const int number : {0, 2}) start(number);
+  cluster().scenario().workload.end_at(100);
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
+}
+
+TEST_P(Dispute, AWrongNodeThatIsLostIsCaughtThoughNoReductionShowsIt) {
+  do_without_reductions();
+  const int odd = GetParam() % 2;
+  begin_with(odd, 3, 0, GetParam() < 2 ? 2 : 1);
+  run_for(20);
+  errors_ = kAlways;
+  run_until_event("saved");
+  run_until_event("saved");
+  run_for(0.1);  // One kernel.
+  node(odd).crash();
+  run_until_event("rollback");
+  cluster().scenario().workload.end_soon();
+  EXPECT_THAT(run_until_in_doubt(), HasSubstr(odd == 0 ? "n0" : "n1"));
 }
 
 TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtThoughAFaultHaltsTheJob) {
@@ -909,8 +1012,10 @@ class AuditsExpectedToFail : public Dispute {
     cluster().scenario().workload.end_soon();
     run_until([&] { return cluster().alive().empty(); });
     if (cluster().finished()) cluster().tell(&sim::Watcher::on_end, cluster().whole_history());
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster().failure(), ""), "answer: digest");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster().failure(), ""), breach_);
   }
+
+  std::string breach_ = "answer: digest";
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, AuditsExpectedToFail, ::testing::Values(1));
 
@@ -919,24 +1024,23 @@ TEST_P(AuditsExpectedToFail, AWrongNodeThatWorksAloneIsCaught) {
   begin_with(0, 1, 0);
 }
 
-// The checkpoint is published before another superstep has ended, as its save takes no time.
-TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughAllAreLostBetweenTwoAudits) {
-  adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale = 1; };
-  begin_with(1, 3, 0, 2);
+TEST_P(AuditsExpectedToFail, AWrongLineIsNoticedThoughAllAreLostBeforeItsReplay) {
+  breach_ = "lines of output that differ";
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
+  begin_with(1, 3, 0);
   run_for(20);
-  errors_ = kAlways;
   checkpoint();
-  lose_all_nodes_and_the_ledger();
+  run_for(1);
+  errors_ = kAlways;
+  run_for(20);
+  for (Process* process : cluster().alive()) process->crash();
   for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
+  run_for(40);
 }
 
-TEST_P(AuditsExpectedToFail, AWrongNodeThatIsLostIsCaughtThoughNoReductionShowsIt) {
-  adjust_ = [](Scenario& scenario) {
-    scenario.workload = Workload::without_reductions(64);
-    *scenario.settings.mutable_schema() = scenario.workload.schema();
-    scenario.fabric.chunk_scale = 1;
-  };
+TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughItDiesWithinOneKernelOfTheSave) {
+  do_without_reductions();
   begin_with(1, 3, 0, 2);
   run_for(20);
   errors_ = kAlways;

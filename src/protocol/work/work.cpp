@@ -19,7 +19,7 @@ bool is_far_from(std::uint64_t bytes, std::uint64_t known) {
 }  // namespace
 
 Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
-           Specimens::Kept& specimen)
+           Specimens::Kept& specimen, Fingerprints::Kept& fingerprints)
     : context_(context),
       copies_(copies),
       era_(context.record().era()),
@@ -36,6 +36,7 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
       saves_(context, copies, checkpoint, replicas_, receiver_),
       scrubber_(context, copies),
       specimens_(context, specimen),
+      fingerprints_(context, fingerprints),
       sender_(context, feeds_, saves_, specimens_),
       share_(context),
       tasks_(context.world()) {}
@@ -64,6 +65,7 @@ std::optional<wire::Tally> Work::advance() {
   if (share_.can_close()) share_.close();
   if (context_.now() > lists_weighed_at_ + tuning::kListsWeighedEvery) weigh_lists();
   check_self();
+  recheck_for_checkpoint();
   if (owes_inventory_ && !context_.record().has_restore()) take_stock();
   report_costs();
   report_idleness();
@@ -109,7 +111,10 @@ void Work::follow_record_and_order() {
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
   if ((!new_view && !new_step) || order.is_held()) return;
-  if (new_step) specimens_.choose();
+  if (new_step) {
+    specimens_.choose();
+    fingerprints_.choose();
+  }
   if (replicas_.are_all_lent() && !is_at_rest()) {
     replicas_.recall();
     agenda_.begin();
@@ -129,11 +134,11 @@ void Work::follow_plan() {
   replicas_.reconsider_all();
 }
 
-/// Whether the threads can be left to themselves: no tile is moving or to be made a specimen of,
-/// and no kernel is so long that it takes the Agenda to share the threads out.
+/// Whether the threads can be left to themselves: no tile is moving, to be made a specimen of, or
+/// to be compared, and no kernel is so long that it takes the Agenda to share the threads out.
 bool Work::is_at_rest() const {
   const auto& record = context_.record();
-  return record.resizes().empty() && !specimens_.is_taking() &&
+  return record.resizes().empty() && !specimens_.is_taking() && !fingerprints_.is_comparing() &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
          shadows_.size() == 0 && replicas_.size() == duties_.owned.size() &&
          (context_.threads() <= 1 || replicas_.longest_cost() < tuning::kShortKernel);
@@ -144,7 +149,7 @@ void Work::lend_tiles() {
   std::vector<SharedCursor> cursors;
   for (Step step = duties_.step; step < duties_.horizon; ++step)
     cursors.push_back(duties_.cursors.at(step));
-  replicas_.lend_all(cursors);
+  replicas_.lend_all(cursors, fingerprints_.to_take());
 }
 
 void Work::take_stock() {
@@ -271,7 +276,9 @@ void Work::make_room_to_judge() {
 
 std::optional<Run> Work::next_run(const Replica& replica) const {
   auto run = agenda_.next_run(replica);
-  if (run && run->as_owner) specimens_.prepare(replica, *run);
+  if (!run || !run->as_owner) return run;
+  specimens_.prepare(replica, *run);
+  run->hashed = run->hashed || fingerprints_.wants(replica.id, replica.step + 1);
   return run;
 }
 
@@ -290,7 +297,10 @@ void Work::count(TileId tile, const Computed& computed) {
   BELLOWS_CHECK(owner_of(*duties_.layout, tile) == context_.self());
   const Step step = computed.run.cursor->step() + 1;
   share_.add(step, computed.partial, computed.took - computed.hashing);
-  if (computed.run.hashed) feeds_.forward_hash(tile, step, computed);
+  if (computed.run.hashed) {
+    feeds_.forward_hash(tile, step, computed);
+    fingerprints_.hashed(tile, *computed.run.cursor, computed.hash);
+  }
   if (computed.run.look) specimens_.computed(computed);
   route(computed.faces, true);
 }
@@ -347,6 +357,8 @@ void Work::receive(const wire::Peer& from, wire::Message message) {
       return receiver_.receive(from.id, message.offer());
     case Kind::kChunk:
       return receiver_.receive(from.id, message.chunk());
+    case Kind::kFingerprint:
+      return fingerprints_.receive(from.id, std::move(*message.mutable_fingerprint()));
     case Kind::kKept:
       return saves_.receive(message.kept());
     default:
@@ -394,6 +406,19 @@ void Work::check_self() {
   }
   const auto state = self_check_ ? self_check_->advance() : wire::Report::NOT_RECHECKED;
   if (context_.report().self_check() != state) context_.edit_report().set_self_check(state);
+}
+
+/// Nobody is left to compare a fingerprint when a job resumes from a checkpoint. So each node shows
+/// meanwhile that it has not turned wrong since its last audit, if that holds up nobody.
+void Work::recheck_for_checkpoint() {
+  const auto& order = context_.order();
+  const auto& checkpoint = order.checkpoint();
+  if (!context_.is_stepping() || !checkpoint.has_cursor() ||
+      std::exchange(rechecked_for_, checkpoint.name()) == checkpoint.name())
+    return;
+  const bool has_time = !checkpoint.is_last() && order.release_by() == 0 && !self_check_ &&
+                        !context_.record().restore().packed();
+  if (has_time && specimens_.is_quick_to_recheck()) rechecker_.recheck(*specimens_.kept().cargo);
 }
 
 bool Work::is_checking_itself() const {

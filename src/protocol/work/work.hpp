@@ -9,6 +9,7 @@
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/agenda.hpp"
 #include "protocol/work/allowance.hpp"
+#include "protocol/work/audit/fingerprints.hpp"
 #include "protocol/work/audit/judge.hpp"
 #include "protocol/work/audit/self_check.hpp"
 #include "protocol/work/audit/specimens.hpp"
@@ -26,11 +27,11 @@
 
 namespace bellows::protocol {
 
-/// All that a node does with tiles in one era. A recovery keeps only the copies and the specimen.
+/// All that a node does with tiles in one era. A recovery keeps only what this is given.
 class Work : private Replicas::Rules {
  public:
   Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
-       Specimens::Kept& specimen);
+       Specimens::Kept& specimen, Fingerprints::Kept& fingerprints);
 
   std::uint64_t era() const { return era_; }
 
@@ -53,6 +54,9 @@ class Work : private Replicas::Rules {
   std::optional<Seconds> taken_s() const override { return allowance_.taken_if_bounded(); }
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
+  void hashed(TileId tile, const wire::Cursor& cursor, std::uint64_t hash) override {
+    fingerprints_.hashed(tile, cursor, hash);
+  }
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
   void failed(TileId tile, Step step, const std::string& error) override;
 
@@ -64,6 +68,7 @@ class Work : private Replicas::Rules {
   bool is_ready_to_halt() const;
   bool may_go_unjudged() const;
   void check_self();
+  void recheck_for_checkpoint();
   bool is_checking_itself() const;
   void restore();
   void start_step();
@@ -100,8 +105,11 @@ class Work : private Replicas::Rules {
   DiskWitness witness_{context_};
   Restore restore_{context_, copies_};
   Specimens specimens_;
+  Fingerprints fingerprints_;
   Judge judge_{context_, receiver_};
   std::optional<SelfCheck> self_check_;
+  Judge rechecker_{context_, receiver_};  ///< It takes no part in audits.
+  std::string rechecked_for_;             ///< A checkpoint.
   Sender sender_;
   Share share_;
   Duties duties_;

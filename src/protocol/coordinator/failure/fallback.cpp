@@ -90,6 +90,18 @@ void Fallback::confirm_look() {
   trial_.open(std::move(task), office_.context.self(), doubt);
 }
 
+/// A checkpoint that was written in a replay may be of an earlier step, and know of a later one.
+wire::FirstRun Fallback::furthest_first_run(const Listing& listing) const {
+  wire::FirstRun run;
+  for (const auto& manifest : listing.manifests) {
+    if (manifest.cursor().amendments() == office_.context.settings().amendments() &&
+        manifest.cursor().step() < first_step_to_repeat(office_.draft()) &&
+        !is_passed_over(manifest.name()) && manifest.first_run().step() > run.step())
+      run = manifest.first_run();
+  }
+  return run;
+}
+
 std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
   for (const auto& [name, why] : listing.failures) {
     const bool is_older = !listing.manifests.empty() && name < listing.manifests.front().name() &&
@@ -116,8 +128,7 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     restore.set_source(wire::Restore::CHECKPOINT);
     restore.set_checkpoint(manifest.name());
     *restore.mutable_cursor() = manifest.cursor();
-    if (manifest.has_first_run() && !is_earlier_programs)
-      *restore.mutable_first_run() = manifest.first_run();
+    *restore.mutable_first_run() = furthest_first_run(listing);
     const auto& lists = manifest.list_units();
     return Choice{.restore = std::move(restore), .list_units = {lists.begin(), lists.end()}};
   }

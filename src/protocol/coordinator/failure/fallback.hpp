@@ -58,6 +58,7 @@ class Fallback {
   std::string doubt_about_look();
   void confirm_look();
   std::optional<Choice> choose_among(const Listing& listing);
+  wire::FirstRun furthest_first_run(const Listing& listing) const;
   std::string objection_to_start(const Listing& listing) const;
   std::optional<std::string> judge_reading(const DiskTrial::Verdict& verdict);
   bool has_often_failed_alone(NodeId node);

@@ -390,6 +390,9 @@ void Recovery::start_when_enough_have_joined() {
   };
   if (std::ranges::none_of(record.members(), may_work)) {
     if (office_.context.job_time() < last_arrival + office_.context.failure_timeout()) return;
+    // Other nodes would only come to the same end.
+    if (is_answer_in_doubt(record))
+      return office_.end_job(wire::FAILED, doubt_for(summary(*first_dispute(record))));
     return office_.end_job(wire::SUSPENDED,
                            "its only nodes have computed differently from others; resume it on "
                            "another machine, or once they are mended, under other names");

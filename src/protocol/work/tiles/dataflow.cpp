@@ -187,6 +187,7 @@ void Dataflow::begin(Index index, Turn& turn) {
   turn.ids.push_back(ids_[index]);
   turn.items.push_back({index, std::exchange(tile.filled, 0), tile.sides & ~tile.local,
                         std::exchange(tile.faces[step % 2], {})});
+  if (std::exchange(stage_at(step).wants_hash, false)) turn.items.back().hash = 0;
   if (step < tile.place_at || &turn != &turns_[tile.home]) return;
   turn.items.back().is_to_be_placed = true;
   tile.place_at = step + tuning::kStepsBetweenPlacings;
@@ -209,6 +210,7 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
         tile.compute(turn.cursor->phase(), turn.cursor->globals(), turn.cursor->is_debut());
     for (grid::SideSet left = item.remote; left != 0; left &= left - 1)
       item.faces.push_back(tile.face(std::countr_zero(left)));
+    if (item.hash) item.hash = hash_of_result(tile, partial);
     if (!partial.is_identity()) turn.partials[tile.step()].merge(partial);
   } catch (const std::exception& error) {
     item.error = error.what();
@@ -248,6 +250,10 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
     news_.failures.push_back({tile.replica.id, tile.replica.step + 1, std::move(*item.error)});
     alarm_ = true;
     return;
+  }
+  if (item.hash) {
+    news_.hashed.push_back({tile.replica.id, turn.cursor, *item.hash});
+    alarm_ = true;
   }
   tile.is_running = false;
   tile.replica.advance(took, now);

@@ -17,6 +17,11 @@ namespace bellows::protocol {
 
 using SharedCursor = std::shared_ptr<const wire::Cursor>;
 
+/// Of all that a kernel produced: fields and lists, and reductions and output too.
+inline std::uint64_t hash_of_result(const grid::Tile& tile, const grid::Partial& partial) {
+  return tile.hash() + partial.hash();
+}
+
 /// All of a node's tiles, while no resize is under way, for its threads to compute by themselves.
 ///
 /// A tile may run once every side of its halo is filled. A side that faces another node is filled
@@ -51,12 +56,19 @@ class Dataflow final : public KernelSource {
     std::string what;
   };
 
+  struct Hashed {
+    TileId tile = 0;
+    SharedCursor cursor;
+    std::uint64_t hash = 0;
+  };
+
   /// What has happened since the protocol last asked.
   struct News {
     std::vector<grid::Face> faces;                   ///< For other nodes.
     std::vector<std::pair<Index, Replica>> arrived;  ///< At the horizon.
     std::vector<Returned> returned;
     std::vector<Failure> failures;  ///< Those tiles go no further, and are never returned.
+    std::vector<Hashed> hashed;
     /// By superstep. They come when all tiles are at the horizon, or have stopped.
     std::map<Step, Sums> sums;
   };
@@ -69,6 +81,8 @@ class Dataflow final : public KernelSource {
 
   /// Moves the horizon on, by these supersteps. All tiles must have reached it.
   void allow(std::span<const SharedCursor> cursors);
+  /// Has the first result of that superstep hashed. It must just have been allowed.
+  void hash_one(Step step) { stage_at(step - 1).wants_hash = true; }
   /// One that it has had already is ignored.
   void add(Index index, grid::Face face);
   /// A tile at the horizon stays there while it is held, so that its cells can be read.
@@ -123,6 +137,7 @@ class Dataflow final : public KernelSource {
       std::vector<grid::Face> faces;  ///< Its inputs, and then its outputs.
       bool is_to_be_placed = false;
       std::optional<std::string> error;
+      std::optional<std::uint64_t> hash;  ///< Set before the kernel, if one is wanted.
     };
     struct Pair {
       Index index = 0;
@@ -140,6 +155,7 @@ class Dataflow final : public KernelSource {
     SharedCursor cursor;
     Sums sums;
     std::size_t borders = 0;  ///< Tiles with faces for other nodes that are queued or running.
+    bool wants_hash = false;
   };
 
   Index neighbour(Index index, grid::Side side) const {

@@ -29,6 +29,7 @@ void Loan::tell() {
   for (const auto& [index, is_held] : holds_) dataflow_->set_held(index, is_held);
   for (auto& [index, face] : faces_) dataflow_->add(index, std::move(face));
   if (!cursors_.empty()) dataflow_->allow(cursors_);
+  for (const Step step : std::exchange(to_hash_, {})) dataflow_->hash_one(step);
   holds_.clear();
   faces_.clear();
   cursors_.clear();

@@ -25,6 +25,7 @@ class Loan {
   bool is_recalled() const { return is_recalled_; }
 
   void allow(std::span<const SharedCursor> cursors);
+  void hash_one(Step step) { to_hash_.push_back(step); }
   void add(Index index, grid::Face face) { faces_.emplace_back(index, std::move(face)); }
   void set_held(Index index, bool is_held) { holds_.emplace_back(index, is_held); }
 
@@ -41,6 +42,7 @@ class Loan {
   Step horizon_;
   std::shared_ptr<Dataflow> dataflow_;
   std::vector<SharedCursor> cursors_;
+  std::vector<Step> to_hash_;
   std::vector<std::pair<Index, grid::Face>> faces_;
   std::vector<std::pair<Index, bool>> holds_;
   bool is_recalled_ = false;

@@ -232,9 +232,10 @@ double Replicas::share_taken(Seconds since, std::optional<Seconds> taken_by_then
 
 // ---- Lending all at once.
 
-void Replicas::lend_all(std::span<const SharedCursor> cursors) {
+void Replicas::lend_all(std::span<const SharedCursor> cursors, const std::set<Step>& to_hash) {
   if (!are_all_lent() && !begin_loan(cursors.front()->step())) return;
   loan_->allow(cursors);
+  for (const Step step : to_hash) loan_->hash_one(step);
   longest_arrival_ = 0;
 }
 
@@ -282,6 +283,7 @@ void Replicas::hear(Dataflow::News news) {
   }
   for (auto& returned : news.returned) take_back(std::move(returned));
   for (const auto& [tile, step, error] : news.failures) rules_.failed(tile, step, error);
+  for (const auto& [tile, cursor, hash] : news.hashed) rules_.hashed(tile, *cursor, hash);
   for (const auto& [step, sums] : news.sums) rules_.summed(step, sums);
   if (loan_->is_recalled() && to_take_back_ == 0) loan_.reset();
 }

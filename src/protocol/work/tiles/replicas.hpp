@@ -38,11 +38,6 @@ struct Computed {
   Seconds hashing = 0;  ///< A part of `took`.
 };
 
-/// Of all that a kernel produced: fields and lists, and reductions and output too.
-inline std::uint64_t hash_of_result(const grid::Tile& tile, const grid::Partial& partial) {
-  return tile.hash() + partial.hash();
-}
-
 /// Holds this node's live tiles. At rest, it lends them all to a Dataflow, and what it knows of
 /// them is then brought up to date as they reach the horizon. In a resize, where the order of
 /// kernels matters more than their overhead, it lends each to one task at a time, as the rules say.
@@ -64,6 +59,7 @@ class Replicas {
     // Of owned tiles, in the dataflow or coming back from it.
     virtual void reached_horizon(const Replica& replica) = 0;
     virtual void gave(std::vector<grid::Face> faces) = 0;
+    virtual void hashed(TileId tile, const wire::Cursor& cursor, std::uint64_t hash) = 0;
     virtual void summed(Step step, const Sums& sums) = 0;
     virtual void failed(TileId tile, Step step, const std::string& error) = 0;
   };
@@ -113,8 +109,9 @@ class Replicas {
   void add_face(const grid::Face& face);
 
   /// Has the threads run all replicas through these supersteps by themselves. Does nothing unless
-  /// all are at the first one's step, and at rest.
-  void lend_all(std::span<const SharedCursor> cursors);
+  /// all are at the first one's step, and at rest. Of those in `to_hash`, the first result is
+  /// hashed.
+  void lend_all(std::span<const SharedCursor> cursors, const std::set<Step>& to_hash);
   /// Goes back to one task at a time. The replicas' steps are exact from now on.
   void recall();
   bool are_all_lent() const { return loan_ && !loan_->is_recalled(); }
