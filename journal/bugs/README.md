@@ -6,7 +6,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 ## Open, wholly or in part
 
 - [A checkpoint that had been reported went missing from the history](a-checkpoint-went-missing-from-the-history.md)
-- [Of two nodes, a coordinator that has set itself aside is waited for as if it were cut off](a-coordinator-that-set-itself-aside-is-waited-for.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
 - [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
