@@ -40,11 +40,10 @@ bool changes_a_field(const PhaseSpec& phase) {
 /// Whether, in some piece, `before` has become `one` and `other` in a way that `pick` picks. The
 /// globals' members are not known, so they are compared in pieces that hold a whole number.
 template <class Pick>
-bool has_piece(std::string_view before, std::string_view one, std::string_view other, Pick pick) {
-  constexpr std::size_t kPiece = sizeof(double);
-  for (std::size_t at = 0; at < std::min(one.size(), other.size()); at += kPiece) {
-    if (pick(before.substr(at, kPiece), one.substr(at, kPiece), other.substr(at, kPiece)))
-      return true;
+bool has_piece(std::string_view before, std::string_view one, std::string_view other, Pick pick,
+               std::size_t piece = sizeof(double)) {
+  for (std::size_t at = 0; at < std::min(one.size(), other.size()); at += piece) {
+    if (pick(before.substr(at, piece), one.substr(at, piece), other.substr(at, piece))) return true;
   }
   return false;
 }
@@ -124,17 +123,20 @@ bool LoopRun::replay(Step last, bool exactly) {
 }
 
 bool LoopRun::has_no_more_to_do(Step last, std::string_view final_globals) {
-  const bool is_known = trail_.has_changes_hash();
-  const std::uint64_t its_changes = trail_.changes_hash();
+  const wire::Trail its = trail_;
   is_last_iteration_ = true;
   replay_until_ = last;
   fiber_.resume();
-  if (!goes_on_) return false;
-  if (is_replaying() && !(*goes_on_ && is_known && changes_hash_ == its_changes)) return false;
-  const auto is_ours_alone = [](auto seen, auto its, auto ours) {
-    return ours != seen && its == seen;
+  // If it ends the job here too, nothing tells whether another iteration is wanted.
+  if (goes_on_ != true) return false;
+  const auto is_ours_alone = [](auto seen, auto theirs, auto ours) {
+    return ours != seen && theirs == seen;
   };
-  return !has_piece(globals_seen_, final_globals, globals, is_ours_alone);
+  if (!is_replaying()) return !has_piece(globals_seen_, final_globals, globals, is_ours_alone);
+  // The earlier body went on to a report, so it may never have come to this one's last lines.
+  return its.has_changes_hash() && changes_hash_ == its.changes_hash() &&
+         (told_since_change_ == 0 || told_since_change_ == its.told_since_change()) &&
+         !has_piece(globals_seen_, final_globals, globals, is_ours_alone, 1);
 }
 
 void LoopRun::advance(const Partial& total, AtReturn at_return) {
@@ -216,6 +218,7 @@ void LoopRun::iterate() {
   has_strayed_ = is_replaying();
   trail_.set_has_returned(true);
   trail_.set_changes_hash(changes_hash_);
+  trail_.set_told_since_change(told_before_step_);
   trail_.clear_pending();
   trail_.clear_said();
   trail_.mutable_closing()->MergeFrom(closing_);
@@ -245,6 +248,7 @@ bool LoopRun::call_body() {
 }
 
 void LoopRun::emit(std::string_view line) {
+  told_since_change_ += hash_of_words(line);
   if (trail_.has_closing() && !is_replaying()) return void(recited_.emplace_back(line));
   say(line);
 }
@@ -288,6 +292,7 @@ void LoopRun::begin_iteration() {
   }
   trail_ = std::move(next);
   phases_hash_ = changes_hash_ = globals_hash_ = 0;
+  told_since_change_ = told_before_step_ = 0;
   results_taken_ = 0;
   results_.clear();
   closing_.Clear();
@@ -329,7 +334,11 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   trail_.clear_globals_at_export();
   last_phase_ = &definition_.phases[phase];
   phases_hash_ = hash_of(*last_phase_, phases_hash_);
-  if (changes_a_field(*last_phase_)) changes_hash_ = hash_of(*last_phase_, changes_hash_);
+  if (changes_a_field(*last_phase_)) {
+    changes_hash_ = hash_of(*last_phase_, changes_hash_);
+    told_since_change_ = 0;
+  }
+  told_before_step_ = told_since_change_;
   globals_hash_ = hash_bytes(globals, globals_hash_);
   if (is_done_already && !is_replaying()) {
     has_strayed_ = phases_hash_ != trail_.phases_hash() ||
@@ -350,6 +359,7 @@ void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
   decision_.is_debut = is_debut;
   trail_.set_has_returned(false);
   trail_.clear_changes_hash();
+  trail_.clear_told_since_change();
   trail_.set_pending(short_hash_of(definition_.phases[phase]));
   trail_.clear_said();
   if (!trail_.closing().hashes().empty()) *trail_.mutable_said() = trail_.closing();

@@ -36,8 +36,8 @@ class LoopRun final : private LoopContext {
   bool disagrees() const { return disagrees_; }
 
   /// In place of such a replay, if it would stray: whether this body ends that iteration with no
-  /// more than was done in it. Its globals may be others, and it may go on where the earlier one
-  /// only reported. The run is of no use afterwards.
+  /// more than was done in it, and asks for another. Its globals may be others, and it may go on
+  /// where the earlier one only reported. The run is of no use afterwards.
   bool has_no_more_to_do(Step last, std::string_view final_globals);
 
   /// Before a replay of one that it left unfinished, with these globals ready for its next phase.
@@ -72,6 +72,7 @@ class LoopRun final : private LoopContext {
   void emit(std::string_view line) override;
   void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override {
     add_snapshot(definition_, options, fields, globals, decision_.snapshots);
+    ++told_since_change_;
   }
   void allow_export() override {
     may_export_ = true;
@@ -114,7 +115,10 @@ class LoopRun final : private LoopContext {
   Bytes pending_globals_;  ///< Until they have been compared.
   bool has_turned_off_ = false;
   std::uint64_t changes_hash_ = 0;
-  std::optional<bool> goes_on_;  ///< What the body last returned.
+  std::uint64_t told_since_change_ =
+      0;  ///< A hash of the lines and snapshots since a field changed.
+  std::uint64_t told_before_step_ = 0;  ///< What that was at the last superstep.
+  std::optional<bool> goes_on_;         ///< What the body last returned.
   Output output_;
   wire::Trail::Lines closing_;        ///< This iteration's lines since its last superstep.
   std::vector<std::string> recited_;  ///< The same, if the history may have some of them.

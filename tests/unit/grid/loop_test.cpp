@@ -596,6 +596,58 @@ TEST_F(TimeLoop, AClosingReportCostsAnExtendedJobNoPartOfAnIteration) {
   }
 }
 
+TEST_F(TimeLoop, NorALineOrASnapshot) {
+  for (const bool is_snapshot : {false, true}) {
+    for (const bool comes_first : {false, true}) {
+      const auto lasting = [=, this](std::uint64_t end) {
+        return engine([=, this](Loop<Globals>& loop) {
+          const auto tell = [&] { is_snapshot ? loop.snapshot(u) : loop.emit("row"); };
+          loop.run(add);
+          if (comes_first) tell();
+          if (loop.iteration() >= end) return loop.run(measure), false;
+          if (!comes_first) tell();
+          return true;
+        });
+      };
+      Job job(lasting(2));
+      job.finish();
+      const auto extend = [&] { job.amend(lasting(4)); };
+      if (comes_first) {
+        EXPECT_NO_THROW(extend());
+      } else {
+        EXPECT_THAT(extend, throws_error("left out"));
+      }
+    }
+  }
+}
+
+TEST_F(TimeLoop, NorAChangeToANumberBesideOneThatTheReportChanged) {
+  const auto lasting = [this](std::uint64_t end) {
+    return engine([=, this](Loop<Globals>& loop) {
+      const bool is_last = loop.run(add).iteration() >= end;
+      if (is_last) loop.run(measure);
+      loop.globals().rounds +=
+          is_last ? std::int64_t{1} << 32 : 1;  // As if it were two of 32 bits.
+      return !is_last;
+    });
+  };
+  Job job(lasting(2));
+  job.finish();
+  EXPECT_THAT([&] { job.amend(lasting(4)); }, throws_error("left out"));
+}
+
+TEST_F(TimeLoop, OtherGlobalsWithTheSameEndAddNoIteration) {
+  const auto with_gain = [this](std::int64_t gain) {
+    return engine([=, this](Loop<Globals>& loop) {
+      loop.globals().gain = gain;
+      return loop.run(add).iteration() < 2;
+    });
+  };
+  Job job(with_gain(1));
+  job.finish();
+  EXPECT_THAT([&] { job.amend(with_gain(2)); }, throws_error("last iteration otherwise"));
+}
+
 TEST_F(TimeLoop, AnotherClosingReportAddsNoIteration) {
   Job job(engine([this](Loop<Globals>& loop) { return loop.run(add).run(measure), false; }));
   job.finish();
