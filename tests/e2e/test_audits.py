@@ -97,6 +97,21 @@ def suspend_unaudited(job, is_wrong, hosts):
     return ("amend", "--", *program("ballast", "--size", 128, "--steps", 4))
 
 
+@pytest.mark.parametrize("notice_s", [20, 120])
+def test_a_hosts_specimen_is_not_written_ahead_of_a_checkpoint_at_short_notice(job, notice_s):
+    job.create(
+        2, program("ballast", "--size", 128, "--steps", 10**6, "--pace", 0.1), tile="128,64"
+    )
+    job.ledger()
+    nodes = [job.node(name, scratch=job.folder, host_id="x") for name in "ab"]
+    job.events.wait("step", step=5)
+    job.attempt("release", names="a,b", within=notice_s)
+    for node in nodes:
+        node.wait()
+    owners = {file.name.split("-")[1] for file in job.path.glob("audits/*")}
+    assert ("0" in owners) == (notice_s == 120)
+
+
 @pytest.mark.parametrize("is_wrong", [False, True])
 @pytest.mark.parametrize("hosts", ["xx", "xy"])
 def test_amend_judges_what_a_suspension_has_left_unaudited(job, hosts, is_wrong):

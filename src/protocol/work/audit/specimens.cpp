@@ -239,7 +239,7 @@ void Specimens::deposit_for_host() {
   const bool is_due = is_suspending ? deposited_for_host_ != kept_.number
                                     : deposited_for_host_ == 0 && order.checkpoint_s() > 0;
   if (!context_.due(judges_wait_until_) || !stands_for_host_ || !is_due || !kept_.cargo ||
-      order.cursor().finished() || context_.record().restore().packed())
+      order.cursor().finished() || context_.record().restore().packed() || is_short_of_time())
     return;
   deposited_for_host_ = kept_.number;
   judges_wait_until_ = context_.after(tuning::kSelfCheckSlack);
@@ -250,6 +250,15 @@ void Specimens::deposit_for_host() {
       };
   tasks_.run(Pool::kCheckpoint, "deposit specimen", {}, work,
              [this](auto) { judges_wait_until_ = 0; });
+}
+
+/// A checkpoint that leavers wait for would be queued behind a specimen.
+bool Specimens::is_short_of_time() const {
+  const Seconds soon =
+      context_.job_time() + tuning::kTimeInHand * release_within(context_.settings());
+  return std::ranges::any_of(context_.record().members(), [&](const wire::Member& member) {
+    return member.working() && member.has_deadline() && member.deadline() < soon;
+  });
 }
 
 bool Specimens::is_alone() const {

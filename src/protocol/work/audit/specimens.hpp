@@ -44,6 +44,7 @@ class Specimens : public Supply {
   /// To be called until it is.
   void deposit();
   /// It owns every tile, and so has no audits.
+  bool is_short_of_time() const;
   bool is_alone() const;
   /// This node is being drained by a shortcut, in which none of its tiles may be compared.
   bool leaves_unchecked() const;
