@@ -9,6 +9,8 @@
 Later, every checkpoint of a job at rest was made to bring a save of the same superstep with it, and to be reported after that save. So one loss goes back to no earlier than the checkpoint, and is still made good from memory.
 The checkpoint waits for the second copies for a third of its interval, and 30 s at most.
 At first that made checkpoints fail on nodes with no room for another save, as a tester found. So once a save has failed, checkpoints bring none until one has succeeded.
+Another found that on links of 20 Mbit/s, with a large `--save-every`, checkpoints took 31 s and then 70 to 80 s, where each had taken 1 s: each waited for the rest of the last one's save, and then in vain for its own.
+So under `--save-every` a checkpoint brings no save if the last took over 30 s, and such a save is given up if it is still under way when the next checkpoint is wanted.
 
 **Still open.** A checkpoint that is made during a resize or a release, or while saves fail or crawl, can still be up to three minutes ahead of the save, which one loss then goes back to.
 That costs time, and nothing that was confirmed: the checkpoint stays on disk until a further one is durable, a resume or a second loss goes on from it, and the supersteps come out the same.
@@ -26,7 +28,7 @@ The last row was not kept. Those recoveries would read the whole state while lea
 
 The three minutes are also only an estimate, from the length of the last superstep. So one loss can be made good from a checkpoint that is a little less far ahead, which needs the disk but loses less (seed 40027690, in `tests/sim/known-failures.txt`).
 
-**Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne` and `OneIsNotHeldForLongByASaveThatCrawls`; `FullScratch.CheckpointsDoWithoutASaveThatDoesNotFit`.
+**Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne`, `OneIsNotHeldForLongByASaveThatCrawls` and `OnlyTheFirstWaitsForASaveThatCrawls`; `FullScratch.CheckpointsDoWithoutASaveThatDoesNotFit`.
 `OpenBugs.NoRollbackGoesBehindACheckpointThatWasMadeInADrain` is expected to fail.
 
-**Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later. The next one waits for the rest of that save, too: on links of 20 Mbit/s a tester saw checkpoints take 31 s and then 70 to 80 s, where each had taken 1 s.
+**Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later. Under `--save-every`, after one slow save, checkpoints bring none until a save has been quick or another node coordinates. Without it, a checkpoint still waits for the save under way.

@@ -547,6 +547,30 @@ TEST_P(Checkpoints, OneIsNotHeldForLongByASaveThatCrawls) {
   EXPECT_LT(cluster().now() - asked_at, 40);
 }
 
+// The first finds out that the links have grown thin.
+TEST_P(Checkpoints, OnlyTheFirstWaitsForASaveThatCrawls) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(100'000);
+    scenario.settings.set_checkpoint_every_s(0);
+  };
+  begin(3);
+  run_for(5);
+  cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale * 200);
+  const auto time_one = [&] {
+    const Seconds asked_at = cluster().now();
+    ask_for_checkpoint();
+    run_until([&] { return !client().waiting(); });
+    return cluster().now() - asked_at;
+  };
+  EXPECT_THAT(time_one(), ::testing::AllOf(::testing::Gt(30), ::testing::Lt(40)));
+  EXPECT_LT(time_one(), 10);
+  EXPECT_LT(time_one(), 10);
+  cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
+  node(GetParam() % 3).crash();
+  run_until_event("rollback");
+  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+}
+
 TEST_P(Checkpoints, APowerCutDoesNotTakeOneOutOfTheHistory) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };
   begin(3);

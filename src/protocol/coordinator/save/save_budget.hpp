@@ -20,10 +20,13 @@ class SaveBudget {
   /// A save has been ordered, after waiting so long for room; or it could be kept.
   void began(Seconds waited);
   void succeeded();
+  /// It is given up for its slowness, and would have taken at least this long.
+  void gave_up() { took_ = since_last(); }
 
   /// From the order of one save to that of the next.
   Seconds interval() const;
   Seconds since_last() const { return office_.context.now() - began_at_; }
+  Seconds last_took() const { return took_; }
   /// Resizes may put a save off until half of the ceiling is at risk.
   bool is_overdue() const {
     return office_.context.now() > at_risk_since_ + tuning::kMostAtRisk / 2;

@@ -334,6 +334,24 @@ bool Saver::is_starved() const {
           office_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
 }
 
+/// A checkpoint fails with its save, and may well succeed alone. Nor should it wait in vain for one
+/// that the user has not asked for.
+bool Saver::is_worth_one_for_checkpoint() const {
+  const bool is_too_slow = office_.context.settings().has_save_every() &&
+                           budget_.last_took() > tuning::kLongestWaitForCopies;
+  return failures_ == 0 && !is_too_slow && checkpointer_.prefers_real_save();
+}
+
+/// Its own checkpoint has stopped waiting for it, and it now holds up the next. Saves that are
+/// spaced by the budget are never given up, since each puts off the one after it.
+bool Saver::is_spare_save_in_the_way() const {
+  const auto& save = office_.order().save();
+  return office_.order().has_save() && save.id() == spare_ && !is_kept(save) &&
+         office_.context.settings().has_save_every() && !is_due() &&
+         budget_.since_last() > tuning::kLongestWaitForCopies &&
+         checkpointer_.prefers_real_save() && !checkpointer_.needs_real_save();
+}
+
 bool Saver::has_stopped() const {
   return office_.order().cursor().finished() || office_.context.record().suspending() ||
          is_packed();
@@ -418,6 +436,10 @@ bool Saver::wait_for_room() {
 void Saver::order_if_called_for(bool may_wait) {
   const auto& current = office_.order();
   if (keeping_ || office_.is_saving_first || !office_.context.due(retry_at_)) return;
+  if (is_spare_save_in_the_way()) {
+    budget_.gave_up();
+    drop();
+  }
   const auto& save = current.save();
   const auto in_force = current.cursor().layout();
 
@@ -435,14 +457,13 @@ void Saver::order_if_called_for(bool may_wait) {
       current.has_save() && save.replicate() && save.layout() != in_force &&
       save.layout() == save.source_layout() && has_leavers(save.layout()) && !is_starved();
   if (current.has_save() && !holds_up_leavers) return;
-  // A checkpoint fails with its save, and may well succeed alone.
-  const bool is_for_checkpoint =
-      checkpointer_.needs_real_save() || (failures_ == 0 && checkpointer_.prefers_real_save());
-  const bool replicate = office_.are_saves_on() &&
-                         (holds_up_leavers || is_due() || is_for_checkpoint) &&
+  const bool is_needed = holds_up_leavers || is_due() || checkpointer_.needs_real_save();
+  const bool replicate = office_.are_saves_on() && (is_needed || is_worth_one_for_checkpoint()) &&
                          !would_expose_needlessly(in_force);
   if (!replicate && !checkpointer_.is_wanted()) return;
-  if (!may_wait || !wait_for_room()) order(in_force, replicate);
+  if (may_wait && wait_for_room()) return;
+  order(in_force, replicate);
+  if (replicate && !is_needed) spare_ = current.save().id();
 }
 
 /// It displaces an ordinary save, but not twice in a row, or frequent checkpoints would stop saves.

@@ -81,6 +81,8 @@ class Saver {
   bool is_due() const;
   bool is_time_for_one() const;
   bool is_starved() const;
+  bool is_worth_one_for_checkpoint() const;
+  bool is_spare_save_in_the_way() const;
 
   bool may_save_first() const;
   bool lacks_save_where_it_stands() const;
@@ -102,6 +104,7 @@ class Saver {
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;
+  std::uint64_t spare_ = 0;  ///< The last save that had second copies only for a checkpoint's sake.
   std::uint64_t goes_first_ = 0;  ///< The last save that was put ahead of a checkpoint,
   Seconds goes_first_until_ = 0;  ///< and for how long at most.
 
