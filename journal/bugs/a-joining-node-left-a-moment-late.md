@@ -6,4 +6,4 @@
 
 **Fix.** It exits without sending what is left.
 
-**Test.** `promise_check.py --scenes firewall --seed 1300009`. None in CI, since a busy machine blurs that one second.
+**Test.** `test_a_joining_node_that_is_cut_off_goes_on_time`. It is in `tests/known`, and not in CI, since a busy machine blurs that one second.

@@ -79,3 +79,12 @@ def test_leavers_that_are_cut_off_with_both_copies_go_on_time(job):
     for name in names:
         job.sigterm(name)
     expect_exits(job, names, 25)
+
+
+def test_a_joining_node_that_is_cut_off_goes_on_time(job):
+    """Mended. It has a second to spare, which a busy machine could take."""
+    job.start(2, *OFTEN, "--release-within", 10)
+    (name,) = job.grant(1, prepare=lambda name: job.faults.partition([name]))
+    time.sleep(3)  # It cannot tell anybody that it has asked to join.
+    job.sigterm(name)
+    expect_exits(job, [name], 9.7)
