@@ -10,6 +10,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
 - [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
 - [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
+- [A node that had been fenced off left with the last copy when it was asked for](a-fenced-node-left-with-the-last-copy.md)
 - [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
 - [A core of one node hung, and the job was suspended for good](a-hung-core-of-one-suspended-the-job.md)
 - [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
@@ -86,7 +87,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [One failed write locked a restored job for good](a-failed-first-start-took-the-credentials.md)
 - [`layout` showed a save with no holders once a job had failed](a-failed-job-showed-a-save-with-no-holders.md)
 - [A warning said that the history lacked supersteps which it had](a-false-gap-in-the-history.md)
-- [A node that had been fenced off left with the last copy when it was asked for](a-fenced-node-left-with-the-last-copy.md)
 - [A file that was being replaced could be read cut short](a-file-was-read-cut-short-as-it-was-replaced.md)
 - [The globals in a snapshot or an export were a step ahead of its cells](a-files-globals-were-a-step-ahead.md)
 - [A Fortran loop's log was taken for an input, and stopped the job](a-fortran-log-stopped-the-job.md)

@@ -11,4 +11,4 @@ when the network was mended. Each logged that it stayed because the node with th
 So either it is late or saved work can be lost, and the work comes first. If the scheduler kills it, the job at worst goes back to its last checkpoint.
 And if its coordinator falls silent in the moment of releasing it, it learns so only from the ledger, a few seconds late.
 
-**Test.** `Exits.LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem`, `test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history` and `..._go_on_time`. `OpenBugs.ALeaverThatCanLearnNothingGoesOnTime` is expected to fail.
+**Test.** `Exits.LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem`, `test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history` and `..._go_on_time`. `OpenBugs.ALeaverThatCanLearnNothingGoesOnTime` and `ExitsExpectedToFail.ALeaverGoesOnTimeThoughItsCoordinatorFallsSilentAsItIsReleased` are expected to fail.

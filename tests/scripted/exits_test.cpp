@@ -450,5 +450,51 @@ TEST_P(Exits, LeaversThatNeverHeardThatTheyWereAskedForBringTheirCopiesBack) {
   run_until([&, both = pair] { return is_gone(both[0]) && is_gone(both[1]); });
 }
 
+using ExitsExpectedToFail = Exits;
+INSTANTIATE_TEST_SUITE_P(Seeds, ExitsExpectedToFail, ::testing::Values(1));
+
+// The other holder dies, so the leaver is taken back, and the repair needs half a minute.
+TEST_P(ExitsExpectedToFail, ALeaverThatNeverHeardItsRequestKeepsItsDeadline) {
+  expect_to_fail("a-fenced-node-left-with-the-last-copy.md", "long before its deadline");
+  begin(5);
+  run_for(20);
+  const auto [pair, others] = holders_and_others(5);
+  const Seconds asked_at = cluster().now();
+  wire::Request request;
+  request.mutable_release()->set_within_s(120);
+  request.mutable_release()->add_names(machine(pair[0]).name);
+  node(pair[0]).pause(3 * kTimeout);
+  cut({pair[0]}, others, 3 * kTimeout);
+  cut({pair[0]}, {pair[1]}, 3 * kTimeout);
+  client().ask(request);
+  run_until_event("lost");
+  node(pair[1]).crash();
+  cluster().network().set_chunk_scale(30 * cluster().scenario().fabric.chunk_scale);
+  run_until([&, leaver = pair[0]] { return is_gone(leaver); });
+  require(events("exposed").empty() || cluster().now() > asked_at + 90,
+          "the leaver took a second copy with it long before its deadline");
+}
+
+// The links and the disk are too slow, so it is released in its last seconds.
+TEST_P(ExitsExpectedToFail, ALeaverGoesOnTimeThoughItsCoordinatorFallsSilentAsItIsReleased) {
+  expect_to_fail("a-leaver-that-is-cut-off-stays.md", "a leaver was late");
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_release_within_s(kWithin);
+    scenario.settings.set_failure_timeout_s(scenario.fabric.timeout = 10);
+    scenario.part_s = 50;
+  };
+  begin(4);
+  cluster().network().set_chunk_scale(100 * cluster().scenario().fabric.chunk_scale);
+  const NodeId leaver = node(3).id();
+  const Seconds deadline = cluster().now() + kWithin;
+  node(3).demand_release(kWithin);
+  run_until([&] { return protocol::find_member(cluster().record(), leaver) == nullptr; });
+  node(0).pause(kWithin);
+  cut({3}, {0, 1, 2}, kWithin);
+  run_until([&] { return is_gone(3); });
+  cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
+  require(cluster().now() <= deadline, "a leaver was late");
+}
+
 }  // namespace
 }  // namespace bellows::sim
