@@ -432,6 +432,14 @@ TEST_P(Trial, NobodyWaitsForACoordinatorThatHasSetItselfAside) {
     if (GetParam() % 2 == 0) {  // The kernel is just as long on the other node.
       cluster().timeline().after(6, [this] { machine(1).next_kernel_delay = 12; });
     } else {  // The first is found sick and stays out, so it takes a third to make a save.
+      // But the job must get on without that one, both before and after the first asks to return.
+      const auto step = std::make_shared<Step>(0);
+      for (const Seconds at : {12, 20, 30}) {
+        cluster().timeline().after(at, [this, step] {
+          const Step before = std::exchange(*step, works(1) ? node(1).gauges().step : 0);
+          require(*step > before, "the job stood still: " + ::testing::PrintToString(warnings()));
+        });
+      }
       cluster().timeline().after(30, [this] { start(3); });
     }
     // A real node joins again once its kernel has returned, from the same process, so it does not
