@@ -29,6 +29,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A shell that waits, and then becomes a node, does not resume the job](a-waiting-shell-counts-as-an-old-node.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [A wrong node's lines of output outlived their replay](a-wrong-line-outlived-its-replay.md)
+- [`amend` on a machine that computed wrongly cast doubt on sound nodes](amend-cast-doubt-on-sound-nodes.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)

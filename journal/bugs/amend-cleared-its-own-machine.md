@@ -11,3 +11,4 @@ That is the old one if the new program gets the same result from it. Otherwise `
 **Test.** `test_amend_on_a_wrong_machine_does_not_clear_its_own_specimen` and `test_nor_if_it_changes_the_kernel`.
 
 **Cost.** Such an `amend` runs the new program's `main()` once more, and one or two of its kernels, for five minutes at most. If that fails, it warns and goes on. The job computes one more kernel at its end.
+With kernels of 6 s, an `amend` that changed the kernel took 25 s, against 7 s before for one that did not. A wrong machine that only runs `amend` can [cast doubt on sound nodes](amend-cast-doubt-on-sound-nodes.md).

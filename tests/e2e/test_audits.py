@@ -17,6 +17,10 @@ class WrongAnswer(AssertionError):
     pass
 
 
+class NeedlessDoubt(AssertionError):
+    pass
+
+
 def peak_mib_until_exit(nodes):
     peaks = [0]
 
@@ -176,6 +180,24 @@ def test_nor_if_it_changes_the_kernel(job, is_wrong):
     job.node("b").wait()
     assert job.status()["state"] == ("failed" if is_wrong else "finished")
     assert ("computed different results" in job.status()["outcome"]) == is_wrong
+
+
+@pytest.mark.xfail(strict=True, raises=NeedlessDoubt, reason="amend's sample bears a node's name")
+def test_amend_on_a_wrong_machine_casts_no_doubt_on_sound_nodes(job):
+    """FICKLE=odd changes nothing in the first kernel, whose weight is the wrong one already."""
+    command = program("fickle", "--steps", 200, "--pace", 0.02, "--weight")
+    job.create(1, (*command, "0.1999"), tile="16,16")
+    job.ledger()
+    node = job.node("a", host_id="x")
+    job.events.wait("step")
+    job.command("suspend")
+    node.wait()
+    assert job.spawn("amend", "--", *command, "0.2", env={"FICKLE": "odd"}).wait() == 0
+    job.node("b", host_id="y").wait()
+    status = job.status()
+    if "nodes a and b computed different results" in status["outcome"]:
+        raise NeedlessDoubt(status["outcome"])
+    assert status["state"] == "finished"
 
 
 @pytest.mark.parametrize("options", [("--kernel-ms", 50), (), ("--reduces",)], ids=str)
