@@ -21,6 +21,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
 - [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
 - [A node that is signalled before it has begun dies, or woke in the wrong place](a-signal-before-a-node-has-begun.md)
+- [On a very busy machine, a crash of the program costs more nodes than it should](a-slow-backtrace-costs-nodes.md)
 - [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
 - [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
 - [If the loop's body works for long in one iteration, releasing the coordinator stalls the job](a-successor-replays-the-loop-in-one-stall.md)

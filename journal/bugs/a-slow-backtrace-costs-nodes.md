@@ -1,0 +1,14 @@
+# On a very busy machine, a crash of the program costs more nodes than it should
+
+**How it showed.** A kernel called `exit()` on all four nodes. The job should stop with its work kept, and lose one node at most. Once, on an overloaded machine, it lost two. Found by a test.
+
+**Cause.** A node reports a crash only when it has put names and line numbers to its backtrace. That takes 0.3 s of a core for a program of 43 MB, and much longer on a crowded machine. Two limits can then be passed:
+
+- After 8 s, the alarm that is meant for a damaged heap ends the process. With four nodes and 16 busy loops on one core, it ended all four. Such a job can go on only from its last checkpoint.
+- Once a second node has reported, the job waits 2 s for a third, and then puts the second out too.
+
+It is not known which of them that test met. In 120 more runs, with 80 to 170 threads waiting for 32 cores, none lost just two nodes, but in one all four exited and the job never reported its failure.
+
+**Still open.** It was found late, and no fix was tried. A node should report the crash first, and its backtrace later, which needs a change of the protocol. Until then, keep checkpoints on.
+
+**Test.** None is marked as expected to fail, since it would have to starve the machine. `test_a_fault_of_the_program_stops_the_job_and_keeps_its_work` is the one that failed.
