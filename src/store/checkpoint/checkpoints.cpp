@@ -200,9 +200,10 @@ std::vector<std::string> Checkpoints::make_room(const std::string& next) const {
       troubles.emplace_back(error.what());
     }
   }
-  const std::size_t usable = published.size();
+  // One that is disowned is the one to stay only if there is no other.
+  const std::size_t may_stay = published.empty() ? disowned.size() : published.size();
   published.insert(published.end(), disowned.begin(), disowned.end());
-  for (std::size_t kept = 0; kept < usable && kept + 1 < published.size(); ++kept) {
+  for (std::size_t kept = 0; kept < may_stay && kept + 1 < published.size(); ++kept) {
     try {
       sync_path(*job_, file_of(published[kept], kManifest));
       read_all(published[kept]);

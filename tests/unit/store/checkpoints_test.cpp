@@ -304,6 +304,14 @@ TEST(Checkpoints, RoomIsNotMadeByKeepingOneThatIsDisowned) {
   EXPECT_THAT(listed(disk), ElementsAre(10));
 }
 
+TEST(Checkpoints, RoomIsMadeThoughAllAreDisowned) {
+  const auto disk = std::make_shared<FakeDisk>();
+  make(disk, 10);
+  make(disk, 50);
+  Checkpoints(disk, amended_at(0)).make_room(checkpoint_name(5, 2, 1));
+  EXPECT_THAT(listed(disk), ElementsAre(50));
+}
+
 TEST(Checkpoints, NorDoesThatCountAsOneOfTheTwo) {
   const auto disk = std::make_shared<FakeDisk>();
   make(disk, 10);
