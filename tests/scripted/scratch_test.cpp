@@ -180,5 +180,46 @@ TEST_P(NoRoom, AFullDiskIsWaitedFor) {
   EXPECT_THAT(events("suspended"), IsEmpty());
 }
 
+class ScratchThatMends : public Script {
+ protected:
+  void take_checkpoint() {
+    run_for(2);
+    wire::Request request;
+    request.mutable_checkpoint();
+    client().ask(request);
+    run_until([&] { return !client().waiting(); });
+  }
+
+  /// The disks are full for so many checkpoints, and have room for the next.
+  bool saves_again_after(int checkpoints) {
+    adjust_ = [](Scenario& scenario) {
+      scenario.settings.set_save_every(100'000);
+      scenario.shelf_bytes = 430 * scenario.workload.engine().packed_bytes(0);
+    };
+    begin(2);
+    for (const int number : {0, 1}) node(number).scratch().set_full(true);
+    for (int turn = 0; turn < checkpoints; ++turn) take_checkpoint();
+    run_for(1);
+    EXPECT_THAT(warnings(), Contains(HasSubstr("a save failed")));
+    for (const int number : {0, 1}) node(number).scratch().set_full(false);
+    const auto saves = events("saved").size();
+    take_checkpoint();
+    return events("saved").size() > saves;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ScratchThatMends, ::testing::Range(1, 7));
+
+TEST_P(ScratchThatMends, TheNextCheckpointBringsASaveAgain) {
+  EXPECT_TRUE(saves_again_after(1));
+}
+
+using ScratchThatMendsExpectedToFail = ScratchThatMends;
+INSTANTIATE_TEST_SUITE_P(Seeds, ScratchThatMendsExpectedToFail, ::testing::Values(1));
+
+TEST_P(ScratchThatMendsExpectedToFail, ItDoesSoAfterTwoFailuresToo) {
+  expect_to_fail("an-old-save-beat-a-newer-checkpoint.md", "brought no save");
+  require(saves_again_after(2), "the checkpoint brought no save");
+}
+
 }  // namespace
 }  // namespace bellows::sim

@@ -99,6 +99,7 @@ void Saver::failed(const std::string& error) {
   if (is_hopeless && !office_.order().save().checkpoint().empty()) checkpointer_.fail(error);
   retry_at_ = office_.context.after(tuning::kRetry);
   failed_ = office_.order().save().id();
+  failed_step_ = office_.order().save().step();
 }
 
 bool Saver::is_for_aborted_plan(const wire::SaveOrder& save) const {
@@ -334,12 +335,18 @@ bool Saver::is_starved() const {
           office_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
 }
 
-/// A checkpoint fails with its save, and may well succeed alone. Nor should it wait in vain for one
-/// that the user has not asked for.
+/// A checkpoint fails with its save, and may well succeed alone. A later one tries again, since no
+/// save may be due for long, but not so often that a node would be retired for it.
+bool Saver::may_risk_checkpoint() const {
+  return failures_ == 0 ||
+         (failures_ + 1 < tuning::kTrials && office_.order().checkpoint_step() >= failed_step_);
+}
+
+/// It should not wait in vain for one that the user has not asked for.
 bool Saver::is_worth_one_for_checkpoint() const {
   const bool is_too_slow = office_.context.settings().has_save_every() &&
                            budget_.last_took() > tuning::kLongestWaitForCopies;
-  return failures_ == 0 && !is_too_slow && checkpointer_.prefers_real_save();
+  return may_risk_checkpoint() && !is_too_slow && checkpointer_.prefers_real_save();
 }
 
 /// Its own checkpoint has stopped waiting for it, and it now holds up the next. Saves that are

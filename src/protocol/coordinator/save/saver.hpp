@@ -81,6 +81,7 @@ class Saver {
   bool is_due() const;
   bool is_time_for_one() const;
   bool is_starved() const;
+  bool may_risk_checkpoint() const;
   bool is_worth_one_for_checkpoint() const;
   bool is_spare_save_in_the_way() const;
 
@@ -113,7 +114,8 @@ class Saver {
   bool is_near_ = false;
   Seconds near_since_ = 0;
   Seconds retry_at_ = 0;
-  std::uint64_t failed_ = 0;          ///< The last save that did.
+  std::uint64_t failed_ = 0;          ///< The last save that did,
+  Step failed_step_ = 0;              ///< and its step.
   int failures_ = 0;                  ///< Since a save last succeeded.
   Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
   int given_up_for_drains_ = 0;
