@@ -104,6 +104,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A joining node that was cut off left a moment after its deadline](a-joining-node-left-a-moment-late.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
 - [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
+- [A commit that was a little late missed its boundary, and cost a release a whole superstep](a-late-commit-missed-its-boundary.md)
 - [A late coordinator left before it had logged its checkpoint](a-late-coordinator-left-before-it-had-logged-its-checkpoint.md)
 - [A leaver was late with no warning, if the ledger went after its drain](a-late-release-had-no-warning.md)
 - [A leaver that was cut off left while the job was waiting for its copies](a-leaver-believed-an-earlier-recovery.md)

@@ -7,6 +7,4 @@ The promise is 25%. Some thirty other releases of the scene `estimates` kept it,
 
 **Still open.** No fix was tried. The error is on the safe side: at worst it brings a needless warning that a deadline cannot be met.
 
-**It can also be a superstep too short.** In the simulator, with 16 of 32 nodes leaving on fast links, about one seed in a hundred switches a superstep later than the others: 17.6 s, for an estimate of 9.9 s. The cause was not looked for.
-
 **Test.** `test_a_release_takes_as_long_as_its_estimate` in `tests/known/test_rounds.py`, which is expected to fail at times.

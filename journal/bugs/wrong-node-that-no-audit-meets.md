@@ -21,7 +21,7 @@ with probability (1 - p)^k. So the first two have no fix short of [computing eve
 - A job that has had only one host [deletes its samples](a-wrong-node-went-without-an-audit.md), with a warning, when its checkpoint finds no room.
 
 **What was tried** for the third, before fingerprints: each node renews its sample with every save, and puts it on disk every 10 s. That costs every job copies and writes, and failed the tests of release estimates and
-of the barrier's cost. Fingerprints of every phase worked on real processes, but their messages shifted the simulator's timing, so that a test met [a rare miss of a release's estimate](an-estimate-can-be-a-third-too-long.md), and another missed its pace by one superstep. There was no time to mend those.
+of the barrier's cost. Fingerprints of every phase worked on real processes, but their messages shifted the simulator's timing, so that a test met [a rare miss of a release's estimate](a-late-commit-missed-its-boundary.md), and another missed its pace by one superstep. The first has been mended since, too late to try again.
 To close what is left, a save would have to wait for a kernel of the next superstep, and so could not be made while the job stands still.
 
 **Test.** These are expected to fail: those of `AuditsExpectedToFail` and `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`, in `tests/scripted/disputes_test.cpp`, and

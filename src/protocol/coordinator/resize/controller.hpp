@@ -91,6 +91,8 @@ struct Ruling {
   bool waits = false;
   /// How much of that a working node may take over its own tiles, for the sake of its shadows.
   Seconds longest_work_s = 0;
+  /// How long it may take if the commit is made now, which may be later than was foreseen.
+  Seconds to_commit_s = 0;
   /// If so, owners compute a tile before they seed it, and its shadow need not replay that.
   bool seeding_outlasts_step = false;
   /// If not, they seed it first, as far as a superstep this long allows.

@@ -276,7 +276,9 @@ bool Pace::do_tiles_fit_on(const std::set<NodeId>& nodes) const {
 
 void Pace::committed(const wire::Resize& resize) {
   const Ruling& ruling = ruling_on(resize);
-  promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
+  promise_.longest_step_s =
+      std::max({promise_.longest_step_s, ruling.longest_step_s, ruling.to_commit_s});
+  not_before_ = std::max(not_before_, office_.order().cursor().issued_at() + ruling.to_commit_s);
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
   promise_.step = office_.order().cursor().step();
   promise_.resizes.push_back(resize);
