@@ -139,6 +139,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A node was called sick and lost, and worked on](a-node-was-called-sick-and-worked-on.md)
 - [A passing error of the disk loaded a tile of zeros](a-passing-error-of-the-disk-gave-zeros.md)
 - [A pause of the whole job disarmed the kernel timeout](a-pause-disarmed-the-kernel-timeout.md)
+- [The estimate of a queued release left out its wait](a-queued-release-counted-no-wait.md)
 - [A mount that could only be read was taken for a copy](a-read-only-mount-was-taken-for-a-copy.md)
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A copy that had been refused could not be mended as the message advised](a-refused-copy-could-not-be-mended.md)

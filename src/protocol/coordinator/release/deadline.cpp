@@ -48,7 +48,10 @@ Seconds Deadline::time_in_its_turn() const {
   pulse.step_left_s = pulse.step_s / 2;
   const Seconds wait =
       expected_at_ ? *expected_at_ - office_.context.job_time() : time_to_drain().value_or(0);
-  return std::max(0.0, wait) + plan::estimate_release(situation.problem, pulse).released;
+  const auto [switched, released] = plan::estimate_release(situation.problem, pulse);
+  if (wait >= 0) return wait + released;
+  // Those ahead have outlasted their estimate. They still need a boundary, and a save like ours.
+  return pulse.step_left_s + (released - switched) + released;
 }
 
 void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new, bool is_queued) {
