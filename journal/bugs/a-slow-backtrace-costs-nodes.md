@@ -7,7 +7,7 @@
 - After 8 s, the alarm that is meant for a damaged heap ends the process. With four nodes and 16 busy loops on one core, it ended all four. Such a job can go on only from its last checkpoint.
 - Once a second node has reported, the job waits 2 s for a third, and then puts the second out too.
 
-It is not known which of them that test met. In 120 more runs, with 80 to 170 threads waiting for 32 cores, none lost just two nodes, but in one all four exited and the job never reported its failure.
+It is not known which of them that test met. With about 50 threads waiting for 32 cores, 193 of 193 runs went well. With 80 to 170, 118 of 120 did. In the other two, all four nodes exited and the job never reported its failure. That looks like the alarm, but their exit codes were not kept.
 
 **Still open.** It was found late, and no fix was tried. A node should report the crash first, and its backtrace later, which needs a change of the protocol. Until then, keep checkpoints on.
 
