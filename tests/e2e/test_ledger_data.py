@@ -225,21 +225,45 @@ def test_a_backup_that_is_restored_in_place_ignores_the_later_record(
     assert process.running, process.stderr
 
 
-def test_so_does_one_that_met_its_private_ledger_last(running, tmp_path):
+def restore_beside_later_ledger(job, backup, keep=()):
+    """Stops the job, and puts back all of the backup but its ledger and the parts to `keep`."""
+    job.command("suspend")
+    job.runner.wait()
+    job.events.close()
+    kept = {"ledger", *keep}
+    gone = [part for part in job.path.iterdir() if part.name not in kept]
+    subprocess.run(["rm", "-rf", *gone, *(backup / name for name in kept)], check=True)
+    wait_until(lambda: time.time() > (backup / "events").stat().st_mtime + 3, "the backup to age")
+    shutil.copytree(backup, job.path, symlinks=True, dirs_exist_ok=True)
+
+
+def told_after_a_resume(job):
+    job.run(1)
+    wait_until(lambda: '"rollback"' in job.command("events"), "the resume")
+    return job.command("events")
+
+
+@pytest.mark.parametrize("first", ["run", "amend"])
+def test_so_does_one_that_met_its_private_ledger_last(running, tmp_path, first):
     job = running(1)
     job.command("checkpoint")
     backup = tmp_path / "backup"
     subprocess.run(["cp", "-a", job.path, backup])  # Files come and go while the job runs.
+    restore_beside_later_ledger(job, backup)
+    if first == "amend":
+        job.command("amend", "--", *GAUNTLET.command(pace=0.05))
+    assert '"suspended"' not in told_after_a_resume(job)
+
+
+def test_also_if_it_had_just_been_amended_and_keeps_its_key(running, tmp_path):
+    job = running(1)
     job.command("suspend")
     job.runner.wait()
-    job.events.close()
-    shutil.rmtree(backup / "ledger", ignore_errors=True)
-    subprocess.run(["rm", "-rf", *set(job.path.iterdir()) - {job.path / "ledger"}], check=True)
-    wait_until(lambda: time.time() > (backup / "events").stat().st_mtime + 3, "the backup to age")
-    shutil.copytree(backup, job.path, symlinks=True, dirs_exist_ok=True)
-    job.run(1)
-    wait_until(lambda: '"rollback"' in job.command("events"), "the resume")
-    assert '"suspended"' not in job.command("events")
+    job.command("amend", "--", *GAUNTLET.command(pace=0.05))
+    backup = shutil.copytree(job.path, tmp_path / "backup", symlinks=True)
+    told_after_a_resume(job)
+    restore_beside_later_ledger(job, backup, keep=["credentials"])
+    assert told_after_a_resume(job).count('"suspended"') == 1
 
 
 @still_open("what-other-users-can-still-do.md")

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <random>
 #include <vector>
@@ -35,6 +36,10 @@ struct stat status_of(const fs::path& path) {
   return status;
 }
 
+std::int64_t nanoseconds_of(const timespec& time) {
+  return time.tv_sec * kNanoseconds + time.tv_nsec;
+}
+
 /// Some mounts give only whole seconds.
 bool has_same_key(const wire::Home& now, const wire::Home& then) {
   const std::int64_t a = now.key_changed_ns();
@@ -49,14 +54,15 @@ bool has_lost_its_key(const fs::path& folder) {
 }
 
 /// Whatever restores a file gives it its old time of change, and cannot give it its old ctime.
-bool has_history_been_put_back(const Job& job) {
+std::vector<struct stat> history_put_back(const Job& job) {
   constexpr time_t kSlackSeconds = 1;
-  const auto is_put_back = [&](const std::string& name) {
-    const struct stat status = status_of(job.folder.way() / name);
-    return status.st_ctime > status.st_mtime + kSlackSeconds;
-  };
-  const auto segments = store::list_segments(*job.disk);
-  return is_put_back("events") || (!segments.empty() && is_put_back(segments.back().path()));
+  std::vector<struct stat> parts{status_of(job.folder.way() / "events")};
+  if (const auto segments = store::list_segments(*job.disk); !segments.empty())
+    parts.push_back(status_of(job.folder.way() / segments.back().path()));
+  std::erase_if(parts, [](const struct stat& part) {
+    return part.st_ctime <= part.st_mtime + kSlackSeconds;
+  });
+  return parts;
 }
 
 /// A site's etcd that does not answer now may do so later.
@@ -69,19 +75,15 @@ bool may_ledger_know_more(const Job& job) {
               .empty();
 }
 
-/// A private ledger cannot be asked before it is started, and a backup may have met its data last.
-/// It is left behind only once, since a node or a batch script may have the id that was drawn then.
-bool may_have_later_private_ledger(const Job& job) {
-  if (!job.settings.etcd().empty()) return false;
-  const bool has_parted = job.settings.bygone_term() == job.last_term();
-  const bool is_restored = !has_same_key(home_of(job.path), job.settings.home()) ||
-                           (!has_parted && has_history_been_put_back(job));
-  return is_restored && !CoordinatorClient(job).read_record();
-}
-
-void leave_ledger_behind(const Job& job, wire::Settings& next) {
-  next.set_job_id(unique_name());
-  next.set_bygone_term(job.last_term());
+/// A restore gives the settings their old time, and the history a new ctime. So if the settings are
+/// the younger, a command has dealt with that restore.
+bool has_parted_since_restore(const Job& job) {
+  const timespec written = status_of(job.folder.way() / store::kSettingsFile).st_mtim;
+  const auto is_no_later = [&](const struct stat& part) {
+    return nanoseconds_of(part.st_ctim) <= nanoseconds_of(written);
+  };
+  return job.settings.bygone_term() == job.last_term() &&
+         std::ranges::all_of(history_put_back(job), is_no_later);
 }
 
 /// Within JOB: those at its top, and those that stand for a checkpoint or a series of snapshots.
@@ -177,11 +179,10 @@ void make_own(Job& copy, const JobLock& lock) {
 }
 
 wire::Home home_of(const fs::path& folder) {
-  const timespec changed = status_of(folder / kKey).st_ctim;
   wire::Home home;
   home.set_path(folder);
   home.set_inode(status_of(folder).st_ino);
-  home.set_key_changed_ns(changed.tv_sec * kNanoseconds + changed.tv_nsec);
+  home.set_key_changed_ns(nanoseconds_of(status_of(folder / kKey).st_ctim));
   return home;
 }
 
@@ -205,9 +206,21 @@ bool may_be_restored(const Job& job) {
          job.disk->size(kRestoredMark);
 }
 
+bool may_have_later_private_ledger(const Job& job) {
+  if (!job.settings.etcd().empty()) return false;
+  const bool is_restored = !has_same_key(home_of(job.path), job.settings.home()) ||
+                           (!history_put_back(job).empty() && !has_parted_since_restore(job));
+  return is_restored && !CoordinatorClient(job).read_record();
+}
+
+void leave_ledger_behind(const Job& job, wire::Settings& next) {
+  next.set_job_id(unique_name());
+  next.set_bygone_term(job.last_term());
+}
+
 void part_from_later_ledger(const Job& job, wire::Settings& next) {
   const bool is_restored =
-      !has_same_key(home_of(job.path), job.settings.home()) || has_history_been_put_back(job);
+      !has_same_key(home_of(job.path), job.settings.home()) || !history_put_back(job).empty();
   if (is_restored && may_ledger_know_more(job)) leave_ledger_behind(job, next);
 }
 

@@ -20,6 +20,12 @@ bool may_be_restored(const Job& job);
 /// For a command that gives the job a new home, and does not look at its results.
 void remember_restore(const Job& job);
 
+/// A private ledger cannot be asked before it is started, and a backup may have met its data last.
+/// True only once for each restore, since a node may have the id that was drawn then.
+bool may_have_later_private_ledger(const Job& job);
+/// Gives `next` another id, and with that an empty ledger.
+void leave_ledger_behind(const Job& job, wire::Settings& next);
+
 /// The ledger of a job that was restored in its own folder may tell of what came after the backup.
 /// Then `next` gets another id, and with that an empty ledger. Only for a job that is not running.
 void part_from_later_ledger(const Job& job, wire::Settings& next);
