@@ -5,6 +5,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
+- [A checkpoint notes the sizes that its lists had a moment earlier](a-checkpoint-notes-old-sizes-of-lists.md)
 - [A checkpoint that had been reported went missing from the history](a-checkpoint-went-missing-from-the-history.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)

@@ -4,6 +4,7 @@ import re
 
 import pytest
 from harness import Workload, bring_to_an_end, program, put_end_near, wait_until
+from harness.known import still_open
 
 FRAIL = Workload("frail --size 384 --steps {steps}")
 TILE = "64,64"
@@ -151,6 +152,20 @@ def test_lists_that_have_been_emptied_since_the_last_resize_count_no_more(job, t
             "an outcome",
         )
         assert not job.events.all("suspended")
+
+
+@still_open("a-checkpoint-notes-old-sizes-of-lists.md")
+def test_nor_do_those_that_were_emptied_just_before_the_checkpoint(new_job, tmp_path):
+    for _ in range(10):  # The lists may happen to be measured in that instant.
+        job = new_job()
+        assert job.run(1, program("hoarder", "--brief", 32, 4096, 1)).wait() == 0
+        job.command("amend", "--unchecked", "checkpoint", "--", *program("hoarder", 32, 4096, 1))
+        runner = job.run(1, memory="150M", scratch=tmp_path)
+        wait_until(lambda: not runner.running or job.events.all("rollback"), "an outcome")
+        if not runner.running:
+            assert "does not fit" in runner.stderr
+            pytest.fail("a checkpoint with next to nothing in its lists does not fit")
+        job.command("cancel")
 
 
 def test_a_drain_counts_what_is_in_lists(job, tmp_path):

@@ -1,6 +1,7 @@
-// hoarder [--snapshots] TILES KIB [LATER_KIB]: nearly all of its state is in lists, with so many
-// KiB on each tile. From superstep 500 on they have the later size. It never ends. The snapshots
-// are of the lists, after supersteps 50 to 55.
+// hoarder [--snapshots | --brief] TILES KIB [LATER_KIB]: nearly all of its state is in lists, with
+// so many KiB on each tile. From superstep 500 on they have the later size. It never ends, unless
+// it is brief: then that change comes in superstep 10, which is the last. The snapshots are of the
+// lists, after supersteps 50 to 55.
 
 #include <bellows/bellows.hpp>
 #include <chrono>
@@ -8,9 +9,12 @@
 #include <thread>
 
 int main(int argc, char** argv) {
-  const int films = std::string(argv[1]) == "--snapshots" ? 1 : 0;
-  const bellows::Index tiles = std::stol(argv[1 + films]);
-  const std::size_t first = std::stoul(argv[2 + films]) << 10;
+  const bool films = std::string(argv[1]) == "--snapshots";
+  const bool is_brief = std::string(argv[1]) == "--brief";
+  const int options = films || is_brief ? 1 : 0;
+  const unsigned change = is_brief ? 10 : 500;
+  const bellows::Index tiles = std::stol(argv[1 + options]);
+  const std::size_t first = std::stoul(argv[2 + options]) << 10;
   const std::size_t later = std::stoul(argv[argc - 1]) << 10;
   bellows::Program program({.extent = {8, tiles}});
   program.tiles({.least = {8, 1, 0}, .most = {0, 1, 0}});
@@ -18,14 +22,14 @@ int main(int argc, char** argv) {
   const auto particles = program.tile_list<char>("particles");
   program.start([=](auto& tile) { tile.write(particles).resize(first); });
   const auto push = program.phase("push").updates(u, particles).kernel([=](auto& tile) {
-    if (tile.step() == 500) tile.write(particles).resize(later);
+    if (tile.step() == change) tile.write(particles).resize(later);
     // Even supersteps, since uneven ones would have the job look at its tiles anyway.
-    std::this_thread::sleep_for(std::chrono::microseconds(40'000 / tiles));
+    if (!is_brief) std::this_thread::sleep_for(std::chrono::microseconds(40'000 / tiles));
   });
   program.loop([=](auto& loop) {
     const auto step = loop.run(push).step();
-    if (films != 0 && step >= 50 && step <= 55) loop.snapshot(particles);
-    return true;
+    if (films && step >= 50 && step <= 55) loop.snapshot(particles);
+    return !is_brief || step < change;
   });
   return program.run();
 }
