@@ -9,6 +9,10 @@
 
 It is not known which of them that test met. With about 50 threads waiting for 32 cores, 193 of 193 runs went well. With 80 to 170, 118 of 120 did. In the other two, all four nodes exited and the job never reported its failure. That looks like the alarm, but their exit codes were not kept.
 
-**Still open.** It was found late, and no fix was tried. A node should report the crash first, and its backtrace later, which needs a change of the protocol. Until then, keep checkpoints on.
+**Fix.** If the backtrace is not ready after 5 s, the crash is reported without it. The node's log still has the raw one.
 
-**Test.** None is marked as expected to fail, since it would have to starve the machine. `test_a_fault_of_the_program_stops_the_job_and_keeps_its_work` is the one that failed.
+**Still open.** The second limit. If reports come over 2 s apart, a second node is put out, and the job may have to go on from its last checkpoint. It has not been staged, so it has no test.
+
+**Test.** `test_a_slow_backtrace_costs_no_work`, in `tests/known`, since it starves a core.
+
+**Cost.** None.

@@ -18,6 +18,7 @@
 #include <new>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "grid/call.hpp"
 #include "grid/user_code.hpp"
 #include "node/backtrace.hpp"
@@ -30,6 +31,8 @@ namespace {
 /// A crashed thread may hold a lock, of the heap say, that the others will come to wait for. A
 /// process whose protocol has stood still for this long after a crash is ended by an alarm.
 constexpr unsigned kWedgedAfterS = 8;
+/// On a crowded machine a backtrace can take longer than that, so the report then does without it.
+constexpr Seconds kWaitForBacktrace = 5;
 
 constexpr std::size_t kSignalStackBytes = 1 << 20;
 
@@ -60,6 +63,7 @@ std::atomic<pid_t> watched_process{0};
 std::atomic<pid_t> protocol_thread{0};
 std::atomic<bool> has_crashed{false};
 std::atomic<const wire::Fault*> first_crash{nullptr};
+std::atomic<Seconds> report_from{0};
 
 [[noreturn]] void stay_for_good() {
   for (;;) pause();
@@ -98,6 +102,7 @@ void crash(const Line& cause) {
     return;
   }
   alarm(kWedgedAfterS);
+  report_from = steady_seconds() + kWaitForBacktrace;
   const Step step = call ? call->step : grid::present_step();
   Line what;
   tell_place(what, call, step);
@@ -109,9 +114,12 @@ void crash(const Line& cause) {
   fault->set_what(grid::one_line(what.c_str()));
   fault->set_step(step);
   if (call->tile) fault->set_tile(*call->tile);
+  static const wire::Fault* const bare = new wire::Fault(*fault);  // Never freed: it may be read.
+  first_crash = bare;
   const Inside inside;  // The files that a backtrace reads are not the kernel's.
   fault->set_backtrace(readable_backtrace());
   first_crash = fault;
+  report_from = 0;
   stay_for_good();
 }
 
@@ -210,10 +218,9 @@ void watch_tls_allocations() {
 }
 
 std::optional<wire::Fault> caught_crash() {
-  const wire::Fault* fault = first_crash;
-  if (fault == nullptr) return std::nullopt;
+  if (first_crash == nullptr || steady_seconds() < report_from) return std::nullopt;
   alarm(kWedgedAfterS);
-  return *fault;
+  return *first_crash;
 }
 
 }  // namespace bellows::node
