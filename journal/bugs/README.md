@@ -33,6 +33,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A wrong node's lines of output outlived their replay](a-wrong-line-outlived-its-replay.md)
 - [`amend` on a machine that computed wrongly cast doubt on sound nodes](amend-cast-doubt-on-sound-nodes.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
+- [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
 - [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
 - [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
@@ -185,7 +186,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [An amended job overwrote the last snapshot of its first run](amend-overwrote-the-last-snapshot.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
-- [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A struct with an empty member could not be written to a file](an-empty-member-stopped-snapshots.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)

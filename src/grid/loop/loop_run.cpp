@@ -132,7 +132,12 @@ bool LoopRun::has_no_more_to_do(Step last, std::string_view final_globals) {
   const auto is_ours_alone = [](auto seen, auto theirs, auto ours) {
     return ours != seen && theirs == seen;
   };
-  if (!is_replaying()) return !has_piece(globals_seen_, final_globals, globals, is_ours_alone);
+  if (!is_replaying()) {
+    // Of its last lines, only those that the history lacks have been kept.
+    return closing_.hashes().empty() &&
+           (closing_snapshots_ == 0 || closing_snapshots_ == its.closing_snapshots()) &&
+           !has_piece(globals_seen_, final_globals, globals, is_ours_alone, sizeof(std::int32_t));
+  }
   // The earlier body went on to a report, so it may never have come to this one's last lines.
   return its.has_changes_hash() && changes_hash_ == its.changes_hash() &&
          (told_since_change_ == 0 || told_since_change_ == its.told_since_change()) &&
@@ -219,6 +224,7 @@ void LoopRun::iterate() {
   trail_.set_has_returned(true);
   trail_.set_changes_hash(changes_hash_);
   trail_.set_told_since_change(told_before_step_);
+  trail_.set_closing_snapshots(closing_snapshots_);
   trail_.clear_pending();
   trail_.clear_said();
   trail_.mutable_closing()->MergeFrom(closing_);
@@ -251,6 +257,13 @@ void LoopRun::emit(std::string_view line) {
   told_since_change_ += hash_of_words(line);
   if (trail_.has_closing() && !is_replaying()) return void(recited_.emplace_back(line));
   say(line);
+}
+
+void LoopRun::snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) {
+  add_snapshot(definition_, options, fields, globals, decision_.snapshots);
+  const std::uint64_t hash = hash_bytes("/" + options.series);  // Unlike that of any words.
+  told_since_change_ += hash;
+  closing_snapshots_ += hash;
 }
 
 void LoopRun::say(std::string_view line) {
@@ -292,7 +305,7 @@ void LoopRun::begin_iteration() {
   }
   trail_ = std::move(next);
   phases_hash_ = changes_hash_ = globals_hash_ = 0;
-  told_since_change_ = told_before_step_ = 0;
+  told_since_change_ = told_before_step_ = closing_snapshots_ = 0;
   results_taken_ = 0;
   results_.clear();
   closing_.Clear();
@@ -330,6 +343,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   decision_ = {};
   output_ = {};
   closing_.Clear();
+  closing_snapshots_ = 0;
   may_export_ = false;
   trail_.clear_globals_at_export();
   last_phase_ = &definition_.phases[phase];
@@ -360,6 +374,7 @@ void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
   trail_.set_has_returned(false);
   trail_.clear_changes_hash();
   trail_.clear_told_since_change();
+  trail_.clear_closing_snapshots();
   trail_.set_pending(short_hash_of(definition_.phases[phase]));
   trail_.clear_said();
   if (!trail_.closing().hashes().empty()) *trail_.mutable_said() = trail_.closing();

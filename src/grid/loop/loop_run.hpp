@@ -70,10 +70,7 @@ class LoopRun final : private LoopContext {
   const std::byte* result(std::uint32_t reduction) override;
   const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
   void emit(std::string_view line) override;
-  void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override {
-    add_snapshot(definition_, options, fields, globals, decision_.snapshots);
-    ++told_since_change_;
-  }
+  void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override;
   void allow_export() override {
     may_export_ = true;
     trail_.set_globals_at_export(globals);
@@ -117,8 +114,9 @@ class LoopRun final : private LoopContext {
   std::uint64_t changes_hash_ = 0;
   std::uint64_t told_since_change_ =
       0;  ///< A hash of the lines and snapshots since a field changed.
-  std::uint64_t told_before_step_ = 0;  ///< What that was at the last superstep.
-  std::optional<bool> goes_on_;         ///< What the body last returned.
+  std::uint64_t told_before_step_ = 0;   ///< What that was at the last superstep.
+  std::uint64_t closing_snapshots_ = 0;  ///< A hash of those since then.
+  std::optional<bool> goes_on_;          ///< What the body last returned.
   Output output_;
   wire::Trail::Lines closing_;        ///< This iteration's lines since its last superstep.
   std::vector<std::string> recited_;  ///< The same, if the history may have some of them.

@@ -241,8 +241,8 @@ wire::Trail TimeLoop::sequel_of(Step step, std::string_view globals,
   throw Error(
       "it runs the job's last iteration otherwise, with other phases, reductions or globals, and "
       "part of what it does there might be left out, or an iteration added; have it run that "
-      "iteration as before, or to "
-      "go on with the next one all the same, pass `--unchecked old-globals`");
+      "iteration as before, or to go on with the next one all the same, pass "
+      "`--unchecked old-globals`");
 }
 
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view bytes) const {
