@@ -189,6 +189,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A struct with an empty member could not be written to a file](an-empty-member-stopped-snapshots.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)
+- [A damaged plan of an export was opened, though a field had no place in it](an-exports-plan-could-lack-an-offset.md)
 - [An old ledger forgot that a wrong node had worked, and the job finished wrong](an-old-ledger-forgot-who-had-worked.md)
 - [A recovery waited for a node that was lost long before](an-old-loss-holds-up-a-later-recovery.md)
 - [Leavers were late because another checkpoint kept the save off the disk](another-checkpoint-kept-the-save-off-the-disk.md)

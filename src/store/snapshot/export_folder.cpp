@@ -50,7 +50,10 @@ ExportFolder ExportFolder::create(std::shared_ptr<Disk> disk, const wire::Manife
   plan.set_job_id(manifest.job_id());
   plan.set_checkpoint(manifest.name());
   *plan.mutable_snapshot() = manifest.snapshot();
-  plan.mutable_offsets()->Assign(skeleton.offsets.begin(), skeleton.offsets.end());
+  BELLOWS_CHECK(std::ssize(skeleton.offsets) >= plan.snapshot().fields_size());
+  const auto tables = skeleton.offsets.begin() + plan.snapshot().fields_size();
+  plan.mutable_offsets()->Assign(skeleton.offsets.begin(), tables);
+  plan.mutable_table_offsets()->Assign(tables, skeleton.offsets.end());
   plan.set_shares(count_shares({manifest.schema(), manifest.snapshot()}, skeleton, share_bytes));
   write_skeleton(*disk, kDraft, skeleton);
   for (std::uint32_t share = 0; share < plan.shares(); ++share) disk->create(mark_of(share, kFree));
@@ -63,7 +66,7 @@ ExportFolder ExportFolder::open(std::shared_ptr<Disk> disk) {
   if (!bytes) throw Error("the export is over, or its folder cannot be seen from this machine");
   wire::ExportPlan plan;
   if (!plan.ParseFromString(without_checksum(std::move(*bytes), kPlan)) ||
-      plan.shares() > kMostShares) {
+      plan.offsets_size() != plan.snapshot().fields_size() || plan.shares() > kMostShares) {
     throw Damage("the export's plan is damaged");
   }
   return {std::move(disk), std::move(plan)};
@@ -110,11 +113,11 @@ void ExportFolder::assemble(CheckpointReader& checkpoint, Assembler::Share share
   const wire::Manifest& manifest = checkpoint.manifest();
   if (manifest.job_id() != plan_.job_id()) throw Error("the export is of another job");
   const grid::Selection selection(manifest.schema(), plan_.snapshot());
-  if (std::cmp_not_equal(plan_.offsets_size(), count_offsets(selection)))
-    throw Damage("the export's plan is damaged");
+  std::vector<std::uint64_t> offsets(plan_.offsets().begin(), plan_.offsets().end());
+  offsets.insert(offsets.end(), plan_.table_offsets().begin(), plan_.table_offsets().end());
+  if (offsets.size() != count_offsets(selection)) throw Damage("the export's plan is damaged");
   const Cells cells = cells_of(checkpoint, plan_.snapshot());
-  Assembler assembler(disk_, kDraft, selection, {plan_.offsets().begin(), plan_.offsets().end()},
-                      share);
+  Assembler assembler(disk_, kDraft, selection, std::move(offsets), share);
   while (!assembler.is_done()) assembler.write(cells);
 }
 
