@@ -24,9 +24,30 @@ The machine's cores often waited for their host, so the noise is about a tenth. 
 
 At rest and in a doubling, the difference is within the noise. **The deep shrink has become slower:** in the median of all six runs its release takes 1.6 s longer, and its stall is 1.7 s where it was 1.3. Each version passed the promised 2 s in two runs of six.
 
-To repeat it:
+## After the last fixes
+
+The same comparison, and one with nodes of 2 GiB and two busy cores. In the first run of each version, the cores often waited for their host.
+
+| Job | Measure | `0bf2ac7` | `7061cd3` |
+|---|---|---|---|
+| `swing` at rest, on 8 nodes | A superstep | 2.12, 1.85, 1.78 | 1.88, 1.85, 1.85 |
+| Its doubling | Longest stall | 0.76, 0.63, 0.57 | 0.36, 0.32, 0.38 |
+| | Until all are at work | 8.0, 6.3, 6.1 | 6.0, 5.9, 6.0 |
+| Its shrink from 16 nodes to 6 | Longest stall | 1.97, 1.04, 0.96 | **2.15**, 1.29, 1.35 |
+| | Until all are returned | 27.8, 20.5, 20.6 | 24.0, 23.5, 23.2 |
+| 2 GiB a node, at rest on 2 | A superstep | 3.49, 3.49, 3.47 | 3.47, 3.48, 3.46 |
+| Its doubling | Longest stall | 0.71, 1.07, 0.92 | 0.98, 0.76, 0.72 |
+| | Until all are at work | 10.5, 11.0, 7.2 | 7.6, 10.7, 10.7 |
+| Its shrink from 4 to 2 | Longest stall | **3.06**, 1.55, 1.38 | 1.37, 1.56, 1.27 |
+| | Until both are returned | 11.1, 13.2, 13.8 | 18.8, 18.1, 18.8 |
+
+A job at rest is as fast as it was. **Releases take 3 to 6 s longer,** and the deep shrink's stall is about 0.3 s longer. Where no core is idle, [a grow can take five times as long](bugs/moving-bytes-stalls-supersteps.md).
+
+## To repeat it
+
 
 ```
 bellows run JOB --nodes 4 -- kestrel --state-mib 4096 --steps 400
 ./run bench swing --move-by shadows
+./run bench swing --move-by shadows --scale 0.25 --set node_mib=2048 --set link_mbit=2300 --set threads=2 --set steps=36
 ```

@@ -8,4 +8,4 @@
 
 **Test.** `Transfers.ADrainsSaveLeavesTimeForTheDebtAtTheSwitch`.
 
-**Cost.** Where no core is idle, a release takes up to 3.5 s longer in the simulator. A deadline that is at risk still comes first.
+**Cost.** That benchmark now stalls for 1.3 to 1.6 s, and its release takes 18 to 19 s, where it took 17 to 21. In the simulator a release takes up to 3.5 s longer. A deadline that is at risk still comes first.

@@ -12,6 +12,6 @@ A commit that came before those had crossed could almost fit: they need 17 s of 
 Several checked commits could do it. If each adds half a share, there are eight, with supersteps of 6, 8, ... 18 and 18.3 s. That is 102 s if each needs only one, and twice that if each needs two, before the save: too long for 120 s.
 This is arithmetic, and none of it was run. The cost is time alone.
 
-Even against the new size's length there is little to spare: a shrink from 16 nodes to 6 [stalled for 2.08 s](../cost-of-the-fixes.md) in two runs of six, on a machine whose cores waited for their host. That was not traced.
+Even against the new size's length there is little to spare: a shrink from 16 nodes to 6 [stalled for up to 2.15 s](../cost-of-the-fixes.md) in three runs of nine, on a machine whose cores waited for their host. That was not traced.
 
 **Test.** `Transfers.ADeepShrinkKeepsItsSpeedUntilTheCommit`, in `tests/scripted/transfers_test.cpp`, which is expected to fail.
