@@ -1,68 +1,97 @@
 # Bugs
 
 One page for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
-[The known issues](../../README.md#known-issues) sort the open ones by their harm.
 
 ## Open, wholly or in part
 
-- [A checkpoint notes the sizes that its lists had a moment earlier](a-checkpoint-notes-old-sizes-of-lists.md)
-- [A checkpoint that had been reported went missing from the history](a-checkpoint-went-missing-from-the-history.md)
-- [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
-- [A deadline can force stalls of over 2 s](a-deadline-can-force-stalls.md)
-- [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
-- [In a deep shrink, supersteps reach the new size's length before the commit](a-deep-shrink-slows-before-its-commit.md)
-- [A node that had been fenced off left with the last copy when it was asked for](a-fenced-node-left-with-the-last-copy.md)
-- [On links that halos fill, a grow stalls a superstep for over 2 s](a-grow-on-full-links-stalls.md)
-- [A core of one node hung, and the job was suspended for good](a-hung-core-of-one-suspended-the-job.md)
-- [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
-- [A leaver that is cut off can stay past its deadline](a-leaver-that-is-cut-off-stays.md)
-- [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
-- [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
-- [The lock of a machine that lost its power holds up a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md)
-- [A node that is too sick to join is not named in the history](a-node-too-sick-to-join-is-not-named.md)
-- [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
-- [A node that is signalled before it has begun dies, or woke in the wrong place](a-signal-before-a-node-has-begun.md)
-- [On a very busy machine, a crash of the program costs more nodes than it should](a-slow-backtrace-costs-nodes.md)
-- [With no idle core, a stall budget of a second or less is overshot](a-small-stall-budget-is-overshot.md)
-- [If very short supersteps suddenly grow long, a release costs a rollback](a-stretch-cannot-be-cut-short.md)
-- [If the loop's body works for long in one iteration, releasing the coordinator stalls the job](a-successor-replays-the-loop-in-one-stall.md)
-- [`cancel` in a snapshot of the volume cancelled the original](a-volumes-snapshot-was-the-original.md)
-- [While the loop reads cells, a waiting newcomer can hold a leaver](a-waiting-newcomer-holds-a-leaver.md)
-- [A shell that waits, and then becomes a node, does not resume the job](a-waiting-shell-counts-as-an-old-node.md)
-- [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
-- [A wrong node's lines of output outlived their replay](a-wrong-line-outlived-its-replay.md)
-- [`amend` on a machine that computed wrongly cast doubt on sound nodes](amend-cast-doubt-on-sound-nodes.md)
-- [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
-- [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
-- [After amend, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
-- [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md)
-- [A kernel that called `rand()` finished, if no tile moved](an-impure-kernel-finished.md)
-- [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
-- [Cells that were never written were loaded as zeros](cells-that-were-never-written.md)
-- [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
-- [With no idle core, seeds that cost much to move can stall a shrink](costly-seeds-stall-a-shrink.md)
-- [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
-- [Where two promises about exit codes collide, one is broken](exit-codes-where-promises-collide.md)
-- [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md)
-- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
-- [At the rates measured, 200 of Kestrel's 256 nodes cannot be drained in 120 s](kestrels-reclaim-is-too-slow.md)
-- [Leavers stay past their deadline if the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md)
-- [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
-- [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md)
-- [On thin links, a job that grew and shrank made no save for minutes](no-saves-on-thin-links.md)
-- [If one tile needs most of the notice to cross a link, a release costs a rollback](one-huge-seed-is-waited-for-too-late.md)
-- [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
-- [In C, the padding of a struct that is assigned whole gets into the digest](padding-in-c-is-hashed.md)
-- [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
-- [Beside many faults, a job can wait too long or go back for nothing](rare-waits-and-rollbacks-beside-many-faults.md)
-- [A leaver can be late if a survivor falls behind after all its tiles have come](seeds-that-are-sent-again-wait-behind-a-save.md)
-- [Beside several faults that last, leavers can be late](several-sick-nodes-make-leavers-late.md)
-- [A disk whose syncs took 2 s stopped every release](slow-disk-stopped-the-ledger.md)
-- [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
-- [The loop kept its time in a variable of `main()`, and ran past its end](the-loop-kept-its-own-time.md)
-- [What `main()` had put into a thread-local variable was lost](thread-local-variables-were-lost.md)
-- [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md)
-- [A node that computes wrongly for good still gives a wrong answer, if no audit meets its fault](wrong-node-that-no-audit-meets.md)
+The most harmful come first. Nearly each has a test that is expected to fail.
+
+### A wrong answer can go unnoticed
+
+For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
+
+- [`amend` can mix up two reductions of one kind](amend-swapped-reductions.md), if the new program both changes them and swaps their order.
+- [`amend` can miss that a finished job's time step has changed](amend-rewrote-the-clock.md), so that the job's clock no longer matches its cells.
+- [A finished job can take one step too many](amend-skipped-the-rest-of-an-iteration.md), if `amend` gives it a shorter time step and the same end.
+- [A file that a kernel keeps looking for can come or go unnoticed](opened-only-inside-a-kernel.md), if that kernel also waits or opens other files.
+- [A folder that `main()` looks for can come or go unnoticed](main-only-asked-for-a-file.md), if it matters only later in the job.
+- [An input can be edited unnoticed](a-deck-was-taken-for-an-output.md), if the program also writes to it.
+- [A faulty mount can tell every node that a file is missing](errors-of-the-disk-that-were-not-on-the-list.md), and a kernel then goes on with a default.
+- [A kernel that keeps state in a static variable is not always caught](an-impure-kernel-finished.md).
+- [A time loop that keeps a counter outside the globals is not always caught](the-loop-kept-its-own-time.md).
+- [Kernels do not see a thread-local variable that `main()` has set](thread-local-variables-were-lost.md), and that is not always caught.
+- [Kestrel accepts a SEG-Y file that was cut between two shots](a-cut-segy-file-passed.md), if its header has no count of traces.
+- [Kestrel does not compare a SEG-Y model's sample interval with `--spacing`](kestrel-ignored-what-segy-headers-said.md).
+- [An HDF5 chunk that was written only in part is loaded with zeros for the rest](cells-that-were-never-written.md).
+- [A kernel that only rarely reads beyond its halo is not always caught](a-rare-read-beyond-the-halo.md).
+- [A kernel that only rarely writes to a read-only field is not always caught](a-kernel-wrote-a-field-that-it-only-reads.md).
+- [A processor that errs for a moment is seldom caught](passing-fault-that-nothing-is-compared-with.md).
+- [A processor that keeps erring is missed if no audit samples its fault](wrong-node-that-no-audit-meets.md).
+- [Output from a faulty processor stays in the history](a-wrong-line-outlived-its-replay.md) if all nodes die before it is caught.
+
+### Work or records can be lost
+
+At worst the job goes back to its last checkpoint, so keep checkpoints on.
+
+- [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md). They go at the deadline, before the rest have two copies of the save.
+- [A node that was cut off when it was asked back can leave early](a-fenced-node-left-with-the-last-copy.md), with a second copy of the save.
+- [Lines written to a log that was opened with `"r+"` go to the job's copy of it](a-log-spoilt-the-jobs-copy.md), which `amend` deletes.
+- [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
+- [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
+- [A long partition that hides both copies of a tile counts as two losses](a-majority-gave-up-the-save.md).
+- [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
+- [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
+- [A snapshot of the volume that holds JOB can pass for the original](a-volumes-snapshot-was-the-original.md). Copy the job out of it first.
+- [An unfinished snapshot is given up](snapshot-spoilt-after-a-later-save.md) if a slow disk damages it just as a node is lost.
+
+### A release can be late, or cost a rollback
+
+No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
+
+- [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
+- [A leaver that is cut off stays](a-leaver-that-is-cut-off-stays.md) until it can read in JOB that the job no longer needs its copies.
+- [Leavers can be late during several lasting faults](several-sick-nodes-make-leavers-late.md).
+- [Leavers can be late if a remaining node has no idle core and falls behind](seeds-that-are-sent-again-wait-behind-a-save.md).
+- [A deadline of 30 s can be missed if each sync of etcd's disk takes 2 s](slow-disk-stopped-the-ledger.md).
+- [A release costs a rollback if very short supersteps suddenly grow long](a-stretch-cannot-be-cut-short.md).
+- [A release costs a rollback if one tile needs over 90 s to cross a link](one-huge-seed-is-waited-for-too-late.md).
+- [A release can take far longer than its estimate](a-waiting-newcomer-holds-a-leaver.md) if the time loop reads cells for minutes while a new node waits.
+- [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md).
+
+### A job can stop, or wait for you
+
+Nothing is lost.
+
+- [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
+- [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
+- [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
+- [Under Slurm, a job's only node is not replaced if it hangs](a-hung-core-of-one-suspended-the-job.md). Use `scancel`, and submit again.
+- [A thread that keeps reading a changing file stops the job](a-watching-thread-stops-the-job.md), unless the file is named with `--unchecked`.
+- [clang++ 14 cannot clear the padding of some classes](clang-hashed-a-byte-of-the-stack.md), so a correct program may seem impure. Use g++ or a later clang++.
+- [In C and Fortran, assigning a padded struct as a whole changes the digest](padding-in-c-is-hashed.md). Assign its members.
+- [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
+- [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
+- [A resume asks for too much memory if tile lists were emptied just before the checkpoint](a-checkpoint-notes-old-sizes-of-lists.md).
+- [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
+- [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
+- [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
+
+### A resize can stall a superstep beyond its budget
+
+Each departs from promise 5, and costs only time.
+
+- [A grow can stall for over 2 s on links that halos already fill](a-grow-on-full-links-stalls.md).
+- [A shrink can stall for over 2 s if no core is idle](costly-seeds-stall-a-shrink.md).
+- [A deep shrink slows to its new speed before the nodes have gone](a-deep-shrink-slows-before-its-commit.md), by design, and has stalled for 2.2 s beyond that.
+- [A deadline can force several stalls](a-deadline-can-force-stalls.md), by design, after a warning.
+- [Releasing the coordinator stalls a job whose time loop itself computes for seconds in one iteration](a-successor-replays-the-loop-in-one-stall.md).
+- [A `--stall-budget` of a second or less can be exceeded if no core is idle](a-small-stall-budget-is-overshot.md).
+
+### A report can mislead
+
+- [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.
+- [A faulty node exits with 0 if it is also released, and a leaver exits with 1 if it could not be released](exit-codes-where-promises-collide.md).
+- [SIGTERM in a node's first 10 ms kills it](a-signal-before-a-node-has-begun.md), where it should exit with 0.
 
 ## Fixed
 
@@ -178,7 +207,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 - [A wrapper that closed descriptor 47 let a file switch the program](a-wrapper-closed-the-way-to-the-first-answers.md)
 - [A wrong node that had worked before was taken for a newcomer, and the job finished wrong](a-wrong-node-that-came-back-was-taken-for-new.md)
 - [A wrong node that was alone at a suspension was never audited](a-wrong-node-that-is-alone-at-a-suspension.md)
-- [A wrong node left, threw, halted or worked alone, and its results were never checked](a-wrong-node-went-without-an-audit.md)
 - [`amend` on a machine that computed wrongly approved that machine's work](amend-cleared-its-own-machine.md)
 - [`amend` dropped the last lines of a job that it ended](amend-dropped-the-last-lines.md)
 - [`amend` gave one phase the globals that were meant for another](amend-gave-another-phase-the-old-globals.md)
