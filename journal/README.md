@@ -86,6 +86,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 
 - [The simulator](simulator.md): the bugs that it found, the bugs planted in it, and the seeds that still fail.
 - [Checking the promises from outside](promise-check.md): what a recorder and a checker found, and where they were wrong.
+- [What the campaigns saw](campaigns.md): the counts for each promise, and the measurements behind the limits.
 - [Stalls and deadlines](stalls.md): why drains stalled, and how the exemptions for it were closed.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
 - [Reading for lost work](reading-for-lost-work.md): the bugs that readers found where no campaign looks, and the suspicions that proved false.
