@@ -63,7 +63,10 @@ std::shared_ptr<const Engine> heat(Index edge, bool clear, std::optional<Triple>
   (clear ? phase.writes(u) : phase.overwrites(u)).kernel([=](auto& cells) {
     diffuse(cells.read(u), cells.write(u), cells.box());
   });
-  program.between([](auto& step) { return step.phase(); });
+  program.loop([](auto& loop) {
+    loop.run(Phase{0});
+    return true;
+  });
   return make_engine(program.definition(), describe(*program.definition(), tile));
 }
 

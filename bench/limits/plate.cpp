@@ -39,10 +39,13 @@ int main(int argc, char** argv) {
     tile.reduce(checksum, static_cast<std::int64_t>(sum));
   });
 
-  program.between([=](auto& step) {
-    if (step.phase() == diffuse) return step.number() < steps ? diffuse : check;
-    step.emit(std::to_string(static_cast<std::uint64_t>(step.result(checksum))));
-    return bellows::stop;
+  program.loop([=](auto& loop) {
+    if (loop.step() < steps) {
+      loop.run(diffuse);
+      return true;
+    }
+    loop.emit(std::to_string(static_cast<std::uint64_t>(loop.run(check).result(checksum))));
+    return false;
   });
   return program.run();
 }

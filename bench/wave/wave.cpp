@@ -43,12 +43,13 @@ int run(const wave::Options& options) {
             wave::spend_extra_time(options, tile.box(), began);
           });
 
-  program.between([=](auto& step) {
-    std::uint64_t& checksum = step.globals().checksum;
-    checksum = wave::fold(checksum, static_cast<std::uint32_t>(step.result(bits)));
-    if (step.number() < options.steps) return propagate;
-    step.emit(fmt::format("checksum {:016x}", checksum));
-    return bellows::stop;
+  program.loop([=](auto& loop) {
+    loop.run(propagate);
+    std::uint64_t& checksum = loop.globals().checksum;
+    checksum = wave::fold(checksum, static_cast<std::uint32_t>(loop.result(bits)));
+    if (loop.step() < options.steps) return true;
+    loop.emit(fmt::format("checksum {:016x}", checksum));
+    return false;
   });
   program.expect_steps(options.steps);
   return program.run();

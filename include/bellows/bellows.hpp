@@ -7,7 +7,6 @@
 #include "bellows/loop.hpp"
 #include "bellows/phase.hpp"
 #include "bellows/program.hpp"
-#include "bellows/superstep.hpp"
 #include "bellows/tile.hpp"
 #include "bellows/vectorise.hpp"
 #include "bellows/view.hpp"

@@ -62,7 +62,4 @@ struct Phase {
   bool operator==(const Phase&) const = default;
 };
 
-/// Returned in place of a phase, this ends the job.
-inline constexpr Phase stop{};
-
 }  // namespace bellows

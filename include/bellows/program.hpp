@@ -19,7 +19,6 @@
 #include "bellows/handles.hpp"
 #include "bellows/loop.hpp"
 #include "bellows/phase.hpp"
-#include "bellows/superstep.hpp"
 #include "bellows/tile.hpp"
 
 namespace bellows {
@@ -171,7 +170,6 @@ class Program {
   /// whether to go on. It must be pure, since after a failure another node runs it again.
   template <class Function>
   void loop(Function body) {
-    definition_.uses_between = false;
     definition_.loop = [body = std::move(body)](grid::LoopContext& context) -> bool {
       Loop<Globals> iteration(context);
       return body(iteration);
@@ -183,22 +181,6 @@ class Program {
     definition_.most_steps = steps;
     expect_steps(steps);
   }
-
-  /// An older form of loop(). `function` takes a Superstep<Globals>& after each superstep, and
-  /// returns the next phase or `stop`.
-  template <class Function>
-  void between(Function function) {
-    definition_.uses_between = true;
-    definition_.loop = [function = std::move(function)](grid::LoopContext& context) {
-      if (context.planned == stop) return false;
-      Superstep<Globals> superstep(context);
-      context.planned = function(superstep);
-      return context.planned != stop;
-    };
-  }
-
-  /// With between(): what the first superstep runs, if not the first phase declared, or `stop`.
-  void begin_with(Phase phase) { definition_.first_phase = phase; }
 
   /// Adds a check, of an input file say, that runs once when the job is created. It refuses the job
   /// by throwing, with one line that says what is wrong.

@@ -175,8 +175,7 @@ void validate(const Definition& definition) {
     validate_swaps(definition, phase);
     validate_reductions(definition, phase);
   }
-  if (definition.first_phase == stop) return;
-  if (definition.first_phase.id >= definition.phases.size()) {
+  if (definition.phases.empty()) {
     throw Error("the program has no phase to begin with: declare one with phase()");
   }
   if (!definition.loop) throw Error("the program never says what runs next: call loop()");

@@ -81,7 +81,7 @@ def test_a_fault_of_the_program_stops_the_job_and_keeps_its_work(job, reference,
     command = start(job, place, how)
     why = job.events.wait("failed")["why"]
     assert cause in why and "superstep 60" in why
-    assert ("between()" in why) if place == "between" else re.search(r"'spread'.* tile \d+", why)
+    assert ("the loop" in why) if place == "between" else re.search(r"'spread'.* tile \d+", why)
     function = "recurse_without_end" if how == "overflow" else "misbehave"
     assert function in job.events.all("fault")[-1]["backtrace"]
     assert len(named(job, "lost")) <= 1 and not named(job, "sick")

@@ -63,6 +63,6 @@ int main(int argc, char** argv) {
           out(i, j) = stir(in(i, j) + in(i - 1, j) + 3 * in(i, j + 1) + error);
         });
       });
-  program.between([=](auto& step) { return step.number() < steps ? mix : bellows::stop; });
+  program.loop([=](auto& loop) { return loop.run(mix).step() < steps; });
   return program.run();
 }

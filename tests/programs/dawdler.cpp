@@ -66,14 +66,15 @@ int main() {
     cues.await("may_begin");
     tile.reduce(total, 1);
   });
-  program.between([=](auto& step) {
-    if (step.number() == kSlowStep) {
+  program.loop([=](auto& loop) {
+    loop.run(loop.step() + 1 == kSlowStep ? measure : spread);
+    if (loop.step() == kSlowStep) {
       cues.give("deciding");
       cues.await("may_decide");
       cues.give("decided");
     }
-    step.globals().rate = 0.1 + 0.001 * static_cast<double>(step.number());
-    return step.number() == 100 ? bellows::stop : step.number() + 1 == kSlowStep ? measure : spread;
+    loop.globals().rate = 0.1 + 0.001 * static_cast<double>(loop.step());
+    return loop.step() < 100;
   });
   return program.run();
 }

@@ -95,10 +95,11 @@ int main(int argc, char** argv) {
                       (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1));
         });
       });
-  program.between([=](auto& step) {
-    if (place == "between" && step.number() == 60) misbehave(how);
-    if (place == "often" && step.number() % 30 == 0) misbehave(how);
-    return step.number() < steps ? spread : bellows::stop;
+  program.loop([=](auto& loop) {
+    loop.run(spread);
+    if (place == "between" && loop.step() == 60) misbehave(how);
+    if (place == "often" && loop.step() % 30 == 0) misbehave(how);
+    return loop.step() < steps;
   });
   return program.run();
 }

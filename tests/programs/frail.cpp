@@ -109,6 +109,6 @@ int main(int argc, char** argv) {
           out(i, j) = (in(i, j) + in(i - 1, j) + in(i + 1, j) + in(i, j - 1) + in(i, j + 1)) / 5;
         });
       });
-  program.between([=](auto& step) { return step.number() < steps ? spread : bellows::stop; });
+  program.loop([=](auto& loop) { return loop.run(spread).step() < steps; });
   return program.run();
 }

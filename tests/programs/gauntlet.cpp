@@ -197,23 +197,24 @@ bellows::Program<Globals> make_program(const Options& options) {
                           .reduces(state.counts, state.levels, state.peaks)
                           .kernel(kernel_of(state, survey_kernel));
 
-  program.between([=](bellows::Superstep<Globals>& step) {
-    Globals& globals = step.globals();
-    globals.last_phase = static_cast<std::uint8_t>(step.phase().id);
-    globals.salt = stir(globals.salt, step.number());
-    if (step.phase() == mix) globals.salt = stir(globals.salt, step.result(state.checksum));
-    if (step.phase() == wave)
-      globals.energy += step.result(state.energy) + step.result(state.lowest);
-    for (std::size_t bin = 0; step.phase() == survey && bin < kBins; ++bin) {
-      globals.salt = stir(globals.salt, step.result(state.counts)[bin]);
+  program.loop([=](bellows::Loop<Globals>& loop) {
+    if (options.steps == 0) return false;
+    Globals& globals = loop.globals();
+    const bellows::Phase phase =
+        loop.step() == 0 ? mix : std::array{mix, wave, mix, survey}[globals.salt % 4];
+    loop.run(phase);
+    globals.last_phase = static_cast<std::uint8_t>(phase.id);
+    globals.salt = stir(globals.salt, loop.step());
+    if (phase == mix) globals.salt = stir(globals.salt, loop.result(state.checksum));
+    if (phase == wave) globals.energy += loop.result(state.energy) + loop.result(state.lowest);
+    for (std::size_t bin = 0; phase == survey && bin < kBins; ++bin) {
+      globals.salt = stir(globals.salt, loop.result(state.counts)[bin]);
       globals.energy +=
-          step.result(state.levels)[bin] + std::max(step.result(state.peaks)[bin], 0.0);
+          loop.result(state.levels)[bin] + std::max(loop.result(state.peaks)[bin], 0.0);
     }
-    step.emit(fmt::format("step {}: salt {:016x}", step.number(), globals.salt));
-    if (step.number() >= options.steps) return bellows::stop;
-    return std::array{mix, wave, mix, survey}[globals.salt % 4];
+    loop.emit(fmt::format("step {}: salt {:016x}", loop.step(), globals.salt));
+    return loop.step() < options.steps;
   });
-  if (options.steps == 0) program.begin_with(bellows::stop);
   program.expect_steps(options.steps);
   return program;
 }

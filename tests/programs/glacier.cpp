@@ -23,6 +23,7 @@ constexpr std::uint16_t kBedrock = 999;
 
 struct Globals {
   std::array<Word, kGauges> snow{};
+  bellows::Phase next;
 };
 
 using Tile = bellows::Tile<Globals>;
@@ -117,21 +118,22 @@ int main(int argc, char** argv) {
                            .overwrites(glacier.rock)
                            .reduces(glacier.peaks, glacier.checksum)
                            .kernel([=](Tile& tile) { erode(glacier, tile); });
-  program.begin_with(eroding);
 
-  program.between([=](auto& step) {
-    const auto peaks = step.result(glacier.peaks);
-    Word all = step.result(glacier.checksum);
+  program.loop([=](auto& loop) {
+    loop.run(loop.step() == 0 ? eroding : loop.globals().next);
+    const auto peaks = loop.result(glacier.peaks);
+    Word all = loop.result(glacier.checksum);
     for (std::size_t gauge = 0; gauge < kGauges; ++gauge) {
-      Word& snow = step.globals().snow[gauge];
+      Word& snow = loop.globals().snow[gauge];
       all += snow = stir(snow + static_cast<Word>(peaks[gauge]));
     }
-    step.emit(std::to_string(step.number()) + ": " + std::to_string(all));
-    if (step.number() >= steps) {
-      step.emit("the end");  // A job that stops early then differs from a reference of its length.
-      return bellows::stop;
+    loop.emit(std::to_string(loop.step()) + ": " + std::to_string(all));
+    if (loop.step() >= steps) {
+      loop.emit("the end");  // A job that stops early then differs from a reference of its length.
+      return false;
     }
-    return all % 8 == 0 ? eroding : flowing;
+    loop.globals().next = all % 8 == 0 ? eroding : flowing;
+    return true;
   });
   return program.run();
 }

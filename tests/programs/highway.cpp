@@ -25,6 +25,7 @@ struct Pothole {
 
 struct Globals {
   Word signal = 5;
+  bellows::Phase next;
 };
 
 using Tile = bellows::Tile<Globals>;
@@ -136,20 +137,22 @@ int main(int argc, char** argv) {
                            .reduces(road.checksum)
                            .kernel([=](Tile& tile) { mend(road, tile); });
 
-  program.between([=](auto& step) {
-    Word& signal = step.globals().signal;
-    signal = stir(signal + step.result(road.checksum));
-    const bool surveyed = step.phase() == surveying;
+  program.loop([=](auto& loop) {
+    bellows::Phase& next = loop.globals().next;
+    loop.run(loop.step() == 0 ? driving : next);
+    Word& signal = loop.globals().signal;
+    signal = stir(signal + loop.result(road.checksum));
+    const bool surveyed = next == surveying;
     if (surveyed) {
-      signal += step.result(road.slowest) + static_cast<Word>(4 * step.result(road.total_wear));
+      signal += loop.result(road.slowest) + static_cast<Word>(4 * loop.result(road.total_wear));
     }
-    step.emit(std::to_string(step.number()) + ": " + std::to_string(signal));
-    if (step.number() >= steps) {
-      step.emit("the end");  // A job that stops early then differs from a reference of its length.
-      return bellows::stop;
+    loop.emit(std::to_string(loop.step()) + ": " + std::to_string(signal));
+    if (loop.step() >= steps) {
+      loop.emit("the end");  // A job that stops early then differs from a reference of its length.
+      return false;
     }
-    if (signal % 4 != 0) return surveyed && signal % 4 == 1 ? mending : driving;
-    return surveying;
+    next = signal % 4 == 0 ? surveying : surveyed && signal % 4 == 1 ? mending : driving;
+    return true;
   });
   return program.run();
 }

@@ -24,6 +24,7 @@ struct Soil {
 
 struct Globals {
   Word weather = 1;
+  bellows::Phase next;
 };
 
 using Tile = bellows::Tile<Globals>;
@@ -135,18 +136,20 @@ int main(int argc, char** argv) {
                            .reduces(orchard.bins)
                            .kernel([=](Tile& tile) { pick(orchard, tile); });
 
-  program.between([=](auto& step) {
-    const auto bins = step.result(orchard.bins);
-    Word& weather = step.globals().weather;
+  program.loop([=](auto& loop) {
+    bellows::Phase& next = loop.globals().next;
+    loop.run(loop.step() == 0 ? growing : next);
+    const auto bins = loop.result(orchard.bins);
+    Word& weather = loop.globals().weather;
     for (const std::int64_t bin : bins) weather = stir(weather + bin);
-    step.emit(std::to_string(step.number()) + ": " + std::to_string(weather));
-    if (step.number() >= steps) {
-      step.emit("the end");  // A job that stops early then differs from a reference of its length.
-      return bellows::stop;
+    loop.emit(std::to_string(loop.step()) + ": " + std::to_string(weather));
+    if (loop.step() >= steps) {
+      loop.emit("the end");  // A job that stops early then differs from a reference of its length.
+      return false;
     }
     const auto fullest = std::max_element(bins.begin(), bins.end()) - bins.begin();
-    if (fullest == 0) return ploughing;
-    return fullest < 4 && step.phase() != picking ? picking : growing;
+    next = fullest == 0 ? ploughing : fullest < 4 && next != picking ? picking : growing;
+    return true;
   });
   return program.run();
 }

@@ -179,15 +179,16 @@ int main(int argc, char** argv) {
     });
     if (std::getenv("RECIPE_HURRY") == nullptr) usleep(100);
   });
-  program.between([=](auto& step) {
-    if (diary >= 0 && step.number() == 1) dprintf(diary, "begun\n");
-    if (!log.empty() && (step.number() == 1 || step.number() == steps)) {
+  program.loop([=](auto& loop) {
+    loop.run(stir);
+    if (diary >= 0 && loop.step() == 1) dprintf(diary, "begun\n");
+    if (!log.empty() && (loop.step() == 1 || loop.step() == steps)) {
       if (has_log) std::ofstream(log, std::ios::app) << "continued\n";
       if (!has_log) begin_log(log_maker, log);
     }
     if (record != nullptr && (std::fputs("step\n", record) < 0 || std::fflush(record) != 0))
-      return bellows::stop;
-    return step.number() < steps - (is_brief ? 1 : 0) ? stir : bellows::stop;
+      return false;
+    return loop.step() < steps - (is_brief ? 1 : 0);
   });
   return program.run();
 }

@@ -88,14 +88,14 @@ void survey(const Reef& reef, Tile& tile) {
   tile.reduce(reef.checksum, static_cast<std::int64_t>(sum));
 }
 
-void turn_the_tide(const Reef& reef, bellows::Superstep<Globals>& step) {
+void turn_the_tide(const Reef& reef, bellows::Loop<Globals>& loop) {
   if (sickness_in_between != nullptr) sickness_in_between();
   Word all = 0;
   for (int bit = 0; bit < kBits; ++bit)
-    all |= static_cast<Word>(step.result(reef.parity)[bit] & 1) << bit;
-  const Word tide = step.globals().tide = stir(all + step.number());
-  if (step.number() % kStepsALine == 0)
-    step.emit(std::to_string(step.number()) + ": " + std::to_string(tide));
+    all |= static_cast<Word>(loop.result(reef.parity)[bit] & 1) << bit;
+  const Word tide = loop.globals().tide = stir(all + loop.step());
+  if (loop.step() % kStepsALine == 0)
+    loop.emit(std::to_string(loop.step()) + ": " + std::to_string(tide));
 }
 
 }  // namespace
@@ -135,13 +135,14 @@ int main(int argc, char** argv) {
                              .reduces(reef.checksum)
                              .kernel([=](Tile& tile) { survey(reef, tile); });
 
-  program.between([=](auto& step) {
-    if (step.phase() == surveying) {
-      step.emit("checksum " + std::to_string(static_cast<Word>(step.result(reef.checksum))));
-      return bellows::stop;
+  program.loop([=](auto& loop) {
+    if (loop.step() > 0 && loop.step() + 1 >= steps) {
+      loop.run(surveying);
+      loop.emit("checksum " + std::to_string(static_cast<Word>(loop.result(reef.checksum))));
+      return false;
     }
-    turn_the_tide(reef, step);
-    return step.number() + 1 >= steps ? surveying : growing;
+    turn_the_tide(reef, loop.run(growing));
+    return true;
   });
   return program.run();
 }

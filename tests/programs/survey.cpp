@@ -65,9 +65,9 @@ int main(int argc, char** argv) {
   };
   const auto blur = declare("blur", 0);
   const auto skew = declare("skew", 1);
-  program.between([=](auto& step) {
-    if (step.number() == steps) return bellows::stop;
-    return corners_from > 0 && step.number() + 1 >= corners_from ? skew : blur;
+  program.loop([=](auto& loop) {
+    loop.run(corners_from > 0 && loop.step() > 0 && loop.step() + 1 >= corners_from ? skew : blur);
+    return loop.step() != steps;
   });
   return program.run();
 }

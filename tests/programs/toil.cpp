@@ -88,6 +88,9 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index) { out(i, j) *= 0.999; });
     spend(light, tile);
   });
-  program.between([=](auto& step) { return light > 0 && step.number() % 2 == 1 ? cool : spread; });
+  program.loop([=](auto& loop) {
+    loop.run(light > 0 && loop.step() % 2 == 1 ? cool : spread);
+    return true;
+  });
   return program.run();
 }

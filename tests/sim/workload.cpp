@@ -128,19 +128,19 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
   });
   const Phase flow = declare_flow(program, shape, state);
   const Phase erode = shape.phased ? declare_erosion(program, state) : flow;
-  program.between([=](Superstep<Globals>& superstep) {
-    const bool has_total = !shape.seldom_reduces || superstep.phase() != flow;
+  program.loop([=](Loop<Globals>& loop) {
     const Cell rarity = shape.seldom_reduces ? 8 : 1;
-    const Cell salt = mix(superstep.globals().salt,
-                          has_total ? superstep.result(state.total) : superstep.number());
-    superstep.globals().salt = salt;
-    if (plot->wants_snapshot(superstep.number())) {
-      superstep.snapshot(state.wave, state.notes);
-      if (salt % 4 == 0) superstep.snapshot({.series = "coarse", .every = {3, 2, 3}}, state.rock);
+    const Phase phase = loop.step() > 0 && loop.globals().salt % (3 * rarity) == 0 ? erode : flow;
+    loop.run(phase);
+    const bool has_total = !shape.seldom_reduces || phase != flow;
+    const Cell salt = mix(loop.globals().salt, has_total ? loop.result(state.total) : loop.step());
+    loop.globals().salt = salt;
+    if (plot->wants_snapshot(loop.step())) {
+      loop.snapshot(state.wave, state.notes);
+      if (salt % 4 == 0) loop.snapshot({.series = "coarse", .every = {3, 2, 3}}, state.rock);
     }
-    if (salt % (2 * rarity) == 0) superstep.emit(fmt::format("{} at {}", salt, superstep.number()));
-    if (plot->ends_with(superstep.number())) return stop;
-    return salt % (3 * rarity) == 0 ? erode : flow;
+    if (salt % (2 * rarity) == 0) loop.emit(fmt::format("{} at {}", salt, loop.step()));
+    return !plot->ends_with(loop.step());
   });
   return program.definition();
 }
@@ -168,16 +168,16 @@ std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
   };
   const Phase flow = declare("flow");
   const Phase light = plot->heavy_every > 0 ? declare("light") : flow;
-  program.between([=](Superstep<Globals>& superstep) {
-    superstep.globals().salt = mix(superstep.globals().salt, superstep.result(total));
-    if (plot->wants_snapshot(superstep.number())) superstep.snapshot(wave);
-    if (plot->wants_snapshot(superstep.number()) && plot->has_two_series)
-      superstep.snapshot({.series = "coarse", .every = {3, 2, 3}}, wave);
+  program.loop([=](Loop<Globals>& loop) {
+    loop.run(plot->is_light(loop.step()) ? light : flow);
+    loop.globals().salt = mix(loop.globals().salt, loop.result(total));
+    if (plot->wants_snapshot(loop.step())) loop.snapshot(wave);
+    if (plot->wants_snapshot(loop.step()) && plot->has_two_series)
+      loop.snapshot({.series = "coarse", .every = {3, 2, 3}}, wave);
     if (plot->line_bytes > 0) {
-      superstep.emit(fmt::format("{:<{}}", superstep.globals().salt, plot->line_bytes));
+      loop.emit(fmt::format("{:<{}}", loop.globals().salt, plot->line_bytes));
     }
-    if (plot->ends_with(superstep.number())) return stop;
-    return plot->is_light(superstep.number()) ? light : flow;
+    return !plot->ends_with(loop.step());
   });
   return program.definition();
 }

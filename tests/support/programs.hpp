@@ -47,7 +47,7 @@ std::vector<T> cells_of(const Engine& engine, const SerialRun& run, std::uint32_
 /// Makes the first phase run `steps` times.
 template <class Globals>
 std::shared_ptr<const Definition> repeated(Program<Globals>& program, std::uint64_t steps) {
-  program.between([=](auto& step) { return step.number() < steps ? Phase{0} : stop; });
+  program.loop([=](auto& loop) { return loop.run(Phase{0}).step() < steps; });
   return program.definition();
 }
 

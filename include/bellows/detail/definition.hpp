@@ -80,7 +80,6 @@ class LoopContext {
   /// Bring them up to date before a superstep, a snapshot or an export, and read them again after a
   /// superstep.
   std::string globals;
-  Phase planned;  ///< For between(), which keeps its choice here for the next iteration.
 
  protected:
   ~LoopContext() = default;
@@ -165,10 +164,8 @@ struct Definition {
   std::vector<Kernel> starts;
   std::string first_globals;
   std::function<bool(LoopContext&)> loop;  ///< One iteration. It gives whether to go on.
-  bool uses_between = false;
-  Phase first_phase{0};
-  bool is_in_check_mode = false;  ///< The loop is run twice.
-  bool marks_debuts = false;      ///< See KernelContext::is_debut.
+  bool is_in_check_mode = false;           ///< The loop is run twice.
+  bool marks_debuts = false;               ///< See KernelContext::is_debut.
   FinalGlobals final_globals = FinalGlobals::kAsNow;
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;

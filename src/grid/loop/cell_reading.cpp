@@ -30,7 +30,6 @@ void read_cell(KernelContext& tile, std::uint32_t sum) {
 }  // namespace
 
 std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Definition> definition) {
-  if (definition->uses_between) return definition;
   auto extended = std::make_shared<Definition>(*definition);
   const auto sum = static_cast<std::uint32_t>(definition->reductions.size());
   PhaseSpec phase{.name = "(read a cell)",
@@ -48,7 +47,7 @@ std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Defini
 }
 
 bool is_cell_reading(const Definition& definition, std::uint32_t phase) {
-  return !definition.uses_between && phase + 1 == definition.phases.size();
+  return phase + 1 == definition.phases.size();
 }
 
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,

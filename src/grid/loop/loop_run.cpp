@@ -94,7 +94,7 @@ void record_results(const Definition& definition, std::span<const std::uint32_t>
 
 LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals, wire::Trail trail)
     : definition_(definition),
-      declared_phases_(definition.phases.size() - (definition.uses_between ? 0 : 1)),
+      declared_phases_(definition.phases.size() - 1),
       trail_(std::move(trail)) {
   if (!trail_.has_globals()) trail_.set_globals(std::string(cursors_globals));
   if (trail_.globals().size() != definition.first_globals.size())
@@ -102,12 +102,6 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
   step = trail_.first_step();
   iteration = trail_.iteration();
   globals = globals_seen_ = trail_.globals();
-  planned = definition.first_phase;
-  if (!definition.uses_between || trail_.planned().empty()) return;
-  const auto named = std::ranges::find(definition.phases, trail_.planned(), &PhaseSpec::name);
-  if (named == definition.phases.end())
-    throw Error("the job stopped at a phase '{}', which this program lacks", trail_.planned());
-  planned = Phase{static_cast<std::uint32_t>(named - definition.phases.begin())};
 }
 
 // ---- Outside the fiber.
@@ -237,7 +231,7 @@ bool LoopRun::run_body() {
   compare_final_globals();
   compare_with_pending(nullptr);
   if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
-    const std::uint64_t next = goes_on ? std::uint64_t{planned.id} + 1 : 0;
+    const std::uint64_t next = goes_on ? 1 : 0;
     at_return(hash_bytes(globals, phases_hash_ + 31 * globals_hash_ + next));
   }
   return goes_on && !is_last_iteration_;
@@ -298,11 +292,6 @@ void LoopRun::begin_iteration() {
   next.set_globals(globals);
   next.mutable_opening()->Swap(trail_.mutable_opening());
   next.mutable_phases_run()->Swap(trail_.mutable_phases_run());
-  if (definition_.uses_between) {
-    if (planned.id >= declared_phases_)
-      throw Error("it chose a phase that this program did not declare");
-    next.set_planned(definition_.phases[planned.id].name);
-  }
   trail_ = std::move(next);
   phases_hash_ = changes_hash_ = globals_hash_ = 0;
   told_since_change_ = told_before_step_ = closing_snapshots_ = 0;
@@ -319,7 +308,6 @@ void LoopRun::run(Phase phase) {
 }
 
 const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component) {
-  BELLOWS_CHECK(!definition_.uses_between);
   run_superstep(declared_phases_, name_cell(definition_, field, index, component));
   return result(definition_.reductions.size() - 1);
 }
@@ -428,8 +416,6 @@ void LoopRun::take_results() {
 const std::byte* LoopRun::result(std::uint32_t reduction) {
   const auto found = results_.find(reduction);
   if (found != results_.end()) return found->second.data();
-  if (definition_.uses_between && last_phase_ != nullptr)
-    throw Error("it asked for a reduction that phase '{}' does not declare", last_phase_->name);
   throw Error(
       "it asked for a reduction that no phase has made in this iteration; keep one that is needed "
       "later in the globals");

@@ -37,7 +37,6 @@ wire::Trail same_iteration(Step step, const wire::Trail& last) {
   again.set_iteration(last.iteration());
   again.set_first_step(step);
   if (last.has_globals()) again.set_globals(last.globals());
-  again.set_planned(last.planned());
   for (const wire::Trail::Result& result : last.results()) {
     if (result.step() <= last.first_step()) *again.add_results() = result;
   }
@@ -94,7 +93,7 @@ TimeLoop::~TimeLoop() {
 }
 
 Call TimeLoop::call(Step step) const {
-  return {.function = definition_.uses_between ? "between()" : "the loop", .step = step};
+  return {.function = "the loop", .step = step};
 }
 
 Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {

@@ -72,8 +72,7 @@ wire::Ingredient declarations_of(const grid::Definition& definition) {
   Hasher hasher;
   hasher.add(definition.grid.extent, definition.grid.periodic, definition.fields, definition.edges,
              definition.reductions, definition.phases, definition.starts.size(),
-             definition.first_globals, definition.uses_between, definition.first_phase.id,
-             definition.most_steps);
+             definition.first_globals, definition.most_steps);
   wire::Ingredient declarations;
   declarations.set_kind(wire::Ingredient::DECLARATIONS);
   declarations.set_hash(hasher.hash());

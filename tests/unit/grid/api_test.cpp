@@ -58,10 +58,11 @@ TEST(Api, ReductionsAreExactAcrossTilesAndComeBeforeTheDecisionsOutput) {
     tile.partial(peaks)[0] = -1.0 - static_cast<double>(i);
     tile.emit(std::to_string(i));
   });
-  program.between([=](auto& step) {
-    step.emit(fmt::format("{} {}\n{} {}\xff", step.result(total), step.result(least),
-                          step.result(peaks)[0], step.result(peaks)[1]));
-    return stop;
+  program.loop([=](auto& loop) {
+    loop.run(Phase{0});
+    loop.emit(fmt::format("{} {}\n{} {}\xff", loop.result(total), loop.result(least),
+                          loop.result(peaks)[0], loop.result(peaks)[1]));
+    return false;
   });
   EXPECT_THAT(run_to_end(engine_of(program.definition(), Triple{1, 1, 1})).decision().output,
               ElementsAre("0", "1", "2", "0.5 8", "-1 -inf?"));
@@ -86,9 +87,10 @@ TEST(Api, PaddingBytesDoNotReachTheDigest) {
       tile.write(list).resize(1);
       set(tile.write(list)[0]);
     });
-    program.between([=](auto& step) {
-      set(step.globals());
-      return stop;
+    program.loop([=](auto& loop) {
+      loop.run(Phase{0});
+      set(loop.globals());
+      return false;
     });
     return run_to_end(engine_of(program.definition())).digest();
   };
@@ -130,9 +132,12 @@ TEST_F(Misuse, AnythingMayBeThrown) {
 
 TEST_F(Misuse, ADecisionGetsOnlyItsPhasesResults) {
   program.phase("p").kernel([](auto&) {});
-  program.between([&](auto& step) { return step.result(total) > 0 ? stop : step.phase(); });
+  program.loop([&](auto& loop) {
+    loop.run(Phase{0});
+    return loop.result(total) <= 0;
+  });
   EXPECT_THAT([&] { run_to_end(engine_of(program.definition())); },
-              throws_error("after superstep 1", "'p' does not declare"));
+              throws_error("after superstep 1", "no phase has made"));
 }
 
 }  // namespace

@@ -42,12 +42,13 @@ TEST(CheckMode, CatchesAnImpureStartOrDecision) {
   Program<int> program({.extent = {4}});
   const auto u = program.field<int>("u");
   program.phase("p").kernel([](auto&) {});
-  program.between([&](auto& step) {
-    step.globals() = ++calls;
-    return stop;
+  program.loop([&](auto& loop) {
+    loop.run(Phase{0});
+    loop.globals() = ++calls;
+    return false;
   });
   const auto run = [&] { run_to_end(engine_of(with_checks(program.definition()))); };
-  EXPECT_THAT(run, throws_error("between()", "impure"));
+  EXPECT_THAT(run, throws_error("the loop", "impure"));
   program.start([&](auto& tile) { tile.write(u)(0) = ++calls; });
   EXPECT_THAT(run, throws_error("start kernel", "impure"));
 }

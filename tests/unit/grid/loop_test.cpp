@@ -392,22 +392,6 @@ TEST(Starting, MayEmitMoreThanAnIterationMayReduce) {
   EXPECT_EQ(run.decision().output.size(), 1);
 }
 
-TEST(Between, CanBeAmendedToGoOn) {
-  Program<int> program({.extent = {4}});
-  program.field<int>("u");
-  program.phase("p").kernel([](auto&) {});
-  const Phase second = program.phase("q").kernel([](auto&) {});
-  const auto lasting = [&](std::uint64_t steps) {
-    program.between(
-        [=](auto& step) { return ++step.globals(), step.number() < steps ? second : stop; });
-    return engine_of(program.definition());
-  };
-  const Decision last = run_to_end(lasting(3)).decision();
-  const Decision next = lasting(5)->take_over(3, last.globals, last.trail);
-  EXPECT_EQ(next.phase, second.id);
-  EXPECT_EQ(next.globals, last.globals);
-}
-
 TEST_F(TimeLoop, AJobThatIsExtendedLosesNoLineAndRepeatsNone) {
   const auto lasting = [this](std::uint64_t steps) {
     return engine([=, this](Loop<Globals>& loop) {

@@ -32,7 +32,10 @@ class Pins : public ::testing::Test {
                             tile.write(updated)(i, j) += static_cast<double>(j);
                           });
                         });
-    program.between([=](auto&) { return go; });
+    program.loop([=](auto& loop) {
+      loop.run(go);
+      return true;
+    });
     engine_ = engine_of(program.definition(), Triple{128, 128, 1});
     tile_ = engine_->start(0);
     compute(*tile_);

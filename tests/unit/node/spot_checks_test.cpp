@@ -30,8 +30,9 @@ class SpotChecks : public testing::Test {
       tile.for_each(
           [&](Index i, Index j, Index) { tile.write(u)(i, j) = cell(tile, tile.read(u), i, j); });
     });
-    program.between([=](auto& step) {
-      return step.number() < 29 ? idle : step.number() < steps ? late : stop;
+    program.loop([=](auto& loop) {
+      loop.run(loop.step() < 29 ? idle : late);
+      return loop.step() < 29 || loop.step() < steps;
     });
     return [this, definition = program.definition()] { run(definition, tile_shape); };
   }
