@@ -90,5 +90,6 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Stalls and deadlines](stalls.md): why drains stalled, and how the exemptions for it were closed.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
 - [Reading for lost work](reading-for-lost-work.md): the bugs that readers found where no campaign looks, and the suspicions that proved false.
+- [A contract for what no runtime can see](contract.md): eleven bugs closed as limits, and the fixes that were tried first.
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.
 - [The test suite](test-suite.md): where its time went, and runs in a bare root and on two cores.

@@ -22,12 +22,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [Kernels do not see a thread-local variable that `main()` has set](thread-local-variables-were-lost.md), and that is not always caught.
 - [Kestrel accepts a SEG-Y file that was cut between two shots](a-cut-segy-file-passed.md), if its header has no count of traces.
 - [Kestrel does not compare a SEG-Y model's sample interval with `--spacing`](kestrel-ignored-what-segy-headers-said.md).
-- [An HDF5 chunk that was written only in part is loaded with zeros for the rest](cells-that-were-never-written.md).
-- [A kernel that only rarely reads beyond its halo is not always caught](a-rare-read-beyond-the-halo.md).
-- [A kernel that only rarely writes to a read-only field is not always caught](a-kernel-wrote-a-field-that-it-only-reads.md).
-- [A processor that errs for a moment is seldom caught](passing-fault-that-nothing-is-compared-with.md).
-- [A processor that keeps erring is missed if no audit samples its fault](wrong-node-that-no-audit-meets.md).
-- [Output from a faulty processor stays in the history](a-wrong-line-outlived-its-replay.md) if all nodes die before it is caught.
 
 ### Work or records can be lost
 
@@ -38,11 +32,8 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [Lines written to a log that was opened with `"r+"` go to the job's copy of it](a-log-spoilt-the-jobs-copy.md), which `amend` deletes.
 - [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
 - [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
-- [A long partition that hides both copies of a tile counts as two losses](a-majority-gave-up-the-save.md).
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
-- [A snapshot of the volume that holds JOB can pass for the original](a-volumes-snapshot-was-the-original.md). Copy the job out of it first.
-- [An unfinished snapshot is given up](snapshot-spoilt-after-a-later-save.md) if a slow disk damages it just as a node is lost.
 
 ### A release can be late, or cost a rollback
 
@@ -67,8 +58,6 @@ Nothing is lost.
 - [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
 - [Under Slurm, a job's only node is not replaced if it hangs](a-hung-core-of-one-suspended-the-job.md). Use `scancel`, and submit again.
 - [A thread that keeps reading a changing file stops the job](a-watching-thread-stops-the-job.md), unless the file is named with `--unchecked`.
-- [clang++ 14 cannot clear the padding of some classes](clang-hashed-a-byte-of-the-stack.md), so a correct program may seem impure. Use g++ or a later clang++.
-- [In C and Fortran, assigning a padded struct as a whole changes the digest](padding-in-c-is-hashed.md). Assign its members.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A resume asks for too much memory if tile lists were emptied just before the checkpoint](a-checkpoint-notes-old-sizes-of-lists.md).
@@ -92,6 +81,22 @@ Each departs from promise 5, and costs only time.
 - [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.
 - [A faulty node exits with 0 if it is also released, and a leaver exits with 1 if it could not be released](exit-codes-where-promises-collide.md).
 - [SIGTERM in a node's first 10 ms kills it](a-signal-before-a-node-has-begun.md), where it should exit with 0.
+
+## Closed as limits
+
+What remains of these falls under [the contract](../../docs/limits.md#the-contract). [Its entry](../contract.md) says why.
+
+- [A kernel changed a field that it only reads, and saves missed the change](a-kernel-wrote-a-field-that-it-only-reads.md)
+- [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
+- [A read beyond the halo that is made only now and then was not caught](a-rare-read-beyond-the-halo.md)
+- [`cancel` in a snapshot of the volume cancelled the original](a-volumes-snapshot-was-the-original.md)
+- [A wrong node's lines of output outlived their replay](a-wrong-line-outlived-its-replay.md)
+- [Cells that were never written were loaded as zeros](cells-that-were-never-written.md)
+- [Built by clang++, a program without globals hashed a byte of the stack](clang-hashed-a-byte-of-the-stack.md)
+- [In C, the padding of a struct that is assigned whole gets into the digest](padding-in-c-is-hashed.md)
+- [A fault that passes before anything is compared gives a wrong answer](passing-fault-that-nothing-is-compared-with.md)
+- [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
+- [A node that computes wrongly for good still gives a wrong answer, if no audit meets its fault](wrong-node-that-no-audit-meets.md)
 
 ## Fixed
 

@@ -7,10 +7,12 @@
 **Fix.** The undeclared corners of real tiles hold a signalling NaN with a payload of its own. A kernel that computes with one raises the processor's flag for invalid operations, which takes a few
 nanoseconds to read after each run. The results are then searched for the payload, or if a comparison has swallowed it, the kernel is spot-checked at once.
 
-**Still open.** A rare read is still missed if the field holds integers, which have no NaN; if the program traps invalid operations; or if it goes *deeper* than the halo, where it lands on a real cell of the next row.
+**What remains.** A rare read is still missed if the field holds integers, which have no NaN; if the program traps invalid operations; or if it goes *deeper* than the halo, where it lands on a real cell of the next row.
 No value can mark those places, so the address itself would have to be checked. Pages cannot be protected, as halo and cells share them, and a processor has four watchpoints. Fortran takes its strides from its bounds, so rows can have no gaps.
 That leaves a check of every access, or a second run of every kernel, which at least doubles a job's time. With every access checked, the heat example took 2.9 s against 0.46 s. Both can be had on request: `-DBELLOWS_CHECK_BOUNDS=1` or `-fcheck=bounds`, and check mode.
 
-**Test.** `SpotChecks.CatchACornerThatIsReadInOneSuperstep...`, and `rare-corner` in `tests/e2e/test_slips.py`. `rare-label` there is expected to fail.
+**Test.** `SpotChecks.CatchACornerThatIsReadInOneSuperstep...`, and `rare-corner` in `tests/e2e/test_slips.py`. `test_check_mode_finds_a_stray_access_in_a_single_superstep` has the case of integers.
 
 **Cost.** About 0.2 microseconds a run: 18% for heat in tiles of 16 x 16 cells. With default tiles, heat, flow and Kestrel showed no difference above the noise, of a tenth, in five runs each.
+
+**Closed as a limit,** under [line 2 of the contract](../../docs/limits.md#2-a-kernel-keeps-to-its-declared-cells-keeps-no-state-and-leaves-no-stray-bytes-in-padding). A fixed value in the corners of integer fields was weighed. Every node would then compute the same wrong number, which no comparison could find, and deeper reads would still land on real cells.

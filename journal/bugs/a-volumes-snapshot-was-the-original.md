@@ -14,9 +14,11 @@ At the usual path that wait would come before every release, so there the proof 
 locks would show here, none is held, and the files in `runners` stand still for a failure timeout. A healthy job passes at once, by its locks, and after 2 s if one of those files hangs (`test_and_commands_work_though_a_nodes_file_hangs`).
 Nothing is refused if the folder has no room for a node's file. The cost: if you delete `runners` under a running job, it may be taken for a snapshot.
 
-**Still open.** Where the original is out of sight, `status` shows the original: the proof takes longer than its 5 s. Where locks do not hold between machines, a snapshot in the original's place can still steer it, and a node on any snapshot can join it.
+**What remains.** Where the original is out of sight, `status` shows the original: the proof takes longer than its 5 s. Where locks do not hold between machines, a snapshot in the original's place can still steer it, and a node on any snapshot can join it.
 A snapshot that is started while the original is stopped keeps the original's keys, and on a site's etcd its record too. Nothing on the disk tells it from a job that was moved.
 Use `cp -a` to take a job out of a snapshot before you give it commands.
 
 **Test.** `test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not`, `test_cancelling_a_snapshot_of_the_volume_spares_the_original` and the three after it,
-in `tests/e2e/test_job_folder.py`. The first's case that unmounts the original is expected to fail.
+in `tests/e2e/test_job_folder.py`. The first's case `copied out` tests the advice to use `cp -a`.
+
+**Closed as a limit,** under [line 6 of the contract](../../docs/limits.md#6-a-snapshot-of-jobs-volume-is-that-job). Two copies of an ext4 volume were compared. The file system's id, and the folder's inode, generation and time of birth, were all equal. Only the device's number differed, as it may between two mounts of the original.

@@ -7,11 +7,13 @@
 **Fix.** Owners keep their cells until the file is published, and write the parts again if those are spoilt. And a later save waits for the file, so that if an owner is lost as well, the rollback comes by that superstep again.
 A snapshot that was under way at a rollback, and has vanished, is named by a `snapshot_lost` event.
 
-**Still open.** Saves stop waiting 45 s after the snapshot was taken, or as soon as a node is to leave. If the disk then destroys the parts that it had made durable, and an owner goes before they are written again, nobody has the cells.
+**What remains.** Saves stop waiting 45 s after the snapshot was taken, or as soon as a node is to leave. If the disk then destroys the parts that it had made durable, and an owner goes before they are written again, nobody has the cells.
 No mend is left that breaks no promise. To wait for longer would make leavers late, or leave the job without saves, for as long as the disk refuses the file. To replay from a checkpoint would take the job back behind a save that it has reported.
 The snapshot has been reported to nobody by then, and such a disk could as well have destroyed the finished file.
 
 **Test.** `Snapshots.OneWhosePartsAreRemovedAfterALaterSaveIsStillWritten`, `SoIsOneWhosePartRots`, `OneWhosePartsAreRemovedAsAnOwnerDiesIsStillWritten`, `AFileThatTheDiskRefusesHoldsUpNoLeaver` and `AFileThatTheDiskRefusesPutsNoMoreThanThreeMinutesAtRisk`.
-`SnapshotsExpectedToFail.OneThatSavesNoLongerWaitForOutlivesItsPartsAndAnOwner` shows what stands.
+`DestroyedSnapshot.IsNamedIfItIsGivenUpAndCostsNothingElse` has the scene that remains.
 
 **Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. A save that follows a snapshot counts up to 45 s later. So that no more than three minutes of work are at risk even then, a job that has taken a snapshot begins a save at least every 135 s. `Writing`, `PartReport` and `Order` have new fields.
+
+**Closed as a limit,** under [line 5 of the contract](../../docs/limits.md#5-your-inputs-are-what-you-meant-and-the-disk-keeps-what-it-has-synced). A second copy of each pending snapshot in another node's memory would survive this scene. It costs up to a save's traffic for every snapshot, to guard against two faults at once, and was not built.

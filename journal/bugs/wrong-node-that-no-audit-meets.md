@@ -4,7 +4,7 @@
 
 **Cause.** Audits are samples: one superstep of one tile of each node, now and then.
 
-**Still open.** A kernel is any function, so only another run of the same kernel can show it wrong. Whoever repeats a share p of all kernels misses a fault that strikes k of them
+**What remains.** A kernel is any function, so only another run of the same kernel can show it wrong. Whoever repeats a share p of all kernels misses a fault that strikes k of them
 with probability (1 - p)^k. So the first two have no fix short of [computing everything twice](passing-fault-that-nothing-is-compared-with.md), on a second machine.
 
 - The job runs on one machine to its end, and that is wrong from the start. It errs in the same way each time.
@@ -24,5 +24,6 @@ with probability (1 - p)^k. So the first two have no fix short of [computing eve
 of the barrier's cost. Fingerprints of every phase worked on real processes, but their messages shifted the simulator's timing, so that a test met [a rare miss of a release's estimate](a-late-commit-missed-its-boundary.md), and another missed its pace by one superstep. The first has been mended since, too late to try again.
 To close what is left, a save would have to wait for a kernel of the next superstep, and so could not be made while the job stands still.
 
-**Test.** These are expected to fail: those of `AuditsExpectedToFail` and `Dispute.AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught`, in `tests/scripted/disputes_test.cpp`, and
-`test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer`.
+**Test.** Those of `MissedErrors`, and `Dispute.AJobWhoseKernelsThrowStopsAndSaysWhy...`, in `tests/scripted/disputes_test.cpp`; and `test_a_second_run_shows_a_processors_error_that_no_audit_met`.
+
+**Closed as a limit,** under [line 1 of the contract](../../docs/limits.md#1-the-processor-computes-correctly). One rule could close the third case: trust a saved state only once every node that computed it has passed a later audit. But a dead node passes none, so every crash would go back behind the last reported save, unless each save waited for an audit. That was not built, and would leave the first two cases.
