@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays a scenario on separate machines, with no remote shell. See docs/benchmarks.md."""
+"""Plays a scenario on separate machines, with no remote shell. See bench/README.md."""
 
 import argparse
 import sys

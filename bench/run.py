@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs benchmark scenarios, and writes JSON, a table and plots. See docs/benchmarks.md."""
+"""Runs benchmark scenarios, and writes JSON, a table and plots. See bench/README.md."""
 
 import argparse
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the bulk data path with real compute, beside its limits. See docs/benchmarks.md."""
+"""Measures the bulk data path with real compute, beside its limits. See bench/README.md."""
 
 import argparse
 import itertools

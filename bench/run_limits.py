@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """What the runtime costs a job at rest. Each figure is held against a limit that is measured just
 before it, on the same cores, with real compute and encryption. Every answer is checked. The lines
-are those of bench/results. See docs/benchmarks.md."""
+are those of bench/results. See bench/README.md."""
 
 import argparse
 import tempfile

@@ -80,6 +80,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Changing the tree](changing-the-tree.md): two trees at once, and what else held up a barrier on 1,000 nodes.
 - [Real machines](real-machines.md): the story on separate machines, with power cuts and partitions.
 - [The soak](soak.md): whether a long job's memory or descriptors grow.
+- [The redesign against the first version](against-the-first-version.md): the two run in turn, what became faster and what did not.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.
 
 ## Finding bugs

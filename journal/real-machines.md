@@ -98,7 +98,7 @@ a remote shell: nodes were started on a timetable, and `tests/faults/record.py` 
 
 ## The second round
 
-Ten jobs, played by `bench/machines.py` ([how](../docs/benchmarks.md#on-separate-machines)). **All ten ended on
+Ten jobs, played by `bench/machines.py` ([how](../bench/README.md#on-separate-machines)). **All ten ended on
 the digest of a run on one node.** The checker, with `--timed`, found three breaches, all of `recovery_is_prompt`.
 
 There were 68 small machines as before, and one large one for the ledger, the clients and JOB. Under a cap of 126

@@ -183,4 +183,4 @@ catch that by comparing with the links' own rate, but that is learned from saves
 the comparison is gone. None of six runs overshot, and they took 109 to 117 s. At 2:1 a doubling took 14 to 16 s, as before.
 
 **Tiles now have longer rows,** which compute faster. The 64 nodes then exchange 113 to 120 MB of faces in a superstep, against 101, and seeds get that much
-less of the uplinks. We left that as it is. [The benchmarks](../docs/benchmarks.md#many-small-nodes-this-version-against-the-first) have the last runs.
+less of the uplinks. We left that as it is. [The benchmarks](against-the-first-version.md#many-small-nodes-this-version-against-the-first) have the last runs.

@@ -1,4 +1,4 @@
-"""Plays a scenario on separate machines that share only a file system. See docs/benchmarks.md."""
+"""Plays a scenario on separate machines that share only a file system. See bench/README.md."""
 
 import sys
 from pathlib import Path

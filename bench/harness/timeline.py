@@ -1,4 +1,4 @@
-"""Stall, strict stall and node-seconds lost, from the record of one job. See docs/benchmarks.md."""
+"""Stall, strict stall and node-seconds lost, from the record of one job. See bench/README.md."""
 
 import statistics
 from dataclasses import dataclass
