@@ -79,3 +79,15 @@ until its timeout. The test with another job's credentials hung on this. The ale
 
 AddressSanitizer found Asio 1.22 calling `free` on memory from `operator new`. It picks its allocator
 from a macro that depends on which header a file includes first. The build now makes that choice.
+
+## Encryption on a quiet machine
+
+`build/bin/transport-cost` measures processor time for sender and receiver together, on loopback.
+These are the medians of three runs on one core of a quiet virtual machine.
+
+| Messages | Authenticated only | Encrypted |
+|---|---|---|
+| 100 B, one at a time | 7.8 µs | 10.0 µs |
+| 16 KiB, one at a time | 8.5 µs | 19.4 µs |
+| 16 KiB, 16 at a time | 3.6 µs (36 Gbit/s) | 15.5 µs (8.4 Gbit/s) |
+| 1 MiB | 285 µs (29 Gbit/s) | 1,122 µs (7.5 Gbit/s) |
