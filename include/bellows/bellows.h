@@ -146,6 +146,9 @@ void bellows_limit_tiles(bellows_program* program, const int64_t* least, const i
 void bellows_add_start(bellows_program* program, bellows_kernel* kernel, void* data);
 void bellows_load(bellows_program* program, bellows_field field, const char* hdf5_file,
                   const char* dataset);
+/* `units` and `missing` are those of Hdf5Dataset in hdf5.hpp. Either may be null. */
+void bellows_load_as(bellows_program* program, bellows_field field, const char* hdf5_file,
+                     const char* dataset, const char* units, const double* missing);
 
 bellows_phase bellows_add_phase(bellows_program* program, const char* name, bellows_kernel* kernel,
                                 void* data);

@@ -1,22 +1,79 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <vector>
 
 #include "bellows/program.hpp"
 
-// Input from HDF5. Link Bellows::hdf5 as well as Bellows::bellows.
+// Input from HDF5 and NetCDF. Link Bellows::hdf5 as well as Bellows::bellows.
 
 namespace bellows {
 
-/// Numbers in a file that every node can read, indexed [z][y][x] as `bellows export` writes them.
+namespace hdf5 {
+class LabelledArray;
+}
+
+/// Numbers in an HDF5 or NetCDF file that every node can read. They are indexed [z][y][x], as
+/// `bellows export` writes them, unless the file names its axes.
 /// The file must stay as it is while the job runs: a rollback to the start reads it again.
 struct Hdf5Dataset {
   std::string path;
   std::string name;
+  /// The unit that the program computes in. A file that states another is converted or refused.
+  std::string units{};
+  /// What to put in cells that the file marks as missing. Without it they are refused, but a NaN
+  /// stays a NaN.
+  std::optional<double> missing{};
 };
+
+/// One dimension of an InputArray.
+struct InputAxis {
+  enum class Role { kX, kY, kZ, kTime, kUnknown };
+
+  Index size = 0;
+  std::string name;  ///< Empty if the file gives none, as are the next two.
+  std::vector<double> coordinates;
+  std::string units;    ///< Of the coordinates.
+  double rounding = 0;  ///< How far a coordinate may be off for the way that it is stored.
+  Role role = Role::kUnknown;
+  bool points_up = false;    ///< The coordinates are heights, and not depths.
+  bool is_reversed = false;  ///< The file has the last cell first.
+};
+
+/// A dataset as its labels say that it is to be read: unpacked, with x first, and with coordinates
+/// that rise. Keeps its file open. Thread-safe. Errors name the file and the cause.
+class InputArray {
+ public:
+  /// Drops axes of length one until `rank` are left. With no rank, it drops a single time.
+  explicit InputArray(const Hdf5Dataset& dataset, std::optional<int> rank = {});
+
+  const std::vector<InputAxis>& axes() const;
+  std::vector<Index> extent() const;
+
+  /// The unit that the file states, or nothing.
+  const std::string& stated_units() const;
+
+  /// The cells of `box`, with x varying fastest.
+  std::vector<double> read(const Box& box) const;
+
+ private:
+  std::shared_ptr<const hdf5::LabelledArray> array_;
+};
+
+/// The shape of each dataset of numbers, as it is stored.
+using DatasetShapes = std::map<std::string, std::vector<Index>>;
+
+/// Nothing if the file is absent, or is neither HDF5 nor NetCDF.
+std::optional<DatasetShapes> datasets_in(const std::string& path);
+
+/// What a number in the unit `from` is multiplied by to be in `to`; 1 if either is empty. Throws
+/// unless they are the same, or are both lengths, times or speeds.
+double unit_factor(const std::string& from, const std::string& to);
 
 namespace hdf5 {
 
@@ -37,7 +94,7 @@ void check_sources(std::int64_t dataset, std::int64_t wanted = 0);
 std::vector<Index> extent_of(const Hdf5Dataset& dataset);
 
 /// Adds a start kernel that fills `field`, so each node reads only its own tiles; and a preflight
-/// that refuses a missing, truncated or wrongly shaped file before any node starts.
+/// that refuses a file which cannot fill it, before any node starts.
 template <class Globals, class T>
 void load(Program<Globals>& program, Field<T> field, const Hdf5Dataset& dataset) {
   static_assert(std::is_arithmetic_v<T> && sizeof(T) <= 8, "only a field of numbers can be loaded");

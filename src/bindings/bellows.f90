@@ -222,11 +222,16 @@ contains
     call bellows_add_start(program%handle, c_funloc(call_kernel), c_loc(latest))
   end subroutine
 
-  subroutine load(program, field, file, dataset)
+  subroutine load(program, field, file, dataset, units, missing)
     class(bellows_program), intent(in) :: program
     type(bellows_field), intent(in) :: field
     character(*), intent(in) :: file, dataset
-    call bellows_load(program%handle, field, c_text(file), c_text(dataset))
+    character(*), intent(in), optional :: units
+    real(c_double), intent(in), optional :: missing
+    character(:), allocatable :: wanted
+    wanted = ''
+    if (present(units)) wanted = units
+    call bellows_load_as(program%handle, field, c_text(file), c_text(dataset), c_text(wanted), missing)
   end subroutine
 
   ! `halo` is that of all the fields in `reads`. The method `reads` adds others.

@@ -118,11 +118,12 @@ module bellows_c
       type(c_ptr), value :: program, data
       type(c_funptr), value :: kernel
     end subroutine
-    subroutine bellows_load(program, field, file, dataset) bind(c)
+    subroutine bellows_load_as(program, field, file, dataset, units, missing) bind(c)
       import
       type(c_ptr), value :: program
       type(bellows_field), value :: field
-      character(kind=c_char), intent(in) :: file(*), dataset(*)
+      character(kind=c_char), intent(in) :: file(*), dataset(*), units(*)
+      real(c_double), intent(in), optional :: missing
     end subroutine
     type(bellows_phase) function bellows_add_phase(program, name, kernel, data) bind(c)
       import

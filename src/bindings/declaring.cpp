@@ -177,12 +177,19 @@ void bellows_add_start(bellows_program* program, bellows_kernel* kernel, void* d
 
 void bellows_load(bellows_program* program, bellows_field field, const char* hdf5_file,
                   const char* dataset) {
+  bellows_load_as(program, field, hdf5_file, dataset, nullptr, nullptr);
+}
+
+void bellows_load_as(bellows_program* program, bellows_field field, const char* hdf5_file,
+                     const char* dataset, const char* units, const double* missing) {
   const std::vector<grid::FieldSpec>& fields = program->definition.fields;
   const bool is_plain =
       field.id < fields.size() && !fields[field.id].per_tile && fields[field.id].width == 1;
   if (!require(program, is_plain, "only a field with one number in each cell can be loaded"))
     return;
-  hdf5::load(program->definition, field.id, {hdf5_file, dataset});
+  hdf5::load(program->definition, field.id,
+             {hdf5_file, dataset, units != nullptr ? units : "",
+              missing != nullptr ? std::optional(*missing) : std::nullopt});
 }
 
 bellows_phase bellows_add_phase(bellows_program* program, const char* name, bellows_kernel* kernel,

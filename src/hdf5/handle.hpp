@@ -2,7 +2,9 @@
 
 #include <hdf5.h>
 
+#include <array>
 #include <mutex>
+#include <string>
 #include <utility>
 
 namespace bellows::hdf5 {
@@ -18,6 +20,14 @@ template <class Result>
 Result checked(Result result) {
   if (result < 0) throw_last_error();
   return result;
+}
+
+/// A name that HDF5 gives. `get` takes a buffer and its size.
+std::string text_from(const auto& get) {
+  constexpr std::size_t kMaxNameBytes = 4096;
+  std::array<char, kMaxNameBytes> text{};
+  checked(get(text.data(), text.size() - 1));
+  return text.data();
 }
 
 /// Owns an HDF5 object of any kind.

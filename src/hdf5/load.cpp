@@ -1,129 +1,104 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <limits>
 
-#include "base/check.hpp"
-#include "bellows/hdf5.hpp"
-#include "hdf5/handle.hpp"
-#include "hdf5/number_type.hpp"
+#include "hdf5/labelled_array.hpp"
 
-namespace bellows {
-namespace hdf5 {
+namespace bellows::hdf5 {
 namespace {
 
-/// Calls `use` with the open dataset, and says in any error which that was.
-template <class Use>
-auto with_dataset(const Hdf5Dataset& dataset, Use use) {
-  const auto lock = lock_library();
-  try {
-    const Handle access(H5Pcreate(H5P_FILE_ACCESS));
-    // Parallel file systems often refuse locks, and readers need none.
-    checked(H5Pset_file_locking(*access, false, true));
-    const Handle file(H5Fopen(dataset.path.c_str(), H5F_ACC_RDONLY, *access));
-    const Handle data(H5Dopen2(*file, dataset.name.c_str(), H5P_DEFAULT));
-    return use(*data);
-  } catch (const Error& error) {
-    throw Error("cannot read '{}' from {}: {}", dataset.name, dataset.path, error.what());
+/// Puts a value into a cell of a field, unless it does not fit.
+using Store = bool (*)(Number value, std::byte* cell);
+
+template <class T>
+bool store_as(Number value, std::byte* cell) {
+  if constexpr (std::is_integral_v<T>) {
+    if (!(value >= std::numeric_limits<T>::min() && value <= std::numeric_limits<T>::max()))
+      return false;
   }
+  const auto narrowed = static_cast<T>(value);
+  std::memcpy(cell, &narrowed, sizeof narrowed);
+  return std::is_integral_v<T> ? narrowed == value : std::isinf(narrowed) == std::isinf(value);
 }
 
-std::vector<Index> extent_of(hid_t data) {
-  const Handle space(H5Dget_space(data));
-  std::vector<hsize_t> shape(checked(H5Sget_simple_extent_ndims(*space)));
-  checked(H5Sget_simple_extent_dims(*space, shape.data(), nullptr));
-  return {shape.rbegin(), shape.rend()};
-}
+/// Fills one field from one dataset.
+class Loader {
+ public:
+  Loader(Hdf5Dataset dataset, std::vector<Index> extent, std::string type)
+      : dataset_(std::move(dataset)), extent_(std::move(extent)), type_(std::move(type)) {
+    const std::map<std::string, Store> stores{
+        {"f32", store_as<float>},        {"f64", store_as<double>},
+        {"i8", store_as<std::int8_t>},   {"u8", store_as<std::uint8_t>},
+        {"i16", store_as<std::int16_t>}, {"u16", store_as<std::uint16_t>},
+        {"i32", store_as<std::int32_t>}, {"u32", store_as<std::uint32_t>},
+        {"i64", store_as<std::int64_t>}, {"u64", store_as<std::uint64_t>},
+        {"bool", store_as<bool>}};
+    if (stores.contains(type_)) store_ = stores.at(type_);
+  }
 
-/// The first `rank` of `values`, slowest first as HDF5 has them.
-std::vector<hsize_t> reversed(const Triple& values, int rank) {
-  return {values.rend() - rank, values.rend()};
-}
+  /// Throws whatever fill() would for any tile.
+  void check() const {
+    about(dataset_, [&] {
+      const LabelledArray array = open();
+      array.check_whole();
+      if (array.is_plainly(type_)) return;
+      Box whole;
+      std::ranges::copy(extent_, whole.upper.begin());
+      std::array<std::byte, sizeof(Number)> unused{};
+      read(array, whole, [&](const Triple&) { return unused.data(); });
+    });
+  }
 
-void select(const Handle& space, const Triple& first, const Triple& size, int rank) {
-  checked(H5Sselect_hyperslab(*space, H5S_SELECT_SET, reversed(first, rank).data(), nullptr,
-                              reversed(size, rank).data(), nullptr));
-}
+  void fill(const grid::RawView& cells, std::size_t cell_bytes) const {
+    about(dataset_, [&] {
+      read(open(), cells.box,
+           [&](const Triple& cell) { return cells.first + cells.offset(cell) * cell_bytes; });
+    });
+  }
 
-void check_dataset(const Hdf5Dataset& dataset, const std::vector<Index>& extent,
-                   const std::string& type) {
-  with_dataset(dataset, [&](hid_t data) {
-    if (const std::vector<Index> found = extent_of(data); found != extent) {
+ private:
+  LabelledArray open() const {
+    LabelledArray array(dataset_, std::ssize(extent_));
+    if (const std::vector<Index> found = array.extent(); found != extent_) {
       throw Error("its shape is ({}), but the grid needs ({}), with x last",
                   fmt::join(found.rbegin(), found.rend(), ", "),
-                  fmt::join(extent.rbegin(), extent.rend(), ", "));
+                  fmt::join(extent_.rbegin(), extent_.rend(), ", "));
     }
-    const H5T_class_t stored = H5Tget_class(*Handle(H5Dget_type(data)));
-    if (stored != H5T_INTEGER && stored != H5Tget_class(number_type(type).value())) {
-      throw Error("it does not hold numbers that fit a field of {}", type);
+    if (store_ == nullptr || !(type_.starts_with('f') || array.holds_integers()))
+      throw Error("it does not hold numbers that fit a field of {}", type_);
+    return array;
+  }
+
+  /// Puts each cell of `box` where `place` says. It reads whole rows, a bounded number at a time.
+  void read(const LabelledArray& array, const Box& box, const auto& place) const {
+    constexpr Index kBlockCells = 1 << 20;
+    const Index rows = std::max<Index>(kBlockCells / box.size(0), 1);
+    const Index planes = std::max<Index>(rows / box.size(1), 1);
+    for (Index z = box.lower[2]; z < box.upper[2]; z += planes) {
+      for (Index y = box.lower[1]; y < box.upper[1]; y += rows) {
+        const Box block{
+            {box.lower[0], y, z},
+            {box.upper[0], std::min(y + rows, box.upper[1]), std::min(z + planes, box.upper[2])}};
+        const std::vector<Number> values = array.read(block);
+        auto next = values.begin();
+        block.for_each([&](Index i, Index j, Index k) {
+          const Number value = *next++;
+          if (store_(value, place({i, j, k}))) return;
+          throw Error("it holds {}, which does not fit a field of {}", static_cast<double>(value),
+                      type_);
+        });
+      }
     }
-    check_sources(data);
-  });
-}
+  }
 
-/// HDF5 calls an infinity too large, when it narrows this machine's own reals.
-bool is_infinite(hid_t type, const void* number) {
-  const auto as = [&]<class Real>(Real real) {
-    std::memcpy(&real, number, sizeof real);
-    return std::isinf(real);
-  };
-  return (H5Tequal(type, H5T_NATIVE_DOUBLE) > 0 && as(0.0)) ||
-         (H5Tequal(type, H5T_NATIVE_LDOUBLE) > 0 && as(0.0L));
-}
-
-/// HDF5 silently puts the field's largest number in place of any that is larger.
-H5T_conv_ret_t note_overflow(H5T_conv_except_t trouble, hid_t from, hid_t /*to*/, void* given,
-                             void* /*result*/, void* has_overflowed) {
-  const bool is_out_of_range =
-      trouble == H5T_CONV_EXCEPT_RANGE_HI || trouble == H5T_CONV_EXCEPT_RANGE_LOW;
-  if (is_out_of_range && !is_infinite(from, given)) *static_cast<bool*>(has_overflowed) = true;
-  return H5T_CONV_UNHANDLED;
-}
-
-/// Whether a byte of any own cell has one of these bits.
-bool has_bits(const grid::RawView& cells, std::size_t cell_bytes, std::size_t byte, int bits) {
-  bool has_any = false;
-  cells.box.for_each([&](Index i, Index j, Index k) {
-    has_any |= (std::to_integer<int>(cells.first[cells.offset({i, j, k}) * cell_bytes + byte]) &
-                bits) != 0;
-  });
-  return has_any;
-}
-
-/// Between integers of one size and opposite byte order, HDF5 only swaps bytes, whatever their
-/// signs.
-bool has_wrapped(hid_t data, hid_t wanted, const grid::RawView& cells) {
-  const Handle stored(H5Dget_type(data));
-  const std::size_t bytes = H5Tget_size(wanted);
-  if (H5Tget_class(wanted) != H5T_INTEGER || H5Tget_class(*stored) != H5T_INTEGER ||
-      H5Tget_size(*stored) != bytes || H5Tget_sign(*stored) == H5Tget_sign(wanted))
-    return false;
-  return has_bits(cells, bytes, H5Tget_order(wanted) == H5T_ORDER_LE ? bytes - 1 : 0, 0x80);
-}
-
-/// Reads the cells of `box`, and no others.
-void read_box(const Hdf5Dataset& dataset, const Box& box, const std::string& type, bool is_bool,
-              const grid::RawView& cells) {
-  with_dataset(dataset, [&](hid_t data) {
-    const Handle in_file(H5Dget_space(data));
-    const int rank = checked(H5Sget_simple_extent_ndims(*in_file));
-    if (rank < 1 || rank > 3) throw Error("it has {} dimensions", rank);
-    const Triple size{box.size(0), box.size(1), box.size(2)};
-    const Triple with_margin{cells.stride_j, cells.stride_k / cells.stride_j, size[2]};
-    const Handle in_memory(H5Screate_simple(rank, reversed(with_margin, rank).data(), nullptr));
-    select(in_file, box.lower, size, rank);
-    select(in_memory, {}, size, rank);
-    bool has_overflowed = false;
-    const Handle transfer(H5Pcreate(H5P_DATASET_XFER));
-    checked(H5Pset_type_conv_cb(*transfer, note_overflow, &has_overflowed));
-    const hid_t wanted = number_type(type).value();
-    checked(H5Dread(data, wanted, *in_memory, *in_file, *transfer, cells.first));
-    if (has_overflowed || has_wrapped(data, wanted, cells) ||
-        (is_bool && has_bits(cells, 1, 0, 0xfe)))
-      throw Error("it holds a number that does not fit a field of {}", is_bool ? "bool" : type);
-    check_sources(data, *in_file);
-  });
-}
+  Hdf5Dataset dataset_;
+  std::vector<Index> extent_;
+  std::string type_;
+  Store store_ = nullptr;
+};
 
 }  // namespace
 
@@ -132,18 +107,11 @@ void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& 
   const grid::FieldSpec& spec = definition.fields.at(field);
   std::vector<Index> extent = definition.grid.extent;
   for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] += spec.staggered[d] ? 1 : 0;
-  definition.preflights.emplace_back(
-      [=, type = spec.type] { check_dataset(dataset, extent, type); });
-  definition.starts.emplace_back([=, type = spec.type](grid::KernelContext& tile) {
-    const grid::RawView cells = tile.write(field);
-    read_box(dataset, cells.box, type, is_bool, cells);
+  const Loader loader(dataset, extent, is_bool ? "bool" : spec.type);
+  definition.preflights.emplace_back([=] { loader.check(); });
+  definition.starts.emplace_back([=, cell_bytes = spec.element_bytes](grid::KernelContext& tile) {
+    loader.fill(tile.write(field), cell_bytes);
   });
 }
 
-}  // namespace hdf5
-
-std::vector<Index> extent_of(const Hdf5Dataset& dataset) {
-  return hdf5::with_dataset(dataset, [](hid_t data) { return hdf5::extent_of(data); });
-}
-
-}  // namespace bellows
+}  // namespace bellows::hdf5

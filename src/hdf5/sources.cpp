@@ -19,14 +19,6 @@ namespace fs = std::filesystem;
 using Corner = std::array<hsize_t, H5S_MAX_RANK>;
 
 constexpr int kMaxDepth = 16;
-constexpr std::size_t kMaxNameBytes = 4096;
-
-/// `get` takes a buffer and its size.
-std::string text_from(const auto& get) {
-  std::array<char, kMaxNameBytes> text{};
-  checked(get(text.data(), text.size() - 1));
-  return text.data();
-}
 
 void check_external(hid_t dataset, hid_t creation) {
   hsize_t left = H5Sget_simple_extent_npoints(*Handle(H5Dget_space(dataset))) *

@@ -184,7 +184,7 @@ program main
   call p%mirror([last], bellows_low_x + bellows_high_x, signs=[1, 1, 1])
   call p%edge(face, bellows_low_x, inflow)
   call p%tiles(most=[0, 5], multiple_of=[4])
-  if (index(mode, '.h5') > 0) call p%load(loaded, mode, 'data')
+  if (index(mode, '.h5') > 0) call p%load(loaded, mode, 'data', units='m', missing=10101d0)
   call p%start(begin)
   advance = p%phase('advance', step_tile, [first, last], around, overwrites=[before], &
                     updates=[visits], reduces=[sums, least, most, visited])

@@ -81,7 +81,7 @@ TEST_F(Load, ANumberThatDoesNotFitTheFieldIsRefused) {
     Program<> program({.extent = {1}});
     load(program, program.field<T>("v"), dataset);
     program.phase("p").kernel([](auto&) {});
-    return [engine = grid::engine_of(grid::repeated(program, 1))] { engine->start(0); };
+    return [definition = grid::repeated(program, 1)] { grid::describe(*definition); };
   };
   for (const bool is_big_endian : {false, true}) {
     store(is_big_endian ? H5T_STD_I64BE : H5T_STD_I64LE, 3e9);

@@ -1,0 +1,165 @@
+#include "hdf5/axes.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <cfloat>
+#include <cmath>
+#include <filesystem>
+#include <numeric>
+#include <sstream>
+
+#include "base/check.hpp"
+#include "hdf5/encoding.hpp"
+
+namespace bellows::hdf5 {
+namespace {
+
+using Role = InputAxis::Role;
+
+/// What dimensions and their coordinates are called, for each Role in its order.
+constexpr std::array<std::string_view, 4> kNames{
+    " x nx xc lon long longitude rlon east easting xline crossline ",
+    " y ny yc lat latitude rlat north northing iline inline ",
+    " z nz zc depth lev level plev height altitude elevation ", " t time times twt "};
+constexpr std::string_view kUpward = " height altitude elevation ";
+
+/// Whether a word of a label such as "projection_x_coordinate" or "depth (m)" is in the list.
+bool has_word_in(const std::string& label, std::string_view list) {
+  std::string text = lower_case(label);
+  std::ranges::replace_if(text, [](unsigned char letter) { return !std::isalnum(letter); }, ' ');
+  std::istringstream words(text);
+  for (std::string word; words >> word;) {
+    if (list.find(fmt::format(" {} ", word)) != std::string::npos) return true;
+  }
+  return false;
+}
+
+/// By the first label that speaks of just one.
+Role role_of(const std::string& name, const Variable& coordinates) {
+  const std::string units = coordinates.text("units");
+  const std::string implied = coordinates.attributes.contains("positive")  ? "z"
+                              : units.find(" since ") != std::string::npos ? "t"
+                                                                           : units;
+  for (const std::string& label :
+       {coordinates.text("axis"), coordinates.text("standard_name"), name, implied}) {
+    const auto is_named = [&](std::string_view names) { return has_word_in(label, names); };
+    if (std::ranges::count_if(kNames, is_named) == 1)
+      return static_cast<Role>(std::ranges::find_if(kNames, is_named) - kNames.begin());
+  }
+  return Role::kUnknown;
+}
+
+/// The variable with a dimension's coordinates: its own, or one that `coordinates` lists.
+std::string find_coordinates(const ArrayFile& file, const std::filesystem::path& name,
+                             const Variable& variable, const Dimension& dimension) {
+  if (!dimension.coordinates.empty() || dimension.name.empty()) return dimension.coordinates;
+  std::istringstream listed(variable.text("coordinates"));
+  for (std::string other; listed >> other;) {
+    other = name.parent_path() / other;
+    if (!file.has(other)) continue;
+    const std::vector<Dimension> along = file.describe(other).dimensions;
+    if (along.size() == 1 && along[0].name == dimension.name) return other;
+  }
+  return "";
+}
+
+void read_coordinates(const ArrayFile& file, const std::string& name, const Variable& variable,
+                      InputAxis& axis) {
+  if (variable.shape() != std::vector{axis.size})
+    throw Error("they are not one for each of {} cells", axis.size);
+  const Encoding encoding(variable);
+  std::vector<double>& values = axis.coordinates;
+  for (const Number stored : file.read(name, {0}, {axis.size}))
+    values.push_back(static_cast<double>(encoding.value_of(stored)));
+  const auto is_always = [&](auto order) {
+    return std::ranges::adjacent_find(values, std::not_fn(order)) == values.end();
+  };
+  axis.is_reversed = is_always(std::greater());
+  if (axis.is_reversed) std::ranges::reverse(values);
+  if (axis.role <= Role::kZ && !is_always(std::less()))
+    throw Error("they neither rise nor fall throughout; sort the cells by them");
+  axis.rounding = std::max(std::abs(values.front()), std::abs(values.back())) *
+                  (variable.type == "f64" ? 16 * DBL_EPSILON : FLT_EPSILON);
+}
+
+InputAxis axis_of(const ArrayFile& file, const Dimension& dimension, const std::string& source) {
+  const Variable coordinates = source.empty() ? Variable{} : file.describe(source);
+  const std::string names =
+      dimension.name + ' ' + std::filesystem::path(source).filename().string();
+  const std::string positive = lower_case(coordinates.text("positive"));
+  InputAxis axis{
+      .size = dimension.size,
+      .name = dimension.name,
+      .units = coordinates.units(),
+      .role = role_of(names, coordinates),
+      .points_up = positive.empty()
+                       ? has_word_in(names + ' ' + coordinates.text("standard_name"), kUpward)
+                       : positive == "up"};
+  try {
+    if (!coordinates.type.empty() && axis.size > 1)
+      read_coordinates(file, source, coordinates, axis);
+  } catch (const Error& error) {
+    throw Error("the coordinates of its axis '{}': {}", axis.name, error.what());
+  }
+  return axis;
+}
+
+/// The dimensions that stay, the fastest first. Of those with one cell, a time goes first, and one
+/// in space last.
+std::vector<std::size_t> kept_of(const std::vector<InputAxis>& all, std::optional<int> rank) {
+  std::vector<std::size_t> kept(all.size());
+  std::iota(kept.rbegin(), kept.rend(), 0);
+  for (const Role role : {Role::kTime, Role::kUnknown, Role::kZ, Role::kY, Role::kX}) {
+    const int fewest = rank.value_or(role == Role::kTime ? 1 : 3);
+    for (std::size_t d = 0; d < all.size() && std::ssize(kept) > fewest; ++d) {
+      if (all[d].size == 1 && all[d].role == role) std::erase(kept, d);
+    }
+  }
+  return kept;
+}
+
+/// Whether the dimensions without a name could be given one so that x, y and z come in that order.
+bool is_in_order(const std::vector<std::size_t>& dimensions, const std::vector<InputAxis>& all) {
+  int next = 0;
+  for (const std::size_t d : dimensions) {
+    const int place = all[d].role <= Role::kZ ? static_cast<int>(all[d].role) : next;
+    if (place < next) return false;
+    next = place + 1;
+  }
+  return next <= 3;
+}
+
+/// The file's own order if its names allow that, or else the only one that they do.
+std::vector<std::size_t> ordered(std::vector<std::size_t> kept, const std::vector<InputAxis>& all) {
+  if (is_in_order(kept, all)) return kept;
+  std::vector<std::vector<std::size_t>> orders;
+  while (std::ranges::prev_permutation(kept).found) {
+    if (is_in_order(kept, all)) orders.push_back(kept);
+  }
+  if (orders.size() == 1) return orders[0];
+  std::vector<std::string> names;
+  for (const InputAxis& axis : all) names.push_back(axis.name);
+  throw Error("its axes are ({}), which leaves open which is x, y and z; give them those names",
+              fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Axes axes_of(const ArrayFile& file, const std::string& name, const Variable& variable,
+             std::optional<int> rank) {
+  std::vector<InputAxis> all;
+  for (const Dimension& dimension : variable.dimensions)
+    all.push_back(axis_of(file, dimension, find_coordinates(file, name, variable, dimension)));
+  const std::vector<std::size_t> kept = kept_of(all, rank);
+  if (kept.size() > 3 || (rank && std::ssize(kept) != *rank)) {
+    throw Error("its shape is ({}), but {} dimensions are needed",
+                fmt::join(variable.shape(), ", "), rank ? std::to_string(*rank) : "at most 3");
+  }
+  Axes result{.dimensions = ordered(kept, all)};
+  for (const std::size_t d : result.dimensions) result.axes.push_back(all[d]);
+  return result;
+}
+
+}  // namespace bellows::hdf5

@@ -1,0 +1,141 @@
+#include "hdf5/labelled_array.hpp"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <fstream>
+
+namespace bellows {
+namespace hdf5 {
+namespace {
+
+std::unique_ptr<ArrayFile> open_file(const std::string& path) {
+  if (!is_classic_netcdf(path)) return open_hdf5(path);
+  return open_classic_netcdf(std::make_unique<std::ifstream>(path, std::ios::binary));
+}
+
+Variable find_numbers(const ArrayFile& file, const std::string& name) {
+  constexpr std::size_t kMostNames = 12;
+  if (!file.has(name)) {
+    std::vector<std::string> names = file.names();
+    if (names.size() > kMostNames) {
+      names.resize(kMostNames);
+      names.emplace_back("...");
+    }
+    throw Error("it doesn't exist; the file has [{}]", fmt::join(names, ", "));
+  }
+  Variable variable = file.describe(name);
+  if (variable.type.empty()) throw Error("it does not hold numbers");
+  return variable;
+}
+
+}  // namespace
+
+LabelledArray::LabelledArray(Hdf5Dataset dataset, std::optional<int> rank)
+    : dataset_(std::move(dataset)),
+      file_(open_file(dataset_.path)),
+      variable_(find_numbers(*file_, dataset_.name)),
+      encoding_(variable_),
+      axes_(axes_of(*file_, dataset_.name, variable_, rank)),
+      units_(variable_.units()),
+      unit_factor_(unit_factor(units_, dataset_.units)) {}
+
+std::vector<Index> LabelledArray::extent() const {
+  std::vector<Index> sizes;
+  for (const InputAxis& axis : axes()) sizes.push_back(axis.size);
+  return sizes;
+}
+
+bool LabelledArray::holds_integers() const {
+  return encoding_.gives_integers() && unit_factor_ == std::trunc(unit_factor_);
+}
+
+bool LabelledArray::is_plainly(const std::string& type) const {
+  return variable_.type == type && encoding_.is_plain() && unit_factor_ == 1 && !dataset_.missing;
+}
+
+Number LabelledArray::value_of(Number stored, const Triple& cell) const {
+  const char* why = encoding_.why_missing(stored);
+  if (dataset_.missing && (why != nullptr || std::isnan(stored))) return *dataset_.missing;
+  if (why != nullptr) {
+    throw Error("cell {} is missing, as its {:g} is {}; give such cells a value",
+                fmt::join(cell.begin(), cell.begin() + std::ssize(axes()), ","),
+                static_cast<double>(stored), why);
+  }
+  const Number value = encoding_.value_of(stored);
+  return unit_factor_ == 1 ? value : static_cast<double>(value) * unit_factor_;
+}
+
+std::vector<Number> LabelledArray::read(const Box& box) const {
+  const std::size_t rank = variable_.dimensions.size();
+  std::vector<Index> first(rank, 0), size(rank, 1);
+  for (int a = 0; a < 3; ++a) {
+    const Index cells = a < std::ssize(axes()) ? axes()[a].size : 1;
+    if (box.lower[a] < 0 || box.size(a) < 1 || box.upper[a] > cells)
+      throw Error("it has no cells from {} to {}", box.lower, box.upper);
+    if (a >= std::ssize(axes())) continue;
+    first[axes_.dimensions[a]] = axes()[a].is_reversed ? cells - box.upper[a] : box.lower[a];
+    size[axes_.dimensions[a]] = box.size(a);
+  }
+  const std::vector<Number> stored = file_->read(dataset_.name, first, size);
+
+  Triple stride{};
+  Index origin = 0;  // Where cell 0,0,0 would be in `stored`.
+  for (int a = 0; a < std::ssize(axes()); ++a) {
+    stride[a] = axes()[a].is_reversed ? -1 : 1;
+    for (std::size_t d = axes_.dimensions[a] + 1; d < rank; ++d) stride[a] *= size[d];
+    origin -= stride[a] * (axes()[a].is_reversed ? box.upper[a] - 1 : box.lower[a]);
+  }
+  std::vector<Number> values;
+  values.reserve(stored.size());
+  box.for_each([&](Index i, Index j, Index k) {
+    values.push_back(
+        value_of(stored[origin + i * stride[0] + j * stride[1] + k * stride[2]], {i, j, k}));
+  });
+  return values;
+}
+
+}  // namespace hdf5
+
+InputArray::InputArray(const Hdf5Dataset& dataset, std::optional<int> rank) {
+  hdf5::about(dataset, [&] {
+    array_ = std::make_shared<hdf5::LabelledArray>(dataset, rank);
+    array_->check_whole();
+  });
+}
+
+const std::vector<InputAxis>& InputArray::axes() const {
+  return array_->axes();
+}
+std::vector<Index> InputArray::extent() const {
+  return array_->extent();
+}
+const std::string& InputArray::stated_units() const {
+  return array_->stated_units();
+}
+
+std::vector<double> InputArray::read(const Box& box) const {
+  const auto values = hdf5::about(array_->dataset(), [&] { return array_->read(box); });
+  return {values.begin(), values.end()};
+}
+
+std::vector<Index> extent_of(const Hdf5Dataset& dataset) {
+  return hdf5::about(dataset, [&] { return hdf5::LabelledArray(dataset, {}).extent(); });
+}
+
+std::optional<DatasetShapes> datasets_in(const std::string& path) {
+  if (!hdf5::is_classic_netcdf(path) && !hdf5::is_hdf5(path)) return std::nullopt;
+  try {
+    const auto file = hdf5::open_file(path);
+    DatasetShapes shapes;
+    for (const std::string& name : file->names()) {
+      const hdf5::Variable variable = file->describe(name);
+      if (!variable.type.empty()) shapes[name] = variable.shape();
+    }
+    return shapes;
+  } catch (const Error& error) {
+    throw Error("cannot read {}: {}", path, error.what());
+  }
+}
+
+}  // namespace bellows
