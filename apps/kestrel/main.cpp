@@ -17,6 +17,7 @@ namespace kestrel {
 namespace {
 
 constexpr Triple kDefaultGrid{48, 48, 48};
+constexpr int kDefaultShots = 6;
 
 /// Nearly a cube, with rows that are a whole number of vectors long.
 Triple grid_holding(double state_mib) {
@@ -41,17 +42,17 @@ Triple choose_extent(const Options& options, const ModelFile* model) {
 }
 
 // This runs when the job is created as well, so a bad file is refused before any node starts.
-int run(const Options& options) {
-  const auto model =
-      options.model_path.empty() ? nullptr : open_model(options.model_path, options.spacing_m);
-  const auto shots = options.observed_path.empty() ? nullptr : open_shots(options.observed_path);
+int run(Options options) {
+  const auto model = options.model_path.empty() ? nullptr : open_model(options);
+  if (model) place_grid(*model, options);
+  const auto shots = options.observed_path.empty() ? nullptr : open_shots(options);
   const Scheme scheme(options, choose_extent(options, model.get()),
                       shots ? std::optional(shots->duration_s()) : std::nullopt);
   std::unique_ptr<Survey> survey;
   if (shots) {
     survey = std::make_unique<RecordedSurvey>(*shots, options, scheme);
   } else {
-    survey = std::make_unique<SyntheticSurvey>(scheme, options.shots);
+    survey = std::make_unique<SyntheticSurvey>(scheme, options.shots.value_or(kDefaultShots));
   }
   return Inversion(options, scheme, *survey, model.get()).program().run();
 }

@@ -29,18 +29,35 @@ void add_job_options(CLI::App& app, Options& options) {
 void add_survey_options(CLI::App& app, Options& options) {
   const auto positive = CLI::Range(1e-6, 1e9).description("");
   app.option_defaults()->group("Survey");
-  app.add_option("--model", options.model_path, "Starting velocities, as SEG-Y or HDF5")
-      ->excludes("--state-mib");
-  auto* observed =
-      app.add_option("--observed", options.observed_path, "Observed shots, as SEG-Y or HDF5")
-          ->needs("--model");
-  app.add_option("--shots", options.shots, "Shots in the synthetic survey [6]")
-      ->check(CLI::Range(1, 10'000).description(""))
-      ->excludes(observed);
-  app.add_option("--spacing", options.spacing_m, "Metres between cells [10]")->check(positive);
-  app.add_option("--origin", options.origin_m, "Where the first cell is, in metres [0,0,0]")
+  auto* model =
+      app.add_option("--model", options.model_path, "Starting velocities, as SEG-Y, HDF5 or NetCDF")
+          ->excludes("--state-mib");
+  app.add_option("--model-dataset", options.model_dataset,
+                 "Its name in the file [velocity, vp, or the only one]")
+      ->type_name("NAME")
+      ->needs(model);
+  app.add_option("--velocity-unit", options.velocity_unit, "Of a model that states none [m/s]")
+      ->check(CLI::IsMember({"m/s", "km/s", "ft/s"}))
+      ->needs(model);
+  auto* observed = app.add_option("--observed", options.observed_path,
+                                  "Observed shots, as SEG-Y, HDF5 or NetCDF")
+                       ->needs(model);
+  app.add_option("--shots", options.shots,
+                 "Shots that were observed, or in the synthetic survey [6]")
+      ->check(CLI::Range(1, 10'000).description(""));
+  app.add_option("--trace-count", options.trace_count,
+                 "Traces that were observed, if SEG-Y does not say")
+      ->needs(observed);
+  auto* spacing =
+      app.add_option("--spacing", options.spacing_m, "Metres between cells [by the model, or 10]")
+          ->check(positive);
+  app.add_option("--origin", options.origin_m,
+                 "Where the first cell is, in metres [by the model, or 0,0,0]")
       ->delimiter(',')
       ->type_name("X,Y,Z");
+  app.add_flag("--ignore-coordinates", options.ignore_coordinates,
+               "Go by --spacing and --origin, whatever the model says")
+      ->needs(model, spacing);
   app.add_option("--velocity-range", options.velocity_range, "Bounds in m/s [1500,3000]")
       ->delimiter(',')
       ->type_name("MIN,MAX")
@@ -90,7 +107,7 @@ std::optional<Options> parse_options(int argc, char** argv) {
   }
   // Every comparison with a NaN is false, so it is within every range.
   for (const CLI::Option* option : app.get_options()) {
-    if (option->get_name() == "--model" || option->get_name() == "--observed") continue;
+    if (option->get_name().starts_with("--model") || option->get_name() == "--observed") continue;
     for (const std::string& value : option->results()) {
       if (!std::isfinite(std::strtod(value.c_str(), nullptr)))
         throw std::invalid_argument(option->get_name() + " must be a finite number");
@@ -99,6 +116,8 @@ std::optional<Options> parse_options(int argc, char** argv) {
   if (options.velocity_range[0] >= options.velocity_range[1]) {
     throw std::invalid_argument("--velocity-range must be MIN,MAX, with MIN below MAX");
   }
+  options.is_spacing_given = app.count("--spacing") > 0;
+  options.is_origin_given = app.count("--origin") > 0;
   if (!options.steps && !options.iterations) options.iterations = kDefaultIterations;
   return options;
 }

@@ -21,11 +21,19 @@ struct Options {
   std::optional<std::int64_t> iterations;
 
   std::string model_path;
+  std::string model_dataset;
+  std::string velocity_unit;
   std::string observed_path;
-  int shots = 6;
+  std::optional<int> shots;
+  std::optional<Index> trace_count;
 
   double spacing_m = 10;
   std::array<double, 3> origin_m{0, 0, 0};
+  bool is_spacing_given = false;  ///< If not, the model may set it; and so for the origin.
+  bool is_origin_given = false;
+  /// Admits a model whose coordinates or sample interval are wrong. Off, because they are mostly
+  /// right, and a stretched model gives no other sign. See journal/input-labels.md.
+  bool ignore_coordinates = false;
   std::array<double, 2> velocity_range{1500, 3000};
   std::optional<double> frequency_hz;
   std::optional<double> duration_s;

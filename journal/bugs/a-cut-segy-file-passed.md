@@ -4,13 +4,12 @@
 
 **Cause.** It counted the traces by the file's size alone.
 
-**Fix.** A file is refused if it has fewer traces than its binary header gives for one ensemble. segyio, and so `models.py`, puts the whole file's count there, which fits for up to 32,767 traces.
+**Fix.** Someone must count the shots' traces. The file does if it is of revision 2 and has that field, or if its writer put the whole count in the field for one ensemble, as segyio and ObsPy do.
+Otherwise the user gives `--shots`, or `--trace-count` if the last shot is not of the average size. A count that the file contradicts is refused, for a model too.
 
-If the header gives only a shot's count, or none, shots are refused when the last one is shorter, and either has just the first receivers of the one before, or follows several of one size.
+The first fix guessed from the shape of the last shot, and passed a file that was cut between two shots. That guess is gone.
 
-**Still open.** A file with no full count that is cut exactly between two shots, or two lines of a model, is byte for byte what the same writer gives for a smaller survey. No reader can refuse the one and accept the other.
-The same holds for a cut inside a shot if the shots are irregular. `--grid` catches it for a model, and Kestrel prints the number of shots.
+**What no reader can tell.** A model with no count that is cut exactly between two lines is byte for byte a smaller model. `--grid` catches it, and so does a receiver over the lost part.
+It is not required: see [the decision](../input-labels.md).
 
-**Test.** `whole line` and `whole trace` in `tests/e2e/test_kestrel_inputs.py`, and `test_shots_that_are_cut_are_refused...`, whose case of a whole shot is expected to fail.
-
-**Cost.** A few traces that were picked out of a larger file need that number corrected in their header. So does a whole file whose last shot only seems cut: the message gives the number.
+**Test.** `test_shots_that_no_header_counts_are_counted_by_the_user` in `tests/e2e/test_segy_inputs.py`; `whole line` and `whole trace` in `test_kestrel_inputs.py`.

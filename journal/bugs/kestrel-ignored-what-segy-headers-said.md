@@ -6,10 +6,8 @@ Each gave an inversion of something else, and no complaint. Found by a reading o
 
 **Cause.** It read only the fields that it uses.
 
-**Fix.** Each is refused when the job is created, with what to do about it. A field that is zero counts as unset.
+**Fix.** At first each was refused, except a model's sample interval, since writers put metres, millimetres or a mere default there.
+Now feet, weights, dead traces, early samples and the traces' positions are honoured. The interval must match the spacing in one of its readings, and
+the user is asked for a spacing that the file does not give. See [the decision](../input-labels.md).
 
-**Still open.** A model's own sample interval is not compared with `--spacing`. Writers put metres, millimetres or a mere default there, so a check would refuse sound files, such as those of segyio's `from_array`.
-
-**Cost.** Such files have to be converted first.
-
-**Test.** `test_a_bad_file_is_refused_before_there_is_a_job` and `test_a_shot_may_not_outlast_its_traces`. `test_a_model_whose_samples_are_not_a_cell_apart_is_refused` is expected to fail.
+**Test.** `tests/e2e/test_segy_inputs.py`; `test_a_model_whose_samples_are_not_a_cell_apart_is_refused` and `test_a_shot_may_not_outlast_its_traces` in `test_kestrel_inputs.py`.

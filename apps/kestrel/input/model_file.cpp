@@ -2,138 +2,85 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 #include <stdexcept>
 #include <vector>
 
-#include "input/hdf5_file.hpp"
-#include "input/segy_file.hpp"
+#include "input/array_model.hpp"
+#include "input/segy_model.hpp"
 
 namespace kestrel {
 namespace {
 
-/// The dataset `velocity`, of shape (z, y, x), as `bellows export` writes it.
-class Hdf5Model : public ModelFile {
- public:
-  explicit Hdf5Model(const std::string& path) : file_(path), shape_(file_.shape("velocity", 3)) {}
+constexpr std::array kAxes{"x", "y", "depth"};
+constexpr double kToleranceCells = 0.25;  // How far from its stated place a cell may be laid.
 
-  Triple extent() const override { return {shape_[2], shape_[1], shape_[0]}; }
-
-  void read(const Box& box, bellows::View<float> velocity) const override {
-    const auto values = file_.read<float>("velocity", {box.lower[2], box.lower[1], box.lower[0]},
-                                          {box.size(2), box.size(1), box.size(0)});
-    auto next = values.begin();
-    box.for_each([&](Index i, Index j, Index k) { velocity(i, j, k) = *next++; });
+/// The number with the fewest digits within `error` of `value`, which is what was meant.
+double roundest(double value, double error) {
+  for (int digits = 1; digits < 16; ++digits) {
+    const double rounded = std::stod(fmt::format("{:.{}g}", value, digits));
+    if (std::abs(rounded - value) <= error) return rounded;
   }
+  return value;
+}
 
- private:
-  Hdf5File file_;
-  std::vector<Index> shape_;
-};
-
-/// One trace for each column. Crosslines count along x and inlines along y.
-class SegyModel : public ModelFile {
- public:
-  SegyModel(const std::string& path, double spacing_m) : path_(path), file_(path) {
-    const Index traces = file_.traces();
-    const auto first = lines_of(0);
-    const int slow = traces > 1 && lines_of(1)[0] == first[0] ? 0 : 1;
-    const int fast = 1 - slow;
-    Index line = 1;
-    while (line < traces && lines_of(line)[slow] == first[slow]) ++line;
-    if (line == traces || traces % line != 0 || lines_of(1) == first ||
-        lines_of(traces - 1)[fast] != lines_of(line - 1)[fast]) {
-      throw std::runtime_error(fmt::format(
-          "{} is truncated, or its {} traces are not a whole cube sorted by inline or crossline",
-          path, traces));
+void choose_spacing(const std::array<Coordinates, 3>& stated, const Triple& extent,
+                    Options& options) {
+  const Coordinates& best = *std::ranges::min_element(
+      stated, {}, [](const Coordinates& axis) { return axis.step ? axis.step_error : HUGE_VAL; });
+  if (!best.step) return;
+  const auto fits = [&](double spacing) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const double drift =
+          std::abs(stated[axis].step.value_or(spacing) - spacing) - stated[axis].step_error;
+      if (drift * static_cast<double>(extent[axis] - 1) > kToleranceCells * spacing) return false;
     }
-    extent_[fast] = line;
-    extent_[slow] = traces / line;
-    extent_[2] = file_.samples();
-    stride_[fast] = 1;
-    stride_[slow] = line;
-    first_ = first;
-    increment_[fast] = lines_of(1)[fast] - first[fast];
-    increment_[slow] = lines_of(line)[slow] - first[slow];
-    // The origin may be meant to lie at the first trace or at the lowest numbers. The wrong guess
-    // would mirror the model under its shots.
-    if (increment_[0] < 0 || increment_[1] < 0) {
-      throw std::runtime_error(fmt::format(
-          "{} has lines whose numbers fall; sort or renumber them, so that they rise with x and y",
-          path));
-    }
-    check_corners(spacing_m);
+    return true;
+  };
+  const double own = roundest(*best.step, best.step_error);
+  if (!options.is_spacing_given) options.spacing_m = own;
+  if (fits(options.spacing_m)) return;
+  std::string steps;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!stated[axis].step) continue;
+    steps += fmt::format("{}{:g} m in {}", steps.empty() ? "" : ", ",
+                         roundest(*stated[axis].step, stated[axis].step_error), kAxes[axis]);
   }
+  throw std::runtime_error(
+      fmt::format("{} gives a spacing of {}, {}; if the file is wrong, give --spacing with "
+                  "--ignore-coordinates",
+                  options.model_path, steps,
+                  fits(own) ? fmt::format("but --spacing is {:g}", options.spacing_m)
+                            : "and has to be resampled to cubes"));
+}
 
-  Triple extent() const override { return extent_; }
-
-  void read(const Box& box, bellows::View<float> velocity) const override {
-    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
-      for (Index i = box.lower[0]; i < box.upper[0]; ++i) {
-        const auto column = file_.read(trace_at(i, j), box.lower[2], box.upper[2]);
-        for (Index n = 0; n < box.size(2); ++n) velocity(i, j, box.lower[2] + n) = column[n];
-      }
-    }
-  }
-
- private:
-  /// A crossline and an inline.
-  using Lines = std::array<Index, 2>;
-
-  Lines lines_of(Index trace) const {
-    const SegyFile::Header header = file_.header(trace);
-    return {header[SEGY_TR_CROSSLINE], header[SEGY_TR_INLINE]};
-  }
-
-  std::array<double, 2> position_of(Index trace) const {
-    const SegyFile::Header header = file_.header(trace);
-    return {header.scaled(SEGY_TR_CDP_X, SEGY_TR_SOURCE_GROUP_SCALAR),
-            header.scaled(SEGY_TR_CDP_Y, SEGY_TR_SOURCE_GROUP_SCALAR)};
-  }
-
-  /// If the file says where its traces are, the grid must not stretch, turn or mirror them.
-  void check_corners(double spacing_m) const {
-    const auto origin = position_of(0);
-    for (const int axis : {0, 1}) {
-      const auto end = position_of((extent_[axis] - 1) * stride_[axis]);
-      std::array<double, 2> due{};
-      due[axis] = static_cast<double>(extent_[axis] - 1) * spacing_m;
-      const std::array found{end[0] - origin[0], end[1] - origin[1]};
-      if (end == origin || std::hypot(found[0] - due[0], found[1] - due[1]) <= spacing_m / 2)
-        continue;
-      throw std::runtime_error(fmt::format(
-          "by their CDP X and Y, the {} of {} advance by {:g},{:g} m in all, where the grid has "
-          "{:g},{:g}; check --spacing, or clear those fields if they are in another frame than the "
-          "shots",
-          axis == 0 ? "crosslines" : "inlines", path_, found[0], found[1], due[0], due[1]));
-    }
-  }
-
-  /// Throws unless its header agrees with its place in the file.
-  Index trace_at(Index i, Index j) const {
-    const Index trace = i * stride_[0] + j * stride_[1];
-    const Lines expected{first_[0] + i * increment_[0], first_[1] + j * increment_[1]};
-    const Lines found = lines_of(trace);
-    if (found == expected) return trace;
+void choose_origin(const std::array<Coordinates, 3>& stated, Options& options) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const double first = stated[axis].first;
+    if (!options.is_origin_given) options.origin_m[axis] = first;
+    if (first == 0 ||
+        std::abs(first - options.origin_m[axis]) <= kToleranceCells * options.spacing_m)
+      continue;
     throw std::runtime_error(fmt::format(
-        "{} is not a whole cube sorted by inline or crossline: trace {} is at inline {} and "
-        "crossline {}, where {} and {} are due",
-        path_, trace, found[1], found[0], expected[1], expected[0]));
+        "{} begins at {:.10g} m in {}; leave out --origin, or give --ignore-coordinates",
+        options.model_path, first, kAxes[axis]));
   }
-
-  std::string path_;
-  SegyFile file_;
-  Lines first_{};
-  Lines increment_{};
-  Triple extent_{};
-  std::array<Index, 2> stride_{};
-};
+}
 
 }  // namespace
 
-std::unique_ptr<ModelFile> open_model(const std::string& path, double spacing_m) {
-  if (Hdf5File::recognises(path)) return std::make_unique<Hdf5Model>(path);
-  return std::make_unique<SegyModel>(path, spacing_m);
+std::unique_ptr<ModelFile> open_model(const Options& options) {
+  if (const auto datasets = bellows::datasets_in(options.model_path))
+    return std::make_unique<ArrayModel>(*datasets, options);
+  return std::make_unique<SegyModel>(options);
+}
+
+void place_grid(const ModelFile& file, Options& options) {
+  if (options.ignore_coordinates) return;
+  const std::array<Coordinates, 3> stated = file.coordinates();
+  choose_spacing(stated, file.extent(), options);
+  choose_origin(stated, options);
 }
 
 void check_velocities(const ModelFile& file, const Scheme& scheme) {
@@ -146,9 +93,14 @@ void check_velocities(const ModelFile& file, const Scheme& scheme) {
     box.for_each([&](Index i, Index j, Index k) {
       const float value = velocity(i, j, k);
       if (value >= scheme.min_velocity() && value <= scheme.max_velocity()) return;
+      if (std::isnan(value)) {
+        throw std::runtime_error(fmt::format(
+            "cell {},{},{} of the model is missing, as it is NaN; give it a velocity", i, j, k));
+      }
       throw std::runtime_error(fmt::format(
-          "the model has {} m/s in cell {},{},{}; mend it or widen --velocity-range {},{}", value,
-          i, j, k, scheme.min_velocity(), scheme.max_velocity()));
+          "the model has {} m/s in cell {},{},{}; mend it, widen --velocity-range {},{}, or give "
+          "--velocity-unit if it is in km/s or ft/s and does not say so",
+          value, i, j, k, scheme.min_velocity(), scheme.max_velocity()));
     });
   }
 }

@@ -22,9 +22,10 @@ Triple nearest_cell(const ShotFile::Position& position, const Options& options,
     const double index = std::round((position[axis] - options.origin_m[axis]) / options.spacing_m);
     if (!(index >= 0 && index < static_cast<double>(extent[axis]))) {
       throw std::runtime_error(
-          fmt::format("{} has a source or receiver off the grid, at {} m; check --origin and "
-                      "--spacing",
-                      options.observed_path, with_commas(position)));
+          fmt::format("{} has a source or receiver off the grid, at {} m; check the --origin, {}, "
+                      "and the --spacing, {}",
+                      options.observed_path, with_commas(position), with_commas(options.origin_m),
+                      options.spacing_m));
     }
     cell[axis] = static_cast<Index>(index);
   }

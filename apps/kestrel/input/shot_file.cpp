@@ -2,144 +2,206 @@
 
 #include <fmt/core.h>
 
+#include <bellows/hdf5.hpp>
+
 #include <algorithm>
 #include <cmath>
-#include <optional>
+#include <set>
 #include <stdexcept>
 
-#include "input/hdf5_file.hpp"
 #include "input/segy_file.hpp"
 
 namespace kestrel {
 namespace {
 
-/// The datasets `traces` (trace, sample), `source` and `receiver` (trace, 3), and `interval`.
-class Hdf5Shots : public ShotFile {
- public:
-  explicit Hdf5Shots(const std::string& path) : file_(path), shape_(file_.shape("traces", 2)) {
-    file_.shape("interval", 0);
-    if (shape_[0] == 0) throw std::runtime_error(path + " holds no traces");
-    for (const char* dataset : {"source", "receiver"}) {
-      if (file_.shape(dataset, 2) != Hdf5File::Indices{shape_[0], 3}) {
-        throw std::runtime_error(fmt::format("'{}' in {} must have shape ({}, 3), a row a trace",
-                                             dataset, path, shape_[0]));
-      }
-    }
-  }
+using bellows::InputArray;
+using bellows::InputAxis;
 
-  Index samples() const override { return shape_[1]; }
-  double interval_s() const override { return file_.read<double>("interval", {}, {})[0]; }
-
-  std::vector<Geometry> geometry() const override {
-    const auto source = file_.read<double>("source", {0, 0}, {shape_[0], 3});
-    const auto receiver = file_.read<double>("receiver", {0, 0}, {shape_[0], 3});
-    std::vector<Geometry> result;
-    for (std::size_t n = 0; n < source.size(); n += 3) {
-      result.push_back({{source[n], source[n + 1], source[n + 2]},
-                        {receiver[n], receiver[n + 1], receiver[n + 2]}});
-    }
-    return result;
-  }
-
-  std::vector<float> read(Index trace) const override {
-    return file_.read<float>("traces", {trace, 0}, {1, samples()});
-  }
-
- private:
-  Hdf5File file_;
-  Hdf5File::Indices shape_;
-};
-
-/// The number of traces in the last shot, if they seem to be only its first: their receivers begin
-/// the list of the shot before, or several shots come before that are all of one greater size.
-std::optional<Index> find_short_last_shot(const std::vector<ShotFile::Geometry>& traces) {
-  std::vector<std::vector<ShotFile::Position>> shots;
-  for (std::size_t n = 0; n < traces.size(); ++n) {
-    if (n == 0 || traces[n].source != traces[n - 1].source) shots.emplace_back();
-    shots.back().push_back(traces[n].receiver);
-  }
-  const std::vector<ShotFile::Position> last = std::move(shots.back());
-  shots.pop_back();
-  if (shots.empty() || last.size() >= shots.back().size()) return std::nullopt;
-  const auto is_as_long = [&](const auto& shot) { return shot.size() == shots.back().size(); };
-  const bool seems_cut = std::equal(last.begin(), last.end(), shots.back().begin()) ||
-                         (shots.size() > 1 && std::ranges::all_of(shots, is_as_long));
-  return seems_cut ? std::optional(std::ssize(last)) : std::nullopt;
+Index count_shots(const std::vector<ShotFile::Geometry>& traces) {
+  std::set<ShotFile::Position> sources;
+  for (const auto& trace : traces) sources.insert(trace.source);
+  return std::ssize(sources);
 }
 
-/// Depth counts down from an elevation of zero.
-class SegyShots : public ShotFile {
+void require_count(const std::string& path, const char* things, Index found, const char* option,
+                   Index given) {
+  if (found == given) return;
+  throw std::runtime_error(fmt::format("{} has {} {} and not {}, so {}{} is wrong", path, found,
+                                       things, given, found < given ? "it is truncated or " : "",
+                                       option));
+}
+
+/// The datasets `traces` (trace, sample), `source` and `receiver` (trace, 3), and `interval`.
+class ArrayShots : public ShotFile {
  public:
-  explicit SegyShots(const std::string& path) : path_(path), file_(path) {}
-
-  Index samples() const override { return file_.samples(); }
-  double interval_s() const override { return file_.interval_s(); }
-
-  std::vector<Geometry> geometry() const override {
-    std::vector<Geometry> result;
-    for (Index trace = 0; trace < file_.traces(); ++trace) {
-      const SegyFile::Header header = file_.header(trace);
-      check_kind(header, trace);
-      const auto across = [&](SEGY_FIELD field) {
-        return header.scaled(field, SEGY_TR_SOURCE_GROUP_SCALAR);
-      };
-      const auto vertical = [&](SEGY_FIELD field) {
-        return header.scaled(field, SEGY_TR_ELEV_SCALAR);
-      };
-      const double depth = vertical(SEGY_TR_SOURCE_DEPTH) - vertical(SEGY_TR_SOURCE_SURF_ELEV);
-      result.push_back(
-          {{across(SEGY_TR_SOURCE_X), across(SEGY_TR_SOURCE_Y), depth},
-           {across(SEGY_TR_GROUP_X), across(SEGY_TR_GROUP_Y), -vertical(SEGY_TR_RECV_GROUP_ELEV)}});
-    }
-    check_last_shot(result);
-    return result;
+  explicit ArrayShots(const std::string& path)
+      : path_(path),
+        traces_({path, "traces"}, 2),
+        time_axis_(traces_.axes()[1].role == InputAxis::Role::kTime ? 1 : 0),
+        interval_s_(InputArray({path, "interval", "s"}, 0).read({})[0]) {
+    if (across().size == 0) throw std::runtime_error(path + " holds no traces");
+    check_times();
+    const auto sources = positions("source"), receivers = positions("receiver");
+    for (std::size_t n = 0; n < sources.size(); ++n)
+      geometry_.push_back({sources[n], receivers[n]});
   }
 
-  std::vector<float> read(Index trace) const override { return file_.read(trace, 0, samples()); }
+  Index samples() const override { return traces_.axes()[time_axis_].size; }
+  double interval_s() const override { return interval_s_; }
+  const std::vector<Geometry>& geometry() const override { return geometry_; }
+
+  std::vector<float> read(Index trace) const override {
+    Box box;
+    box.upper[time_axis_] = samples();
+    box.lower[1 - time_axis_] = across().is_reversed ? across().size - 1 - trace : trace;
+    box.upper[1 - time_axis_] = box.lower[1 - time_axis_] + 1;
+    const std::vector<double> values = traces_.read(box);
+    return {values.begin(), values.end()};
+  }
 
  private:
-  /// Zero stands for a field that was left unset.
-  void check_kind(const SegyFile::Header& header, Index trace) const {
-    constexpr std::int32_t kLength = 1, kSeismic = 1, kPressure = 11;
-    if (const auto units = header[SEGY_TR_COORD_UNITS]; units != 0 && units != kLength) {
-      throw std::runtime_error(
-          fmt::format("trace {} of {} has coordinates that are no lengths; project them to metres",
-                      trace, path_));
+  const InputAxis& across() const { return traces_.axes()[1 - time_axis_]; }
+
+  /// In the file's order.
+  std::vector<Position> positions(const std::string& name) const {
+    const InputArray array({path_, name, "m"}, 2);
+    if (array.extent() != std::vector<Index>{3, across().size}) {
+      throw std::runtime_error(fmt::format("'{}' in {} must have shape ({}, 3), a row a trace",
+                                           name, path_, across().size));
     }
-    if (const auto kind = header[SEGY_TR_TRACE_ID];
-        kind != 0 && kind != kSeismic && kind != kPressure) {
+    const std::vector<double> values = array.read({.upper = {3, across().size, 1}});
+    std::vector<Position> rows;
+    for (std::size_t n = 0; n < values.size(); n += 3)
+      rows.push_back({values[n], values[n + 1], values[n + 2]});
+    if (array.axes()[1].is_reversed) std::ranges::reverse(rows);
+    return rows;
+  }
+
+  void check_times() const {
+    const InputAxis& time = traces_.axes()[time_axis_];
+    if (time.role != InputAxis::Role::kTime && time.units.empty()) return;
+    const double unit_s =
+        bellows::unit_factor(time.units.substr(0, time.units.find(" since ")), "s");
+    for (std::size_t n = 0; n < time.coordinates.size(); ++n) {
+      const double due_s = static_cast<double>(n) * interval_s_;
+      if (std::abs(time.coordinates[n] * unit_s - due_s) <= interval_s_ / 4) continue;
       throw std::runtime_error(fmt::format(
-          "trace {} of {} is dead, or no record of pressure (its code is {}); leave it out", trace,
-          path_, kind));
+          "{} has sample {} at {:g} s, and not at {:g} s; make its times begin at zero and "
+          "advance by 'interval'",
+          path_, n, time.coordinates[n] * unit_s, due_s));
     }
   }
 
-  void check_last_shot(const std::vector<Geometry>& traces) const {
-    const std::optional<Index> last = find_short_last_shot(traces);
-    const Index declared = file_.traces_in_ensemble();
-    if (!last || declared == *last || declared == file_.traces()) return;
+  std::string path_;
+  InputArray traces_;
+  int time_axis_;
+  double interval_s_;
+  std::vector<Geometry> geometry_;
+};
+
+/// Depth counts down from an elevation of zero. Dead and auxiliary traces are left out.
+class SegyShots : public ShotFile {
+ public:
+  explicit SegyShots(const Options& options) : path_(options.observed_path), file_(path_) {
+    for (Index trace = 0; trace < file_.traces(); ++trace) {
+      const SegyFile::Header header = file_.header(trace);
+      if (!is_live(header)) continue;
+      live_.push_back(trace);
+      samples_ = std::min(samples_, file_.samples() - samples_before_shot(header));
+      geometry_.push_back({{header.source[0], header.source[1], header.source_depth_m},
+                           {header.group[0], header.group[1], header.group_depth_m}});
+    }
+    if (std::ranges::all_of(geometry_, [](const auto& at) { return at.source == at.receiver; }))
+      throw std::runtime_error(path_ + " has no live trace with source and group coordinates");
+    check_count(options);
+  }
+
+  Index samples() const override { return samples_; }
+  double interval_s() const override { return file_.interval() * 1e-6; }
+  const std::vector<Geometry>& geometry() const override { return geometry_; }
+
+  std::vector<float> read(Index trace) const override {
+    const SegyFile::Header header = file_.header(live_[trace]);
+    const Index first = samples_before_shot(header);
+    const std::vector<double> values = file_.read(header, first, first + samples_);
+    return {values.begin(), values.end()};
+  }
+
+ private:
+  /// Throws for a record of the earth that Kestrel cannot use.
+  bool is_live(const SegyFile::Header& header) const {
+    const auto refuse = [&](const std::string& complaint) {
+      throw std::runtime_error(fmt::format("trace {} of {} {}", header.trace, path_, complaint));
+    };
+    constexpr Index kSeismic = 1, kPressure = 11, kFirstOfVibrator = 18, kTimeVelocity = 22;
+    const Index kind = header.kind;
+    if ((kind > kSeismic && kind < kPressure) ||
+        (kind >= kFirstOfVibrator && kind <= kTimeVelocity))
+      return false;
+    if (kind != 0 && kind != kSeismic && kind != kPressure)
+      refuse(fmt::format("is no record of pressure (its code is {}); leave it out", kind));
+    if (header.has_angles)
+      refuse(
+          "has coordinates that are no lengths, but degrees or seconds of arc; project them to "
+          "metres");
+    return true;
+  }
+
+  Index samples_before_shot(const SegyFile::Header& header) const {
+    const double count = header.delay == 0 ? 0 : -header.delay * 1000 / file_.interval();
+    if (count >= 0 && std::abs(count - std::round(count)) < 0.01) return std::llround(count);
     throw std::runtime_error(fmt::format(
-        "{0} seems truncated, as its last shot has only {1} traces; if it is whole, give {1} as "
-        "the traces in an ensemble, in its binary header",
-        path_, *last));
+        "trace {} of {} has a delay of {:g} ms, and so no sample at time zero; pad or resample it",
+        header.trace, path_, header.delay));
+  }
+
+  /// A file that is cut between two traces looks like a smaller survey, so someone must count them.
+  void check_count(const Options& options) const {
+    if (options.trace_count) {
+      require_count(path_, "traces", file_.traces(), "--trace-count", *options.trace_count);
+      return;
+    }
+    const Index shots = count_shots(geometry_);
+    const SegyFile::Count count = file_.count(shots == 1);
+    if (count == SegyFile::Count::kConfirmed) return;
+    const std::string by_traces = fmt::format("--trace-count {}", file_.traces());
+    if (count == SegyFile::Count::kContradicted) file_.refuse_count(by_traces);
+
+    const auto is_other = [&](const Geometry& at) { return at.source != geometry_.back().source; };
+    const Index in_last =
+        std::find_if(geometry_.rbegin(), geometry_.rend(), is_other) - geometry_.rbegin();
+    const bool has_whole_shots = in_last * shots == std::ssize(geometry_);
+    if (has_whole_shots && options.shots) return;
+    throw std::runtime_error(
+        fmt::format("{} does not count its traces, so it would look whole if its end were lost; it "
+                    "has {} in {} "
+                    "shots, and {} in the last; if that is all of them, give {}",
+                    path_, file_.traces(), shots, in_last,
+                    has_whole_shots ? fmt::format("--shots {}", shots) : by_traces));
   }
 
   std::string path_;
   SegyFile file_;
+  Index samples_ = file_.samples();  ///< That all traces have, from the time of the shot on.
+  std::vector<Index> live_;          ///< The file's trace for each of `geometry_`.
+  std::vector<Geometry> geometry_;
 };
 
 }  // namespace
 
-std::unique_ptr<ShotFile> open_shots(const std::string& path) {
+std::unique_ptr<ShotFile> open_shots(const Options& options) {
+  const std::string& path = options.observed_path;
   std::unique_ptr<ShotFile> file;
-  if (Hdf5File::recognises(path)) {
-    file = std::make_unique<Hdf5Shots>(path);
+  if (bellows::datasets_in(path)) {
+    file = std::make_unique<ArrayShots>(path);
   } else {
-    file = std::make_unique<SegyShots>(path);
+    file = std::make_unique<SegyShots>(options);
   }
   if (!std::isfinite(file->duration_s()) || file->duration_s() <= 0) {
     throw std::runtime_error(path + " needs samples, and a positive interval between them");
   }
+  if (options.shots)
+    require_count(path, "shots", count_shots(file->geometry()), "--shots", *options.shots);
   return file;
 }
 

@@ -25,14 +25,15 @@ class ShotFile {
   virtual double interval_s() const = 0;
 
   /// For each trace.
-  virtual std::vector<Geometry> geometry() const = 0;
+  virtual const std::vector<Geometry>& geometry() const = 0;
 
   virtual std::vector<float> read(Index trace) const = 0;
 
   double duration_s() const { return static_cast<double>(samples()) * interval_s(); }
 };
 
-/// HDF5 or SEG-Y, by its contents. Throws if it is missing, truncated or wrongly shaped.
-std::unique_ptr<ShotFile> open_shots(const std::string& path);
+/// That of --observed: HDF5, NetCDF or SEG-Y, by its contents. Throws if it is missing, truncated
+/// or wrongly shaped.
+std::unique_ptr<ShotFile> open_shots(const Options& options);
 
 }  // namespace kestrel

@@ -1,10 +1,33 @@
 """Input files for Kestrel, and the wave equation's known solution in a uniform medium."""
 
+import os
+import subprocess
+
 import h5py
 import numpy as np
 import segyio
 
+from .programs import program
+
 SPACING_M = 10
+
+
+def run_alone(*words, **environment):
+    command = program(*words)
+    return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
+
+
+def output_of(*words, **environment):
+    result = run_alone(*words, **environment)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def refusal_of(*words):
+    """The one line with which a program fails."""
+    result = run_alone(*words)
+    assert result.returncode == 1 and len(result.stderr.splitlines()) == 1, result
+    return result.stderr
 
 
 def arrival(distance_m, time_s, velocity, hz):
@@ -21,7 +44,7 @@ def write_model(path, velocity):
             file["velocity"] = velocity
     else:
         cube = np.ascontiguousarray(velocity.transpose(1, 2, 0))
-        segyio.tools.from_array3D(str(path), cube, format=5)
+        segyio.tools.from_array3D(str(path), cube, format=5, dt=1000 * SPACING_M)
     return path
 
 

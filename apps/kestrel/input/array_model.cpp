@@ -1,0 +1,102 @@
+#include "input/array_model.hpp"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <stdexcept>
+
+namespace kestrel {
+namespace {
+
+using bellows::InputAxis;
+
+std::string choose_dataset(const bellows::DatasetShapes& datasets, const Options& options) {
+  if (!options.model_dataset.empty()) return options.model_dataset;
+  for (const char* name : {"velocity", "vp", "Vp", "VP"}) {
+    if (datasets.contains(name)) return name;
+  }
+  std::vector<std::string> cubes;
+  for (const auto& [name, shape] : datasets) {
+    if (shape.size() >= 3) cubes.push_back(name);
+  }
+  if (cubes.size() == 1) return cubes[0];
+  throw std::runtime_error(
+      cubes.empty()
+          ? options.model_path + " has no dataset with 3 dimensions"
+          : fmt::format("{} has the datasets {}; name the velocities with --model-dataset",
+                        options.model_path, fmt::join(cubes, ", ")));
+}
+
+Coordinates coordinates_of(const InputAxis& axis, bool is_spacing_given) {
+  if (axis.role == InputAxis::Role::kTime) throw std::runtime_error("it is a time");
+  const std::vector<double>& places = axis.coordinates;
+  if (places.empty()) return {};
+  const auto steps = static_cast<double>(axis.size - 1);
+  const double step = (places.back() - places.front()) / steps;
+  for (Index n = 0; n < axis.size; ++n) {
+    const double due = places.front() + static_cast<double>(n) * step;
+    if (!(std::abs(places[n] - due) < step / 20 + axis.rounding))
+      throw std::runtime_error("its coordinates are not evenly spaced");
+  }
+  if (axis.units.empty() && step == 1) {
+    if (is_spacing_given) return {};
+    throw std::runtime_error("its coordinates have no unit, and may only count the cells");
+  }
+  const double unit_m = bellows::unit_factor(axis.units, "m");
+  return {step * unit_m, axis.rounding / steps * unit_m, places.front() * unit_m};
+}
+
+}  // namespace
+
+ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& options)
+    : path_(options.model_path),
+      is_spacing_given_(options.is_spacing_given),
+      array_({path_, choose_dataset(datasets, options), "m/s"}, 3) {
+  if (array_.stated_units().empty()) {
+    unit_m_per_s_ = bellows::unit_factor(options.velocity_unit, "m/s");
+  } else if (bellows::unit_factor(array_.stated_units(), options.velocity_unit) != 1) {
+    throw std::runtime_error(fmt::format("{} says that it is in {}; leave out --velocity-unit",
+                                         path_, array_.stated_units()));
+  }
+}
+
+Triple ArrayModel::extent() const {
+  const std::vector<Index> extent = array_.extent();
+  return {extent[0], extent[1], extent[2]};
+}
+
+bool ArrayModel::is_upside_down() const {
+  return array_.axes()[2].points_up && !array_.axes()[2].coordinates.empty();
+}
+
+std::array<Coordinates, 3> ArrayModel::coordinates() const {
+  std::array<Coordinates, 3> result;
+  for (int n = 0; n < 3; ++n) {
+    try {
+      result[n] = coordinates_of(array_.axes()[n], is_spacing_given_);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format(
+          "the axis '{}' of {} cannot be laid on the grid: {}; resample the model to cubes in "
+          "metres, or give --spacing with --ignore-coordinates",
+          array_.axes()[n].name, path_, error.what()));
+    }
+  }
+  if (is_upside_down() && result[2].step)
+    result[2].first = -(result[2].first + *result[2].step * static_cast<double>(extent()[2] - 1));
+  return result;
+}
+
+void ArrayModel::read(const Box& box, bellows::View<float> velocity) const {
+  const Index nz = extent()[2];
+  const bool flips = is_upside_down();
+  Box stored = box;
+  if (flips)
+    std::tie(stored.lower[2], stored.upper[2]) = std::pair(nz - box.upper[2], nz - box.lower[2]);
+  const std::vector<double> values = array_.read(stored);
+  auto next = values.begin();
+  stored.for_each([&](Index i, Index j, Index k) {
+    velocity(i, j, flips ? nz - 1 - k : k) = static_cast<float>(*next++ * unit_m_per_s_);
+  });
+}
+
+}  // namespace kestrel
