@@ -20,8 +20,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A kernel that keeps state in a static variable is not always caught](an-impure-kernel-finished.md).
 - [A time loop that keeps a counter outside the globals is not always caught](the-loop-kept-its-own-time.md).
 - [Kernels do not see a thread-local variable that `main()` has set](thread-local-variables-were-lost.md), and that is not always caught.
-- [Kestrel accepts a SEG-Y file that was cut between two shots](a-cut-segy-file-passed.md), if its header has no count of traces.
-- [Kestrel does not compare a SEG-Y model's sample interval with `--spacing`](kestrel-ignored-what-segy-headers-said.md).
 
 ### Work or records can be lost
 
@@ -290,6 +288,8 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Kestrel, amended with new shots, inverted the old ones](kestrel-inverted-the-old-shots.md)
 - [Kestrel inverted zeros for a missing part of its HDF5 shots](kestrel-read-zeros-for-a-missing-source.md)
 - [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)
+- [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
+- [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)
 - [A large input that was edited while nodes had it mapped gave a wrong answer](large-input-edited-in-place.md)
 - [The last audit could be left out, and a wrong node's results then stood](last-audit-could-be-left-out.md)
