@@ -7,34 +7,26 @@ namespace {
 
 /// Well under the length at which run_user_code() cuts a message, and with it the ending.
 constexpr std::size_t kMaxWhatBytes = 768;
-constexpr std::string_view kUnlessFaulty = "unless its node is faulty, ";
-constexpr std::string_view kNoSecondTry = "no other node can tell which is right";
 
 }  // namespace
 
-Error slip(std::string_view what) {
-  return Error("{}; {}", what.substr(0, kMaxWhatBytes), wire::kProgramInDoubt);
+ProgramError slip(std::string_view what) {
+  return {wire::Fault::SLIP,
+          fmt::format("{}; {}", what.substr(0, kMaxWhatBytes), wire::kProgramInDoubt)};
 }
 
-Error impurity(std::string_view what) {
-  return Error("it is impure: {}; {}{}", what.substr(0, kMaxWhatBytes), kUnlessFaulty,
-               wire::kProgramInDoubt);
+ProgramError impurity(std::string_view what) {
+  return {wire::Fault::IMPURITY, fmt::format("it is impure: {}; unless its node is faulty, {}",
+                                             what.substr(0, kMaxWhatBytes), wire::kProgramInDoubt)};
 }
 
-bool is_slip(std::string_view error) {
-  return error.ends_with(wire::kProgramInDoubt);
+ProgramError breach(std::string_view what) {
+  return {wire::Fault::BREACH, what};
 }
 
-bool is_impurity(std::string_view error) {
-  return error.ends_with(fmt::format("{}{}", kUnlessFaulty, wire::kProgramInDoubt));
-}
-
-Error for_the_user(std::string_view what) {
-  return Error("{}; {}", what.substr(0, kMaxWhatBytes), kNoSecondTry);
-}
-
-bool is_for_the_user(std::string_view error) {
-  return error.ends_with(kNoSecondTry);
+FaultKind kind_of(const std::exception& error) {
+  const auto* const known = dynamic_cast<const ProgramError*>(&error);
+  return known != nullptr ? known->kind() : wire::Fault::FAILURE;
 }
 
 }  // namespace bellows::grid

@@ -1,25 +1,42 @@
 #pragma once
 
+#include <exception>
+#include <string>
 #include <string_view>
 
 #include "base/check.hpp"
+#include "wire/record.pb.h"
 
-// A slip is a mistake in the program that a check has proved. Checks only sample, so it may have
-// spoilt earlier results, and it need not show again on a second node: it stops the job at once.
-// Errors travel as text, between threads and between nodes, so it is their ending that marks one.
+// The failures of a program's code that stop its job at once, with no second try on another node.
+// wire::Fault::Kind says what each means.
 namespace bellows::grid {
 
-Error slip(std::string_view what);
+using FaultKind = wire::Fault::Kind;
 
-/// A slip that shows as other results for the same input. A faulty processor would look the same.
-Error impurity(std::string_view what);
+class ProgramError : public Error {
+ public:
+  ProgramError(FaultKind kind, std::string_view what) : Error("{}", what), kind_(kind) {}
+  FaultKind kind() const { return kind_; }
 
-bool is_slip(std::string_view error);
-bool is_impurity(std::string_view error);
+ private:
+  FaultKind kind_;
+};
 
-/// No slip, and what is saved is sound. But a second try would pass on just the nodes that may be
-/// wrong, so this too stops the job at once.
-Error for_the_user(std::string_view what);
-bool is_for_the_user(std::string_view error);
+ProgramError slip(std::string_view what);
+ProgramError impurity(std::string_view what);
+ProgramError breach(std::string_view what);
+
+FaultKind kind_of(const std::exception& error);
+
+/// Whether it puts earlier results in doubt. An impurity is a slip too.
+inline bool is_slip(FaultKind kind) {
+  return kind == wire::Fault::SLIP || kind == wire::Fault::IMPURITY;
+}
+
+/// What is kept of an exception.
+struct Thrown {
+  std::string what;
+  FaultKind kind = wire::Fault::FAILURE;
+};
 
 }  // namespace bellows::grid

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "grid/slip.hpp"
+
 namespace bellows::grid {
 
 std::string one_line(std::string_view text) {
@@ -14,6 +16,19 @@ std::string one_line(std::string_view text) {
     std::ranges::replace_if(line, [](unsigned char byte) { return byte >= 0x80; }, '?');
   }
   return line;
+}
+
+void rethrow_from(const Call& call, const char* failed) {
+  constexpr std::size_t kMaxMessageBytes = 1024;
+  const std::string where = describe(call, failed);
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    const std::string_view message = std::string_view(error.what()).substr(0, kMaxMessageBytes);
+    throw ProgramError(kind_of(error), fmt::format("{}: {}", where, one_line(message)));
+  } catch (...) {
+    throw Error("{}: it threw something that is not a std::exception", where);
+  }
 }
 
 Error too_much_output(std::string_view who) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <exception>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -18,21 +20,55 @@ namespace bellows::grid {
 /// `text` as one line that the history can hold: valid UTF-8, with no line breaks.
 std::string one_line(std::string_view text);
 
+/// Sees every call of the program's functions, on the call's thread.
+class CallWatch {
+ public:
+  virtual void begin() = 0;
+  /// Once the call has returned or thrown. What this throws is then what the call threw.
+  virtual void end() = 0;
+
+ protected:
+  ~CallWatch() = default;
+};
+
+inline std::atomic<CallWatch*> call_watch = nullptr;
+
+template <class Code>
+auto run_watched(const Code& code) {
+  CallWatch* const watch = call_watch.load(std::memory_order_acquire);
+  if (watch == nullptr) return code();
+  const auto run = [&] {
+    try {
+      return code();
+    } catch (...) {
+      watch->end();
+      throw;
+    }
+  };
+  watch->begin();
+  if constexpr (std::is_void_v<decltype(code())>) {
+    run();
+    watch->end();
+  } else {
+    auto result = run();
+    watch->end();
+    return result;
+  }
+}
+
+/// Throws the exception in flight again, as an Error of the same kind that names the call.
+[[noreturn]] void rethrow_from(const Call& call, const char* failed);
+
 /// Every call of a program's own function goes through here, so that a crash or a hang in it can be
 /// named. Turns whatever `code` throws into an Error that says which call it was.
 template <class Code>
 auto run_user_code(const Call& call, const Code& code, const char* failed = "failed") {
-  constexpr std::size_t kMaxMessageBytes = 1024;
-  const auto where = [&] { return describe(call, failed); };
   const InCall in_call(call);
   const FloatModeGuard float_mode;
   try {
-    return code();
-  } catch (const std::exception& error) {
-    const std::string_view message = error.what();
-    throw Error("{}: {}", where(), one_line(message.substr(0, kMaxMessageBytes)));
+    return run_watched(code);
   } catch (...) {
-    throw Error("{}: it threw something that is not a std::exception", where());
+    rethrow_from(call, failed);
   }
 }
 

@@ -64,7 +64,7 @@ class SpotChecker {
     run_for_real(real);
     sampler_.ran(clock_() - began);
   } catch (const Error& error) {
-    common_->proved->note(error.what());
+    common_->proved->note(error);
     throw;
   }
 
@@ -118,7 +118,7 @@ class SpotChecker {
     } catch (const std::bad_alloc&) {
       throw;
     } catch (const std::exception& error) {
-      if (grid::is_slip(error.what())) throw;
+      if (grid::is_slip(grid::kind_of(error))) throw;
       return std::nullopt;
     } catch (...) {
       return std::nullopt;
@@ -231,12 +231,13 @@ class SpotChecker {
 }  // namespace
 
 // An impurity is left to its task, which knows whether the tile was only a shadow.
-void ProvedSlip::note(std::string_view error) {
+void ProvedSlip::note(const std::exception& error) {
   const std::optional<grid::Call> call = grid::own_call();
   const std::lock_guard lock(mutex_);
-  if (fault_ || !call || !grid::is_slip(error) || grid::is_impurity(error)) return;
+  if (fault_ || !call || grid::kind_of(error) != wire::Fault::SLIP) return;
   wire::Fault& fault = fault_.emplace();
-  fault.set_what(grid::one_line(fmt::format("{}: {}", describe(*call, "failed"), error)));
+  fault.set_what(grid::one_line(fmt::format("{}: {}", describe(*call, "failed"), error.what())));
+  fault.set_kind(wire::Fault::SLIP);
   fault.set_step(call->step);
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <string_view>
 
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
@@ -17,7 +17,7 @@ namespace bellows::node {
 class ProvedSlip {
  public:
   /// Called from within the kernel's call, with what it threw.
-  void note(std::string_view error);
+  void note(const std::exception& error);
   std::optional<wire::Fault> fault() const;
 
  private:

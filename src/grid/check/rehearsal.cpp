@@ -12,7 +12,6 @@
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/reduce/column.hpp"
-#include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
 
@@ -317,8 +316,8 @@ PhaseSpec as_phase(const Definition& definition, Kernel start) {
   return phase;
 }
 
-Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
-                 Poison::Place place) {
+ProgramError accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
+                        Poison::Place place) {
   const std::string& name = definition.fields[field].name;
   if (place == Poison::Place::kUnwrittenCells) {
     return slip(fmt::format(
@@ -337,13 +336,13 @@ Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint
                   halo.corners ? "" : ", or .corners = true"));
 }
 
-Error unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other) {
+ProgramError unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other) {
   const auto differs = std::ranges::mismatch(one, other).in1;
   BELLOWS_CHECK(differs != one.end());
   return impurity(fmt::format("two runs on the same input differed in {}", differs->first));
 }
 
-Error hidden_state(std::string_view when) {
+ProgramError hidden_state(std::string_view when) {
   return impurity(fmt::format(
       "the same input gave other results {}, so it reads a variable that the loop or another "
       "kernel sets: keep that in the globals",

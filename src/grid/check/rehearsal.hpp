@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
+#include "grid/slip.hpp"
 #include "grid/tile/array_shape.hpp"
 
 namespace bellows::grid {
@@ -118,13 +119,13 @@ std::uint64_t hash_of(const Rehearsal::Outcome& outcome);
 PhaseSpec as_phase(const Definition& definition, Kernel start);
 
 /// What to say of a kernel that noticed poison in this place.
-Error accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
-                 Poison::Place place);
+ProgramError accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
+                        Poison::Place place);
 
 /// Of a kernel whose two runs, one after the other, had these outcomes.
-Error unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other);
+ProgramError unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other);
 
 /// Of one that gave another outcome for the same input at some other time or place.
-Error hidden_state(std::string_view when);
+ProgramError hidden_state(std::string_view when);
 
 }  // namespace bellows::grid

@@ -206,11 +206,10 @@ void InputWatch::compare_with_record(const Ingredient& ingredient) {
   if (!is_found || !contents_.has_done_without(ingredient.name()))
     fail(ingredient, kChangedSinceUse);
   // Those that missed it may have a bad mount, and would go on to the end without this node.
-  failure_ = grid::for_the_user(explain_failure(ingredient,
-                                                "has changed: it is found here, and was missing or "
-                                                "forbidden where the job first looked"))
-                 .what();
-  throw Error("{}", failure_);
+  failure_ = explain_failure(
+      ingredient,
+      "has changed: it is found here, and was missing or forbidden where the job first looked");
+  throw grid::breach(failure_);
 }
 
 void InputWatch::watch(const std::string& name, const Version& version) {

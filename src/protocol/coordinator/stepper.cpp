@@ -132,7 +132,7 @@ bool Stepper::has_decided() {
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
-    if (!result.value) return office_.context.report_fault(result.error, superstep.second);
+    if (!result.value) return office_.context.report_fault(result.thrown(), superstep.second);
     office_.tempo.decided(result.took);
     if (superstep != deciding_) return;
     decision_ = std::move(result.value->decision);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "grid/slip.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/writings.hpp"
 
@@ -154,10 +153,11 @@ bool Context::has_failed() const {
   return report_.has_fault() && report_.fault().running_s() == 0;
 }
 
-void Context::report_fault(const std::string& what, Step step, std::optional<TileId> tile) {
-  if (has_failed() && (grid::is_slip(report_.fault().what()) || !grid::is_slip(what))) return;
+void Context::report_fault(const grid::Thrown& error, Step step, std::optional<TileId> tile) {
+  if (has_failed() && (grid::is_slip(report_.fault().kind()) || !grid::is_slip(error.kind))) return;
   auto& fault = *edit_report().mutable_fault() = {};
-  fault.set_what(what);
+  fault.set_what(error.what);
+  fault.set_kind(error.kind);
   fault.set_step(step);
   if (tile) fault.set_tile(*tile);
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "grid/slip.hpp"
 #include "protocol/core/config.hpp"
 #include "protocol/core/places.hpp"
 #include "protocol/core/post.hpp"
@@ -95,7 +96,7 @@ class Context {
   const wire::Report& report() const { return report_; }
   wire::Report& edit_report();
   /// This node has failed at a task of that superstep, which a second node should now try.
-  void report_fault(const std::string& what, Step step, std::optional<TileId> tile = {});
+  void report_fault(const grid::Thrown& error, Step step, std::optional<TileId> tile = {});
   /// This node has computed another result than a tile's owner did.
   void report_difference(const wire::Comparison& difference);
   /// The first step from which this process has owned a tile; kNoStep if it never has.

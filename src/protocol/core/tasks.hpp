@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "base/check.hpp"
+#include "grid/slip.hpp"
 #include "protocol/world.hpp"
 #include "store/disk/disk.hpp"
 #include "store/shelf/shelf.hpp"
@@ -25,6 +26,9 @@ struct Result {
   bool is_damage = false;
   bool is_out_of_room = false;
   bool is_unreadable = false;
+  grid::FaultKind kind = wire::Fault::FAILURE;
+
+  grid::Thrown thrown() const { return {error, kind}; }
 };
 
 /// The tasks that bring a saved copy to life, on the compute threads.
@@ -75,6 +79,7 @@ class Tasks {
         }
       } catch (const std::exception& error) {
         result->error = error.what();
+        result->kind = grid::kind_of(error);
         result->is_damage = dynamic_cast<const Damage*>(&error) != nullptr;
         result->is_out_of_room = dynamic_cast<const store::NoRoom*>(&error) != nullptr;
         result->is_unreadable = dynamic_cast<const store::Unreadable*>(&error) != nullptr;

@@ -24,7 +24,7 @@ void Findings::advance() {
 /// Empty if there is none.
 Bytes Findings::finding() const {
   const auto& report = context_.report();
-  const bool has_slip = report.has_fault() && grid::is_slip(report.fault().what());
+  const bool has_slip = report.has_fault() && grid::is_slip(report.fault().kind());
   if (!has_slip && !report.has_difference()) return {};
   wire::Finding finding;
   finding.set_node(context_.self());

@@ -306,18 +306,18 @@ void Work::count(TileId tile, const Computed& computed) {
 }
 
 /// A newcomer is put on trial for a shadow, which costs the job nothing. A working node is not.
-void Work::threw(TileId tile, const Run& run, const std::string& error) {
+void Work::threw(TileId tile, const Run& run, const grid::Thrown& error) {
   const Step step = run.cursor->step() + 1;
   // A shadow that is at odds with itself may only be on a faulty newcomer, which has done no harm.
-  if (run.as_owner || (grid::is_slip(error) && !grid::is_impurity(error)))
+  if (run.as_owner || error.kind == wire::Fault::SLIP || error.kind == wire::Fault::BREACH)
     return failed(tile, step, error);
-  const auto what = fmt::format("a shadow failed ({})", error);
+  const auto what = fmt::format("a shadow failed ({})", error.what);
   context_.view().is_working(context_.self()) ? shadows_.diverged(tile, what)
-                                              : context_.report_fault(what, step, tile);
+                                              : context_.report_fault({what}, step, tile);
 }
 
-void Work::failed(TileId tile, Step step, const std::string& error) {
-  has_thrown_ = has_thrown_ || !grid::is_slip(error);
+void Work::failed(TileId tile, Step step, const grid::Thrown& error) {
+  has_thrown_ = has_thrown_ || !grid::is_slip(error.kind);
   context_.report_fault(error, step, tile);
 }
 

@@ -50,7 +50,7 @@ class Work : private Replicas::Rules {
     return agenda_.earliest_start(replica, run);
   }
   void computed(const Replica& replica, Computed computed) override;
-  void threw(TileId tile, const Run& run, const std::string& error) override;
+  void threw(TileId tile, const Run& run, const grid::Thrown& error) override;
   std::optional<Seconds> taken_s() const override { return allowance_.taken_if_bounded(); }
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
@@ -58,7 +58,7 @@ class Work : private Replicas::Rules {
     fingerprints_.hashed(tile, cursor, hash);
   }
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
-  void failed(TileId tile, Step step, const std::string& error) override;
+  void failed(TileId tile, Step step, const grid::Thrown& error) override;
 
   void follow_record_and_order();
   void follow_plan();

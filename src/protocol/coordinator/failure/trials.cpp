@@ -91,7 +91,7 @@ void Trials::read_last_words() {
 void Trials::hear_failures(std::vector<Suspect> suspects) {
   const auto& record = office_.draft();
   for (const Suspect& suspect : suspects) {
-    if (grid::is_slip(suspect.fault.what())) hear_slip(suspect);
+    if (grid::is_slip(suspect.fault.kind())) hear_slip(suspect);
   }
   std::erase_if(suspects, [&](const Suspect& suspect) {
     const auto* known = retirement_of(record, suspect.node.id());
@@ -133,16 +133,19 @@ bool Trials::awaits_more_failures(const std::vector<Suspect>& suspects) {
   return !office_.context.due(failures_settle_at_);
 }
 
-/// Says why, if the same call has failed on another node, or if too many nodes have failed for that
-/// to be their own fault. A whole rack of newcomers may crash where the owners compute well.
+/// Says why, if it has broken a rule, if the same call has failed on another node, or if too many
+/// nodes have failed for that to be their own fault. A whole rack of newcomers may crash where the
+/// owners compute well.
 std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) const {
+  for (const Suspect& suspect : suspects) {
+    if (suspect.fault.kind() == wire::Fault::BREACH)
+      return fmt::format("{}; the program is at fault", suspect.fault.what());
+  }
   std::erase_if(suspects, [](const Suspect& suspect) { return !suspect.is_working; });
   if (suspects.empty()) return std::nullopt;
   const auto& record = office_.draft();
   auto toll = toll_of(office_, true);
   for (const auto& [node, fault, is_working] : suspects) {
-    if (grid::is_for_the_user(fault.what()))
-      return fmt::format("{} (on {})", fault.what(), node.name());
     ++toll.gone;
     if (find_member(record, node.id()) != nullptr && retirement_of(record, node.id()) == nullptr)
       --toll.well;

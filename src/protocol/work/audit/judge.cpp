@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "grid/slip.hpp"
 #include "protocol/work/audit/specimen.hpp"
 
 namespace bellows::protocol {
@@ -79,9 +78,9 @@ void Judge::recheck(const Cargo& own) {
 void Judge::compute(Cargo cargo) {
   const auto computed = [this, audit = audit_](Result<wire::Comparison> result) {
     if (!result.value) context_.world().log("cannot judge in an audit: " + result.error);
-    const bool is_proved = !grid::is_impurity(result.error) || context_.works_from() != kNoStep;
-    if (grid::is_slip(result.error) && is_proved)
-      context_.report_fault(result.error, context_.order().cursor().step());
+    const bool is_proved = result.kind != wire::Fault::IMPURITY || context_.works_from() != kNoStep;
+    if (result.kind != wire::Fault::FAILURE && is_proved)
+      context_.report_fault(result.thrown(), context_.order().cursor().step());
     if (result.value) {
       result.value->set_has_worked(context_.works_from() != kNoStep);
       if (result.value->hash() != result.value->owners_hash())

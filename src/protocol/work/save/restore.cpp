@@ -87,7 +87,7 @@ void Restore::not_made(TileId tile, const Result<Restored>& result) {
   // A failed allocation, say, is this node's fault and not the copy's.
   if (restore.source() == wire::Restore::START ||
       (is_from_memory && !result.is_damage && !result.is_unreadable))
-    return context_.report_fault(result.error, step);
+    return context_.report_fault(result.thrown(), step);
   if (is_from_memory) {
     if (result.is_damage || context_.has_passed(gives_up_at_)) {
       copies_.remove(step, tile);

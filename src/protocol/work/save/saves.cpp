@@ -293,8 +293,8 @@ void Saves::pull_what_cannot_be_pinned() {
 }
 
 void Saves::hold(std::uint64_t save, TileId tile, Result<store::Copy> copy) {
-  if (grid::is_slip(copy.error))
-    return context_.report_fault(copy.error, context_.order().cursor().step());
+  if (grid::is_slip(copy.kind))
+    return context_.report_fault(copy.thrown(), context_.order().cursor().step());
   if (!duty_ || duty_->order.id() != save) return;
   if (!copy.value) {
     const bool is_needed_here = owner_of(*duty_->target, tile) == context_.self() ||

@@ -213,7 +213,7 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
     if (item.hash) item.hash = hash_of_result(tile, partial);
     if (!partial.is_identity()) turn.partials[tile.step()].merge(partial);
   } catch (const std::exception& error) {
-    item.error = error.what();
+    item.error = grid::Thrown{error.what(), grid::kind_of(error)};
   }
 }
 

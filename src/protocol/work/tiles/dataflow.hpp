@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "grid/engine.hpp"
+#include "grid/slip.hpp"
 #include "protocol/work/tiles/ready_tiles.hpp"
 #include "protocol/work/tiles/replica.hpp"
 #include "protocol/work/tiles/sums.hpp"
@@ -53,7 +54,7 @@ class Dataflow final : public KernelSource {
   struct Failure {
     TileId tile = 0;
     Step step = 0;  ///< The superstep.
-    std::string what;
+    grid::Thrown error;
   };
 
   struct Hashed {
@@ -136,7 +137,7 @@ class Dataflow final : public KernelSource {
       grid::SideSet remote = 0;
       std::vector<grid::Face> faces;  ///< Its inputs, and then its outputs.
       bool is_to_be_placed = false;
-      std::optional<std::string> error;
+      std::optional<grid::Thrown> error;
       std::optional<std::uint64_t> hash;  ///< Set before the kernel, if one is wanted.
     };
     struct Pair {

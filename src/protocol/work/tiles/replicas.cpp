@@ -203,7 +203,7 @@ void Replicas::compute(Slot& slot, const Run& run) {
     auto* returned = slot_of(id, tile);
     if (returned == nullptr) return void(--orphans_);
     const Seconds began_at = std::exchange(returned->replica.running_since, kNever);
-    if (!result.value) return rules_.threw(id, run, result.error);  // It stays lent for good.
+    if (!result.value) return rules_.threw(id, run, result.thrown());  // It stays lent for good.
     auto& replica = returned->replica;
     const double own_share = 1 - share_taken(began_at, taken);
     result.value->took = own_share * (result.took - result.value->copying);
@@ -307,7 +307,7 @@ void Replicas::take_back(Dataflow::Returned returned) {
   ++running_;
   tasks_.run(Pool::kCompute, "faces", slot.replica.id, work, [this, &slot](auto faces) {
     --running_;
-    if (!faces.value) return rules_.failed(slot.replica.id, slot.replica.step + 1, faces.error);
+    if (!faces.value) return rules_.failed(slot.replica.id, slot.replica.step + 1, faces.thrown());
     slot.loan_index.reset();
     rules_.gave(*faces.value);
     reconsider(slot);

@@ -51,7 +51,7 @@ class Replicas {
     /// When it should take a free thread. Until then it is asked again at every advance().
     virtual Seconds earliest_start(const Replica& replica, const Run& run) const = 0;
     virtual void computed(const Replica& replica, Computed computed) = 0;
-    virtual void threw(TileId tile, const Run& run, const std::string& error) = 0;
+    virtual void threw(TileId tile, const Run& run, const grid::Thrown& error) = 0;
     /// A clock that runs while transfers keep a compute thread from its core. Nothing if that is
     /// to count as the kernels' own time.
     virtual std::optional<Seconds> taken_s() const = 0;
@@ -61,7 +61,7 @@ class Replicas {
     virtual void gave(std::vector<grid::Face> faces) = 0;
     virtual void hashed(TileId tile, const wire::Cursor& cursor, std::uint64_t hash) = 0;
     virtual void summed(Step step, const Sums& sums) = 0;
-    virtual void failed(TileId tile, Step step, const std::string& error) = 0;
+    virtual void failed(TileId tile, Step step, const grid::Thrown& error) = 0;
   };
 
   /// A read of a tile's cells, off the protocol's thread.
