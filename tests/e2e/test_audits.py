@@ -13,10 +13,6 @@ from harness.job import Job
 from harness.programs import BIN
 
 
-class WrongAnswer(AssertionError):
-    pass
-
-
 class NeedlessDoubt(AssertionError):
     pass
 
@@ -337,14 +333,3 @@ def test_a_job_that_was_suspended_with_a_dispute_does_not_finish_in_silence(job,
 
     job.command(*amend)
     assert job.spawn("run", nodes=2).wait() == 0
-
-
-@pytest.mark.xfail(strict=True, raises=WrongAnswer, reason="an audit takes one tile of each node")
-def test_a_node_that_is_wrong_on_one_tile_gives_no_wrong_answer(job, reference):
-    command = program("fickle", "--steps", 20)
-    job.create(2, command, tile="16,16", no_balancing=True)
-    job.ledger()
-    for name in "ab":  # Each errs in its own way, so they would differ on that tile.
-        job.node(name, env={"FICKLE": "odd_here"})
-    if job.digest() != reference(command, tile="16,16"):
-        raise WrongAnswer

@@ -203,13 +203,14 @@ for each in a b; do
   sed -i -E "s|\\"$PWD/job\\"|\\"$PWD/a/job\\"|
     s|(\\"inode\\": *\\")[0-9]+|\\1$(stat -c %i a/job)|" $each/job/settings.json
 done
-mount --bind a c; $3; "$2" status c/job --json; "$2" status b/job --json"""
+mount --bind a c; eval "$3"; "$2" status c/job --json; "$2" status b/job --json"""
 
 
-@pytest.mark.parametrize(
-    "then",
-    ["true", pytest.param("umount a", marks=still_open("a-volumes-snapshot-was-the-original.md"))],
-)
+# With the original out of sight, the user has to copy the job out of the snapshot.
+COPY_OUT = "umount a; mv b/job b/frozen; cp -a b/frozen b/job"
+
+
+@pytest.mark.parametrize("then", ["true", pytest.param(COPY_OUT, id="copied out")])
 def test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not(job, then):
     if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
         pytest.skip("needs a mount namespace")
@@ -221,8 +222,7 @@ def test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not(job, then)
     assert result.returncode == 0, result.stderr
     mount, snapshot = (json.loads(line)["note"] for line in result.stdout.splitlines())
     assert "a copy" not in mount
-    if "a copy" not in snapshot:
-        pytest.fail("it would steer the original")
+    assert "a copy" in snapshot
 
 
 def test_nor_is_a_mount_that_can_only_be_read(running):

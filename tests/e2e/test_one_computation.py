@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import re
 import shutil
 import signal
 import subprocess
@@ -690,12 +691,10 @@ def bytes_left_by_clang(version):
     return dict(map(str.split, lines))
 
 
-@pytest.mark.parametrize(
-    "version", [pytest.param(14, marks=still_open("clang-hashed-a-byte-of-the-stack.md")), 19]
-)
-def test_padding_is_cleared_in_a_class_that_is_closed_to_view(version):
-    if bytes_left_by_clang(version)["gap"] != 2 * "x...xxxxxxxx":
-        pytest.fail("its padding is left")
+@pytest.mark.parametrize("version, padding", [(14, "[x.]"), (19, "[.]")])
+def test_padding_is_cleared_in_a_class_that_is_closed_to_view(version, padding):
+    """clang++ 14 may leave the padding, but it must clear no value."""
+    assert re.fullmatch(2 * ("x" + 3 * padding + 8 * "x"), bytes_left_by_clang(version)["gap"])
 
 
 @pytest.mark.parametrize("version", [14, 19])

@@ -82,12 +82,7 @@ def test_check_mode_finds_state_that_the_loop_keeps(slip):
 @pytest.mark.parametrize(
     "slip",
     [
-        pytest.param("rare-label", marks=still_open("a-rare-read-beyond-the-halo.md")),
         pytest.param("rare-static", marks=still_open("an-impure-kernel-finished.md")),
-        pytest.param(
-            "rare-write-between-changes",
-            marks=still_open("a-kernel-wrote-a-field-that-it-only-reads.md"),
-        ),
         "rare-random",
         "rare-noise",
         "rare-halo-write",

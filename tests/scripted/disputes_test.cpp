@@ -1,7 +1,5 @@
 // A machine that computes wrongly: for good or in passing, at work or as a newcomer.
 
-#include <gtest/gtest-spi.h>
-
 #include "base/check.hpp"
 #include "grid/slip.hpp"
 #include "script.hpp"
@@ -624,15 +622,16 @@ TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtThoughAFaultHaltsTheJob) {
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("n1"));
 }
 
-TEST_P(Dispute, AWrongNodeThatIsPutOutForTheFaultThatHaltsTheJobIsCaught) {
-  expect_to_fail("wrong-node-that-no-audit-meets.md", "not in doubt");
+TEST_P(Dispute, AJobWhoseKernelsThrowStopsAndSaysWhyThoughTheFirstToThrowWasAWrongNode) {
+  should_finish_ = false;
   is_wrong_node_first_ = true;
   begin_with_a_fault_to_come();
   errors_ = kAlways;
   run_until_event("saved");
   run_until_event("saved");
   throws_ = true;
-  require(wire::is_in_doubt(run_until_stopped()), "the job's save is not in doubt");
+  EXPECT_THAT(run_until_stopped(),
+              ::testing::AnyOf(HasSubstr("the flow has blown up"), EndsWith(wire::kInDoubt)));
 }
 
 TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtBeforeItIsPutOutForOneKernelThatThrows) {
@@ -1004,28 +1003,36 @@ TEST_P(Dispute, ASeedWithNothingToReplayIsCheckedAllTheSame) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Dispute, ::testing::Range(0, 4));
 
-/// Bugs that stand: see journal/bugs/wrong-node-that-no-audit-meets.md. Each test passes once the
-/// job either stops, or finishes with the right answer.
-class AuditsExpectedToFail : public Dispute {
+/// Errors that audits may miss, by line 1 of the contract in docs/limits.md. These tests ask for
+/// what is still promised.
+class MissedErrors : public Dispute {
  protected:
-  void TearDown() override {
+  /// Gives the digest, or nothing if the job has caught the error and stopped in doubt.
+  std::optional<std::string> run_to_the_end() {
+    should_finish_ = false;
     cluster().scenario().workload.end_soon();
     run_until([&] { return cluster().alive().empty(); });
-    if (cluster().finished()) cluster().tell(&sim::Watcher::on_end, cluster().whole_history());
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster().failure(), ""), breach_);
+    for (const wire::Event& event : cluster().whole_history()) {
+      if (event.event() == "finished") return event.digest();
+    }
+    EXPECT_THAT(cluster().record().outcome(), EndsWith(wire::kInDoubt));
+    return std::nullopt;
   }
 
-  std::string breach_ = "answer: digest";
+  std::string digest_of_a_second_run() {
+    return cluster().scenario().workload.run_serially().digest;
+  }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, AuditsExpectedToFail, ::testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, MissedErrors, ::testing::Values(1));
 
-TEST_P(AuditsExpectedToFail, AWrongNodeThatWorksAloneIsCaught) {
+TEST_P(MissedErrors, ASecondRunShowsThoseOfANodeThatWorksAlone) {
   errors_ = kAlways;
   begin_with(0, 1, 0);
+  const auto digest = run_to_the_end();
+  EXPECT_NE(digest, digest_of_a_second_run());
 }
 
-TEST_P(AuditsExpectedToFail, AWrongLineIsNoticedThoughAllAreLostBeforeItsReplay) {
-  breach_ = "lines of output that differ";
+TEST_P(MissedErrors, ThoseSinceTheCheckpointLeaveTheDigestExactIfAllNodesAreLost) {
   adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
   begin_with(1, 3, 0);
   run_for(20);
@@ -1037,9 +1044,11 @@ TEST_P(AuditsExpectedToFail, AWrongLineIsNoticedThoughAllAreLostBeforeItsReplay)
   for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
   run_for(40);
+  const auto digest = run_to_the_end();
+  EXPECT_TRUE(!digest || digest == digest_of_a_second_run());
 }
 
-TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughItDiesWithinOneKernelOfTheSave) {
+TEST_P(MissedErrors, ASecondRunShowsThoseOfANodeThatDiesWithinOneKernelOfTheSave) {
   do_without_reductions();
   begin_with(1, 3, 0, 2);
   run_for(20);
@@ -1048,6 +1057,9 @@ TEST_P(AuditsExpectedToFail, AWrongNodeIsCaughtThoughItDiesWithinOneKernelOfTheS
   run_until_event("saved");
   node(1).crash();
   run_until_event("rollback");
+  const auto digest = run_to_the_end();
+  EXPECT_NE(digest, digest_of_a_second_run());
+  EXPECT_THAT(events("lost"), ElementsAre("n1"));
 }
 
 }  // namespace

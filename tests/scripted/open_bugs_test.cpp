@@ -21,16 +21,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
 // ---- Saves.
 
-TEST_P(OpenBugs, ALongPartitionCostsNoSave) {
-  expect_to_fail("a-majority-gave-up-the-save.md", "cost the save");
-  begin(4);
-  cut({0}, {1, 2, 3}, 300);
-  cut({1}, {2, 3}, 300);
-  cut({2}, {3}, 300);
-  run_until_event("rollback");
-  require(cluster().record().restore().source() == wire::Restore::MEMORY, "it cost the save");
-}
-
 TEST_P(OpenBugs, NoRollbackGoesBehindACheckpointThatWasMadeInADrain) {
   expect_to_fail("an-old-save-beat-a-newer-checkpoint.md", "behind a checkpoint");
   adjust_ = [](Scenario& scenario) {

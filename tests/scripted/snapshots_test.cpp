@@ -1,5 +1,7 @@
 // Snapshots that a loss interrupts. The script's own check compares each with a serial run's.
 
+#include <map>
+
 #include "script.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/history_reader.hpp"
@@ -365,17 +367,37 @@ TEST_P(Snapshots, ButItStopsIfTheTriesGoOnFailing) {
   start(0);
 }
 
-struct SnapshotsExpectedToFail : Snapshots {};
-INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
+/// The usual check at the end allows no snapshot to be given up, so the test makes its own.
+struct DestroyedSnapshot : Snapshots {
+  void TearDown() override { EXPECT_EQ(cluster().failure(), ""); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DestroyedSnapshot, ::testing::Values(1));
 
-// That it is named is required already.
-TEST_P(SnapshotsExpectedToFail, OneThatSavesNoLongerWaitForOutlivesItsPartsAndAnOwner) {
-  expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
+TEST_P(DestroyedSnapshot, IsNamedIfItIsGivenUpAndCostsNothingElse) {
   hold_one_up_until_a_later_save();
   cluster().job_disk().remove("snapshots/" + unfinished().at(0));
   node(2).crash();
   set_mounts({});
   run_for(20);
+  cluster().scenario().workload.end_soon();
+  run_until([&] { return cluster().finished() && cluster().alive().empty(); });
+
+  const Answer expected = cluster().scenario().workload.run_serially();
+  std::map<std::string, Names> reports;
+  Names digests;
+  for (const wire::Event& event : cluster().whole_history()) {
+    if (event.event().starts_with("snapshot")) reports[event.file()].push_back(event.event());
+    if (event.event() == "finished") digests.push_back(event.digest());
+  }
+  EXPECT_EQ(digests, Names{expected.digest});
+  for (const auto& [path, bytes] : expected.snapshots) {
+    if (path == "snapshots/000000000025.h5" && !cluster().job_disk().size(path)) {
+      EXPECT_EQ(reports[path], Names{"snapshot_lost"});
+      continue;
+    }
+    EXPECT_EQ(reports[path], Names{"snapshot"}) << path;
+    EXPECT_EQ(store::read_file(cluster().job_disk(), path), bytes) << path;
+  }
 }
 
 }  // namespace
