@@ -35,6 +35,7 @@ struct Board {
   std::atomic<std::uint64_t> taken = 0;
   std::atomic<std::uint64_t> done = 0;
   std::atomic<std::uint64_t> failures = 0;
+  std::atomic<std::uint64_t> unseen_wrong_answers = 0;
   std::array<Worker, kMostJobs> workers{};
 };
 
@@ -42,6 +43,9 @@ void count(const Campaign& campaign, Board& board, std::uint64_t seed, const std
   const auto known = campaign.known.find(seed);
   if (known != campaign.known.end() && !failure.empty() && failure == known->second) {
     fmt::print("known failure, seed {}: {}\n", seed, failure);
+  } else if (known != campaign.known.end() && failure.empty()) {
+    ++board.failures;
+    fmt::print("seed {} passes, but known-failures.txt lists it\n", seed);
   } else if (!failure.empty()) {
     ++board.failures;
     fmt::print("seed {}: {}\n", seed, failure);
@@ -70,6 +74,7 @@ void work(const Campaign& campaign, Board& board, Board::Worker& worker) {
         run_seed(seed, campaign.overrides, Verbosity::kQuiet).fingerprint != verdict.fingerprint) {
       verdict.failure = "replay: the second run was not like the first";
     }
+    if (verdict.is_wrong_unseen) ++board.unseen_wrong_answers;
     worker.simulated_s += verdict.simulated_s;
     add(worker.coverage, verdict.coverage);
     count(campaign, board, seed, verdict.failure);
@@ -121,6 +126,10 @@ bool run_campaign(const Campaign& campaign) {
   for (const Board::Worker& worker : board.workers) simulated_s += worker.simulated_s;
   fmt::print("{} seeds, {:.1f} simulated hours, {} failed\n", board.done.load(), simulated_s / 3600,
              board.failures.load());
+  if (campaign.overrides.wrong_node) {
+    fmt::print("{} finished with a wrong answer that the job did not notice\n",
+               board.unseen_wrong_answers.load());
+  }
   return board.failures == 0;
 }
 

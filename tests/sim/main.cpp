@@ -18,8 +18,8 @@ namespace {
 void add_range(const std::string& range, std::vector<std::uint64_t>& seeds) {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
-  if (std::sscanf(range.c_str(), "%" SCNu64 "..%" SCNu64, &first, &last) != 2) {
-    throw CLI::ValidationError("--seeds", "expected FIRST..LAST");
+  if (std::sscanf(range.c_str(), "%" SCNu64 "..%" SCNu64, &first, &last) != 2 || last < first) {
+    throw CLI::ValidationError("--seeds", "expected FIRST..LAST, the lower first");
   }
   for (auto seed = first; seed <= last; ++seed) seeds.push_back(seed);
 }

@@ -22,7 +22,8 @@ Verdict run_with_wrong_node(Cluster& cluster) {
   cluster.add(wrong);
   cluster.add(*progress);
   while (cluster.failure().empty() && !wrong.is_over()) cluster.timeline().step();
-  return {cluster.failure(), cluster.timeline().fingerprint(), cluster.now(), nemesis.coverage()};
+  return {cluster.failure(), cluster.timeline().fingerprint(), cluster.now(), nemesis.coverage(),
+          wrong.is_wrong_unseen()};
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ struct Verdict {
   std::uint64_t fingerprint = 0;
   Seconds simulated_s = 0;
   Coverage coverage{};
+  /// A faulty processor spoilt the answer, and no audit met it. That breaks no promise.
+  bool is_wrong_unseen = false;
 };
 
 /// One job, from its first node to its last. The same seed on the same commit gives the same run.

@@ -51,9 +51,11 @@ void WrongNode::on_event(const wire::Event& event) {
   if (event.event() == "suspended" && mentions(why, "no checkpoint is from before"))
     has_stopped_ = true;
   if (event.event() == "failed") check_blame(why);
-  if (event.event() != "finished" || !was_seen_) return;
-  const Answer expected = cluster_.scenario().workload.run_serially();
-  if (event.digest() != expected.digest)
+  if (event.event() != "finished" ||
+      event.digest() == cluster_.scenario().workload.run_serially().digest)
+    return;
+  is_wrong_unseen_ = !was_seen_;
+  if (was_seen_)
     cluster_.fail("answer: a difference was seen, and the job finished with a wrong digest");
 }
 

@@ -22,6 +22,8 @@ class WrongNode : public Watcher {
   void on_record(const wire::Record& before, const wire::Record& written) override;
   void on_event(const wire::Event& event) override;
 
+  bool is_wrong_unseen() const { return is_wrong_unseen_; }
+
  private:
   bool errs();
   void check_blame(const std::string& why);
@@ -32,6 +34,7 @@ class WrongNode : public Watcher {
   Seconds lasts_ = std::numeric_limits<Seconds>::infinity();
   bool awaits_a_move_ = false;  ///< The fault begins only with the next one.
   bool has_worked_ = false;
+  bool is_wrong_unseen_ = false;
   bool was_seen_ = false;
   int times_unsettled_ = 0;
   bool has_stopped_ = false;
