@@ -25,8 +25,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md). They go at the deadline, before the rest have two copies of the save.
-- [A node that was cut off when it was asked back can leave early](a-fenced-node-left-with-the-last-copy.md), with a second copy of the save.
 - [Lines written to a log that was opened with `"r+"` go to the job's copy of it](a-log-spoilt-the-jobs-copy.md), which `amend` deletes.
 - [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
 - [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
@@ -37,6 +35,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
 
+- [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md), unless the shared disk can take the save in that time.
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
 - [A leaver that is cut off stays](a-leaver-that-is-cut-off-stays.md) until it can read in JOB that the job no longer needs its copies.
 - [Leavers can be late during several lasting faults](several-sick-nodes-make-leavers-late.md).
@@ -99,6 +98,8 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 ## Fixed
 
 - [A backup missed a snapshot that was still being made](a-backup-missed-a-snapshot-in-the-making.md)
+- [A deadline took the second copy of a save](a-deadline-took-the-second-copy.md)
+- [A node that had been fenced off left with the last copy](a-fenced-node-left-with-the-last-copy.md)
 - [A check of the loop changed the answer](a-check-of-the-loop-changed-the-answer.md)
 - [A checkpoint waited for ever on a sick node](a-checkpoint-waited-for-a-sick-node.md)
 - [After a handover on a full disk, a claim to be coordinator could be too large for the ledger](a-claim-was-too-large-for-the-ledger.md)

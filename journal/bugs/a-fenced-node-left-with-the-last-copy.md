@@ -11,8 +11,7 @@ One that learns only from its dismissal that it was asked for offers its copies 
 
 **Cost.** Such a node can be late: by the rest of the job's wait, or for as long as it cannot read the ledger, and at most three minutes more. While its kernel runs, it stays for three minutes after the signal at most. A second Ctrl-C still ends it.
 
-**Still open.** One that never heard the request does not know its deadline, and counts as due at once. So it may go before the save has two copies again: a tester saw one go after 22 s of its 120. The job reports `exposed`, and only a further loss just then costs work.
-A cure would carry the deadline in the dismissal, which has not been tried.
+**A second fix.** One that had never heard the request did not know its deadline, and counted as due at once: one went after 22 s of its 120, with a second copy. The record now keeps a departed leaver's deadline, and the dismissal carries it.
 
 **Test.** `Exits.NodesThatAreAskedForWhileFencedOffBringTheirCopiesBack` and the two after it, and `test_a_fenced_node_that_waits_for_its_kernel_keeps_the_last_copy_through_sigterm` in `tests/e2e/test_exits.py`.
-`ExitsExpectedToFail.ALeaverThatNeverHeardItsRequestKeepsItsDeadline` is expected to fail.
+For the second fix, `Exits.ALeaverThatNeverHeardItsRequestKeepsItsDeadline`.

@@ -5,7 +5,7 @@ But a deep reclaim was measured at 6.4 to 9.9 Gbit/s a node, at which it needs 1
 
 **Cause.** Every byte is hashed and encrypted, so a node's processors limit it before its link does: see [the lanes](../lanes.md).
 
-**Still open.** In the simulator, at 9.9 Gbit/s, the leavers go at their deadline, before the survivors have both copies. The job is then `exposed`: until the copies are made, or the save is on disk, one loss takes it back to its last checkpoint.
-There was no time to make transfers cheaper. Measure your rate with `./run bench bulk`, and ask `bellows estimate` how many nodes can go at once.
+**Still open.** In the simulator, at 9.9 Gbit/s, the survivors do not have both copies by the deadline. The leavers then go only if the save is on disk, and [otherwise stay](a-deadline-took-the-second-copy.md).
+Measure your rate with `./run bench bulk`, and ask `bellows estimate` how many nodes can go at once.
 
 **Test.** `tests/known/test_kestrel.py`, which is expected to fail.

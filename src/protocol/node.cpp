@@ -60,7 +60,7 @@ class Node::Parts {
   Specimens::Kept specimen_;
   Fingerprints::Kept fingerprints_;
   DiskWork::Checkpoint checkpoint_;
-  Exit exit_{context_, contacts_, [this] { return copies_.inventory(); }};
+  Exit exit_{context_, [this] { return copies_.inventory(); }};
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -100,8 +100,6 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       return broadcast_.tell(from);
     case Kind::kDismissal:
       return exit_.receive(message.dismissal());
-    case Kind::kFarewell:
-      return exit_.receive(from, message.farewell());
     case Kind::kTally:
       return gather_.receive(from.id, std::move(*message.mutable_tally()));
     case Kind::kReports:

@@ -454,8 +454,7 @@ using ExitsExpectedToFail = Exits;
 INSTANTIATE_TEST_SUITE_P(Seeds, ExitsExpectedToFail, ::testing::Values(1));
 
 // The other holder dies, so the leaver is taken back, and the repair needs half a minute.
-TEST_P(ExitsExpectedToFail, ALeaverThatNeverHeardItsRequestKeepsItsDeadline) {
-  expect_to_fail("a-fenced-node-left-with-the-last-copy.md", "long before its deadline");
+TEST_P(Exits, ALeaverThatNeverHeardItsRequestKeepsItsDeadline) {
   begin(5);
   run_for(20);
   const auto [pair, others] = holders_and_others(5);

@@ -156,8 +156,8 @@ inline constexpr Seconds kPause = 5;
 inline constexpr Seconds kExitMargin = 1;
 /// For the process alone, if a leaver goes without having been released.
 inline constexpr Seconds kLastExitMargin = 0.25;
-/// For how long it first asks those who should have its copies whether they stay.
-inline constexpr Seconds kFarewell = 3;
+/// How long before that it begins to look in the history for leave to go.
+inline constexpr Seconds kLookBeforeExit = 3;
 /// How long a newcomer is set aside. The first time is short, since the verdict may be noise, and
 /// each is so many times the one before, up to the last.
 inline constexpr Seconds kAsideAtFirst = 5;

@@ -118,7 +118,9 @@ wire::Dismissal dismissal_of(const wire::Record& record, NodeId node) {
   if (has_ended(record)) return dismissal;
   dismissal.set_is_taking_stock(is_taking_stock(record));
   for (const auto& departure : record.departures()) {
-    if (departure.id() == node) dismissal.set_is_in_reserve(departure.has_reserve());
+    if (departure.id() != node) continue;
+    dismissal.set_is_in_reserve(departure.has_reserve());
+    dismissal.set_deadline(departure.deadline());
   }
   return dismissal;
 }

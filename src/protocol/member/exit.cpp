@@ -67,9 +67,9 @@ Seconds Exit::own_deadline() {
   return std::max(named, asked_at_ + wire::release_within(context_.settings()));
 }
 
-/// Returns whether it is time to ask, which begins early enough for the answers to be there.
-bool Exit::await_farewell(Seconds last_moment) {
-  if (context_.has_stopped() || !context_.due(last_moment - tuning::kFarewell)) return false;
+/// Returns whether it is time to look, which begins early enough for the history to be read.
+bool Exit::await_last_moments(Seconds last_moment) {
+  if (context_.has_stopped() || !context_.due(last_moment - tuning::kLookBeforeExit)) return false;
   if (!context_.every(tuning::kProbeInterval, next_look_)) return false;
   if (!context_.has_passed(last_moment)) {
     next_look_ = std::min(next_look_, last_moment);
@@ -81,8 +81,8 @@ bool Exit::await_farewell(Seconds last_moment) {
 void Exit::hold_deadline() {
   if (!context_.has_view() && may_be_missed_) return;
   const Seconds last_moment = own_deadline() - tuning::kLastExitMargin;
-  if (!await_farewell(last_moment)) return;
-  const auto reason = context_.has_view() ? farewell_.reason_to_stay(list_copies_()) : std::nullopt;
+  if (!await_last_moments(last_moment)) return;
+  const auto reason = context_.has_view() ? unaided_.reason_to_stay(list_copies_()) : std::nullopt;
   if (!context_.has_passed(last_moment)) return;
   if (!reason) {
     // One that is late already can spare a moment, in which the job will usually release it.
@@ -91,14 +91,6 @@ void Exit::hold_deadline() {
     return;
   }
   say_why_it_stays(*reason);
-}
-
-void Exit::receive(const wire::Peer& from, const wire::Farewell& farewell) {
-  if (farewell.has_stays()) return farewell_.hear(from.id, farewell);
-  wire::Message answer;
-  *answer.mutable_farewell() = farewell;
-  answer.mutable_farewell()->set_stays(own_deadline() == kNever);
-  context_.send_once(from, answer);
 }
 
 void Exit::leave(const wire::Record& record) {
@@ -142,7 +134,8 @@ void Exit::note_request(const wire::Dismissal& dismissal) {
   if (self != nullptr && is_wanted_back(context_.record(), *self))
     demand_release(self->deadline() - context_.job_time());
   // It was cut off before it had heard that it was asked for.
-  if (dismissal.why() == wire::Departure::RECLAIMED && leave_by_ == kNever) demand_release(0);
+  if (dismissal.why() == wire::Departure::RECLAIMED && leave_by_ == kNever)
+    demand_release(std::max(0.0, dismissal.deadline() - context_.job_time()));
 }
 
 bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
@@ -175,8 +168,8 @@ bool Exit::await_end_of_reserve() {
                  in_reserve_since_ + tuning::kLongestReserve);
   if (!reserve_.value().is_taking_stock()) return context_.due(until);
   // The job has yet to find out whether it needs them, and cannot ask for them without a ledger.
-  if (!await_farewell(until)) return false;
-  const bool may_be_needed = farewell_.reason_to_stay(list_copies_()).has_value();
+  if (!await_last_moments(until)) return false;
+  const bool may_be_needed = unaided_.reason_to_stay(list_copies_()).has_value();
   const Seconds longest = std::max(in_reserve_since_, ledger_missed_at_) + tuning::kLongestReserve;
   return context_.has_passed(may_be_needed ? longest : until);
 }

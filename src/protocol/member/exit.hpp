@@ -5,7 +5,7 @@
 
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
-#include "protocol/member/farewell.hpp"
+#include "protocol/member/unaided_exit.hpp"
 
 namespace bellows::protocol {
 
@@ -16,10 +16,10 @@ inline constexpr const char* kLeftUnjoined = "released before it had joined";
 /// A node's way out of the job: it asks to be released, and stops with the right outcome.
 class Exit {
  public:
-  Exit(Context& context, const Contacts& contacts, std::function<wire::Inventory()> list_copies)
+  Exit(Context& context, std::function<wire::Inventory()> list_copies)
       : context_(context),
         list_copies_(std::move(list_copies)),
-        farewell_(context, contacts),
+        unaided_(context),
         tasks_(context.world()) {}
 
   /// The scheduler wants this node back within so many seconds.
@@ -27,13 +27,12 @@ class Exit {
   /// `is_awaited`: it has asked to join, so the record may name it.
   void advance(bool is_coordinating, bool is_awaited);
   /// No release may come, if this node is cut off or the ledger is away. So at its deadline it goes
-  /// by itself, with an error, unless the last save may need one of its copies.
+  /// by itself, with an error, if the job can do without its copies.
   void hold_deadline();
 
   /// The record says that this node is out, or that the job is over.
   void leave(const wire::Record& record);
   void receive(const wire::Dismissal& dismissal);
-  void receive(const wire::Peer& from, const wire::Farewell& farewell);
 
   /// It has been put out, but stays with its saved copies in case the other holders die first.
   bool is_in_reserve() const { return reserve_.has_value(); }
@@ -50,14 +49,14 @@ class Exit {
   bool stays_to_rejoin();
   void say_why_it_stays(const std::string& reason);
   Seconds own_deadline();
-  bool await_farewell(Seconds last_moment);
+  bool await_last_moments(Seconds last_moment);
   bool await_end_of_reserve();
   void look_for_the_end();
   void leave_as(wire::Departure::Why why, const std::string& evidence);
 
   Context& context_;
   std::function<wire::Inventory()> list_copies_;
-  Farewell farewell_;
+  UnaidedExit unaided_;
   Tasks tasks_;
   std::optional<wire::Dismissal> reserve_;                ///< The newest, while it says to stay.
   bool may_be_missed_ = context_.config().may_be_missed;  ///< See Outcome.

@@ -44,6 +44,9 @@ std::unique_ptr<Watcher> check_evictions(Cluster& cluster);
 /// go on. It then lets the job end, and every node must exit.
 std::unique_ptr<Watcher> check_progress(Cluster& cluster, std::function<bool()> quiet);
 
+/// The step of the checkpoint that a fault has damaged, or zero.
+Step damaged_checkpoint(const Fault& fault);
+
 /// A leaver that was about to be killed with its tiles has been let go, at the cost of a rollback.
 bool is_last_resort(const wire::Record& before, const wire::Record& written);
 

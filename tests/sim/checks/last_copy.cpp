@@ -121,11 +121,7 @@ class LastCopyCheck : public Watcher {
 
   void on_fault(const Fault& fault) override {
     if (fault.kind == FaultKind::kSpillDamage) note_damage(*fault.machines[0]->process);
-    if (fault.kind != FaultKind::kCheckpointDamage ||
-        fault.file.find(".trial") != std::string::npos)
-      return;
-    const Step step = std::stoull(fault.file.substr(fault.file.find('/') + 1));
-    damaged_on_disk_ = std::max(damaged_on_disk_, step);
+    damaged_on_disk_ = std::max(damaged_on_disk_, damaged_checkpoint(fault));
   }
 
   void on_killed(const Process& process) override {
@@ -368,6 +364,12 @@ class LastCopyCheck : public Watcher {
 };
 
 }  // namespace
+
+Step damaged_checkpoint(const Fault& fault) {
+  if (fault.kind != FaultKind::kCheckpointDamage || fault.file.find(".trial") != std::string::npos)
+    return 0;
+  return std::stoull(fault.file.substr(fault.file.find('/') + 1));
+}
 
 std::unique_ptr<Watcher> check_last_copy(Cluster& cluster) {
   return std::make_unique<LastCopyCheck>(cluster);

@@ -116,7 +116,7 @@ class ReleaseCheck : public Watcher {
     }
   }
 
-  /// Being exposed excuses the loss of a save, so the job may be only if it has no choice.
+  /// An exposed job needs the disk after a loss, so it may be exposed only if it has no choice.
   void check_exposure(const wire::Record& before, const wire::Record& written) {
     constexpr Seconds kExitMargin = 1;
     for (const wire::Record* record : {&before, &written}) {

@@ -47,6 +47,7 @@ class SaveCheck : public Watcher {
 
   void on_fault(const Fault& fault) override {
     if (fault.kind == FaultKind::kSpillDamage) damaged_.insert(fault.machines[0]->process);
+    damaged_on_disk_ = std::max(damaged_on_disk_, damaged_checkpoint(fault));
   }
 
   /// Clients are told where the copies are, for as long as nothing can have taken one.
@@ -137,9 +138,9 @@ class SaveCheck : public Watcher {
   }
 
   /// A whole host counts as one loss, unless the job had no other to put the copies on.
-  /// An exposure, which the check of releases judges, has taken one copy already.
+  /// Where a checkpoint stands for the second copies, damage to it is a loss too.
   bool one_loss_at_most() const {
-    if (is_exposed_) return losses_.empty() && damaged_.empty();
+    if (is_exposed_ && damaged_on_disk_ >= saved_) return losses_.empty() && damaged_.empty();
     if (losses_.size() + damaged_.size() <= 1) return true;
     const auto on_one_host = [&](std::uint64_t layout) { return on_one_host_.contains(layout); };
     return damaged_.empty() && std::ranges::none_of(layouts_since_save_, on_one_host) &&
@@ -172,6 +173,7 @@ class SaveCheck : public Watcher {
   Cluster& cluster_;
   std::optional<Step> saved_;
   std::optional<Step> on_disk_;
+  Step damaged_on_disk_ = 0;
   bool is_save_untouched_ = false;
   bool is_exposed_ = false;  ///< Since that save was reported.
   Seconds saved_at_ = 0;

@@ -320,6 +320,15 @@ std::vector<wire::Departure> Recovery::absentees() const {
   return found;
 }
 
+bool Recovery::may_need_copies_of(const wire::Member& member) const {
+  const auto was_awaited = [&](const wire::Departure& departure) {
+    return departure.awaited_until() != 0 && departure.name() == member.info().name();
+  };
+  return is_short_of_copies() && !office_.is_save_on_disk() &&
+         may_enlist(office_.draft(), member) &&
+         std::ranges::any_of(office_.draft().departures(), was_awaited);
+}
+
 void Recovery::enlist_those_who_are_back() {
   for (const auto& absentee : absentees()) {
     if (const auto* back = member_named(office_.draft(), absentee.name()))

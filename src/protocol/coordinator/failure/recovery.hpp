@@ -51,6 +51,8 @@ class Recovery {
   bool is_save_listed_by(const std::function<bool(NodeId)>& counts) const;
   /// Those who were put out, and may yet bring copies of it back.
   std::vector<wire::Departure> absentees() const;
+  /// Whether it is one of those, and has come back while the save is short of copies.
+  bool may_need_copies_of(const wire::Member& member) const;
   /// Those who were put out, and have stayed with their copies.
   std::vector<wire::Member> reserves() const;
   bool has_read_failed() const { return has_read_failed_; }

@@ -51,7 +51,9 @@ void remove_member(wire::Record& record, NodeId node, wire::Departure::Why why) 
                                   [&](const auto& member) { return member.info().id() == node; });
   BELLOWS_CHECK(found != members.end());
   note_departure(record, found->info(), why);
-  record.mutable_departures()->rbegin()->set_was_newcomer(!found->working());
+  auto& departure = *record.mutable_departures()->rbegin();
+  departure.set_was_newcomer(!found->working());
+  departure.set_deadline(found->deadline());
   members.erase(found);
 }
 

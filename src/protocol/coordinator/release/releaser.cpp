@@ -23,6 +23,22 @@ void Releaser::review() {
   prepare_last_resort();
   stop_without_a_boundary();
   go_on_without_the_late();
+  say_who_stays();
+}
+
+/// Saved work comes before a deadline, and the scheduler should hear why its nodes are late.
+void Releaser::say_who_stays() {
+  if (office_.is_save_on_disk()) return;
+  const auto is_late = [&](const wire::Member& member) {
+    return member.working() && is_wanted_back(office_.draft(), member) && is_out_of_time(member);
+  };
+  const auto late = std::ranges::count_if(office_.draft().members(), is_late);
+  if (late == 0) return;
+  office_.chronicle.remind(
+      "leavers stay",
+      fmt::format("{} of the leavers will stay past the deadline, until the save of step {} is on "
+                  "two other nodes or on disk; to kill them before that puts it at risk",
+                  late, office_.saved_step));
 }
 
 void Releaser::release(const wire::Member& leaver) {
@@ -60,11 +76,12 @@ void Releaser::prepare_last_resort() {
       write_tiles(std::max(now, leavers.last_deadline));
     return;
   }
-  // Without a ledger, leavers go by their own clocks. Those that share a tile can do so only if the
-  // disk has every save that they hold. A coordinator that is handing over hears of no others.
-  const bool may_share_a_tile =
-      leavers.count > 1 || find_member(office_.draft(), office_.context.self())->has_deadline();
-  if (may_be_late && may_share_a_tile && office_.scribe.is_ledger_away() && order.has_kept())
+  // Without a ledger, leavers go by their own clocks, once the disk has every save that they hold.
+  // So a save replaces only one that is written, and only while there is time to write it too.
+  const bool has_time_for_another =
+      order.kept().step() <= order.checkpoint_step() &&
+      now + office_.last_moments() + 2 * order.checkpoint_s() < leavers.last_deadline;
+  if (may_be_late && office_.scribe.is_ledger_away() && order.has_kept() && !has_time_for_another)
     saver_.hold_back(leavers.last_deadline);
   if (order.kept().step() <= order.checkpoint_step()) return;
   const auto next = next_layout(office_.context.record()).number();
@@ -179,7 +196,9 @@ void Releaser::go_on_without_the_late() {
           ? order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step())
           : order.cursor().step() <= order.checkpoint_step() ||
                 has_fresh_checkpoint(order, office_.context.job_time());
-  if (!is_anyone_late || !is_bounded || last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
+  if (!is_anyone_late || !is_bounded || !office_.is_save_on_disk() ||
+      last_copy_.judge(due) != LastCopy::Verdict::kMayGo)
+    return;
   if (office_.saved_step > 0) saver_.report_exposed(office_.saved_step);
   if (office_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");
   office_.changes.announce("warning").set_why(
@@ -214,9 +233,8 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (node == office_.context.self()) return false;
   if (!leaver.working()) {
-    const bool may_have_copies =
-        std::ranges::count(recovery_.absentees(), leaver.info().name(), &wire::Departure::name) > 0;
-    return !may_have_copies && (!leaver.queued() || !receives_in_drain(office_.draft(), node));
+    return !recovery_.may_need_copies_of(leaver) &&
+           (!leaver.queued() || !receives_in_drain(office_.draft(), node));
   }
   // The job is writing its last save to disk, and then lets every node go.
   if (office_.draft().has_halt()) return false;
@@ -226,11 +244,9 @@ bool Releaser::may_go(const wire::Member& leaver) {
   if (has_time && std::ranges::any_of(office_.draft().retirements(), is_open)) return false;
   if (is_safe_to_release(node) && last_copy_.is_safe_without(node)) return true;
   const bool is_overdue = office_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
-  return is_overdue && (office_.is_save_on_disk() || is_out_of_time(leaver)) &&
-         release_exposed(leaver);
+  return is_overdue && office_.is_save_on_disk() && release_exposed(leaver);
 }
 
-/// The machine will now be taken whatever the job does, so to wait would protect nothing.
 bool Releaser::is_out_of_time(const wire::Member& leaver) const {
   return office_.context.job_time() >= leaver.last_deadline() - tuning::kExitMargin;
 }
@@ -265,7 +281,7 @@ bool Releaser::is_safe_to_release(NodeId node) const {
          (kept.level() == wire::SAVE_SAFE && office_.report_of(node).drained_of() == kept.id());
 }
 
-/// At the deadline the disk, or else one copy elsewhere, is enough. The last copy never is.
+/// At the deadline, the disk takes the place of second copies.
 bool Releaser::release_exposed(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (!office_.is_running()) return false;

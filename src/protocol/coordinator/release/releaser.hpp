@@ -10,7 +10,8 @@
 
 namespace bellows::protocol {
 
-/// Lets each leaver go as soon as that is safe, or at its deadline if it has no last copy.
+/// Lets each leaver go as soon as the last save is on two other nodes, or at its deadline if that
+/// save is on disk. Otherwise the leaver stays, however late.
 class Releaser {
  public:
   Releaser(Office& office, const Contacts& contacts, Saver& saver, Checkpointer& checkpointer,
@@ -43,6 +44,7 @@ class Releaser {
   bool may_own_tiles(const wire::Member& member) const;
   void stop_without_a_boundary();
   void go_on_without_the_late();
+  void say_who_stays();
   bool is_out_of_time(const wire::Member& leaver) const;
   bool leaves_tree_first(const wire::Member& leaver);
   bool may_go(const wire::Member& leaver);

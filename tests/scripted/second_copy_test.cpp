@@ -1,0 +1,60 @@
+// No deadline takes the second copy of a save that is not on disk.
+#include <gmock/gmock.h>
+
+#include "scripted/timed_script.hpp"
+
+namespace bellows::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
+/// Neither the links nor the store can make the save safe within the notice.
+class SecondCopy : public TimedScript {
+ protected:
+  static constexpr Seconds kNotice = 15;
+
+  void begin_with_a_slow_store(Seconds crossing_s, Seconds part_s = 100) {
+    checks_last_copy_ = true;
+    const auto more = [part_s](Scenario& scenario) {
+      scenario.settings.set_release_within_s(kNotice);
+      scenario.part_s = part_s;
+    };
+    begin_at({.crossing_s = crossing_s, .more = more, .is_timed = false}, 6, 0);
+  }
+
+  /// The check of saves holds the rollback to the last `saved` event.
+  void lose_a_survivor() {
+    node(1).crash();
+    run_until_event("rollback");
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SecondCopy, ::testing::Range(1, 4));
+
+TEST_P(SecondCopy, LeaversThatAreDrainedStayUntilTheKeepersHaveTheirCopies) {
+  begin_with_a_slow_store(0.35);
+  reclaim(2, 6, kNotice);
+  EXPECT_GT(time_until_gone(2, 6), kNotice);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("will stay past the deadline")));
+  lose_a_survivor();
+}
+
+TEST_P(SecondCopy, LeaversThatStillHaveTilesAreNotLetGo) {
+  begin_with_a_slow_store(1);
+  reclaim(5, 6, kNotice);
+  cluster().network().set_chunk_scale(8 * cluster().scenario().fabric.chunk_scale);
+  EXPECT_GT(time_until_gone(5, 6), kNotice);
+  cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
+  lose_a_survivor();
+}
+
+TEST_P(SecondCopy, ALeaverThatNobodyCanReleaseWaitsForTheDisk) {
+  begin_with_a_slow_store(0.05, 30);
+  take_ledger_away(200);
+  reclaim(5, 6, kNotice);
+  EXPECT_THAT(time_until_gone(5, 6), ::testing::AllOf(::testing::Gt(30), ::testing::Lt(90)));
+  run_until_event("rollback");
+}
+
+}  // namespace
+}  // namespace bellows::sim
