@@ -236,6 +236,21 @@ def overflow(story, step=16, options=("--memory", "1M")):
     story.rollback.update(source="checkpoint", step=step)
 
 
+def take_a_second_copy(story):
+    """The job owns up in every way that it can, which excuses nothing."""
+    story.event(38.4, "exposed", step=31)
+    story.shrunk.update(saved_step=0, holders=[["a"], *story.shrunk["holders"][1:]])
+
+
+def lose_a_node_after_a_deadline(story, step):
+    story.release["args"][-1], story.leaver["deadline_in_s"] = "8", 5
+    take_a_second_copy(story)
+    story.event(38, "checkpoint", step=31)
+    story.fault(47, "kill", nodes=["e"])
+    story.event(47.1, "lost", node="e")
+    story.event(47.3, "rollback", step=step, source="checkpoint", layout=4)
+
+
 def crawl(story):
     story.fault(40, "crawl", nodes=["e"], id=2)
     story.last_steps[5]["nodes"] = 3
@@ -300,10 +315,14 @@ BREACHES = {
         lambda s: s.saved["holders"][2].pop(),
         lambda s: (s.event(17.6, "exposed", step=16), s.saved["holders"][2].pop()),
         lambda s: s.note(0.1, "node_start", node="b", host="a"),
+        lambda s: (s.event(17.6, "exposed"), s.note(0.1, "node_start", node="b", host="a")),
+        take_a_second_copy,
     ],
     "rollback_keeps_the_save": [
         lambda s: s.rollback.update(step=12),
         lambda s: (s.event(20.7, "exposed"), s.rollback.update(source="checkpoint", step=2)),
+        lambda s: (s.event(20.7, "exposed"), s.rollback.update(source="checkpoint")),
+        lambda s: lose_a_node_after_a_deadline(s, step=2),
         lambda s: overflow(s, step=15),
         lambda s: overflow(s, options=()),
         lambda s: s.rollback.update(source="checkpoint", step=18),
@@ -383,6 +402,12 @@ BREACHES = {
         lambda s: s.history.remove(s.abort),
         lambda s: s.event(35, "resize_abort", resize=2),
         lambda s: s.abort.update(event="resize_commit", layout=3),
+    ],
+    "a_release_leaves_two_copies_or_a_checkpoint": [
+        take_a_second_copy,
+        lambda s: (take_a_second_copy(s), s.event(38, "checkpoint", step=30)),
+        lambda s: (take_a_second_copy(s), s.event(39, "checkpoint", step=31)),
+        lambda s: (take_a_second_copy(s), s.event(38, "lost", node="e")),
     ],
     "released_node_is_not_needed": [
         lambda s: s.shrunk.update(owners=[*"acee"]),
@@ -576,6 +601,12 @@ def test_a_warning_excuses_a_short_deadline():
     story = Story()
     warn_and_go_at(story, 100)
     assert judge(story.record(), EVERY_PROMISE) == []
+
+
+def test_a_deadline_may_leave_the_save_to_the_disk():
+    story = Story()
+    lose_a_node_after_a_deadline(story, step=31)
+    assert judge(story.record()) == []
 
 
 def test_two_members_of_three_may_decide():

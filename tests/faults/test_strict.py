@@ -3,7 +3,7 @@
 import pytest
 import strict
 from scenes.programs import Plain
-from test_checker import Story, delay
+from test_checker import Story, delay, take_a_second_copy
 
 
 def breaches_of(story):
@@ -80,6 +80,7 @@ SPOILERS = [
     ("B1", lambda story: story.finished.update(digest="bad")),
     ("B1", lambda story: story.event(2.1, "output", step=2, text="hello")),
     ("B2", lambda story: story.saved.update(holders=[["a"]] * 4)),
+    ("B2", take_a_second_copy),
     ("B3", lambda story: story.rollback.update(step=2, source="checkpoint")),
     ("B4", lambda story: story.rollback.update(step=0, source="start")),
     ("B5", lambda story: story.event(35, "resize_abort", resize=2, why="")),
@@ -125,12 +126,21 @@ SPOILERS = [
     ("D51", lambda story: story.command(25, "cancel", [], "")),
     ("D54", lambda story: story.command(25, "report", [], "").update(code=1, err="no\n")),
     ("D55", lambda story: story.note(25, "trial", promise="D55", held=False, what="anything")),
+    ("D62", take_a_second_copy),
+    ("D62", lambda story: (take_a_second_copy(story), story.event(39, "checkpoint", step=31))),
+    ("D62", lambda story: (take_a_second_copy(story), story.event(38, "lost", node="e"))),
     ("HANG", lambda story: story.note(50, "gave_up", what="a superstep")),
     ("CRASH", lambda story: story.note(50, "crash", log="a.log", line="broken invariant")),
 ]
 
 
 def test_a_good_record_passes(story):
+    assert breaches_of(story) == []
+
+
+def test_a_release_may_leave_the_save_to_the_disk(story):
+    take_a_second_copy(story)
+    story.event(38, "checkpoint", step=31)
     assert breaches_of(story) == []
 
 

@@ -45,6 +45,7 @@ PROMISES = (
     layouts.layouts_are_whole,
     layouts.layouts_never_go_back,
     layouts.resize_commits_or_aborts,
+    releases.a_release_leaves_two_copies_or_a_checkpoint,
     releases.released_node_is_not_needed,
     releases.release_is_in_time,
     releases.deadline_never_moves,

@@ -5,7 +5,7 @@ from collections import Counter
 
 from .losses import outnumbered, silences_count_since
 from .record import ENDINGS, FATAL, SILENCING, SLACK_S
-from .releases import demands
+from .releases import a_deadline_left_the_save_on_disk, demands
 
 _OWED_FOR_S = 120 + SLACK_S
 _EXIT_WITHIN_S = 10
@@ -32,18 +32,13 @@ def fallback_needs_two_faults(record):
     """A save is given up only if two hosts were hit, whatever `lost` and `exposed` say."""
     for rollback in record.events("rollback"):
         t = rollback["t"]
-        saved = record.last("saved", "started", before=t)
-        if rollback["source"] == "memory" or not saved or saved["event"] != "saved":
+        saved = record.last_save(t)
+        if rollback["source"] == "memory" or not saved:
             continue
-        earlier = {"after": saved["t"], "before": math.nextafter(t, 0), "source": "checkpoint"}
-        if record.events("rollback", **earlier):
-            continue  # That one gave up the save, and has been judged.
         if record.went_by_way_of_the_disk(rollback, saved["step"]):
             continue
-        # A deadline may move a save from memory to the disk, but may not cost it.
-        if any(saved["t"] <= demand.deadline <= t for demand in demands(record)):
-            if rollback["step"] >= saved["step"]:
-                continue
+        if a_deadline_left_the_save_on_disk(record, rollback, saved["step"], saved["t"]):
+            continue
         lost = {e["node"] for e in record.events("lost", "set_aside", after=saved["t"], before=t)}
         hit = _killed(record, saved["t"], t) | (lost & _silenced(record, saved["t"], t))
         hit |= {

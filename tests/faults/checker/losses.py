@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from .record import FATAL, LEDGER, SILENCING, SLACK_S
+from .releases import a_deadline_left_the_save_on_disk
 
 
 class Claim(NamedTuple):
@@ -53,19 +54,36 @@ def _was_lost_as_newcomer(record, node, since, until):
 
 
 def save_is_on_two_hosts(record):
-    """A saved superstep has every tile on two hosts until a loss, or else on two nodes."""
+    """A saved superstep has every tile on two hosts until a loss, or else on two nodes.
+
+    The job may stop calling its last reported save saved only once that is on disk.
+    """
     for poll in record.answers("layout"):
         answer = poll["answer"]
         saved = record.last("saved", step=answer["saved_step"], before=poll["t"])
+        if not saved and (reported := record.last_save(poll["began"])):
+            saved = None if record.is_on_disk(reported["step"], poll["t"]) else reported
         if not saved or len(record.hosts_of(answer["owners"])) < 2:
             continue
         span = {"after": saved["t"], "before": poll["t"] + SLACK_S}
         if record.events("lost", "rollback", "started", "suspended", "finished", **span):
             continue
-        if record.events("exposed", **span) and all(len(set(n)) > 1 for n in answer["holders"]):
+        if _on_two_hosts(record, answer["holders"]):
             continue
-        if not _on_two_hosts(record, answer["holders"]):
+        on_two_nodes = all(len(set(names)) > 1 for names in answer["holders"] or [[]])
+        if not (on_two_nodes and _was_computed_on_one_host(record, saved)):
             yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
+
+
+def _was_computed_on_one_host(record, saved):
+    """By the owners in that superstep's layout or, if no client saw it, by all who had joined."""
+    step = record.last("step", step=saved["step"], before=saved["t"]) or saved
+    shown = (poll["answer"] for poll in record.answers("layout"))
+    owners = next(
+        (a["owners"] for a in shown if a["layout"] == step.get("layout") and a["owners"]), None
+    )
+    joined = [event["node"] for event in record.events("joined", before=step["t"])]
+    return len(record.hosts_of(owners or joined)) < 2
 
 
 def _is_owed(record, claim, t):
@@ -75,12 +93,6 @@ def _is_owed(record, claim, t):
     # A leaver hands its copies to somebody, who may be among those that are gone.
     useless = gone | {event["node"] for event in record.events("released", after=claim.t, before=t)}
     return owed or (claim.holders and all(set(names) - useless for names in claim.holders))
-
-
-def _is_on_disk_instead(record, claim, rollback):
-    """A save that a deadline has left with one copy is written first, so no work is lost."""
-    is_exposed = record.events("exposed", after=claim.t - SLACK_S, before=rollback["t"])
-    return is_exposed and rollback["step"] >= claim.step
 
 
 def a_stop_keeps_the_save(record):
@@ -103,7 +115,7 @@ def rollback_keeps_the_save(record):
         gone, owed = _gone(record, claim.t, rollback["t"]), _is_owed(record, claim, rollback["t"])
         in_memory = rollback["source"] == "memory"
         owed = owed and not record.went_by_way_of_the_disk(rollback, claim.step)
-        owed = owed and not _is_on_disk_instead(record, claim, rollback)
+        owed = owed and not a_deadline_left_the_save_on_disk(record, rollback, claim.step, claim.t)
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
             yield (
                 f"superstep {claim.step} was saved and {sorted(gone)} went, but the job went back "

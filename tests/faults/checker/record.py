@@ -109,6 +109,17 @@ class Record:
         is_tight = any("--memory" in e.get("options", ()) for e in self.entries("node_start"))
         return is_said and is_tight and rollback["step"] >= saved_step
 
+    def last_save(self, t):
+        """The last `saved` event, unless the job has since gone back to the disk or the start."""
+        saved = self.last("saved", before=t)
+        span = {"after": saved["t"] if saved else t, "before": math.nextafter(t, 0)}
+        restores = self.events("rollback", "started", **span)
+        return None if any(event["source"] != "memory" for event in restores) else saved
+
+    def is_on_disk(self, step, t):
+        """Whether that superstep, or a later one, had been reported as a checkpoint by then."""
+        return any(event["step"] >= step for event in self.events("checkpoint", before=t))
+
     def host_of(self, node):
         return self._hosts.get(node, node)
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from .record import ENDINGS, FATAL, SLACK_S
 
 DEFAULT_WITHIN_S = 120
+_EARLY_S = 3  # How long before its deadline a leaver may count as due, so as to exit in time.
 
 
 class Demand(NamedTuple):
@@ -43,6 +44,45 @@ def _signals(record):
 def demands(record):
     """Every node that was asked for, by a command or by a signal."""
     return [*_requests(record), *_signals(record)]
+
+
+def a_deadline_left_the_save_on_disk(record, rollback, step, saved_at):
+    """A deadline may move a save from memory to the disk, but may cost none of its work."""
+    t = rollback["t"]
+
+    def went_when_due(demand):
+        since = max(saved_at, demand.deadline - _EARLY_S)
+        return record.events("released", "lost", node=demand.node, after=since, before=t)
+
+    is_kept = rollback["step"] >= step and record.is_on_disk(step, t)
+    return is_kept and any(map(went_when_due, demands(record)))
+
+
+def a_release_leaves_two_copies_or_a_checkpoint(record):
+    """Without a released node, the last `saved` step is on two nodes or on disk.
+
+    A tile that lacks a copy because of a loss counts only if the node held one. Where a loss comes
+    before the next poll, the checks of rollbacks judge the outcome.
+    """
+    polls = [poll for poll in record.answers("layout") if poll["answer"]["holders"]]
+    for released in record.events("released"):
+        node, t = released["node"], released["t"]
+        saved = record.last_save(t)
+        after = next((poll for poll in polls if poll["began"] > record.told_at(released)), None)
+        if not saved or not after or record.is_on_disk(saved["step"], t):
+            continue
+        if record.events("lost", "set_aside", *ENDINGS, after=t, before=after["t"] + SLACK_S):
+            continue
+        holders = after["answer"]["holders"]
+        short = [tile for tile, names in enumerate(holders) if len(set(names) - {node}) < 2]
+        if record.events("lost", "set_aside", after=saved["t"], before=t):
+            before = [poll["answer"]["holders"] for poll in polls if poll["t"] < t][-1:]
+            short = [tile for tile in short if any(node in held[tile] for held in before)]
+        if short:
+            yield (
+                f"{node} was released {record.when(t)}, though save {saved['step']} is not on disk "
+                f"and {len(short)} tiles are left without two copies"
+            )
 
 
 def released_node_is_not_needed(record):

@@ -1,6 +1,30 @@
 """Rounds that a campaign never draws. Each scene is a class, and is named by it in lower case."""
 
-from . import alone, ledgers, losses, outsiders, programs, releases, sickness, sizes, slurm, stops
+from . import (
+    alone,
+    ledgers,
+    long_jobs,
+    losses,
+    outsiders,
+    programs,
+    releases,
+    sickness,
+    sizes,
+    slurm,
+    stops,
+)
 
-_PARTS = (stops, losses, sickness, releases, ledgers, sizes, outsiders, programs, alone, slurm)
+_PARTS = (
+    stops,
+    losses,
+    sickness,
+    releases,
+    ledgers,
+    sizes,
+    outsiders,
+    programs,
+    alone,
+    slurm,
+    long_jobs,
+)
 SCENES = {scene.__name__.lower(): scene for part in _PARTS for scene in part.SCENES}

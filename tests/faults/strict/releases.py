@@ -5,6 +5,7 @@ from itertools import pairwise
 from math import inf
 
 from .record import ENDS, SLACK
+from .saves import save_only_in_memory
 
 _LONGEST_S = 120
 
@@ -22,6 +23,28 @@ def released_node_is_not_needed(r):
                 if node in poll["answer"]["owners"] or [node] in poll["answer"]["holders"]:
                     yield "B7", f"{node} was released, but is needed {r.at(poll['t'])}"
                     break
+
+
+def release_keeps_the_save_safe(r):
+    """By the first layout after it. After a loss, only for the tiles that the node held."""
+    shown = [(p["began"], p["t"], p["answer"]["holders"]) for p in r.polls("layout")]
+    for release in r.events("released"):
+        node, t = release["node"], release["t"]
+        save = save_only_in_memory(r, t, t)
+        later = next(((end, held) for began, end, held in shown if began > t and held), None)
+        if (
+            not save
+            or not later
+            or r.events("lost", "set_aside", *ENDS, after=t, before=later[0] + SLACK)
+        ):
+            continue
+        earlier = [held for _, end, held in shown if end < t and held][-1:]
+        was_whole = not r.events("lost", "set_aside", after=save["t"], before=t)
+        for tile, names in enumerate(later[1]):
+            if len({*names} - {node}) < 2 and (was_whole or any(node in h[tile] for h in earlier)):
+                left = f"tile {tile} of save {save['step']} on {names} alone, and not on disk,"
+                yield "D62", f"{node} was released with {left} {r.at(t)}"
+                break
 
 
 def release_costs_no_rollback(r):
@@ -99,6 +122,7 @@ def _names(warning, node):
 
 RULES = (
     released_node_is_not_needed,
+    release_keeps_the_save_safe,
     release_costs_no_rollback,
     leavers_go_in_time,
     deadline_is_kept_to,

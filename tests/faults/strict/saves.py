@@ -5,12 +5,26 @@ from math import inf
 from .record import ENDS, SLACK
 
 
+def save_only_in_memory(r, saved_by, written_by):
+    """The last `saved` event, unless a checkpoint has come as far or the job has given it up."""
+    save = r.last("saved", before=saved_by)
+    if not save or any(
+        e["step"] >= save["step"] for e in r.events("checkpoint", before=written_by)
+    ):
+        return None
+    restores = r.events("rollback", "started", after=save["t"], before=written_by)
+    return None if any(event["step"] < save["step"] for event in restores) else save
+
+
 def save_has_two_holders(r):
     told = set()
     for poll in r.polls("layout"):
         step, holders, t = poll["answer"]["saved_step"], poll["answer"]["holders"], poll["t"]
-        save = step and step not in told and r.last("saved", step=step, before=t)
-        if save and any(len(set(names)) < 2 for names in holders or [[]]):
+        save = r.last("saved", step=step, before=t)
+        if not save and holders:  # To stop calling it saved does not take the event back.
+            save = save_only_in_memory(r, poll["began"], t)
+        step = save and save["step"]
+        if save and step not in told and any(len(set(names)) < 2 for names in holders or [[]]):
             since = {"after": save["t"], "before": t + SLACK}
             if not r.events("lost", "set_aside", "rollback", *ENDS, **since):
                 told.add(step)

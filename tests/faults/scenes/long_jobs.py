@@ -1,0 +1,129 @@
+"""What a job of several days meets on a shared cluster, one fault at a time."""
+
+import time
+
+from rig.programs import PROGRAMS, Program, Reef
+
+from .scene import Scene
+
+SKEWED_KESTREL = Program("kestrel --state-mib 12 --noise 7 --skew --steps {steps}")
+
+
+class Aftermath(Scene):
+    """Most nodes must go at short notice, often beside a slow store. A survivor dies as they do."""
+
+    links = (8, 16)
+    paces = (1,)
+
+    @staticmethod
+    def program(draw):
+        return draw.choice([Reef.of(95), SKEWED_KESTREL])
+
+    def play(self):
+        job, draw = self._job, self._draw
+        job.wipes_released = True
+        job.start(6, "--save-every", 20, "--release-within", draw.choice([5, 10, 15]))
+        bytes_a_second = self.by_seed(5e4, 2e5, None)
+        store = bytes_a_second and self._faults.trouble("slow_store", bytes_a_second)
+        for _ in range(2):
+            self.top_up(6)
+            job.settle()
+            self.comes_next("saved", 60)
+            names, staying = self._victims(), draw.choice([2, 2, 3])
+            self._reclaim_and_kill(names[staying:], names[0])
+            self.steps_on()
+        if store:
+            store.heal()
+        self.end()
+
+    def _reclaim_and_kill(self, leavers, survivor):
+        """At the first release or the last, at once or after clients have seen the holders."""
+        count, delay = self._draw.choice([1, len(leavers)]), self._draw.choice([0, 2])
+        began = time.time()
+        self.reclaim(leavers)
+        self._client.wait_until(
+            lambda: len(self._client.events("released", began)) >= count, "a release", every=0.005
+        )
+        time.sleep(delay)
+        self._client.wait("rollback", self._faults.kill(survivor) - 0.1)
+
+
+class Days(Scene):
+    """On three racks: grants in dribs, a deep reclaim, a crash in mid-move, a lost rack, a cut."""
+
+    links = (30, 100)
+    paces = (0, 1)
+
+    @staticmethod
+    def program(draw):
+        names = ("highway", "glacier", "reef")
+        return draw.choice([SKEWED_KESTREL, Scene.program(draw), *map(PROGRAMS.get, names)])
+
+    def play(self):
+        job = self._job
+        job.start(6, "--save-every", 10, "--checkpoint-every", 60, prepare=self._furnish)
+        trials = [self._dribs, self._deep_reclaim, self._crash_in_a_move, self._lose_a_rack]
+        trials += [self._cut_off_a_rack, self._reclaim_beside_a_slow_store]
+        for trial in self._draw.sample(trials, len(trials)):
+            job.grant(max(0, 6 - len(self.members())), prepare=self._furnish)
+            job.settle()
+            self.comes_next("saved", 60)
+            job.notes.add("note", trial=trial.__name__)
+            trial()
+        self.end()
+
+    def _furnish(self, name):
+        racks = [self._job.nodes[name].rack for name in self._staying(self._job.alive())]
+        racks += [node.rack for node in self._job.nodes.values() if not node.process]
+        self._job.nodes[name].rack = min(("east", "middle", "west"), key=racks.count)
+
+    def _a_rack(self):
+        nodes, names = self._job.nodes, self._victims()
+        return [name for name in names if nodes[name].rack == nodes[names[0]].rack]
+
+    def _dribs(self):
+        began = time.time()
+        for _ in range(4):
+            self._job.grant(self._draw.randint(1, 2), prepare=self._furnish)
+            time.sleep(self._draw.uniform(0, 3))
+        self._job.settle()
+        self.require("B9", not self._client.events("rollback", began), "dribs cost no rollback")
+
+    def _deep_reclaim(self):
+        names = self.members()
+        self.reclaim(names[2:])
+        self.expect(lambda: self.have_exited(names[2:]), "the leavers to exit", 150)
+        self._keeps_the_save("B3", lambda: self._faults.kill(names[0]))
+
+    def _reclaim_beside_a_slow_store(self):
+        store = self._faults.trouble("slow_store", 5e4)
+        self._later(self._client.command, "checkpoint")
+        self._deep_reclaim()
+        store.heal()
+
+    def _crash_in_a_move(self):
+        names, began = self.members(), time.time()
+        if self._draw.random() < 0.5:
+            self._job.grant(3, prepare=self._furnish)
+        else:
+            self.reclaim(self._draw.sample(names, len(names) // 2))
+        self._client.wait("resize_begin", began)
+        self._faults.kill(names[0])
+        self.steps_on()
+
+    def _lose_a_rack(self):
+        self._keeps_the_save("D10", lambda: self._faults.kill(*self._a_rack()))
+
+    def _cut_off_a_rack(self):
+        self._keeps_the_save("D10", lambda: self._faults.partition(self._a_rack()))()
+
+    def _keeps_the_save(self, promise, inflict):
+        began = time.time()
+        heal = inflict()
+        back = self._client.wait("rollback", began)
+        saved = [e["step"] for e in self._client.events("saved") if e["t"] < back["t"]][-1]
+        self.require(promise, back["step"] >= saved, f"save {saved}, one fault, and then {back}")
+        return heal
+
+
+SCENES = (Aftermath, Days)
