@@ -24,7 +24,7 @@ constexpr std::string_view kCutOut = "some of the job's events and output are mi
 struct Losses {
   std::map<std::string, Step> snapshots;   ///< By file.
   std::map<std::string, Step> unfinished;  ///< Snapshots that were never reported.
-  std::vector<std::string> damage;
+  std::vector<store::HistoryDamage> damage;
 
   bool empty() const { return snapshots.empty() && unfinished.empty() && damage.empty(); }
 };
@@ -61,8 +61,8 @@ Losses find_losses(const Job& job) {
     if (event.event() == "snapshot_lost") losses.snapshots.erase(event.file());
     if (event.event().starts_with("snapshot")) losses.unfinished.erase(event.file());
     if (event.event() == "amended") amend(event.step());
-    if (event.event() == "warning" && event.why().starts_with(kCutOut))
-      std::erase(losses.damage, event.why().substr(kCutOut.size()));
+    if (event.event() == "events_lost")
+      std::erase(losses.damage, store::HistoryDamage{event.file(), event.bytes()});
   });
   if (job.has_untold_amendment()) amend(job.settings.amended_step());
   // A copy that runs out of room leaves empty files.
@@ -84,7 +84,8 @@ std::string describe(const Losses& losses) {
                                 counted(losses.unfinished.size(), "snapshot"),
                                 losses.unfinished.rbegin()->first));
   }
-  if (!losses.damage.empty()) parts.push_back(fmt::format("{}{}", kCutOut, losses.damage.front()));
+  if (!losses.damage.empty())
+    parts.push_back(fmt::format("{}{}", kCutOut, losses.damage.front().sentence()));
   return fmt::format("{}", fmt::join(parts, ", and "));
 }
 
@@ -107,8 +108,11 @@ void give_up(const Job& job, const Losses& losses) {
     event.set_file(file);
     event.set_step(step);
   }
-  for (const std::string& damage : losses.damage)
-    add("warning", fmt::format("{}{}", kCutOut, damage));
+  for (const auto& damage : losses.damage) {
+    wire::Event& event = add("events_lost", damage.sentence());
+    event.set_file(damage.path);
+    event.set_bytes(damage.offset);
+  }
   job.open_history()->append(events, true);
 }
 

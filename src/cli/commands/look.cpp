@@ -93,7 +93,7 @@ void check_history(const Job& job) {
   const auto damage = store::find_damage(*job.disk);
   if (damage.empty()) return;
   throw Error("some of {}'s events and output are missing: {}; restore it from a backup", job.name,
-              damage.front());
+              damage.front().sentence());
 }
 
 /// What these commands print is their result, so a script must not take a part for the whole.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "store/history/older_formats.hpp"
 
 // Protocol Buffers' own JSON would put 64-bit numbers in quotes, and drop bytes that are not UTF-8.
 namespace bellows::store {
@@ -79,6 +80,7 @@ std::optional<wire::Event> parse_event(std::string_view line) {
     if (field != nullptr) set_value(event, field, item.value());
   }
   if (event.event().empty()) return std::nullopt;
+  upgrade(event);
   return event;
 }
 

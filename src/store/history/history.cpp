@@ -227,14 +227,44 @@ std::optional<wire::JobStatus> end_in_history(Disk& job) {
   return status;
 }
 
+std::uint64_t microseconds_of(const wire::Event& event) {
+  return event.t() > 0 ? static_cast<std::uint64_t>(std::min(1e6 * event.t(), 1e18)) : 0;
+}
+
+/// Nothing for an event that two coordinators may each number: a decision is known by its record's
+/// version, and a snapshot by its superstep.
+std::optional<Series> series_of(const wire::Event& event) {
+  if (event.has_version() || event.event() == "snapshot") return std::nullopt;
+  if (wire::is_for_output(event) || wire::is_progress(event)) return kSupersteps;
+  return event.event() == "checkpoint" ? kCheckpoints : kNotes;
+}
+
+EventNumber number_of(const wire::Event& event) {
+  return {event.term(), event.serial()};
+}
+
 }  // namespace
+
+bool lacks(const Summary& history, const wire::Event& event) {
+  // A superstep's output is written once, however often that superstep is computed.
+  if (wire::is_for_output(event) && event.step() > history.last_step) return true;
+  if (event.event() == "output") return false;
+  if (const auto series = series_of(event)) return number_of(event) > history.numbers[*series];
+  return event.has_version() ? event.version() > history.version
+                             : snapshot_after({}, event) > history.snapshot;
+}
 
 void include(Summary& summary, const wire::Event& event) {
   summary.version = std::max(summary.version, event.version());
   summary.layout = std::max(summary.layout, event.layout());
   summary.resize = std::max(summary.resize, event.resize());
   summary.microseconds = std::max(summary.microseconds, microseconds_of(event));
+  if (const auto series = series_of(event))
+    summary.numbers[*series] = std::max(summary.numbers[*series], number_of(event));
   const std::string& kind = event.event();
+  // A save from before a rollback must not be reported after it.
+  if (kind == "rollback")
+    summary.numbers[kSupersteps] = std::max(summary.numbers[kSupersteps], number_of(event));
   if (kind == "step") summary.last_step = std::max(summary.last_step.value_or(0), event.step());
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
   if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
@@ -266,10 +296,6 @@ std::optional<Step> reached_after(std::optional<Step> before, std::optional<Step
   // A checkpoint may lie ahead of the replay that the job was in.
   if (event.event() == "rollback") return std::min(last_step, std::optional(event.step()));
   return event.event() == "step" ? event.step() : before;
-}
-
-std::uint64_t microseconds_of(const wire::Event& event) {
-  return event.t() > 0 ? static_cast<std::uint64_t>(std::min(1e6 * event.t(), 1e18)) : 0;
 }
 
 std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Head& head) {

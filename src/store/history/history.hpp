@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <memory>
@@ -24,6 +25,18 @@ struct SnapshotMark {
   auto operator<=>(const SnapshotMark&) const = default;
 };
 
+/// The term of the coordinator that first logged an event, and the event's place in that term.
+struct EventNumber {
+  std::uint64_t term = 0;
+  std::uint64_t serial = 0;
+
+  auto operator<=>(const EventNumber&) const = default;
+};
+
+/// The events of one series reach the history in the order of their numbers. One series may
+/// overtake another, since the ledger carries only some of the events that the disk has refused.
+enum Series : std::uint8_t { kSupersteps, kCheckpoints, kNotes, kSeriesCount };
+
 /// What the history has said so far, as far as a successor must know it.
 struct Summary {
   std::uint64_t version = 0;      ///< The highest `version` of any event.
@@ -36,12 +49,13 @@ struct Summary {
   std::uint64_t microseconds = 0;        ///< The highest `t`.
   std::optional<Step> reached;   ///< Of the last `step` event, or of a later `rollback` among them.
   std::uint64_t amendments = 0;  ///< How many `amended` events there are.
+  std::array<EventNumber, kSeriesCount> numbers{};  ///< The highest in each series.
 
   bool operator==(const Summary&) const = default;
 };
 
-/// An event's `t`, as a summary holds it.
-std::uint64_t microseconds_of(const wire::Event& event);
+/// Whether an event that a coordinator has left behind is still to be written.
+bool lacks(const Summary& history, const wire::Event& event);
 
 std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event);

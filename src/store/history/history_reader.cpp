@@ -150,7 +150,11 @@ Summary summarise(Disk& job, Extent extent) {
   return tip ? tip->summary : Summary{};
 }
 
-std::vector<std::string> find_damage(Disk& job) {
+std::string HistoryDamage::sentence() const {
+  return fmt::format("{} is damaged or cut short after byte {}", path, offset);
+}
+
+std::vector<HistoryDamage> find_damage(Disk& job) {
   std::map<std::string, std::uint64_t> damaged_at;
   const auto segments = list_segments(job);
   for (const Segment& segment : segments) {
@@ -164,11 +168,10 @@ std::vector<std::string> find_damage(Disk& job) {
     const auto last = last_batch(job, {path, std::min(length, whole(job, path).length)});
     if (!last || last->end != length) damaged_at.emplace(path, last ? last->end : 0);
   }
-  std::vector<std::string> sentences;
-  sentences.reserve(damaged_at.size());
-  for (const auto& [path, offset] : damaged_at)
-    sentences.push_back(fmt::format("{} is damaged or cut short after byte {}", path, offset));
-  return sentences;
+  std::vector<HistoryDamage> damage;
+  damage.reserve(damaged_at.size());
+  for (const auto& [path, offset] : damaged_at) damage.push_back({path, offset});
+  return damage;
 }
 
 LooseEnds loose_ends(Disk& job) {
@@ -193,11 +196,10 @@ LooseEnds loose_ends(Disk& job) {
       ends.nodes.erase(event->node());
     if (name == "finished") ends.nodes.clear();
     if (name == "receipt") ends.receipts.push_back(*event);
-    const std::string& why = event->why();
-    if (name == "warning" && why.ends_with(kUnsettled))
-      ends.disputes.emplace(event->node(), why.substr(0, why.size() - kUnsettled.size()));
-    if (name == "warning" && why.starts_with(kSettled)) ends.disputes.erase(event->node());
-    if (name == "failed" && wire::is_in_doubt(why)) ends.disputes.clear();
+    if (event->is_settled()) ends.disputes.erase(event->node());
+    if (event->has_is_settled() && !event->is_settled())
+      ends.disputes.emplace(event->node(), event->text());
+    if (name == "failed" && wire::is_in_doubt(event->why())) ends.disputes.clear();
   });
   ends.workers = last_known_workers(job);
   return ends;

@@ -63,14 +63,17 @@ class HistoryReader {
 /// Of all that a reader would give now. It reads only the history's end.
 Summary summarise(Disk& job, Extent extent = Extent::kSettled);
 
-/// A sentence for each place where events that were once whole cannot be read. Readers pass over
-/// such places, so whoever presents the history as whole must ask. It reads all of it.
-std::vector<std::string> find_damage(Disk& job);
+/// A place where events that were once whole cannot be read.
+struct HistoryDamage {
+  std::string path;
+  std::uint64_t offset = 0;
 
-/// How the warning that opens a dispute ends, and how the one that settles it begins. The `node` of
-/// both is the challenger.
-inline constexpr std::string_view kUnsettled = "; the job will not finish until that is settled";
-inline constexpr std::string_view kSettled = "settled: ";
+  std::string sentence() const;
+  bool operator==(const HistoryDamage&) const = default;
+};
+
+/// Readers pass over damage, so whoever presents the history as whole must ask. It reads all of it.
+std::vector<HistoryDamage> find_damage(Disk& job);
 
 /// What has begun and not ended, by all that the history has written.
 struct LooseEnds {

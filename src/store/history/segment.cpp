@@ -17,9 +17,12 @@ using Json = nlohmann::json;
 constexpr const char* kFolder = "events";
 constexpr std::string_view kExtension = ".jsonl";
 constexpr std::string_view kClosingStart = R"({"batch_bytes":)";
-constexpr std::size_t kMaxClosingBytes = 512;
+constexpr std::size_t kMaxClosingBytes = 768;
 constexpr std::uint64_t kFirstReadBytes = 1024;
 constexpr std::uint64_t kMaxReadBytes = 1 << 20;
+/// In a closing line, for the term and the serial of each series' highest number.
+constexpr std::array<std::pair<const char*, const char*>, kSeriesCount> kNumberKeys{
+    {{"st", "ss"}, {"ct", "cs"}, {"nt", "ns"}}};
 
 /// The end of a closing line: a checksum of all that comes before it in the batch.
 std::string closing_end(std::string_view covered) {
@@ -43,6 +46,15 @@ std::optional<SnapshotMark> snapshot_at(const Json& closing) {
   return SnapshotMark{number_at(closing, "snapshot_amendments").value_or(0), *step};
 }
 
+std::array<EventNumber, kSeriesCount> event_numbers_at(const Json& closing) {
+  std::array<EventNumber, kSeriesCount> numbers;
+  std::ranges::transform(kNumberKeys, numbers.begin(), [&](const auto& keys) {
+    return EventNumber{number_at(closing, keys.first).value_or(0),
+                       number_at(closing, keys.second).value_or(0)};
+  });
+  return numbers;
+}
+
 /// The batch that is closed by the last line of `bytes`, which starts at `line_start`.
 std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start) {
   static const std::size_t kEndBytes = closing_end("").size();
@@ -64,7 +76,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .snapshot = snapshot_at(closing),
                            .microseconds = number_at(closing, "us").value_or(0),
                            .reached = number_at(closing, "reached"),
-                           .amendments = number_at(closing, "amendments").value_or(0)}};
+                           .amendments = number_at(closing, "amendments").value_or(0),
+                           .numbers = event_numbers_at(closing)}};
 }
 
 }  // namespace
@@ -101,6 +114,12 @@ std::string close_batch(std::string lines, const Summary& summary) {
   if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
   if (summary.reached) fmt::format_to(out, R"(,"reached":{})", *summary.reached);
   if (summary.amendments > 0) fmt::format_to(out, R"(,"amendments":{})", summary.amendments);
+  for (std::size_t series = 0; series < kSeriesCount; ++series) {
+    const auto& [term_key, serial_key] = kNumberKeys[series];
+    const auto& [term, serial] = summary.numbers[series];
+    if (summary.numbers[series] != EventNumber())
+      fmt::format_to(out, R"(,"{}":{},"{}":{})", term_key, term, serial_key, serial);
+  }
   lines += closing_end(lines);
   return lines;
 }

@@ -165,9 +165,8 @@ void Assembler::write_run(int nth, const Box& run) {
 }
 
 void Assembler::put(const Pieces& pieces) {
-  if (file_) {
-    for (const auto& [offset, bytes] : pieces) file_->write_at(offset, bytes);
-  }
+  for (const auto& [offset, bytes] : pieces)
+    only_compares_ ? crc_.add(offset, bytes) : file_->write_at(offset, bytes);
   read_back(*disk_, path_, pieces);
 }
 

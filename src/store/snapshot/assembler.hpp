@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/file_crc.hpp"
 #include "grid/selection.hpp"
 #include "store/disk/disk.hpp"
 
@@ -60,6 +61,8 @@ class Assembler {
   /// Writes some more, and with the last piece makes the share durable. Throws Error.
   void write(const Cells& cells);
   bool is_done() const { return done_; }
+  /// FileCrc::partial() of what it has compared. Zero for a share that it writes.
+  std::uint32_t crc() const { return crc_.partial(); }
 
  private:
   void write_fields(const Cells& cells);
@@ -80,6 +83,7 @@ class Assembler {
   TileId next_listed_ = next_;
   TileId end_;
   Bytes run_;
+  FileCrc crc_;
   bool done_ = false;
 };
 

@@ -88,7 +88,10 @@ Snapshots::LaidOut Snapshots::lay_out(const std::string& name, const Format& for
   const std::string file = draft(name, term, number);
   write_skeleton(*disk_, file, skeleton);
   const grid::Selection selection(reader->manifest().schema(), reader->manifest().snapshot());
-  return {file, skeleton.offsets, selection.bytes() + skeleton.list_bytes};
+  FileCrc crc;
+  for (const auto& [offset, bytes] : skeleton.pieces) crc.add(offset, bytes);
+  return {file, skeleton.offsets, selection.bytes() + skeleton.list_bytes, skeleton.size,
+          crc.partial()};
 }
 
 void Snapshots::check_lay_out(const std::string& name, const Format& format,

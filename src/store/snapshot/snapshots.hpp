@@ -25,6 +25,8 @@ class Snapshots {
     std::string draft;
     std::vector<std::uint64_t> offsets;
     std::uint64_t bytes = 0;  ///< That are left to write.
+    std::uint64_t size = 0;   ///< Of the whole file.
+    std::uint32_t crc = 0;    ///< FileCrc::partial() of what is written so far.
   };
   /// Begins a draft, and removes earlier ones. No two calls may give the same `term` and `number`,
   /// so that a writer of one draft never finds another. Throws Damage if the parts are not whole.

@@ -1,3 +1,5 @@
+#include <zlib.h>
+
 #include <map>
 #include <set>
 #include <string>
@@ -24,6 +26,7 @@ class SnapshotCheck : public Watcher {
     for (const wire::Event& event : history) {
       if (event.event() == "snapshot" && !reported.insert(event.file()).second)
         cluster_.fail("snapshots: {} was reported twice", event.file());
+      if (event.event() == "snapshot" && seen_.contains(event.file())) check_report(event);
       if (event.event() == "snapshot_lost")
         cluster_.fail("snapshots: {} was given up: {}", event.file(), event.why());
     }
@@ -39,6 +42,13 @@ class SnapshotCheck : public Watcher {
   }
 
  private:
+  void check_report(const wire::Event& event) {
+    const Bytes& file = seen_.at(event.file());
+    const auto crc = crc32_z(0, reinterpret_cast<const Bytef*>(file.data()), file.size());
+    if (event.bytes() != file.size() || event.crc32() != fmt::format("{:08x}", crc))
+      cluster_.fail("snapshots: {} was reported with a wrong size or checksum", event.file());
+  }
+
   void look() {
     for (const std::string folder : {"snapshots", "snapshots/coarse"}) {
       for (const std::string& name : cluster_.job_disk().list(folder)) {

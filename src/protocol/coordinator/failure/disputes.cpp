@@ -10,7 +10,6 @@
 #include "base/hash.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
-#include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
@@ -121,8 +120,11 @@ void Disputes::note(NodeId challenger, const std::string& name, wire::Comparison
   // The report is repeated until there is room.
   const auto kept = record.disputes_size() - std::ranges::count_if(record.disputes(), is_needless);
   if (std::cmp_greater_equal(kept, tuning::kMaxRemembered)) return;
-  office_.changes.announce("warning", dispute.challenger(),
-                           summary(dispute).append(store::kUnsettled));
+  auto& warning = office_.changes.announce(
+      "warning", dispute.challenger(),
+      summary(dispute) + "; the job will not finish until that is settled");
+  warning.set_is_settled(false);
+  warning.set_text(summary(dispute));
   if (std::cmp_greater_equal(record.disputes_size(), tuning::kMaxRemembered))
     erase_if(office_.changes.edit_disputes(), is_needless);
   *office_.changes.edit_disputes().Add() = std::move(dispute);
@@ -284,8 +286,8 @@ void Disputes::convict(const wire::Dispute& dispute) {
       other.set_is_settled(true);
   }
   times_gone_back_ = 0;
-  office_.changes.announce("warning", dispute.challenger(),
-                           std::string(store::kSettled) + evidence);
+  office_.changes.announce("warning", dispute.challenger(), "settled: " + evidence)
+      .set_is_settled(true);
   if (member != nullptr) retire(office_, member->info().id(), evidence, wire::Retirement::LOSE);
 }
 

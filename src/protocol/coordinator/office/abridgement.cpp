@@ -29,19 +29,31 @@ wire::Event step_event(const wire::Event& abridged, Step step) {
   return event;
 }
 
+wire::Event saved_event(Seconds at, Step step) {
+  wire::Event event;
+  event.set_t(at);
+  event.set_event("saved");
+  event.set_step(step);
+  return event;
+}
+
 }  // namespace
 
 wire::Event abridge(wire::Event step) {
   step.set_event("steps");
   step.mutable_abridgement()->set_first_step(step.step());
   step.mutable_abridgement()->set_first_t(step.t());
+  step.mutable_abridgement()->set_first_serial(step.serial());
   return step;
 }
 
 bool extend(wire::Event& abridged, const wire::Event& next) {
   if (!abridged.has_abridgement()) return false;
+  if (next.term() != abridged.term() || next.serial() != abridged.serial() + 1) return false;
   if (next.event() == "saved") {
     abridged.mutable_abridgement()->add_saves(next.step());
+    abridged.mutable_abridgement()->add_save_places(next.serial() -
+                                                    abridged.abridgement().first_serial());
   } else if (next.step() == abridged.step() + 1 && next.layout() == abridged.layout() &&
              next.step() - abridged.abridgement().first_step() < tuning::kMostStepsAbridged) {
     abridged.set_step(next.step());
@@ -53,34 +65,29 @@ bool extend(wire::Event& abridged, const wire::Event& next) {
     return false;
   }
   abridged.set_t(std::max(abridged.t(), next.t()));
+  abridged.set_serial(next.serial());
   return true;
 }
 
-std::vector<wire::Event> unabridge(const wire::Event& abridged, const store::Summary& history) {
+std::vector<wire::Event> unabridge(const wire::Event& abridged) {
   const auto& abridgement = abridged.abridgement();
   const Step first = abridgement.first_step();
-  const bool is_old = store::microseconds_of(abridged) <= history.microseconds;
-  if (is_old && abridged.step() <= history.last_step) return {};
   if (first > abridged.step() || abridged.step() - first >= tuning::kMostStepsAbridged) return {};
-  // Nothing else was logged among them, so if the history has some, it ends with those.
-  wire::Event beginning;
-  beginning.set_t(abridgement.first_t());
-  const bool has_some = store::microseconds_of(beginning) <= history.microseconds;
   std::vector<wire::Event> events;
-  auto save = abridgement.saves().begin();
+  std::uint64_t place = 0;
+  const auto add = [&](wire::Event event) {
+    event.set_term(abridged.term());
+    event.set_serial(abridgement.first_serial() + place);
+    events.push_back(std::move(event));
+  };
+  const auto& save_places = abridgement.save_places();
+  int save = 0;
   for (Step step = first; step <= abridged.step(); ++step) {
-    wire::Event event = step_event(abridged, step);
-    event.set_t(std::max(event.t(), 1e-6 * static_cast<double>(history.microseconds)));
-    const bool is_logged = has_some && step <= history.reached;
-    if (!is_logged) events.push_back(event);
-    if (is_logged && step < abridged.step()) continue;
-    for (; save != abridgement.saves().end() && (*save <= step || step == abridged.step());
-         ++save) {
-      if (has_some && *save <= history.saved) continue;
-      wire::Event& saved = events.emplace_back();
-      saved.set_t(event.t());
-      saved.set_event("saved");
-      saved.set_step(*save);
+    add(step_event(abridged, step));
+    // Saves that have been struck out keep their places, so that the steps keep their numbers.
+    for (++place; save < save_places.size() && save_places[save] == place; ++place, ++save) {
+      if (save < abridgement.saves_size())
+        add(saved_event(events.back().t(), abridgement.saves(save)));
     }
   }
   return events;

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "store/history/history.hpp"
 #include "wire/record.pb.h"
 
 // While the disk refuses the history, the ledger keeps what a successor needs to write it. There
@@ -15,7 +14,8 @@ wire::Event abridge(wire::Event step);
 /// Adds a `step` or a `saved` event, if `abridged` is an abridgement and that can follow it.
 bool extend(wire::Event& abridged, const wire::Event& next);
 
-/// The events that it stands for, less those that the history has. Their times are evenly spread.
-std::vector<wire::Event> unabridge(const wire::Event& abridged, const store::Summary& history);
+/// The events that it stands for, in their order and with their numbers. Their times are evenly
+/// spread.
+std::vector<wire::Event> unabridge(const wire::Event& abridged);
 
 }  // namespace bellows::protocol

@@ -32,7 +32,7 @@ void append_in_full(store::HistoryWriter& writer, std::vector<wire::Event>& even
       if (!next->has_abridgement()) {
         batch.push_back(*next);
       } else if (batch.size() < 2 * tuning::kMaxPendingEvents) {
-        std::ranges::move(unabridge(*next, {}), std::back_inserter(batch));
+        std::ranges::move(unabridge(*next), std::back_inserter(batch));
       } else {
         break;
       }
@@ -63,26 +63,17 @@ std::pair<std::vector<Chronicle::Extra>, std::string> try_each(
 
 std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
                                         const store::Summary& history) {
-  // Times will do only for the rest: the history may have a later decision, and yet lack these.
-  bool is_ahead = false;
-  store::Summary logged = history;
-  const auto is_new = [&](const wire::Event& event) {
-    if (event.has_version()) return event.version() > history.version;
-    if (event.event() == "snapshot") return store::snapshot_after({}, event) > history.snapshot;
-    if (is_for_output(event) && event.step() > history.last_step) return is_ahead = true;
-    if (is_progress(event) && is_ahead) return true;
-    return event.event() != "output" && store::microseconds_of(event) > logged.microseconds;
-  };
   std::vector<wire::Event> events;
   for (const auto& event : bequeathed) {
-    // Job time goes back if a slower clock resumes the job. But whatever the times in the history,
-    // it has nothing that came after a decision which it lacks.
-    if (event.version() > history.version)
-      logged.microseconds = std::min(logged.microseconds, store::microseconds_of(event));
-    if (event.has_abridgement()) {
-      std::ranges::move(unabridge(event, logged), std::back_inserter(events));
-    } else if (is_new(event)) {
-      events.push_back(event);
+    if (!event.has_abridgement()) {
+      if (store::lacks(history, event)) events.push_back(event);
+      continue;
+    }
+    for (auto& one : unabridge(event)) {
+      if (!store::lacks(history, one)) continue;
+      // Its time is only a guess, and should not make the history's times go back.
+      one.set_t(std::max(one.t(), 1e-6 * static_cast<double>(history.microseconds)));
+      events.push_back(std::move(one));
     }
   }
   return events;
@@ -99,6 +90,10 @@ Chronicle::Chronicle(Context& context, const wire::Record& record, const wire::A
 
 void Chronicle::inherit(const Events& left) {
   std::vector<wire::Event> events(left.begin(), left.end());
+  // The decisions in a record's last version were written there before they were logged.
+  for (auto& event : events) {
+    if (event.has_version() && !event.has_serial()) number(event);
+  }
   auto added = not_yet_logged(events, bequest_);
   if (added.empty()) return;
   for (const auto& event : added) store::include(bequest_, event);
@@ -112,6 +107,11 @@ void Chronicle::inherit(const Events& left) {
   wants_sync_ = in_doubt_ = true;
   if (writer_) return log_bequest(pending_.end());
   if (read_) count_in_bequest();
+}
+
+void Chronicle::number(wire::Event& event) {
+  event.set_term(term_);
+  event.set_serial(++last_serial_);
 }
 
 wire::Event Chronicle::event(const char* name) const {
@@ -136,6 +136,7 @@ void Chronicle::log(wire::Event event) {
       pending_.size() >= 2 * tuning::kMaxPendingEvents)
     return;
   ++logged_;
+  number(event);
   remember(event);
   pending_.push_back(std::move(event));
 }

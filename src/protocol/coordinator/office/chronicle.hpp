@@ -98,6 +98,7 @@ class Chronicle {
     Seconds insists_until = -kNever;
   };
 
+  void number(wire::Event& event);
   void open();
   void opened();
   void log_bequest(std::vector<wire::Event>::const_iterator at);
@@ -135,6 +136,7 @@ class Chronicle {
   std::map<std::string, Seconds> silent_until_;  ///< By topic.
   std::vector<Extra> extras_;
   std::deque<Waiter> waiters_;
+  std::uint64_t last_serial_ = 0;
   std::uint64_t logged_ = 0;
   std::uint64_t synced_ = 0;
   Step synced_step_ = 0;

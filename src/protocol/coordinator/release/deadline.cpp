@@ -54,7 +54,8 @@ Seconds Deadline::time_in_its_turn() const {
   return pulse.step_left_s + (released - switched) + released;
 }
 
-void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new, bool is_queued) {
+void Deadline::estimate(wire::Reply& reply, Seconds within, Seconds spent, bool is_new,
+                        bool is_queued) {
   const auto is_working = [&](NodeId node) {
     const auto* member = find_member(office_.draft(), node);
     return member != nullptr && member->working();
@@ -69,7 +70,7 @@ void Deadline::estimate(wire::Reply& reply, Seconds within, bool is_new, bool is
     reply.set_warning(
         "the nodes that remain have too little memory and --scratch for a save, so saves will "
         "fail; release fewer, or suspend the job");
-  } else if (*drain > within) {
+  } else if (spent + *drain > within) {
     reply.set_warning(
         fmt::format("the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
                     "job will hurry, write its last save to disk, and let go of the nodes as soon "

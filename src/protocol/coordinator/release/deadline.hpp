@@ -17,8 +17,9 @@ class Deadline {
   /// For all leavers, from the beginning. Nothing if the job does not fit on those that stay.
   std::optional<Seconds> time_to_drain() const;
 
-  /// Adds the estimate to a reply that names leavers, and a warning if there is cause.
-  void estimate(wire::Reply& reply, Seconds within, bool is_new, bool is_queued);
+  /// Adds the estimate to a reply that names leavers, and a warning if there is cause. `spent`
+  /// is the part of `within` that the request took to arrive.
+  void estimate(wire::Reply& reply, Seconds within, Seconds spent, bool is_new, bool is_queued);
 
   void leavers_changed() { expected_at_.reset(); }
 

@@ -19,6 +19,7 @@ namespace bellows::protocol {
 wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& release) {
   wire::Reply reply;
   const Seconds within = release.within_s();
+  const Seconds now = office_.context.job_time();
   const auto& receipts = office_.draft().receipts();
   const auto earlier = std::ranges::find(receipts, id, &wire::Receipt::request);
   const bool is_new = earlier == receipts.end();
@@ -37,8 +38,8 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
   }
   if (is_new) {
     receipt.set_request(id);
-    receipt.set_at(office_.context.job_time());
-    grant(receipt, office_.context.job_time() + within);
+    receipt.set_at(release.has_asked_at() ? std::min(now, release.asked_at()) : now);
+    grant(receipt, receipt.at() + within);
   }
   *reply.mutable_names() = receipt.names();
   *reply.mutable_ids() = receipt.ids();
@@ -53,7 +54,7 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
   };
   const bool waits =
       std::ranges::any_of(receipt.ids(), is_queued) && can_wait_until(receipt.at() + within);
-  deadline_.estimate(reply, within, is_new, waits);
+  deadline_.estimate(reply, within, is_new ? now - receipt.at() : 0, is_new, waits);
   return reply;
 }
 

@@ -42,6 +42,8 @@ void SnapshotMaking::lay_out() {
   task_.run("lay out snapshot", work, [this](const auto& laid_out) {
     wire::Assembly assembly;
     assembly.set_file(laid_out.draft);
+    assembly.set_bytes(laid_out.size);
+    assembly.set_crc(laid_out.crc);
     assembly.mutable_offsets()->Assign(laid_out.offsets.begin(), laid_out.offsets.end());
     share_out(std::move(assembly),
               (laid_out.bytes + tuning::kLeastShareBytes - 1) / tuning::kLeastShareBytes);
@@ -157,7 +159,9 @@ Headway SnapshotMaking::follow_share(int index) {
   const auto& report = report_of_share(index);
   if (member == nullptr || report.state() == Report::BUSY) return headway();
   if (report.state() == Report::WRITTEN) {
-    edit_order().mutable_assembly()->mutable_shares(index)->clear_node();
+    auto& assembly = *edit_order().mutable_assembly();
+    assembly.mutable_shares(index)->clear_node();
+    assembly.set_crc(assembly.crc() ^ report.crc());
     return {Headway::kWritten};
   }
   const auto trouble = fmt::format("node {}: {}", member->info().name(), report.trouble());

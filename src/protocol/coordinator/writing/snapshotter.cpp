@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/file_crc.hpp"
 #include "protocol/core/tuning.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -368,6 +369,8 @@ void Snapshotter::published(Step step) {
     auto event = office_.chronicle.event("snapshot");
     event.set_step(step);
     event.set_file(snapshots.path(order.snapshot(), step));
+    event.set_bytes(order.assembly().bytes());
+    event.set_crc32(fmt::format("{:08x}", FileCrc::finish(order.assembly().crc(), event.bytes())));
     event.set_took_s(event.t() - order.began_at());
     if (order.snapshot().amendments() > 0) event.set_amendments(order.snapshot().amendments());
     done = store::snapshot_after(done, event);

@@ -226,20 +226,21 @@ void PartWriting::start_assembling(int share) {
                                is_due = assembly.is_written() && share == 0] {
     if (is_due) snapshots.check_lay_out(name, format, file);
   };
-  parts_.try_emplace(id, context_.world(), id).first->second.write =
-      [assembler, check_the_rest, parts = parts_of(context_, order()),
-       cells = std::make_shared<store::Cells>(), self = context_.self(),
-       disk = context_.config().job_disk](auto) {
-        try {
-          if (!*cells) *cells = store::cells_in(parts.open());
-          assembler->write(*cells);
-        } catch (const Damage&) {
-          store::Checkpoints(disk).prove_own_reading(self);
-          throw;
-        }
-        if (assembler->is_done()) check_the_rest();
-        return assembler->is_done();
-      };
+  auto& part = parts_.try_emplace(id, context_.world(), id).first->second;
+  part.assembler = assembler;
+  part.write = [assembler, check_the_rest, parts = parts_of(context_, order()),
+                cells = std::make_shared<store::Cells>(), self = context_.self(),
+                disk = context_.config().job_disk](auto) {
+    try {
+      if (!*cells) *cells = store::cells_in(parts.open());
+      assembler->write(*cells);
+    } catch (const Damage&) {
+      store::Checkpoints(disk).prove_own_reading(self);
+      throw;
+    }
+    if (assembler->is_done()) check_the_rest();
+    return assembler->is_done();
+  };
 }
 
 void PartWriting::advance(const LinkUse& link) {
@@ -285,6 +286,7 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
     if (!is_done.value) return failed(part, is_done);
     if (*is_done.value) {
       part.copies.clear();
+      if (part.assembler) part.report.set_crc(part.assembler->crc());
       context_.shared_disk().wrote_part();
       return set_state(part, Report::WRITTEN);
     }

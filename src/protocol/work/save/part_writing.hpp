@@ -15,6 +15,7 @@
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/piece_size.hpp"
 #include "store/checkpoint/part.hpp"
+#include "store/snapshot/assembler.hpp"
 
 namespace bellows::protocol {
 
@@ -65,9 +66,10 @@ class PartWriting : public Supply {
     Tasks tasks;
     wire::PartReport report;
     std::vector<store::Copy> copies;
-    std::set<TileId> awaited;                   ///< Those that have yet to be fetched.
-    NodeId source = 0;                          ///< Of those.
-    std::shared_ptr<store::PartWriter> writer;  ///< Null for a share.
+    std::set<TileId> awaited;                     ///< Those that have yet to be fetched.
+    NodeId source = 0;                            ///< Of those.
+    std::shared_ptr<store::PartWriter> writer;    ///< Null for a share.
+    std::shared_ptr<store::Assembler> assembler;  ///< Only for a share.
     /// Writes at most so much more, off the protocol's thread. Returns whether that was all.
     std::function<bool(std::optional<std::uint64_t>)> write;
     std::optional<PieceSize> piece_size;
