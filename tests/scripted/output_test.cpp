@@ -209,6 +209,7 @@ TEST_P(Arrears, TheyOutliveASuccessorThatDiesAsItTakesOver) {
 
 TEST_P(Arrears, ASuccessorThatHasNeverWorkedCollectsThem) {
   begin_in_arrears(3, 1);
+  run_until([&] { return coordinator().gauges().saved_step > before + 16; });
   start(3);
   run_until([&] { return cluster().record().members_size() == 4; });
   run_for(0.1);
