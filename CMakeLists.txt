@@ -1,7 +1,14 @@
 cmake_minimum_required(VERSION 3.22)
-project(Bellows VERSION 0.1.0 LANGUAGES C CXX)
+project(Bellows VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "A runtime for grid programs that grow and shrink while they compute")
 
-option(BELLOWS_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+# Inside another project these are off, to leave its targets' names, its build time and its
+# installation alone. Turn one on there if you want what it names. See journal/packages.md.
+option(BELLOWS_EXAMPLES "Build Kestrel and the examples" ${PROJECT_IS_TOP_LEVEL})
+option(BELLOWS_INSTALL "Install Bellows with the project" ${PROJECT_IS_TOP_LEVEL})
+include(CMakeDependentOption)
+cmake_dependent_option(BELLOWS_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL}
+                       "BELLOWS_EXAMPLES;BELLOWS_INSTALL" OFF)
 
 # Without a Fortran compiler, all else is built.
 include(CheckLanguage)
@@ -18,9 +25,16 @@ foreach(layer base wire grid plan store hdf5 protocol net ledger node bindings c
   add_subdirectory(src/${layer})
 endforeach()
 
-add_subdirectory(apps/kestrel)
-add_subdirectory(examples)
-include(cmake/Install.cmake)
+if(BELLOWS_EXAMPLES)
+  add_subdirectory(apps/kestrel)
+  add_subdirectory(examples)
+endif()
+if(BELLOWS_INSTALL)
+  include(cmake/Install.cmake)
+endif()
+if(BELLOWS_INSTALL AND PROJECT_IS_TOP_LEVEL)
+  include(cmake/Debian.cmake)
+endif()
 
 if(BELLOWS_TESTS)
   enable_testing()

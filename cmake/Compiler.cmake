@@ -4,6 +4,8 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+# A project that includes Bellows and names no build type still gets a fast runtime.
+add_compile_options("$<$<CONFIG:>:SHELL:${CMAKE_CXX_FLAGS_RELEASE}>")
 
 # Contraction into fused multiply-adds would make a result depend on the processor.
 add_compile_options(-Wall -ffp-contract=off

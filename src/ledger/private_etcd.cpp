@@ -51,7 +51,11 @@ class FolderLock {
 };
 
 std::string find_etcd() {
-  if (const auto program = find_on_path("etcd", "/usr/bin")) return *program;
+  // A package may bring its own, beside this program.
+  for (const fs::path& folder :
+       {fs::read_symlink("/proc/self/exe").parent_path(), fs::path("/usr/bin")}) {
+    if (const auto program = find_on_path("etcd", folder)) return *program;
+  }
   throw Error("etcd is not on the PATH: install etcd-server, or name a site's etcd with --etcd");
 }
 

@@ -1,6 +1,5 @@
 #include "node/backtrace.hpp"
 
-#include <backtrace.h>
 #include <cxxabi.h>
 #include <execinfo.h>
 #include <fmt/core.h>
@@ -10,10 +9,23 @@
 #include <cstdlib>
 #include <memory>
 
+#ifdef BELLOWS_LIBBACKTRACE
+#include <backtrace.h>
+#endif
+
 namespace bellows::node {
-namespace {
 
 constexpr int kMaxFrames = 24;
+
+void write_raw_backtrace(int descriptor) {
+  std::array<void*, kMaxFrames> frames{};
+  backtrace_symbols_fd(frames.data(), backtrace(frames.data(), kMaxFrames), descriptor);
+}
+
+#ifdef BELLOWS_LIBBACKTRACE
+
+namespace {
+
 constexpr std::size_t kMaxNameLength = 160;
 
 struct Walk {
@@ -51,15 +63,25 @@ int add_frame(void* data, std::uintptr_t address, const char* file, int line,
 
 }  // namespace
 
-void write_raw_backtrace(int descriptor) {
-  std::array<void*, kMaxFrames> frames{};
-  backtrace_symbols_fd(frames.data(), backtrace(frames.data(), kMaxFrames), descriptor);
-}
-
 std::string readable_backtrace() {
   Walk walk{backtrace_create_state(nullptr, /*threaded=*/1, ignore_error, nullptr)};
   if (walk.state != nullptr) backtrace_full(walk.state, /*skip=*/1, add_frame, ignore_error, &walk);
   return walk.text;
 }
+
+#else
+
+std::string readable_backtrace() {
+  std::array<void*, kMaxFrames> frames{};
+  const int count = backtrace(frames.data(), kMaxFrames);
+  const std::unique_ptr<char*[], decltype(&std::free)> places(
+      backtrace_symbols(frames.data(), count), &std::free);
+  std::string text;
+  for (int nth = 1; places && nth < count; ++nth)
+    text += fmt::format("#{} {}\n", nth - 1, places[nth]);
+  return text;
+}
+
+#endif
 
 }  // namespace bellows::node

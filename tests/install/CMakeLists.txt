@@ -1,2 +1,4 @@
-add_test(NAME install COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/install_test.sh ${PROJECT_BINARY_DIR})
-set_tests_properties(install PROPERTIES LABELS slow)
+foreach(test install fetch package)
+  add_test(NAME ${test} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/${test}_test.sh ${PROJECT_BINARY_DIR})
+  set_tests_properties(${test} PROPERTIES LABELS slow)
+endforeach()
