@@ -62,6 +62,20 @@ The first version called it the program's fault whenever two nodes failed in one
 processors would all crash in the same superstep, on their shadows, and stop a healthy job. Now a failure counts against the
 program only if it keeps the job from getting any further, and newcomers do not count against the bound.
 
+## A crash in a replay
+
+A second failure of one call used to count against the program only in a superstep that the job had never passed. The reasoning was that
+a pure kernel which has succeeded once cannot be at fault. But a crash is just what a kernel with a wild pointer does on some runs and not
+on others. A storm that poisoned a tile during a replay showed it, and 3e74c6b0 wrongly answered by aiming the poison elsewhere.
+
+| Rule | Nodes of 7 that crash, in each of 6 runs of `Trial.SoDoesOneThatFirstCrashesInAReplay` | Failing seeds of 1,000 storms with several sick nodes |
+|---|--:|--:|
+| In a replay, blame the node | 4, and then the bound on failures stops the job | 3 |
+| One rule for every superstep | 2 | the same 3 |
+
+So the exception is gone, and the storms poison replays again. The price is that of any other superstep: if two sick nodes crash on the
+very same call, the job stops with its save on disk, and has to be resumed.
+
 ## What is left
 
 - A kernel that gets its process killed by SIGKILL, as the out-of-memory killer does, leaves no word. It looks like any other loss.

@@ -307,6 +307,23 @@ TEST_P(Trial, APoisonTileStopsTheJobWithItsLastSaveOnDisk) {
   expect_failure_and_resume();
 }
 
+TEST_P(Trial, SoDoesOneThatFirstCrashesInAReplay) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(30); };
+  begin(8);
+  const Step saved = node(0).gauges().step;
+  run_until([&] { return node(0).gauges().step > saved + 15; });
+  node(7).crash();
+  run_until_event("rollback");
+  run_until([&] { return node(0).gauges().step == saved + 8; });
+  poison(Ailment::kCrash, [&](TileId tile) { return tile == 7U * GetParam(); });
+  run_until_event("failed");
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(events("fault"), ::testing::SizeIs(2));
+  EXPECT_THAT(events("sick"), IsEmpty());
+  EXPECT_THAT(events("checkpoint"), ::testing::SizeIs(1));
+  resume();
+}
+
 TEST_P(Trial, SoDoesACrashOnEveryNodeAtOnce) {
   begin(4);
   poison(Ailment::kCrash, [](TileId) { return true; });

@@ -125,9 +125,7 @@ class SickStorm(Storm):
             return False
         self._job.steps(2)
         status = self._client.wait_status(lambda status: status["step_s"], "a superstep's time")
-        # After a rollback the job does not blame the program for a superstep that once succeeded.
-        furthest = max(status["step"], *(event["step"] for event in self._client.events("step")))
-        step, began = furthest + 3 + int(1.5 / status["step_s"]), time.time()
+        step, began = status["step"] + 3 + int(1.5 / status["step_s"]), time.time()
         self._client.failures_expected = len(self._client.events("failed")) + 1
         poison = self._faults.trouble(ailment, step)
         try:

@@ -94,7 +94,7 @@ class Lone(Scene):
     def _poison_tile(self, _):
         job, client, ailment = self._job, self._client, self._draw.choice(POISONS)
         client.failures_expected = ANY_NUMBER
-        began, step = time.time(), max(event["step"] for event in client.events("step")) + 100
+        began, step = time.time(), client.events("step")[-1]["step"] + 100
         poison = self._faults.trouble(ailment, step)
         stopped = see_the_job_stop(job, ailment, began)
         poison.heal()

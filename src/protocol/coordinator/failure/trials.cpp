@@ -135,7 +135,7 @@ bool Trials::awaits_more_failures(const std::vector<Suspect>& suspects) {
 
 /// Says why, if it has broken a rule, if the same call has failed on another node, or if too many
 /// nodes have failed for that to be their own fault. A whole rack of newcomers may crash where the
-/// owners compute well.
+/// owners compute well. A call in a replay counts like any other, though it has passed once.
 std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) const {
   for (const Suspect& suspect : suspects) {
     if (suspect.fault.kind() == wire::Fault::BREACH)
@@ -149,7 +149,6 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
     ++toll.gone;
     if (find_member(record, node.id()) != nullptr && retirement_of(record, node.id()) == nullptr)
       --toll.well;
-    if (furthest_ >= fault.step()) continue;
     for (const auto& first : record.retirements()) {
       // One that was only slow to return has not failed.
       if (!first.has_on_trial() || first.on_trial().running_s() > 0) continue;
