@@ -209,6 +209,7 @@ class Job:
     def settle(self, resume=None):
         """Waits until every live node works, every leaver has gone and every tile is safe.
 
+        A node may stay spare only where no other has two tiles, so that there is none to give it.
         `resume` is called if the job has suspended itself for want of room, or waits for more.
         """
 
@@ -217,7 +218,9 @@ class Job:
                 resume()
             elif resume and "waits for nodes" in str(status["late"]) and len(self.alive()) < 6:
                 resume()
-            working = {(n["name"], n["pid"]) for n in status["nodes"] if n["state"] == "active"}
+            most_tiles = max((n["tiles"] for n in status["nodes"]), default=0)
+            states = ("active", "spare") if most_tiles == 1 else ("active",)
+            working = {(n["name"], n["pid"]) for n in status["nodes"] if n["state"] in states}
             alive = {(name, self.nodes[name].process.pid) for name in self.alive()}
             troubles = (status[key] for key in ("resize", "exposed", "ledger_away", "note"))
             whole = working == alive and len(working) == len(status["nodes"])

@@ -49,9 +49,6 @@ class Storm:
             for task in self._tasks:
                 task.result()
             self._pool.shutdown()
-        self._settle()
-
-    def _settle(self):
         self._job.settle(resume=lambda: self._job.grant(6))
 
     def _start(self):

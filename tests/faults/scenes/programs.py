@@ -4,7 +4,6 @@ import math
 import os
 import re
 import subprocess
-import time
 
 import h5py
 import numpy
@@ -61,11 +60,6 @@ class Medleys(Varied):
 
     def _job_options(self):
         return [*super()._job_options(), "--max-nodes", Plain.max_nodes]
-
-    def _settle(self):
-        """The smallest grids have fewer tiles than the job has nodes, so some stay spare."""
-        self.steps_on()
-        time.sleep(3)
 
     def play(self):
         job = self._job
