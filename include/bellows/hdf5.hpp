@@ -41,8 +41,8 @@ struct InputAxis {
   std::string units;    ///< Of the coordinates.
   double rounding = 0;  ///< How far a coordinate may be off for the way that it is stored.
   Role role = Role::kUnknown;
-  bool points_up = false;    ///< The coordinates are heights, and not depths.
-  bool is_reversed = false;  ///< The file has the last cell first.
+  std::optional<bool> points_up;  ///< The coordinates are heights, and not depths, if it says.
+  bool is_reversed = false;       ///< The file has the last cell first.
 };
 
 /// A dataset as its labels say that it is to be read: unpacked, with x first, and with coordinates

@@ -23,7 +23,6 @@ constexpr std::array<std::string_view, 4> kNames{
     " x nx xc lon long longitude rlon east easting xline crossline ",
     " y ny yc lat latitude rlat north northing iline inline ",
     " z nz zc depth lev level plev height altitude elevation ", " t time times twt "};
-constexpr std::string_view kUpward = " height altitude elevation ";
 
 /// Whether a word of a label such as "projection_x_coordinate" or "depth (m)" is in the list.
 bool has_word_in(const std::string& label, std::string_view list) {
@@ -49,6 +48,15 @@ Role role_of(const std::string& name, const Variable& coordinates) {
       return static_cast<Role>(std::ranges::find_if(kNames, is_named) - kNames.begin());
   }
   return Role::kUnknown;
+}
+
+std::optional<bool> points_up(const std::string& name, const Variable& coordinates) {
+  for (const std::string& label : {coordinates.text("positive"), coordinates.text("standard_name"),
+                                   name, coordinates.text("long_name")}) {
+    if (has_word_in(label, " down depth ")) return false;
+    if (has_word_in(label, " up height altitude elevation ")) return true;
+  }
+  return std::nullopt;
 }
 
 /// The variable with a dimension's coordinates: its own, or one that `coordinates` lists.
@@ -88,15 +96,11 @@ InputAxis axis_of(const ArrayFile& file, const Dimension& dimension, const std::
   const Variable coordinates = source.empty() ? Variable{} : file.describe(source);
   const std::string names =
       dimension.name + ' ' + std::filesystem::path(source).filename().string();
-  const std::string positive = lower_case(coordinates.text("positive"));
-  InputAxis axis{
-      .size = dimension.size,
-      .name = dimension.name,
-      .units = coordinates.units(),
-      .role = role_of(names, coordinates),
-      .points_up = positive.empty()
-                       ? has_word_in(names + ' ' + coordinates.text("standard_name"), kUpward)
-                       : positive == "up"};
+  InputAxis axis{.size = dimension.size,
+                 .name = dimension.name,
+                 .units = coordinates.units(),
+                 .role = role_of(names, coordinates),
+                 .points_up = points_up(names, coordinates)};
   try {
     if (!coordinates.type.empty() && axis.size > 1)
       read_coordinates(file, source, coordinates, axis);

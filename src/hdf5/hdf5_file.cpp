@@ -99,7 +99,11 @@ std::vector<Dimension> dimensions_of(hid_t data) {
   for (std::size_t d = 0; d < shape.size(); ++d) {
     dimensions.push_back({.size = static_cast<Index>(shape[d]), .name = labels[d]});
     if (!scales.contains(d)) continue;
-    const Handle scale(H5Rdereference2(data, H5P_DEFAULT, H5R_OBJECT, &scales.at(d)));
+    // A dataset that was copied by itself still refers to the scales of its old file.
+    const hid_t target = H5Rdereference2(data, H5P_DEFAULT, H5R_OBJECT, &scales.at(d));
+    if (target < 0) continue;
+    const Handle scale(target);
+    if (checked(H5Aexists(*scale, "CLASS")) == 0) continue;
     const std::filesystem::path path =
         text_from([&](char* to, std::size_t size) { return H5Iget_name(*scale, to, size); });
     if (labels[d].empty()) dimensions[d].name = path.filename();

@@ -129,6 +129,7 @@ BAD_MODELS = {
     "other origin": (placed(1, (500, 0, 0)), ("--origin", "0,0,0"), "begins at 500 m in x"),
     "uneven": (by_xarray(along("z", METRES**1.1)), (), "not evenly spaced"),
     "degrees": (by_xarray(along("x", METRES, units="degrees_east")), (), "degrees_east"),
+    "up or down": (by_xarray(along("z", -METRES)), (), "depths or heights"),
     "in time": (by_xarray(array(names="twt y x")), (), "is a time"),
     "counted cells": (by_xarray(along("x", range(12))), (), "count the cells"),
     "other unit": (by_h5py(units="m/s"), ("--velocity-unit", "km/s"), "says that it is in m/s"),

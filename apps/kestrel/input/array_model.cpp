@@ -52,6 +52,14 @@ ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& op
     : path_(options.model_path),
       is_spacing_given_(options.is_spacing_given),
       array_({path_, choose_dataset(datasets, options), "m/s"}, 3) {
+  // Coordinates that fall from the first plane on, or are negative, may well be elevations.
+  if (const InputAxis& z = array_.axes()[2]; !z.points_up.has_value() && !z.coordinates.empty() &&
+                                             (z.is_reversed || z.coordinates[0] < 0)) {
+    throw std::runtime_error(
+        fmt::format("the axis '{}' of {} may hold depths or heights; set its attribute 'positive' "
+                    "to down or up",
+                    z.name, path_));
+  }
   if (array_.stated_units().empty()) {
     unit_m_per_s_ = bellows::unit_factor(options.velocity_unit, "m/s");
   } else if (bellows::unit_factor(array_.stated_units(), options.velocity_unit) != 1) {
@@ -66,7 +74,7 @@ Triple ArrayModel::extent() const {
 }
 
 bool ArrayModel::is_upside_down() const {
-  return array_.axes()[2].points_up && !array_.axes()[2].coordinates.empty();
+  return array_.axes()[2].points_up.value_or(false) && !array_.axes()[2].coordinates.empty();
 }
 
 std::array<Coordinates, 3> ArrayModel::coordinates() const {

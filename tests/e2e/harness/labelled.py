@@ -48,6 +48,12 @@ def by_netcdf4(values=CUBE, kind="f4", version="NETCDF4", fill=None, names="z y 
     return write
 
 
+def copied_out(path):
+    array().to_netcdf(path.with_suffix(".old"))
+    with h5py.File(path.with_suffix(".old")) as old, h5py.File(path, "w") as new:
+        old.copy("velocity", new)
+
+
 def with_cell(value, values=CUBE):
     values = values.copy()
     values[5, 4, 3] = value
@@ -66,6 +72,7 @@ PACKED = {"dtype": "i2", "scale_factor": 0.5, "add_offset": 500.0, "_FillValue":
 BACKWARDS = slice(None, None, -1)
 ONE_TIME = array().expand_dims(time=[np.datetime64("2020-01-01", "ns")])
 TWO_FIELDS = xarray.Dataset({"flag": array()[:, 0, :3].astype("i1"), "velocity": array()})
+DEPTHS = along("z", METRES, positive="down")
 MASKED = with_cell(np.ma.masked, np.ma.array(CUBE))
 CLASSIC = "NETCDF3_CLASSIC"
 
@@ -76,6 +83,8 @@ SAME = {
     "big-endian": by_h5py(CUBE.astype(">i4")),
     "half precision": by_h5py(CUBE.astype("f2")),
     "hdf5's own fill value": by_h5py(options={"fillvalue": CUBE[0, 0, 0]}),
+    "copied without its scales": copied_out,
+    "other attributes": by_h5py(flag=True, none=h5py.Empty("f"), z=1j, names=["a", "b"], note=""),
     "packed": by_xarray(array(), PACKED),
     "packed by floats": by_netcdf4(kind="i2", scale_factor=np.float32(0.25)),
     "offset alone": by_netcdf4(add_offset=1000.0),
@@ -94,8 +103,8 @@ SAME = {
     "labels": by_h5py(CUBE.transpose(1, 2, 0), "inline crossline Depth"),
     "axis attribute": by_xarray(along("a", METRES, array(names="a y x"), axis="Z").T),
     "falling y": by_xarray(array().isel(y=BACKWARDS)),
-    "all falling, x first": by_xarray(array()[::-1, ::-1, ::-1].T),
-    "listed coordinates": by_xarray(array()[::-1].T.swap_dims(x="a", y="b", z="c")),
+    "all falling, x first": by_xarray(DEPTHS[::-1, ::-1, ::-1].T),
+    "listed coordinates": by_xarray(DEPTHS[::-1].T.swap_dims(x="a", y="b", z="c")),
     "one time": by_xarray(ONE_TIME, unlimited_dims=["time"]),
     "leading one": by_h5py(CUBE[np.newaxis]),
     "km/s": by_h5py(CUBE / 1000, units="km/s"),
