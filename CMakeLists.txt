@@ -4,11 +4,11 @@ project(Bellows VERSION 0.1.0 LANGUAGES C CXX
 
 # Inside another project these are off, to leave its targets' names, its build time and its
 # installation alone. Turn one on there if you want what it names. See journal/packages.md.
-option(BELLOWS_EXAMPLES "Build Kestrel and the examples" ${PROJECT_IS_TOP_LEVEL})
+option(BELLOWS_KESTREL "Build Kestrel" ${PROJECT_IS_TOP_LEVEL})
 option(BELLOWS_INSTALL "Install Bellows with the project" ${PROJECT_IS_TOP_LEVEL})
 include(CMakeDependentOption)
-cmake_dependent_option(BELLOWS_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL}
-                       "BELLOWS_EXAMPLES;BELLOWS_INSTALL" OFF)
+cmake_dependent_option(BELLOWS_TESTS "Build the tests and benchmarks" ON
+                       "PROJECT_IS_TOP_LEVEL;BELLOWS_KESTREL;BELLOWS_INSTALL" OFF)
 
 # Without a Fortran compiler, all else is built.
 include(CheckLanguage)
@@ -25,8 +25,10 @@ foreach(layer base wire grid plan store hdf5 protocol net ledger node bindings c
   add_subdirectory(src/${layer})
 endforeach()
 
-if(BELLOWS_EXAMPLES)
+if(BELLOWS_KESTREL)
   add_subdirectory(apps/kestrel)
+endif()
+if(PROJECT_IS_TOP_LEVEL)
   add_subdirectory(examples)
 endif()
 if(BELLOWS_INSTALL)

@@ -49,6 +49,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [The time loop](time-loop.md): straight-line code that another node can take over, and amending a job.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
+- [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.
 
 ## What outlives a node
 
