@@ -3,7 +3,7 @@
 import pytest
 import strict
 from scenes.programs import Plain
-from test_checker import Story, delay, take_a_second_copy
+from test_checker import Story, delay, take_a_second_copy, warn_and_go_at
 
 
 def breaches_of(story):
@@ -142,6 +142,13 @@ def test_a_release_may_leave_the_save_to_the_disk(story):
     take_a_second_copy(story)
     story.event(38, "checkpoint", step=31)
     assert breaches_of(story) == []
+
+
+@pytest.mark.parametrize("gone, broken", [(100, []), (155, ["B8"])])
+def test_a_reply_may_warn_of_the_jobs_own_short_notice(story, gone, broken):
+    story.command(0, "create", ["--release-within", "20"], "")
+    warn_and_go_at(story, gone)
+    assert [*dict(breaches_of(story))] == broken
 
 
 def test_a_release_that_makes_no_sense_is_no_demand(story):

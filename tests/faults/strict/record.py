@@ -81,8 +81,10 @@ class Record:
             found += self._demands_of(command, usual)
         # Whoever asked, and whatever they were told, the job has heard of these.
         longest = max([usual, *(demand.within for demand in found)])
+        warned = {(d.node, d.t) for d in found if d.warned and d.within == longest}
         for heard in self.events("release_requested"):
-            found.append(Demand(heard["node"], heard["t"], longest, False))
+            node, t = heard["node"], heard["t"]
+            found.append(Demand(node, t, longest, (node, t) in warned))
         return sorted(found, key=lambda demand: demand.t)
 
     def at(self, t, since=None):
