@@ -73,6 +73,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Making room for a save](room.md): why saves stalled supersteps where fresh memory is slow, and how they stopped.
 - [The command line](command-line.md): leaving no process behind, and resuming.
 - [Slurm](slurm.md): one malleable job out of many rigid ones.
+- [Ordinary sites](sites.md): bound cores, scratch in memory, several network cards, and a wrong MTU.
 
 ## Size and time
 

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <string_view>
 
+#include "base/explain.hpp"
 #include "cli/parse/command_line.hpp"
 
 namespace {
@@ -35,5 +36,6 @@ void occupy_standard_descriptors() {
 
 int main(int argc, char** argv) {
   occupy_standard_descriptors();
+  bellows::explain_uncaught_shortages();
   return bellows::cli::run_command_line(argc, argv);
 }

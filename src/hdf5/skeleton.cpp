@@ -1,5 +1,6 @@
 #include "hdf5/skeleton.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "grid/loop/snapshot_request.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
@@ -192,14 +194,17 @@ class SparseFile {
 };
 
 /// HDF5 does not recover from a write that fails, so it is given only a folder that has room.
-std::filesystem::path folder_with_room(std::uint64_t bytes) {
-  for (const char* folder : {"/dev/shm", "/tmp", "/var/tmp"}) {
+/// It writes little, and /dev/shm comes first because that never hangs.
+std::filesystem::path folder_with_room(std::uint64_t bytes, const std::string& scratch) {
+  std::vector<std::string> folders{"/dev/shm", scratch, variable("TMPDIR"), "/tmp", "/var/tmp"};
+  std::erase(folders, "");
+  for (const std::string& folder : folders) {
     std::error_code why;
     const auto space = std::filesystem::space(folder, why);
     const bool has_room = !why && (space.capacity == 0 || space.available >= bytes);
-    if (has_room && ::access(folder, W_OK) == 0) return folder;
+    if (has_room && ::access(folder.c_str(), W_OK) == 0) return folder;
   }
-  throw Error("there is no room for {} bytes in /dev/shm, /tmp or /var/tmp", bytes);
+  throw Error("there is no room for {} bytes in any of {}", bytes, fmt::join(folders, ", "));
 }
 
 Handle create_file(const std::string& path) {
@@ -215,6 +220,11 @@ Handle create_file(const std::string& path) {
 }  // namespace
 
 store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells) {
+  return lay_out_with("", manifest, cells);
+}
+
+store::Skeleton lay_out_with(const std::string& scratch, const wire::Manifest& manifest,
+                             const store::Cells& cells) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
   std::map<int, Table> tables;
   std::uint64_t room = kRoomForMetadata + manifest.cursor().globals().size();
@@ -222,7 +232,7 @@ store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cell
     tables[nth] = count_items(selection, nth, cells);
     room += tables[nth].size() * sizeof(std::uint64_t);
   }
-  const SparseFile sparse(folder_with_room(room));
+  const SparseFile sparse(folder_with_room(room, scratch));
   const auto lock = lock_library();
   Handle file = create_file(sparse.path());
   write_attributes(*file, manifest, selection);

@@ -8,8 +8,9 @@
 
 namespace bellows::net {
 
-Client::Client(const Credentials& credentials, const wire::Settings& settings) {
+Client::Client(const Credentials& credentials, const wire::Settings& settings, int segment_bytes) {
   TcpOptions options = tcp_options(credentials, settings);
+  options.segment_bytes = segment_bytes;
   // The answer to a request for a checkpoint can be long in coming.
   options.idle_timeout = std::numeric_limits<Seconds>::infinity();
   transport_ = make_tcp_transport(options);

@@ -17,8 +17,8 @@ namespace bellows::net {
 /// one call to the next. For one thread at a time.
 class Client {
  public:
-  /// Throws Error if the credentials are damaged.
-  Client(const Credentials& credentials, const wire::Settings& settings);
+  /// Throws Error if the credentials are damaged. For `segment_bytes`, see TcpOptions.
+  Client(const Credentials& credentials, const wire::Settings& settings, int segment_bytes = 0);
 
   /// The reply with the request's id. Gives nothing at once if the connection fails, or after
   /// `timeout`; the request may then have been acted on all the same. A peer id of zero means

@@ -64,6 +64,8 @@ std::shared_ptr<Connection> Connection::dial(Station& station, Owner& owner, con
     return made;
   }
   tune_dialled(made->socket_.native_handle());
+  if (const int bytes = station.options.segment_bytes; bytes > 0)
+    limit_segments(made->socket_.native_handle(), bytes);
   made->socket_.async_connect(endpoint,
                               [made](asio::error_code outcome) { made->connected(outcome); });
   return made;

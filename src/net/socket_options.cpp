@@ -42,6 +42,10 @@ void tune_dialled(int socket) {
   set_option(socket, IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMilliseconds);
 }
 
+void limit_segments(int socket, int bytes) {
+  set_option(socket, IPPROTO_TCP, TCP_MAXSEG, bytes);
+}
+
 // Faces come in bursts, which a thin uplink's queue cuts short. BBR takes such losses for a
 // policer, and holds the connection to the rate that got through for 48 round trips. That was as
 // little as a hundredth of the link, for up to 8 s. Any other choice of the site's is left alone.

@@ -8,6 +8,9 @@ namespace bellows::net {
 /// to its Link.
 void tune_dialled(int socket);
 
+/// Before it connects, so that the other end is told too.
+void limit_segments(int socket, int bytes);
+
 /// For one that sends in bursts, as all do but those of tiles. To be called once it is made, since
 /// a route's choice of congestion control is applied only then.
 void tune_connected(int socket);

@@ -36,8 +36,8 @@ class TcpTransport final : public Transport {
     }
     if (!to.address.empty()) {
       link(to, lane).send(message);
-    } else if (!listeners_.empty()) {
-      listeners_.front()->answer(to.id, message);
+    } else {
+      for (const auto& listener : listeners_) listener->answer(to.id, message);
     }
   }
 

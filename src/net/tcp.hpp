@@ -23,6 +23,8 @@ struct TcpOptions {
   PortRange ports;
   bool encrypt = true;      ///< If not, connections go plain once both ends are authenticated.
   std::uint32_t lanes = 1;  ///< The most threads that carry tiles.
+  int segment_bytes =
+      0;  ///< The most in a packet, both ways, if it dials. Zero: as the MTU allows.
   Seconds failure_timeout = 10;
   Seconds idle_timeout = 60;
   std::size_t max_queued_bytes = std::size_t{8} << 30;  ///< For one peer on one lane.

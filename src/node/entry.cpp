@@ -12,12 +12,14 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/explain.hpp"
 #include "base/fiber.hpp"
 #include "grid/call.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/program.hpp"
 #include "node/amended_deposits.hpp"
+#include "node/binding.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/probe.hpp"
@@ -39,6 +41,16 @@ namespace {
   for (const char* name : kTeamSizeVariables) setenv(name, "1", 1);
   grid::forbid_teams_of_threads();
 }
+
+/// An OpenMP runtime binds the first thread as it is loaded, and so before any constructor of ours.
+__attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_binding(
+    int /*argc*/, char** /*argv*/, char** environment) {
+  for (char** entry = environment; *entry != nullptr; ++entry) {
+    if (binds_threads(*entry)) *entry = const_cast<char*>("OMP_PROC_BIND=false");
+  }
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
 
 std::size_t thread_local_bytes() {
   const auto add = [](dl_phdr_info* module, std::size_t, void* sum) {
@@ -175,7 +187,7 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   run_solo(std::move(definition));
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
-  fmt::print(stderr, "bellows: {}\n", error.what());
+  fmt::print(stderr, "bellows: {}\n", message_for(error));
   return EXIT_FAILURE;
 }
 

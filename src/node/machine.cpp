@@ -18,36 +18,22 @@
 #include <thread>
 
 #include "base/check.hpp"
-#include "base/environment.hpp"
 #include "base/hash.hpp"
+#include "node/cgroup.hpp"
+#include "node/resources.hpp"
 
 namespace bellows::node {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A scheduler often limits a group above the process's own, so each ancestor counts.
-std::uint64_t least_limit(const fs::path& root, fs::path group, const char* file,
-                          std::uint64_t least) {
-  for (;; group = group.parent_path()) {
-    std::uint64_t limit = 0;
-    if (std::ifstream(root / group / file) >> limit) least = std::min(least, limit);
-    if (group.empty()) return least;
-  }
-}
-
-std::uint64_t usable_memory() {
-  auto least = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const fs::path group = line.substr(line.find('/') + 1);
-    if (line.starts_with("0::/")) {
-      least = least_limit("/sys/fs/cgroup", group, "memory.max", least);
-    } else if (line.find(":memory:/") != std::string::npos) {
-      least = least_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes", least);
-    }
-  }
-  return least;
+/// Containers may share both a host name and a pid, so in one the name tells of the container too.
+std::string default_name() {
+  constexpr const char* kMachinesOwnPids = "pid:[4026531836]";  // Fixed in the kernel.
+  std::error_code unknown;
+  std::string name = fmt::format("{}-{}", host_name(), getpid());
+  if (fs::read_symlink("/proc/self/ns/pid", unknown) == kMachinesOwnPids) return name;
+  return fmt::format("{}-{:08x}", name, static_cast<std::uint32_t>(pid_space()));
 }
 
 }  // namespace
@@ -64,16 +50,24 @@ std::uint32_t usable_cores() {
   return std::max(1U, std::thread::hardware_concurrency());
 }
 
+std::uint32_t granted_cores() {
+  return std::min(usable_cores(), cgroup_limits().cores);
+}
+
 Options with_defaults(Options options) {
-  if (options.name.empty()) options.name = fmt::format("{}-{}", host_name(), getpid());
+  if (options.name.empty()) options.name = default_name();
   if (options.host_id.empty()) options.host_id = host_name();
-  if (options.threads == 0) options.threads = usable_cores();
+  if (options.threads == 0) options.threads = granted_cores();
   // Each carries about 4 Gbit/s both ways at once, and only a link that needs them starts them.
   constexpr std::uint32_t kMostLanes = 16;
   if (options.lanes == 0) options.lanes = std::min(options.threads, kMostLanes);
-  if (options.memory_bytes == 0) options.memory_bytes = usable_memory();
-  if (options.scratch.empty()) options.scratch = variable("TMPDIR");
-  if (options.scratch.empty()) options.scratch = "/tmp";
+  const std::uint64_t limit = cgroup_limits().memory_bytes;
+  std::uint64_t& allowance = options.memory_allowance_bytes;
+  if (allowance == 0) allowance = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  allowance = std::min(allowance, limit);
+  options.memory_bytes =
+      options.memory_bytes == 0 ? allowance : std::min(options.memory_bytes, limit);
+  if (options.scratch.empty()) options.scratch = default_scratch();
   return options;
 }
 

@@ -11,9 +11,14 @@
 namespace bellows::node {
 
 std::string host_name();
-std::uint32_t usable_cores();
 
-/// Fills in the name, host, threads, memory and scratch, where they are not given.
+/// Those that this thread may run on.
+std::uint32_t usable_cores();
+/// The same, or fewer if its control group has a quota of processor time.
+std::uint32_t granted_cores();
+
+/// Fills in the name, host, threads, memory and scratch, where they are not given. The memory is
+/// never more than the control group allows.
 Options with_defaults(Options options);
 
 std::uint64_t resident_bytes();

@@ -12,15 +12,17 @@ namespace bellows::node {
 struct Options {
   std::string job;
   std::string computation;  ///< The folder of the one whose arguments this process was given.
-  std::string name;         ///< Default: HOST-PID.
+  std::string name;         ///< Default: HOST-PID, and more in a container.
   std::string listen;       ///< A host name, IP address or interface. Default: loopback.
   std::string bulk_listen;  ///< The same, for the bulk lane. Default: as `listen`.
   std::string host_id;      ///< Default: the host name.
   std::string rack;
-  std::string scratch;             ///< Gets a private subfolder. Default: the temporary folder.
+  std::string scratch;             ///< Gets a private subfolder. Default: default_scratch().
   std::uint32_t threads = 0;       ///< Default: all the cores that the process may use.
   std::uint32_t lanes = 0;         ///< Threads that carry tiles. Default: see with_defaults().
-  std::uint64_t memory_bytes = 0;  ///< Default: the cgroup's limit, or the machine's memory.
+  std::uint64_t memory_bytes = 0;  ///< Default: its whole allowance.
+  /// Its share of the machine, files in memory included. Default: all, up to the cgroup's limit.
+  std::uint64_t memory_allowance_bytes = 0;
   double link_mbit = 0;
   bool preemptible = false;
   std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.

@@ -11,6 +11,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/explain.hpp"
 #include "grid/program.hpp"
 #include "hdf5/skeleton.hpp"
 #include "ledger/members.hpp"
@@ -22,9 +23,11 @@
 #include "node/log.hpp"
 #include "node/machine.hpp"
 #include "node/main_thread.hpp"
+#include "node/network.hpp"
 #include "node/presence.hpp"
 #include "node/process_world.hpp"
 #include "node/relay.hpp"
+#include "node/resources.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
@@ -86,10 +89,16 @@ class Process {
         engine_(grid::make_engine(with_all_checks(std::move(definition)), settings_.schema())),
         log_(make_log(options_.name, STDERR_FILENO)),
         scratch_(options_.scratch),
-        housekeeper_(options_, settings_.job_id()) {}
+        housekeeper_(options_, settings_.job_id()) {
+    if (const auto limit = scratch_limit(options)) shelf_->limit_disk(limit->bytes, limit->why);
+    for (const std::string& what : shortcomings(options)) log_->info("warning: {}", what);
+  }
 
   int run() {
     wait_for_first_ledger();
+    // Once, since the node may have to join again while its link is down.
+    listen_ = address_to_listen_on(options_.listen, job_);
+    bulk_listen_ = address_to_listen_on(options_.bulk_listen, job_);
     housekeeper_.look_after(shelf_);
     for (bool is_rejoining = false;; is_rejoining = true) {
       if (const std::optional<int> code = live_once(is_rejoining)) return *code;
@@ -124,9 +133,10 @@ class Process {
   /// One incarnation. Gives an exit code, unless there is to be another.
   std::optional<int> live_once(bool is_rejoining) {
     watchdog::must_not_hang(options_.patience_s);
+    if (!may_be_missed_) check_mtu(options_.name, job_, settings_, credentials_, job_calls_);
     net::TcpOptions tcp = net::tcp_options(credentials_, settings_);
-    tcp.listen = options_.listen;
-    tcp.bulk_listen = options_.bulk_listen;
+    tcp.listen = listen_;
+    tcp.bulk_listen = bulk_listen_;
     tcp.doorbell = &doorbell_;
     tcp.lanes = options_.lanes;
     catch_crashes(job_.way(), tcp.id);
@@ -134,7 +144,7 @@ class Process {
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
                                 engine_,   folder_.disk(),
                                 shelf_,    transport->carrier()};
-    config.snapshot_format = hdf5::lay_out;
+    config.snapshot_format = std::bind_front(hdf5::lay_out_with, options_.scratch);
     config.resumes_term = options_.resumes_term;
     config.resumes_holds = options_.resumes_holds;
     config.is_rejoining = is_rejoining;
@@ -219,7 +229,7 @@ class Process {
   } catch (const std::bad_alloc&) {
     die_for_want_of_memory();
   } catch (const std::exception& error) {
-    return {Outcome::Kind::kFailed, error.what()};
+    return {Outcome::Kind::kFailed, message_for(error)};
   }
 
   /// Gives the reason not to, if there is one. It keeps `fenced` up to date.
@@ -319,6 +329,8 @@ class Process {
   Housekeeper housekeeper_;
   const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(
       scratch_.disk(), tile_budget(options_.memory_bytes), scratch_.calls());
+  std::string listen_;
+  std::string bulk_listen_;
   bool may_be_missed_ = false;  ///< See Outcome.
   protocol::Copies copies_;     ///< Between incarnations.
   ExportWriter exports_{folder_.disk(), doorbell_, *log_};

@@ -81,7 +81,8 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
                               arrival->message.ByteSizeLong() + arrival->message.chunk().size(),
                               now());
     }
-    if (arrival->message.request().has_join_export()) return accept_invitation(*arrival);
+    const wire::Request& request = arrival->message.request();
+    if (request.has_join_export() || request.has_echo()) return answer(arrival->from, request);
     return node.receive(arrival->from, std::move(arrival->message));
   }
   const auto& failure = std::get<net::LinkFailure>(event);
@@ -94,11 +95,13 @@ void ProcessWorld::tell(protocol::Node& node, net::Event& event) {
   node.link_failed(failure.node, failure.lane, failure.sign);
 }
 
-void ProcessWorld::accept_invitation(const net::Arrival& arrival) {
-  process_.exports.invite(arrival.message.request().join_export());
-  wire::Message answer;
-  answer.mutable_reply()->set_id(arrival.message.request().id());
-  send(arrival.from, wire::Lane::kControl, answer);
+/// For the requests that the protocol has no part in.
+void ProcessWorld::answer(const wire::Peer& from, const wire::Request& request) {
+  if (request.has_join_export()) process_.exports.invite(request.join_export());
+  wire::Message message;
+  message.mutable_reply()->set_id(request.id());
+  message.mutable_reply()->set_echo(request.echo());
+  send(from, wire::Lane::kControl, message);
 }
 
 void ProcessWorld::complete(std::function<void()> completion, Seconds wake_by, ThreadPool& pool) {

@@ -77,7 +77,7 @@ class ProcessWorld final : public protocol::World {
   ThreadPool& pool(protocol::Pool which) { return pools_[static_cast<std::size_t>(which)]; }
   Seconds time_to_doze();
   void tell(protocol::Node& node, net::Event& event);
-  void accept_invitation(const net::Arrival& arrival);
+  void answer(const wire::Peer& from, const wire::Request& request);
   void call_ledger(std::function<std::optional<ledger::Entry>()> call,
                    protocol::LedgerCallback callback);
 

@@ -22,7 +22,7 @@ NEAR_THE_LIMIT = "TimeLimit=2"  # In minutes, and so within the default margin.
 @pytest.fixture
 def slurm(job):
     """Depends on the job, so that Slurm ends its nodes before their logs are checked."""
-    with Slurm(6) as cluster:
+    with Slurm(6, binds=True) as cluster:
         yield cluster
 
 

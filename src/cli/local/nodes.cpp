@@ -9,6 +9,7 @@
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
+#include "node/binding.hpp"
 #include "node/machine.hpp"
 #include "store/disk/safe_path.hpp"
 #include "wire/promises.hpp"
@@ -57,7 +58,8 @@ void claim_name(const Job& job, const std::string& name) try {
 void share_machine(node::Options& node, std::uint32_t nodes) {
   const node::Options whole = node::with_defaults({});
   if (node.threads == 0) node.threads = std::max(1U, whole.threads / nodes);
-  if (node.memory_bytes == 0) node.memory_bytes = whole.memory_bytes / nodes;
+  node.memory_allowance_bytes = whole.memory_bytes / nodes;
+  if (node.memory_bytes == 0) node.memory_bytes = node.memory_allowance_bytes;
 }
 
 void check_node_options(const node::Options& node) {
@@ -89,6 +91,9 @@ Launch node_launch(const Job& job, node::Options node) {
   node.computation = job.settings.computation().folder();
   Launch launch = program_launch(job.folder, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));
+  // The program sees to this itself, but a wrapper that loads OpenMP would hand down one core.
+  std::erase_if(launch.environment,
+                [](const auto& entry) { return node::binds_threads(entry.c_str()); });
   launch.blocked_signals = {SIGTERM, SIGINT};
   launch.is_wrapped = job.settings.computation().is_wrapped();
   return launch;

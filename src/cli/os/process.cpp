@@ -44,6 +44,12 @@ std::function<void()> die_with(pid_t parent) {
   };
 }
 
+std::streamoff length_of(const fs::path& file) {
+  std::error_code absent;
+  const auto bytes = fs::file_size(file, absent);
+  return absent ? 0 : static_cast<std::streamoff>(bytes);
+}
+
 [[noreturn]] void execute(const Launch& launch) {
   for (const Heirloom& heirloom : launch.heirlooms) dup2(heirloom.descriptor(), heirloom.number());
   execve(launch.way_to_program().c_str(), as_argv(launch.command).data(),
@@ -167,7 +173,9 @@ pid_t spawn(const Launch& launch, const fs::path& log, const std::function<void(
 }
 
 Child::Child(const Launch& launch, fs::path log)
-    : log_(std::move(log)), pid_(spawn(launch, log_, die_with(getpid()))) {}
+    : log_(std::move(log)),
+      log_began_(length_of(log_)),
+      pid_(spawn(launch, log_, die_with(getpid()))) {}
 
 Child::~Child() {
   kill();
@@ -201,12 +209,27 @@ int Child::exit_code() const {
 std::string Child::last_words() const {
   BELLOWS_CHECK(wait_status_.has_value());
   if (WIFSIGNALED(*wait_status_)) return strsignal(WTERMSIG(*wait_status_));
-  std::string last = fmt::format("exit code {}", WEXITSTATUS(*wait_status_));
   std::ifstream log(log_);
-  for (std::string line; std::getline(log, line);) {
-    if (!line.empty()) last = line;
+  log.seekg(log_began_);
+  return likeliest_cause(log).value_or(fmt::format("exit code {}", WEXITSTATUS(*wait_status_)));
+}
+
+std::optional<std::string> likeliest_cause(std::istream& output) {
+  constexpr std::string_view kOurs = "bellows: ";
+  std::optional<std::string> ours;
+  std::optional<std::string> last;
+  std::optional<std::string> sruns;
+  for (std::string line; std::getline(output, line);) {
+    if (line.starts_with("srun: ")) {
+      if (!sruns || !sruns->starts_with("srun: error: ")) sruns = line;
+    } else if (line.starts_with(kOurs) && !line.starts_with("bellows: warning: ")) {
+      ours = line.substr(kOurs.size());
+    } else if (!line.empty()) {
+      last = line;
+    }
   }
-  return last;
+  if (ours) return ours;
+  return last ? last : sruns;
 }
 
 void catch_stop_signals() {

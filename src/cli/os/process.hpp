@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <istream>
 #include <optional>
 #include <string>
 #include <vector>
@@ -68,14 +69,19 @@ class Child {
   /// Of one that gave up.
   int exit_code() const;
 
-  /// Why it is no longer running: the signal, or else the last line of its log.
+  /// Why it is no longer running: the signal, or else the likeliest cause in what it has logged.
   std::string last_words() const;
 
  private:
   std::filesystem::path log_;
+  std::streamoff log_began_;
   pid_t pid_;
   std::optional<int> wait_status_;
 };
+
+/// The line of a failed command's output that says why. Bellows's own complaint comes first, and
+/// then the last line. srun's lines follow any task's, so its first error counts only by itself.
+std::optional<std::string> likeliest_cause(std::istream& output);
 
 /// From now on SIGINT, SIGTERM and SIGHUP only set what stop_signal() gives, and a closed pipe
 /// only fails the write.

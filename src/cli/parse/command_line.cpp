@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/explain.hpp"
 #include "cli/local/opening.hpp"
 #include "cli/os/porter.hpp"
 #include "cli/os/process.hpp"
@@ -280,7 +281,7 @@ int run_command_line(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return fail_usage(app, error);
   } catch (const std::exception& error) {
-    return fail(error.what(), stop_signal() == 0 ? 1 : kSignalExit + stop_signal());
+    return fail(message_for(error), stop_signal() == 0 ? 1 : kSignalExit + stop_signal());
   }
 }
 

@@ -1,16 +1,21 @@
 #include "cli/slurm/allocation.hpp"
 
+#include <algorithm>
 #include <cstdlib>
+#include <sstream>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "cli/slurm/environment.hpp"
 #include "cli/slurm/queue.hpp"
+#include "node/machine.hpp"
+#include "node/resources.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
 
-// "MACHINE ADDRESS". It is handed down to steps and jobs, which may run elsewhere.
-constexpr const char* kAddressVariable = "BELLOWS_SLURM_ADDRESS";
+// "MACHINE MEMORY ADDRESS". It is handed down to steps and jobs, which may run elsewhere.
+constexpr const char* kMachineVariable = "BELLOWS_SLURM_MACHINE";
 
 std::uint64_t number(const char* name) {
   return std::strtoull(variable(name).c_str(), nullptr, 10);
@@ -24,10 +29,24 @@ std::string leaf_switch() {
   return switches.substr(switches.rfind('.') + 1);
 }
 
-/// Zero if Slurm sets no limit.
+/// Asks Slurm until it answers, and only once. Throws Error.
+Machine own_machine() {
+  Machine own;
+  std::string name;
+  std::istringstream(variable(kMachineVariable)) >> name >> own.memory_mib >> own.address;
+  if (name == machine_name()) return own;
+  name = machine_name();
+  if (!insist(kPatienceWithSlurm, [&] { own = describe_machine(name); }))
+    throw Error("sinfo does not tell of the machine {}", name);
+  setenv(kMachineVariable, fmt::format("{} {} {}", name, own.memory_mib, own.address).c_str(), 1);
+  return own;
+}
+
+/// Slurm sets neither variable if the allocation has all of the machine's memory.
 std::uint64_t memory_bytes() {
-  const std::uint64_t mib = number("SLURM_MEM_PER_NODE");
-  return (mib > 0 ? mib : number("SLURM_MEM_PER_CPU") * number("SLURM_CPUS_ON_NODE")) << 20;
+  std::uint64_t mib = number("SLURM_MEM_PER_NODE");
+  if (mib == 0) mib = number("SLURM_MEM_PER_CPU") * number("SLURM_CPUS_ON_NODE");
+  return (mib > 0 ? mib : own_machine().memory_mib) << 20;
 }
 
 }  // namespace
@@ -69,34 +88,31 @@ std::vector<Request> other_requests(const Job& job) {
   return requests;
 }
 
-std::string find_own_address() {
-  const std::string prefix = machine_name() + " ";
-  const std::string known = variable(kAddressVariable);
-  if (known.starts_with(prefix)) return known.substr(prefix.size());
-  std::string address;
-  insist(kPatienceWithSlurm, [&] { address = address_of(machine_name()); });
-  if (address.empty()) throw Error("sinfo gives no address for {}; give --listen", machine_name());
-  setenv(kAddressVariable, (prefix + address).c_str(), 1);
-  return address;
-}
-
 node::Options describe_node(node::Options node) {
   const std::string machine = machine_name();
   if (node.name.empty()) node.name = node_name();
   if (node.host_id.empty()) node.host_id = machine;
   if (node.rack.empty()) node.rack = leaf_switch();
-  if (node.listen.empty()) node.listen = find_own_address();
-  if (node.threads == 0) node.threads = static_cast<std::uint32_t>(number("SLURM_CPUS_ON_NODE"));
-  if (node.memory_bytes == 0) node.memory_bytes = memory_bytes();
-  if (node.scratch.empty()) node.scratch = variable("SLURM_TMPDIR");
+  if (node.listen.empty()) node.listen = own_machine().address;
+  if (node.listen.empty()) throw Error("sinfo gives no address for {}; give --listen", machine);
+  if (node.threads == 0) {
+    node.threads =
+        std::min(static_cast<std::uint32_t>(number("SLURM_CPUS_ON_NODE")), node::granted_cores());
+  }
+  node.memory_allowance_bytes = memory_bytes();
+  if (node.memory_bytes == 0) node.memory_bytes = node.memory_allowance_bytes;
+  const std::string scratch = variable("SLURM_TMPDIR");
+  if (node.scratch.empty() && !node::memory_file_system(scratch)) node.scratch = scratch;
   return node;
 }
 
-// A site's defaults may end the whole step when one task exits, which here is a mere release.
+// A site's defaults may end the whole step when one task exits, which here is a mere release. They
+// may also bind a task to one core. One that is not bound still has only its allocation's cores.
 Launch srun_nodes(const Job& job, bool is_core, const std::string& machine) {
   Launch launch{{find_program("srun"), "--ntasks-per-node=1", "--kill-on-bad-exit=0", "--wait=0",
-                 "--no-kill", "--mpi=none"},
+                 "--no-kill", "--mpi=none", "--cpu-bind=none"},
                 environment_with("SLURM_EXPORT_ENV", "ALL")};
+  std::erase_if(launch.environment, misleads_steps);
   const auto node = command_for(job, is_core ? "core-node" : "extra-node");
   launch.command.insert(launch.command.end(), node.begin(), node.end());
   if (machine.empty()) return launch;

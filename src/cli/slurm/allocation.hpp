@@ -29,11 +29,8 @@ std::string machine_of(const std::string& node_name);
 /// The job's requests, but for the one that this process runs in.
 std::vector<Request> other_requests(const Job& job);
 
-/// Asks Slurm until it answers, and only once: a leader must be able to take over while the
-/// controller is away. Throws Error.
-std::string find_own_address();
-
-/// Fills in what the user left open: name, host, rack, address, cores and memory.
+/// Fills in what the user left open: name, host, rack, address, cores and memory. Only the first
+/// call may have to ask Slurm's controller. Throws Error.
 node::Options describe_node(node::Options node);
 
 /// Starts one node on each machine of the allocation. They must be srun's tasks, because a batch

@@ -57,9 +57,8 @@ class BatchScript {
 };
 
 void BatchScript::run() {
-  or_warn([this] {
-    if (read_submission(job_).node.listen.empty()) find_own_address();
-  });
+  // Now, since this script must be able to take the lead while the controller is away.
+  or_warn([this] { describe_node(read_submission(job_).node); });
   if (is_core_ && was_requeued()) insist(kPatienceWithSlurm, [this] { take_wish_up(job_); });
   if (!wait_for_gate()) return;
   if (!insist(kPatienceWithSlurm, [this] { steps_.emplace(job_, is_core_); })) return;

@@ -30,6 +30,16 @@ std::string name_and_time(const fs::path& path) {
   return fmt::format("{} {}.{}", path.string(), status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
+/// An NFS client opens a file by its old name for up to a minute after another has renamed it. Only
+/// a listing of the folder makes it ask the server. A listing that fails shows nothing.
+bool is_unlisted(const fs::path& folder, const std::string& name) {
+  std::error_code error;
+  for (fs::directory_iterator at(folder, error), end; !error && at != end; at.increment(error)) {
+    if (at->path().filename() == name) return false;
+  }
+  return !error;
+}
+
 }  // namespace
 
 void Lease::offer(const Job& job) {
@@ -73,12 +83,10 @@ bool Lease::try_to_take() {
 void Lease::keep_touching(const std::stop_token& stop) {
   for (; !stop.stop_requested() && is_held_; sleep_for(kTouchGap)) {
     const int file = open((folder_ / holder_).c_str(), O_WRONLY | O_CLOEXEC);
-    if (file >= 0) {
-      futimens(file, nullptr);
-      close(file);
-    } else if (errno == ENOENT) {
-      is_held_ = false;
-    }
+    if ((file < 0 && errno == ENOENT) || is_unlisted(folder_, holder_)) is_held_ = false;
+    if (file < 0) continue;
+    if (is_held_) futimens(file, nullptr);
+    close(file);
   }
 }
 

@@ -16,8 +16,10 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
+#include "cli/slurm/environment.hpp"
 #include "cli/slurm/marks.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -56,19 +58,11 @@ std::string shell_line(const Words& words) {
   return line;
 }
 
-// What Slurm tells a job about itself would be read as wishes for the jobs that it submits, and a
-// user's defaults for squeue or scancel would narrow what they see.
 Words without_inherited_settings() {
   Words env{"env"};
-  const bool inside_job = std::getenv("SLURM_JOB_ID") != nullptr;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string name(*entry, std::strcspn(*entry, "="));
-    const bool finds_cluster = name.starts_with("SLURM_CONF") || name == "SLURM_JWT";
-    if ((inside_job && name.starts_with("SLURM") && !finds_cluster) ||
-        name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SINFO_") ||
-        name == "SBATCH_SIGNAL" || name == "SBATCH_WAIT") {
-      env.push_back("--unset=" + name);
-    }
+    if (misleads_requests(name)) env.push_back("--unset=" + name);
   }
   return env;
 }
@@ -171,6 +165,19 @@ Words kept_command(const Job& job, const Words& arguments) {
   return command;
 }
 
+/// --exclusive asks for a machine's cores, but for no more than the site's default of its memory.
+Words whole_machine_unless(Words chosen) {
+  if (!take_option(chosen, "-c", "--cpus-per-task").empty()) return {};
+  const auto names_memory = [](const std::string& option) {
+    return option.substr(0, option.find('=')) == "--mem" || option.starts_with("--mem-p");
+  };
+  const auto is_set = [](const char* name) { return !variable(name).empty(); };
+  const std::array defaults{"SBATCH_MEM_PER_NODE", "SBATCH_MEM_PER_CPU", "SBATCH_MEM_PER_GPU"};
+  if (std::ranges::any_of(chosen, names_memory) || std::ranges::any_of(defaults, is_set))
+    return {"--exclusive"};
+  return {"--exclusive", "--mem=0"};
+}
+
 /// Later options win, so the user's come after our defaults and before what must hold.
 Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& chosen,
              const Words& required) {
@@ -180,11 +187,8 @@ Words sbatch(const Job& job, bool is_core, const Words& defaults, const Words& c
   const bool opens_log = store::can_be_swapped(job.path) && std::ranges::none_of(chosen, is_output);
   Words command{"sbatch", "--parsable", "--job-name=" + job.path.filename().string(),
                 opens_log ? "--output=/dev/null" : "--output=slurm-%A.out", "--open-mode=append"};
-  const bool shares_node = std::ranges::any_of(chosen, [](const std::string& option) {
-    return option.starts_with("-c") || option.starts_with("--cpus-per-task");
-  });
-  if (!shares_node) command.emplace_back("--exclusive");
-  for (const Words* words : {&defaults, &chosen, &required}) {
+  const Words whole = whole_machine_unless(chosen);
+  for (const Words* words : {&whole, &defaults, &chosen, &required}) {
     command.insert(command.end(), words->begin(), words->end());
   }
   command.emplace_back("--ntasks-per-node=1");
@@ -421,10 +425,12 @@ void withdraw(const Job& job) try {
   fmt::print(stderr, "bellows: warning: requests may be left in Slurm's queue: {}\n", error.what());
 }
 
-std::string address_of(const std::string& node_name) {
+Machine describe_machine(const std::string& name) {
   const Words lines =
-      ask({"sinfo", "--all", "--noheader", "--Node", "--nodes=" + node_name, "--format=%o"});
-  return lines.empty() ? "" : lines.back();
+      ask({"sinfo", "--all", "--noheader", "--Node", "--nodes=" + name, "--format=%m %o"});
+  Machine machine;
+  if (!lines.empty()) std::istringstream(lines.back()) >> machine.memory_mib >> machine.address;
+  return machine;
 }
 
 bool insist(Seconds patience, const std::function<void()>& action) {

@@ -73,8 +73,12 @@ void signal_nodes(const std::vector<Request>& requests);
 /// It only warns if it cannot.
 void withdraw(const Job& job);
 
-/// The address that Slurm itself reaches a node at. Empty if it knows no such node.
-std::string address_of(const std::string& node_name);
+/// Empty for a machine that Slurm does not know.
+struct Machine {
+  std::uint64_t memory_mib = 0;
+  std::string address;  ///< Where Slurm itself reaches it.
+};
+Machine describe_machine(const std::string& name);
 
 /// A busy controller fails now and then, so this tries again, until the time is up or the script is
 /// told to stop. It warns of failures, and returns whether the action succeeded.

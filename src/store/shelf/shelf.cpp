@@ -55,6 +55,11 @@ class Shelf::Store {
     return bytes;
   }
 
+  void limit_disk(std::uint64_t bytes, std::string why) {
+    most_on_disk_ = bytes;
+    why_limited_ = std::move(why);
+  }
+
   void set_live_bytes(std::uint64_t bytes) {
     const std::lock_guard lock(mutex_);
     live_bytes_ = bytes;
@@ -272,6 +277,9 @@ class Shelf::Store {
     // More goes than comes. But removing a whole save's files takes seconds, and a superstep may be
     // waiting for this.
     sweep(2);
+    const auto is_full = [&] { return disk_bytes() + bytes.size() > most_on_disk_; };
+    if (is_full()) sweep(SIZE_MAX);
+    if (is_full()) throw NoRoom("{}", why_limited_);
     File file;
     int copy = 0;
     do {  // An earlier shelf may have used this folder.
@@ -291,6 +299,8 @@ class Shelf::Store {
   const std::shared_ptr<Disk> scratch_;
   const std::uint64_t budget_bytes_;
   const Caller caller_;
+  std::uint64_t most_on_disk_ = UINT64_MAX;
+  std::string why_limited_;
   mutable std::atomic<int> disk_calls_ = 0;
 
   mutable std::mutex mutex_;
@@ -379,6 +389,10 @@ std::shared_ptr<void> Shelf::claim(std::uint64_t bytes) {
 
 bool Shelf::has_room_for(std::uint64_t bytes) const {
   return store_->has_room_for(bytes);
+}
+
+void Shelf::limit_disk(std::uint64_t bytes, std::string why) {
+  store_->limit_disk(bytes, std::move(why));
 }
 
 void Shelf::reserve(std::uint64_t live_bytes) {

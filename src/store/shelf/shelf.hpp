@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/buffer.hpp"
@@ -62,6 +63,9 @@ class Shelf {
 
   /// The same, but if the disk will not have them they stay in memory, beyond the budget.
   std::shared_ptr<const Blob> put_anyway(Buffer bytes, std::uint64_t hash);
+
+  /// Has the disk count as full, for that reason, once it holds so much. Only before the first put.
+  void limit_disk(std::uint64_t bytes, std::string why);
 
   /// Sets aside this much of the budget for live tiles.
   void reserve(std::uint64_t live_bytes);

@@ -14,7 +14,9 @@ from .processes import PATIENCE_S, Process, children_of, wait_until
 GRACE_S = 120
 CPUS = 2
 MEMORY_MIB = 2000
+DEFAULT_MEMORY_MIB = 1500  # For a job that asks for none.
 
+_BINDING = "TaskPlugin=task/affinity\nTaskPluginParam=Cores"
 _CONFIG = """\
 ClusterName=private
 SlurmctldHost={host}(127.0.0.1)
@@ -30,7 +32,7 @@ SlurmdPidFile={folder}/%n.pid
 MailProg=/bin/true
 MpiDefault=none
 ProctrackType=proctrack/linuxproc
-TaskPlugin=task/none
+{tasks}
 SlurmdParameters=config_overrides
 ReturnToService=2
 SelectType=select/cons_tres
@@ -64,9 +66,13 @@ class Slurm:
     """Nodes n1, n2, ... in racks of four. Jobs in `scavenge` give way to the other partitions.
 
     While it is open, this process's SLURM_CONF points to it.
+
+    If it `binds`, each node has CPUS of this process's cores, and a task is bound to as many of
+    them as it asks for, as at most sites. Otherwise tasks run on any core.
     """
 
-    def __init__(self, nodes):
+    def __init__(self, nodes, binds=False):
+        self._binds = binds
         self.names = [f"n{number + 1}" for number in range(nodes)]
         # Not under the test's folder, since a socket's path has to be short.
         self.folder = Path(tempfile.mkdtemp(prefix="bellows-slurm-"))
@@ -127,16 +133,28 @@ class Slurm:
 
         wait_until(emptied, "Slurm's jobs to end")
 
+    def _processors(self, node):
+        """A node that binds has the whole machine, with all but its own cores set aside."""
+        if not self._binds:
+            return f"CPUs={CPUS}"
+        ours, total = sorted(os.sched_getaffinity(0)), os.cpu_count()
+        # Clusters that run side by side begin at different cores.
+        own = {ours[(os.getpid() + node * CPUS + nth) % len(ours)] for nth in range(CPUS)}
+        others = ",".join(str(core) for core in range(total) if core not in own)
+        shape = f"Sockets=1 CoresPerSocket={total} ThreadsPerCore=1"
+        return f"{shape} CpuSpecList={others}" if others else shape
+
     def _configure(self):
         host = socket.gethostname().split(".")[0]
         port, *ports = [reservation.getsockname()[1] for reservation in self._reserved]
         values = dict(folder=self.folder, host=host, port=port, user=pwd.getpwuid(os.getuid())[0])
         lines = [
             f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} "
-            f"CPUs={CPUS} RealMemory={MEMORY_MIB}\n"
-            for name, port in zip(self.names, ports)
+            f"{self._processors(number)} RealMemory={MEMORY_MIB}\n"
+            for number, (name, port) in enumerate(zip(self.names, ports))
         ]
-        config = _CONFIG.format(**values, memory=MEMORY_MIB, grace=GRACE_S)
+        tasks = _BINDING if self._binds else "TaskPlugin=task/none"
+        config = _CONFIG.format(**values, memory=DEFAULT_MEMORY_MIB, grace=GRACE_S, tasks=tasks)
         (self.folder / "slurm.conf").write_text("".join(lines) + config)
         racks = {f"rack{i // 4 + 1}": self.names[i : i + 4] for i in range(0, len(self.names), 4)}
         lines = [f"SwitchName={rack} Nodes={','.join(names)}\n" for rack, names in racks.items()]
@@ -147,6 +165,8 @@ class Slurm:
         (self.folder / "munge.key").touch(0o600)
         (self.folder / "munge.key").write_bytes(os.urandom(128))
         os.environ["SLURM_CONF"] = str(self.folder / "slurm.conf")
+        if self._binds:  # So that Slurm numbers the cores as the kernel does, on any machine.
+            os.environ["HWLOC_SYNTHETIC"] = f"package:1 core:{os.cpu_count()} pu:1"
 
     def _daemon(self, label, name, *args):
         self._daemons.append(Process([_program(name), *args], self.folder / label))

@@ -1,0 +1,101 @@
+#include "net/mtu.hpp"
+
+#include <chrono>
+#include <cstddef>
+#include <future>
+#include <set>
+
+#include "base/clock.hpp"
+#include "net/address.hpp"
+#include "net/client.hpp"
+#include "net/interfaces.hpp"
+
+namespace bellows::net {
+namespace {
+
+constexpr std::size_t kEchoBytes = 20'000;  // Over two jumbo frames.
+constexpr int kSmallSegmentBytes = 536;     // Every network carries these.
+constexpr Seconds kGlance = 1;
+// Longer than the kernel's own search for the MTU takes, where a site has turned that on.
+constexpr Seconds kTrial = 5;
+constexpr std::chrono::milliseconds kControlGap{200};
+constexpr int kLeastControls = 3;
+constexpr std::size_t kWitnesses = 2;
+
+class Paths {
+ public:
+  Paths(const Credentials& credentials, const wire::Settings& settings)
+      : full_(credentials, settings), small_(credentials, settings, kSmallSegmentBytes) {}
+
+  /// A refusal comes at once, and a lost packet as silence.
+  bool is_suspect(const Endpoint& to) {
+    const Seconds began = steady_seconds();
+    return !echoes(full_, to, kGlance) && steady_seconds() > began + kGlance / 2;
+  }
+
+  /// Small packets must pass all the while, or it may be a pause, a partition or a busy link.
+  bool drops_only_large_packets(const Endpoint& to) {
+    if (!echoes(small_, to, kTrial)) return false;
+    auto large = std::async(std::launch::async, [&] { return echoes(full_, to, kTrial); });
+    int controls = 0;
+    for (; large.wait_for(kControlGap) == std::future_status::timeout; ++controls) {
+      if (!echoes(small_, to, kTrial / kLeastControls)) return false;
+    }
+    return !large.get() && controls >= kLeastControls;
+  }
+
+  std::optional<wire::JobStatus> status(const wire::Peer& coordinator) {
+    wire::Request request;
+    request.set_id(1);
+    request.mutable_status();
+    const auto reply = small_.ask(coordinator, request, kGlance);
+    return reply && reply->has_status() ? std::optional(reply->status()) : std::nullopt;
+  }
+
+ private:
+  static bool echoes(Client& client, const Endpoint& to, Seconds timeout) {
+    wire::Request request;
+    request.set_id(1);
+    request.set_echo(std::string(kEchoBytes, 'e'));
+    return client.ask({.address = format_endpoint(to)}, request, timeout).has_value();
+  }
+
+  Client full_;
+  Client small_;
+};
+
+/// One path that works clears this machine.
+std::optional<MtuFault> try_members(Paths& paths, const wire::JobStatus& job, wire::Lane lane) {
+  MtuFault fault;
+  std::set<asio::ip::address> machines;
+  for (const auto& node : job.nodes()) {
+    const auto at = endpoint_of(node.info().address(), lane);
+    if (!at || node.tiles() == 0 || source_for(at->address()) == at->address()) continue;
+    if (!machines.insert(at->address()).second) continue;
+    if (!paths.drops_only_large_packets(*at)) return std::nullopt;
+    if (fault.nodes.empty()) fault.address = at->address().to_string();
+    fault.nodes.push_back(node.info().name());
+    if (fault.nodes.size() == kWitnesses) break;
+  }
+  return fault.nodes.empty() ? std::nullopt : std::optional(fault);
+}
+
+}  // namespace
+
+std::optional<MtuFault> find_mtu_fault(const Credentials& credentials,
+                                       const wire::Settings& settings,
+                                       const wire::Peer& coordinator) {
+  Paths paths(credentials, settings);
+  std::set<Endpoint> tried;
+  for (const wire::Lane lane : {wire::Lane::kControl, wire::Lane::kBulk}) {
+    const auto at = endpoint_of(coordinator.address, lane);
+    if (!at || !tried.insert(*at).second || !paths.is_suspect(*at)) continue;
+    // Only nodes that compute together are known to have sound paths between them.
+    const auto job = paths.status(coordinator);
+    if (!job || job->state() != wire::RUNNING) return std::nullopt;
+    if (auto fault = try_members(paths, *job, lane)) return fault;
+  }
+  return std::nullopt;
+}
+
+}  // namespace bellows::net
