@@ -60,7 +60,7 @@ int main(int argc, char** argv) {
   bellows::Program program({.extent = {size, size, size}, .periodic = {true}});
   const auto u = program.field<double>("u");
   const auto charge = program.field<double>("charge");
-  const auto worst = program.max<double>();
+  const auto worst = program.max<double>("worst");
 
   program.start([=](auto& tile) {
     const auto out = tile.write(charge);

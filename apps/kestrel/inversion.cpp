@@ -30,8 +30,8 @@ Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey&
       fields_(program_),
       wave_(scheme, fields_),
       misfit_(program_, scheme, fields_, survey),
-      slope_(program_.sum<double>()),
-      steepest_(program_.max<double>()) {
+      slope_(program_.sum<double>("slope")),
+      steepest_(program_.max<double>("steepest")) {
   if (options.traces) geophones_.emplace(program_, scheme, fields_);
   declare_passes();
   declare_pass_ends();

@@ -14,7 +14,7 @@ Misfit::Misfit(Program& program, const Scheme& scheme, const Fields& fields, con
     : scheme_(scheme),
       fields_(fields),
       survey_(survey),
-      sums_(program.sum<double>(kSums * kFrequencies)) {}
+      sums_(program.sum<double>(kSums * kFrequencies, "misfit")) {}
 
 // The square of the offset undoes spherical spreading, or the nearest receivers would drown the
 // rest.

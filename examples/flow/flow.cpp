@@ -28,7 +28,7 @@ int main(int argc, char** argv) {
   bellows::Program<Globals> program({.extent = {size, size}});
   const auto state = program.field<double>("state", euler::kValues);
   const auto base = program.field<double>("base", euler::kValues);
-  const auto fastest = program.max<double>();
+  const auto fastest = program.max<double>("fastest");
   program.mirror(state, bellows::kEdgesX, {1, -1, 1, 1});
   program.mirror(state, bellows::kEdgesY, {1, 1, -1, 1});
 

@@ -15,7 +15,7 @@ int main(int argc, char** argv) {
 
   bellows::Program program({.extent = {size, size}});
   const auto u = program.field<double>("u", {.outside = 0.0});
-  const auto warm = program.sum<std::int64_t>();
+  const auto warm = program.sum<std::int64_t>("warm");
 
   program.start([=](auto& tile) {
     const bellows::Box hot{{size / 4, size / 4, 0}, {size / 2, size / 2, 1}};

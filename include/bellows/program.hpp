@@ -123,30 +123,31 @@ class Program {
   }
 
   /// T is double or std::int64_t. The tiles' partials are combined exactly, and rounded once.
+  /// By its name, `bellows amend` knows a reduction again in a changed program.
   template <class T>
-  Reduction<T> sum() {
-    return {reduction<T>(Combine::kSum, 1), Combine::kSum};
+  Reduction<T> sum(std::string name = "") {
+    return {reduction<T>(Combine::kSum, 1, std::move(name)), Combine::kSum};
   }
   template <class T>
-  Reduction<T> min() {
-    return {reduction<T>(Combine::kMin, 1), Combine::kMin};
+  Reduction<T> min(std::string name = "") {
+    return {reduction<T>(Combine::kMin, 1, std::move(name)), Combine::kMin};
   }
   template <class T>
-  Reduction<T> max() {
-    return {reduction<T>(Combine::kMax, 1), Combine::kMax};
+  Reduction<T> max(std::string name = "") {
+    return {reduction<T>(Combine::kMax, 1, std::move(name)), Combine::kMax};
   }
 
   template <class T>
-  ArrayReduction<T> sum(std::size_t size) {
-    return {reduction<T>(Combine::kSum, size), size};
+  ArrayReduction<T> sum(std::size_t size, std::string name = "") {
+    return {reduction<T>(Combine::kSum, size, std::move(name)), size};
   }
   template <class T>
-  ArrayReduction<T> min(std::size_t size) {
-    return {reduction<T>(Combine::kMin, size), size};
+  ArrayReduction<T> min(std::size_t size, std::string name = "") {
+    return {reduction<T>(Combine::kMin, size, std::move(name)), size};
   }
   template <class T>
-  ArrayReduction<T> max(std::size_t size) {
-    return {reduction<T>(Combine::kMax, size), size};
+  ArrayReduction<T> max(std::size_t size, std::string name = "") {
+    return {reduction<T>(Combine::kMax, size, std::move(name)), size};
   }
 
   /// Adds a kernel that sets up a tile before the first superstep. It may change every field and
@@ -210,11 +211,11 @@ class Program {
   }
 
   template <class T>
-  std::uint32_t reduction(Combine combine, std::size_t size) {
+  std::uint32_t reduction(Combine combine, std::size_t size, std::string name) {
     static_assert(std::is_same_v<T, double> || std::is_same_v<T, std::int64_t>,
                   "a reduction is of double or of std::int64_t");
     return append(definition_.reductions,
-                  grid::ReductionSpec{combine, std::is_integral_v<T>, size});
+                  grid::ReductionSpec{combine, std::is_integral_v<T>, size, std::move(name)});
   }
 
   grid::Definition definition_;

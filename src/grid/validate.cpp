@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "grid/user_code.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -123,6 +124,17 @@ void validate_uses(const Definition& definition, const PhaseSpec& phase) {
   }
 }
 
+void validate_names(const std::vector<ReductionSpec>& reductions) {
+  std::set<std::string_view> names;
+  for (const ReductionSpec& reduction : reductions) {
+    const std::string& name = reduction.name;
+    if (name != one_line(name))
+      throw Error("a reduction is named '{}': give it one line of UTF-8", one_line(name));
+    if (!name.empty() && !names.insert(name).second)
+      throw Error("two reductions are named '{}': give each its own name", name);
+  }
+}
+
 void validate_reductions(const Definition& definition, const PhaseSpec& phase) {
   std::size_t elements = 0;
   for (const std::uint32_t id : phase.reductions) {
@@ -161,6 +173,7 @@ void validate(const Definition& definition) {
   validate_fields(definition.fields);
   for (const FieldSpec& field : definition.fields) validate_layout(field, definition.grid);
   validate_edges(definition);
+  validate_names(definition.reductions);
   if (definition.first_globals.size() > kMaxGlobalsBytes) {
     throw Error("the globals take {} bytes, and the most is {}: keep large data in fields",
                 definition.first_globals.size(), kMaxGlobalsBytes);

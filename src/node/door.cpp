@@ -3,6 +3,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "grid/check/rehearsal.hpp"
+#include "grid/loop/takeover.hpp"
 #include "grid/user_code.hpp"
 #include "net/client.hpp"
 #include "node/computation/computation.hpp"
@@ -59,7 +60,7 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
                                                           std::shared_ptr<store::Disk> job,
                                                           const wire::Settings& settings) {
   auto checked = std::make_shared<grid::Definition>(definition);
-  checked->final_globals = static_cast<grid::FinalGlobals>(settings.computation().final_globals());
+  checked->takeover = grid::takeover_of(settings.computation());
   Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return checked;
   const auto watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings);

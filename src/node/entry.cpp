@@ -16,7 +16,7 @@
 #include "base/fiber.hpp"
 #include "grid/call.hpp"
 #include "grid/float_mode.hpp"
-#include "grid/loop/time_loop.hpp"
+#include "grid/loop/takeover.hpp"
 #include "grid/program.hpp"
 #include "node/amended_deposits.hpp"
 #include "node/binding.hpp"
@@ -78,16 +78,6 @@ void give_threads_large_stacks() {
   pthread_attr_destroy(&defaults);
 }
 
-/// The job's end waits for this.
-bool try_in_sandbox(const std::function<bool()>& trial) {
-  constexpr Seconds kComputing = 1;
-  constexpr Seconds kPatience = 8;  // On a busy machine.
-  const Inside inside;
-  Sandbox sandbox(kComputing, Sandbox::Rules::kAsInANode);
-  if (sandbox.is_inside()) sandbox.leave(Words(trial() ? 1 : 0));
-  return !sandbox.wait(kPatience).value_or(Words()).empty();
-}
-
 // The variable is removed, so that a program which this one starts does not take it for its own.
 std::optional<std::string> take_variable(const char* name) {
   const char* value = std::getenv(name);
@@ -143,13 +133,8 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   if (asked.wants_repeat()) return repeat_self(*definition, asked, folder);
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
-  if (asked.wants_probe()) {
-    wire::Computation found;
-    *found.mutable_probe() = probe_at(*definition, job.schema().tiles(), asked.cursor());
-    return answer_with(found);
-  }
   auto amended = std::make_shared<grid::Definition>(*definition);
-  amended->final_globals = static_cast<grid::FinalGlobals>(job.computation().final_globals());
+  amended->takeover = grid::takeover_of(job.computation());
   const auto engine = grid::make_engine(std::move(amended), job.schema());
   const wire::Cursor& cursor = asked.cursor();
   if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
@@ -180,7 +165,6 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (inputs != nullptr) inputs->stop_noting();
   if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);
   if (const auto options = take_variable(kNodeVariable)) {
-    grid::let_loops_try_apart(try_in_sandbox);
     return spare_main_thread_if_needed(
         [&] { return run_node(std::move(definition), decode_options(*options)); });
   }

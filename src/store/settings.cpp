@@ -3,6 +3,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -31,9 +32,25 @@ void check_not_newer(const std::string& text) {
   }
 }
 
+/// Keys that older formats had, and that nothing reads any more.
+constexpr std::array kRetiredKeys{"/computation/probe/reduced"};
+
+std::string without_retired_keys(const std::string& text) {
+  using Json = nlohmann::ordered_json;
+  Json settings = Json::parse(text, nullptr, false);
+  bool has_changed = false;
+  for (const char* const retired : kRetiredKeys) {
+    const Json::json_pointer key(retired);
+    if (!settings.contains(key)) continue;
+    settings[key.parent_pointer()].erase(key.back());
+    has_changed = true;
+  }
+  return has_changed ? settings.dump() : text;
+}
+
 wire::Settings parse_strictly(const std::string& text) try {
   wire::Settings settings;
-  const auto status = json::JsonStringToMessage(text, &settings);
+  const auto status = json::JsonStringToMessage(without_retired_keys(text), &settings);
   if (!status.ok()) {
     const std::string why(status.message());
     throw Error("{}", why.substr(0, why.find('\n')));

@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 from harness import CONVERGE, GAUNTLET, HEAT, KESTREL, program
-from harness.known import still_open
 
 
 def solo(command):
@@ -39,47 +38,46 @@ def test_a_finished_job_goes_on_as_if_it_had_not_stopped(job, workload):
     assert len(list(job.path.glob("program/*"))) == 1
 
 
-@pytest.mark.parametrize("dt", [1, 0.25])
-def test_the_clock_of_a_finished_job_goes_with_its_cells(job, dt):
-    job.run(1, program("pacer", 1, 10))
-    job.digest()
-    amendment = ("--", *program("pacer", dt, 20))
-    if dt != 1:
-        assert "other globals" in job.refused("amend", *amendment)
-    job.command("amend", *amendment, unchecked=None if dt == 1 else "old-globals")
-    digest = go_on(job, 2)
-    assert output_of(job)[-1] == "20.000000 20.000000"
-    assert dt != 1 or digest == solo(program("pacer", 1, 20))[1]
-
-
-def test_so_it_does_if_the_probe_sees_nothing_of_the_change(job):
-    """The probe's lists are empty."""
-    job.run(1, program("pacer", 1, 10, "list"))
-    job.digest()
-    assert "other globals" in job.refused("amend", "--", *program("pacer", 0.25, 20, "list"))
-    job.command("amend", "--", *program("pacer", 1, 20, "list"), unchecked="new-globals")
-    assert go_on(job, 1) == solo(program("pacer", 1, 20, "list"))[1]
-
-
-@pytest.mark.parametrize(
-    "way",
-    ["late", "edge", "timed", pytest.param("hot", marks=still_open("amend-rewrote-the-clock.md"))],
-)
-def test_or_if_the_first_superstep_hides_it(job, way):
+@pytest.mark.parametrize("way", ["plain", "list", "late", "edge", "timed", "hot"])
+def test_the_clock_of_a_finished_job_goes_with_its_cells(job, way):
     job.run(1, program("pacer", 1, 10, way))
     job.digest()
-    amendment = job.attempt("amend", "--", *program("pacer", 0.25, 20, way))
-    if amendment.returncode == 0:
-        go_on(job, 1)
-        if output_of(job)[-1] != "20.000000 20.000000":
-            pytest.fail("the clock no longer goes with the cells")
-    assert "other globals" in amendment.stderr
-    job.command("amend", "--", *program("pacer", 1, 20, way))
+    amendment = ("--", *program("pacer", 0.25, 20, way))
+    assert "other globals" in job.refused("amend", *amendment)
+    job.command("amend", *amendment, unchecked="old-globals")
     go_on(job, 1)
-    assert output_of(job)[-1] == "20.000000 20.000000"
+    assert output_of(job)[-1].startswith("20.000000 ")
+    assert way == "edge" or output_of(job)[-1] == "20.000000 20.000000"
 
 
-def test_a_finished_job_with_between_goes_on_under_a_scheduler(job):
+def test_a_time_step_that_the_old_end_had_cut_short_is_made_whole_on_request(job):
+    job.run(1, program("pacer", 1, 10))
+    job.digest()
+    amendment = ("--", *program("pacer", 1, 20))
+    assert "--unchecked new-globals" in job.refused("amend", *amendment)
+    both = ("--unchecked", "old-globals", "--unchecked", "new-globals")
+    assert "not both" in job.refused("amend", *both, *amendment)
+    job.command("amend", *amendment, unchecked="new-globals")
+    assert go_on(job, 2) == solo(program("pacer", 1, 20))[1]
+
+
+@pytest.mark.parametrize("factor", [1, 1.01, 3])
+def test_two_sums_without_names_are_never_taken_for_each_other(job, factor):
+    assert job.run(1, program("traders", 2, "low-first", 1)).wait() == 0
+    line = job.refused("amend", "--", *program("traders", 4, "high-first", factor))
+    assert "phase 'measure'" in line and "--unchecked reductions" in line
+    command = program("traders", 4, "low-first", 8 * factor)
+    job.command("amend", "--", *command, unchecked="reductions")
+    assert go_on(job, 1) == solo(command)[1]
+
+
+def test_with_names_they_may_trade_places(job):
+    assert job.run(1, program("traders", 2, "low-first", 1, "named")).wait() == 0
+    job.command("amend", "--", *program("traders", 2, "high-first", 3, "named"))
+    assert go_on(job, 1) == solo(program("traders", 2, "low-first", 1))[1]
+
+
+def test_a_finished_job_goes_on_under_a_scheduler(job):
     job.start(["a", "b"], program("recipe", 20))
     job.digest()
     assert job.nodes["a"].wait() == job.nodes["b"].wait() == 0

@@ -655,20 +655,6 @@ def test_a_mapped_input_may_change_its_mode_but_not_a_byte(job, tmp_path):
     assert f"{model} has changed" in job.events.wait("failed")["why"]
 
 
-@pytest.mark.parametrize(
-    "factor",
-    [1, 1.01, pytest.param(3, marks=still_open("amend-swapped-reductions.md"))],
-)
-def test_amend_refuses_reductions_that_have_traded_places(job, factor):
-    job.run(1, program("traders", 2, "low-first", 1))
-    assert job.runner.wait() == 0
-    amend = job.attempt("amend", "--", *program("traders", 4, "high-first", factor))
-    if amend.returncode == 0:
-        pytest.fail("its loop will get each one's result for the other's")
-    assert "reductions of phase 'measure' have traded places" in amend.stderr
-    job.command("amend", "--", *program("traders", 4, "low-first", 8 * factor))
-
-
 def test_portable_math_picks_the_plain_build_of_a_marked_function(job, monkeypatch):
     if " avx2 " not in open("/proc/cpuinfo").read():
         pytest.skip("this processor has no AVX2")

@@ -132,6 +132,7 @@ struct ReductionSpec {
   Combine combine = Combine::kSum;
   bool integer = false;
   std::size_t size = 1;
+  std::string name{};  ///< May be empty.
 };
 
 enum class Access : std::uint8_t { kNone, kRead, kUpdate, kWrite, kOverwrite };
@@ -150,9 +151,14 @@ struct PhaseSpec {
   Kernel kernel;
 };
 
-/// A finished job's last iteration is run again when it is amended. If it now leaves other globals
-/// than before, this says which go with the cells.
-enum class FinalGlobals : std::uint8_t { kAsNow, kAsBefore, kMustAgree };
+/// What the user has said to `bellows amend`, for where the job's record cannot tell.
+struct Takeover {
+  /// Which go with the cells, if the program comes to others than the job has.
+  enum class Globals : std::uint8_t { kMustAgree, kOld, kNew };
+
+  Globals globals = Globals::kMustAgree;
+  bool are_reductions_in_order = false;  ///< Those without names are listed as they were before.
+};
 
 struct Definition {
   Grid grid;
@@ -166,7 +172,7 @@ struct Definition {
   std::function<bool(LoopContext&)> loop;  ///< One iteration. It gives whether to go on.
   bool is_in_check_mode = false;           ///< The loop is run twice.
   bool marks_debuts = false;               ///< See KernelContext::is_debut.
-  FinalGlobals final_globals = FinalGlobals::kAsNow;
+  Takeover takeover{};
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;

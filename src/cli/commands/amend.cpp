@@ -34,8 +34,9 @@ constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kHistory = "history";
 constexpr const char* kOldGlobals = "old-globals";
 constexpr const char* kNewGlobals = "new-globals";
-constexpr std::array<std::string_view, 5> kWords{kAudits, kCheckpoint, kHistory, kOldGlobals,
-                                                 kNewGlobals};
+constexpr const char* kReductions = "reductions";
+constexpr std::array<std::string_view, 6> kWords{kAudits,     kCheckpoint, kHistory,
+                                                 kOldGlobals, kNewGlobals, kReductions};
 
 bool has_word(const JobOptions& options, const char* word) {
   return std::ranges::count(options.settings.unchecked(), word) > 0;
@@ -82,69 +83,17 @@ void check_state_fits(const wire::Settings& before, const wire::Settings& after)
   }
 }
 
-/// The last iteration is replayed with the results that the earlier program got.
-void check_reductions_fit(const wire::Settings& before, const wire::Settings& after,
-                          const wire::Cursor& cursor) {
-  wire::Trail trail;
-  if (!trail.ParseFromString(cursor.trail())) return;  // The program will say so.
-  const auto kernel = node::find_traded_reductions(before.computation().probe(),
-                                                   after.computation().probe(), trail);
-  if (!kernel || std::ranges::count(after.unchecked(), "probe") > 0) return;
-  throw Error(
-      "two reductions of {} have traded places, and would be given each other's results; declare "
-      "them in the earlier order, or if they have not, pass `--unchecked probe`",
-      *kernel);
-}
-
-/// With the same kernels, the new program could have made the cells, and so its globals go with
-/// them.
-grid::FinalGlobals final_globals(const wire::Settings& before, const wire::Settings& after,
-                                 const JobOptions& options) {
-  using enum grid::FinalGlobals;
-  if (has_word(options, kOldGlobals)) return kAsBefore;
-  if (has_word(options, kNewGlobals)) return kAsNow;
-  // The probe makes up only reals in fields, so it may show nothing of what is done with the rest.
-  const bool is_probed = std::ranges::all_of(after.schema().fields(), [](const auto& field) {
-    return !field.per_tile() && field.type().starts_with('f');
-  });
-  // The checkpoint may be that of a still earlier program.
-  const bool was_in_doubt =
-      before.amended_step() == after.amended_step() &&
-      static_cast<grid::FinalGlobals>(before.computation().final_globals()) != kAsNow;
-  return is_probed && !was_in_doubt &&
-                 node::are_phases_alike(before.computation().probe(), after.computation().probe())
-             ? kAsNow
-             : kMustAgree;
-}
-
-bool are_phases_alike_at(const Job& job, const wire::Settings& after,
-                         const wire::Cursor& cursor) try {
-  const wire::Probe then = probe_program(job.folder, job.settings, cursor);
-  const wire::Probe now = probe_program(job.folder, after, cursor);
-  return std::ranges::all_of(now.results(), [&](const Ingredient& result) {
-    const auto earlier = std::ranges::find(then.results(), result.name(), &Ingredient::name);
-    return earlier != then.results().end() && earlier->hash() == result.hash();
-  });
-} catch (const Error&) {
-  return false;
-}
-
-/// The probe of a program's first superstep may show nothing of a change. So where the new globals
-/// would rewrite the job's, both programs are probed again, at the job's own step.
-void check_takeover(const Job& job, const wire::Settings& after, const wire::Cursor& cursor,
-                    const JobOptions& options) {
-  using enum grid::FinalGlobals;
-  const auto rule = static_cast<grid::FinalGlobals>(after.computation().final_globals());
-  if (rule == kAsNow && cursor.finished() && !has_word(options, kNewGlobals)) {
-    wire::Settings strict = after;
-    strict.mutable_computation()->set_final_globals(static_cast<std::uint32_t>(kMustAgree));
-    try {
-      return check_program(job.folder, strict, &cursor);
-    } catch (const Error&) {
-      if (!are_phases_alike_at(job, after, cursor)) throw;
-    }
-  }
-  check_program(job.folder, after, &cursor);
+/// The nodes take over as this command does, so they must know what the user has said.
+void note_takeover(const JobOptions& options, wire::Computation& computation) {
+  using enum grid::Takeover::Globals;
+  const bool keeps_old = has_word(options, kOldGlobals);
+  const bool takes_new = has_word(options, kNewGlobals);
+  if (keeps_old && takes_new)
+    throw Error("pass `--unchecked {}` or `--unchecked {}`, not both", kOldGlobals, kNewGlobals);
+  const auto chosen = keeps_old ? kOld : kNew;
+  computation.set_final_globals(
+      static_cast<std::uint32_t>(keeps_old || takes_new ? chosen : kMustAgree));
+  computation.set_are_reductions_in_order(has_word(options, kReductions));
 }
 
 std::string changes(const Job& job, const wire::Settings& after) {
@@ -319,12 +268,8 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, 
   const auto checkpoint = choose_checkpoint(job, hold);
   amended.settings.set_amended_step(checkpoint ? checkpoint->cursor().step() : 0);
   refuse_to_go_back(job, amended.settings.amended_step(), options);
-  amended.settings.mutable_computation()->set_final_globals(
-      static_cast<std::uint32_t>(final_globals(job.settings, amended.settings, options)));
-  if (checkpoint) {
-    check_reductions_fit(job.settings, amended.settings, checkpoint->cursor());
-    check_takeover(job, amended.settings, checkpoint->cursor(), options);
-  }
+  note_takeover(options, *amended.settings.mutable_computation());
+  if (checkpoint) check_program(job.folder, amended.settings, &checkpoint->cursor());
   protocol::drop_later_deposits(*job.disk, job.settings.amendments());
   if (checkpoint && specimen) hand_on(job, amended.settings, *specimen, *checkpoint);
   amended.settings.set_bygone_term(term);

@@ -369,16 +369,6 @@ void check_program(const store::Folder& job, const wire::Settings& settings,
   verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
 }
 
-wire::Probe probe_program(const store::Folder& job, const wire::Settings& settings,
-                          const wire::Cursor& cursor) {
-  wire::Candidacy asked;
-  *asked.mutable_settings() = settings;
-  *asked.mutable_cursor() = cursor;
-  asked.set_wants_probe(true);
-  return verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked)
-      .probe();
-}
-
 bool judge_deposits(const store::Folder& job, const wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;

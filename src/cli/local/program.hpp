@@ -34,10 +34,6 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
 void check_program(const store::Folder& job, const wire::Settings& settings,
                    const wire::Cursor* cursor = nullptr);
 
-/// What the job's program gives for node::probe_at().
-wire::Probe probe_program(const store::Folder& job, const wire::Settings& settings,
-                          const wire::Cursor& cursor);
-
 /// Has the job's program judge the deposited specimens on this machine. False if one differs.
 bool judge_deposits(const store::Folder& job, const wire::Settings& settings);
 

@@ -1,14 +1,14 @@
 #include "grid/loop/loop_run.hpp"
 
 #include <algorithm>
-#include <cctype>
-#include <set>
+#include <numeric>
 #include <utility>
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/loop/cell_reading.hpp"
+#include "grid/loop/results.hpp"
 
 extern "C" [[gnu::weak]] int omp_get_level();
 
@@ -28,68 +28,19 @@ std::uint64_t hash_of(const PhaseSpec& phase, std::uint64_t seed) {
   return hash_bytes(phase.name, seed) + phase.reductions.size();
 }
 
-std::uint32_t short_hash_of(const PhaseSpec& phase) {
-  return static_cast<std::uint32_t>(hash_bytes(phase.name));
-}
-
 bool changes_a_field(const PhaseSpec& phase) {
   const auto changes = [](const FieldUse& use) { return use.access > Access::kRead; };
   return !phase.swaps.empty() || std::ranges::any_of(phase.uses, changes);
 }
 
-/// Whether, in some piece, `before` has become `one` and `other` in a way that `pick` picks. The
-/// globals' members are not known, so they are compared in pieces that hold a whole number.
-template <class Pick>
-bool has_piece(std::string_view before, std::string_view one, std::string_view other, Pick pick,
-               std::size_t piece = sizeof(double)) {
-  for (std::size_t at = 0; at < std::min(one.size(), other.size()); at += piece) {
-    if (pick(before.substr(at, piece), one.substr(at, piece), other.substr(at, piece))) return true;
-  }
-  return false;
-}
-
-/// Without its numbers, since an amendment makes "5 of 8" of "5 of 5".
-std::uint64_t hash_of_words(std::string_view line) {
-  std::string words;
-  unsigned char before = ' ';
-  for (const unsigned char letter : line) {
-    if ((std::isalpha(letter) != 0 || letter > 127) && std::isdigit(before) == 0)
-      words += static_cast<char>(letter);
-    before = letter;
-  }
-  return hash_bytes(words);
-}
-
-std::uint32_t kind_of(const ReductionSpec& reduction) {
-  return 2 * static_cast<std::uint32_t>(reduction.combine) + (reduction.integer ? 1 : 0);
-}
-
-/// An amended program may have given the number to another reduction.
-bool is_result_of(const wire::Trail::Result& result, const std::vector<ReductionSpec>& declared) {
-  if (result.reduction() >= declared.size()) return false;
-  const ReductionSpec& reduction = declared[result.reduction()];
-  return result.values().size() == reduction.size * sizeof(double) &&
-         (!result.has_kind() || result.kind() == kind_of(reduction));
-}
-
 }  // namespace
 
-void record_results(const Definition& definition, std::span<const std::uint32_t> reductions,
-                    Step step, const Partial& total, wire::Trail& trail) {
-  const auto is_of = [&](const Column& column, std::uint32_t reduction) {
-    return column.is_of(definition.reductions[reduction]);
-  };
-  if (total.mismatched() || !std::ranges::equal(total.columns(), reductions, is_of)) {
-    throw Error("the tiles' partials are not those of the phase");
-  }
-  for (std::size_t i = 0; i < reductions.size(); ++i) {
-    const ReductionValues values = total.columns()[i].result(definition.reductions[reductions[i]]);
-    wire::Trail::Result& result = *trail.add_results();
-    result.set_step(step);
-    result.set_reduction(reductions[i]);
-    result.set_kind(kind_of(definition.reductions[reductions[i]]));
-    result.set_values(values.data(), values.size());
-  }
+std::uint32_t short_hash_of(const PhaseSpec& phase) {
+  return static_cast<std::uint32_t>(hash_bytes(phase.name));
+}
+
+std::uint64_t hash_globals(std::string_view globals, std::uint64_t so_far) {
+  return hash_bytes(globals, so_far);
 }
 
 LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals, wire::Trail trail)
@@ -101,63 +52,45 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
     throw Error("the globals are not this program's");
   step = trail_.first_step();
   iteration = trail_.iteration();
-  globals = globals_seen_ = trail_.globals();
+  globals = trail_.globals();
 }
 
 // ---- Outside the fiber.
 
-bool LoopRun::replay(Step last, bool exactly) {
-  if (last < step) return false;
+bool LoopRun::replay(Step last) {
   replay_until_ = last;
-  must_be_exact_ = exactly;
-  fiber_.resume();
-  if (has_strayed_) return false;
+  differences_.in_phases = last < step;
+  if (!has_strayed()) fiber_.resume();
+  if (has_strayed()) return false;
   conclude();
   return true;
 }
 
-bool LoopRun::has_no_more_to_do(Step last, std::string_view final_globals) {
-  const wire::Trail its = trail_;
-  is_last_iteration_ = true;
-  replay_until_ = last;
-  fiber_.resume();
-  // If it ends the job here too, nothing tells whether another iteration is wanted.
-  if (goes_on_ != true) return false;
-  const auto is_ours_alone = [](auto seen, auto theirs, auto ours) {
-    return ours != seen && theirs == seen;
-  };
-  if (!is_replaying()) {
-    // Of its last lines, only those that the history lacks have been kept.
-    return closing_.hashes().empty() &&
-           (closing_snapshots_ == 0 || closing_snapshots_ == its.closing_snapshots()) &&
-           !has_piece(globals_seen_, final_globals, globals, is_ours_alone, sizeof(std::int32_t));
-  }
-  // The earlier body went on to a report, so it may never have come to this one's last lines.
-  return its.has_changes_hash() && changes_hash_ == its.changes_hash() &&
-         (told_since_change_ == 0 || told_since_change_ == its.told_since_change()) &&
-         !has_piece(globals_seen_, final_globals, globals, is_ours_alone, 1);
+void LoopRun::take_over(const wire::Trail::Place& place, Step jobs_step) {
+  predecessor_ = Predecessor{.jobs_step = jobs_step,
+                             .lines = {place.said().hashes().begin(), place.said().hashes().end()},
+                             .series = {place.series().begin(), place.series().end()}};
+  // Before an iteration's first superstep, nothing that the earlier body did has reached a cell.
+  if (place.step() > step) predecessor_->last_globals_hash = place.last_globals_hash();
+  trail_.clear_planned();
+  trail_.clear_changes_hash();
+  trail_.set_phases_hash(place.phases_hash());
+  trail_.set_globals_hash(place.globals_hash());
+  replay(place.step());
+  predecessor_.reset();
 }
 
-void LoopRun::advance(const Partial& total, AtReturn at_return) {
+void LoopRun::advance(const Partial& total) {
   BELLOWS_CHECK(decision_.phase.has_value());
   record_results(definition_, definition_.phases[*decision_.phase].reductions, step + 1, total,
                  trail_);
   std::vector<std::string> output(trail_.opening().begin(), trail_.opening().end());
   trail_.clear_opening();
   std::ranges::move(total.lines(), std::back_inserter(output));
-  at_return_ = std::move(at_return);
   fiber_.resume();
-  at_return_ = nullptr;
   conclude();
   decision_.output.insert(decision_.output.begin(), std::make_move_iterator(output.begin()),
                           std::make_move_iterator(output.end()));
-}
-
-std::optional<std::uint64_t> LoopRun::end_iteration(const Partial& total) {
-  std::optional<std::uint64_t> course;
-  is_last_iteration_ = true;
-  advance(total, [&](std::uint64_t its_course) { course = its_course; });
-  return course;
 }
 
 Decision LoopRun::take_decision() {
@@ -208,84 +141,56 @@ void LoopRun::omit_cursors_globals() {
 
 void LoopRun::iterate() {
   take_results();
-  for (std::uint64_t idle = 0; definition_.loop && run_body();) {
-    if (is_replaying()) break;
+  if (has_strayed()) return;
+  for (std::uint64_t idle = 0; run_body() && !is_replaying();) {
     idle = step == trail_.first_step() ? idle + 1 : 0;
     if (idle > kMaxIdleIterations) throw Error("it goes on and on without running a phase");
     begin_iteration();
   }
-  has_strayed_ = is_replaying();
+  if (is_replaying()) differences_.in_phases = true;
   trail_.set_has_returned(true);
-  trail_.set_changes_hash(changes_hash_);
-  trail_.set_told_since_change(told_before_step_);
-  trail_.set_closing_snapshots(closing_snapshots_);
+  trail_.clear_before_report();
+  if (before_report_) *trail_.mutable_before_report() = *before_report_;
   trail_.clear_pending();
   trail_.clear_said();
-  trail_.mutable_closing()->MergeFrom(closing_);
+  *trail_.mutable_closing() = lines_in_history();
   decision_.phase.reset();
 }
 
 bool LoopRun::run_body() {
-  const bool goes_on = call_body();
-  goes_on_ = goes_on;
-  compare_final_globals();
-  compare_with_pending(nullptr);
-  if (const AtReturn at_return = std::exchange(at_return_, nullptr)) {
-    const std::uint64_t next = goes_on ? 1 : 0;
-    at_return(hash_bytes(globals, phases_hash_ + 31 * globals_hash_ + next));
-  }
-  return goes_on && !is_last_iteration_;
-}
-
-bool LoopRun::call_body() {
   const FloatModeGuard float_mode;
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
-  release_lines();
-  // An older Bellows did not note what the body said last. If it returns again, that was all.
+  compare_last_globals(std::nullopt);
+  // Before format 2 a body's last lines were not noted. If it returns again, the history has all.
   if (trail_.has_returned() && !trail_.has_closing()) output_ = {};
   return goes_on;
 }
 
 void LoopRun::emit(std::string_view line) {
-  told_since_change_ += hash_of_words(line);
-  if (trail_.has_closing() && !is_replaying()) return void(recited_.emplace_back(line));
-  say(line);
+  const std::uint64_t hash = hash_bytes(line);
+  said_.add_hashes(hash);
+  const bool is_in_history = predecessor_ && !is_replaying() && predecessor_->lines.extract(hash);
+  if (!is_in_history) output_.emit(line);
+}
+
+/// Those since the last superstep, whichever program emitted them.
+wire::Trail::Lines LoopRun::lines_in_history() const {
+  wire::Trail::Lines lines = said_;
+  if (predecessor_)
+    lines.mutable_hashes()->Add(predecessor_->lines.begin(), predecessor_->lines.end());
+  return lines;
 }
 
 void LoopRun::snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) {
+  series_.insert(options.series);
+  if (predecessor_ && !is_replaying() && predecessor_->series.contains(options.series)) return;
   add_snapshot(definition_, options, fields, globals, decision_.snapshots);
-  const std::uint64_t hash = hash_bytes("/" + options.series);  // Unlike that of any words.
-  told_since_change_ += hash;
-  closing_snapshots_ += hash;
-}
-
-void LoopRun::say(std::string_view line) {
-  closing_.add_hashes(hash_bytes(line));
-  closing_.add_words(hash_of_words(line));
-  output_.emit(line);
-}
-
-/// The history has what the body said at this point before the job was amended. A line
-/// with other numbers is one of those, unless there are now more with its words.
-void LoopRun::release_lines() {
-  if (recited_.empty()) return;
-  const wire::Trail::Lines& told = trail_.closing();
-  std::multiset<std::uint64_t> hashes(told.hashes().begin(), told.hashes().end());
-  std::map<std::uint64_t, int> more;
-  for (const std::uint64_t words : told.words()) --more[words];
-  for (const std::string& line : recited_) ++more[hash_of_words(line)];
-  for (const std::string& line : std::exchange(recited_, {})) {
-    const auto same = hashes.find(hash_bytes(line));
-    if (same != hashes.end()) {
-      hashes.erase(same);
-    } else if (more[hash_of_words(line)] > 0) {
-      say(line);
-    }
-  }
 }
 
 void LoopRun::begin_iteration() {
+  if (predecessor_) step = predecessor_->jobs_step;
+  predecessor_.reset();
   wire::Trail next;
   next.set_iteration(++iteration);
   next.set_first_step(step);
@@ -293,11 +198,12 @@ void LoopRun::begin_iteration() {
   next.mutable_opening()->Swap(trail_.mutable_opening());
   next.mutable_phases_run()->Swap(trail_.mutable_phases_run());
   trail_ = std::move(next);
-  phases_hash_ = changes_hash_ = globals_hash_ = 0;
-  told_since_change_ = told_before_step_ = closing_snapshots_ = 0;
+  phases_hash_ = globals_hash_ = 0;
+  before_report_.reset();
   results_taken_ = 0;
   results_.clear();
-  closing_.Clear();
+  said_.Clear();
+  series_.clear();
   last_phase_ = nullptr;
   may_export_ = true;
 }
@@ -319,40 +225,49 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
     fiber_.quit(std::make_exception_ptr(
         Error("it ran a superstep inside an OpenMP parallel region: remove that directive")));
   }
-  if (!is_replaying()) compare_with_pending(&definition_.phases[phase]);
   for (const wire::Trail::Amendment& amendment : trail_.amendments()) {
     if (amendment.step() == step && amendment.globals().size() == globals.size())
       globals = amendment.globals();
   }
   const bool is_done_already = is_replaying();
-  if (is_done_already) globals_seen_ = globals;
   if (!is_done_already) await(phase, after_globals);
+  count_superstep(definition_.phases[phase]);
+  if (is_done_already && !is_replaying()) {
+    differences_.in_phases = phases_hash_ != trail_.phases_hash();
+    differences_.in_globals = globals_hash_ != trail_.globals_hash();
+  }
+  if (!has_strayed()) take_results();
+  if (has_strayed()) fiber_.pause();  // For good.
+}
+
+/// Moves on from before a superstep to after it.
+void LoopRun::count_superstep(const PhaseSpec& phase) {
+  const std::uint64_t globals_hash = hash_globals(globals, globals_hash_);
+  if (changes_a_field(phase)) {
+    before_report_.reset();
+  } else if (!before_report_) {
+    wire::Trail::Place& place = before_report_.emplace();
+    place.set_step(step);
+    place.set_phases_hash(phases_hash_);
+    place.set_globals_hash(globals_hash_);
+    place.set_last_globals_hash(globals_hash);
+    *place.mutable_said() = said_;
+    for (const std::string& series : series_) place.add_series(series);
+  }
   ++step;
+  phases_hash_ = hash_of(phase, phases_hash_);
+  globals_hash_ = globals_hash;
+  last_phase_ = &phase;
   decision_ = {};
   output_ = {};
-  closing_.Clear();
-  closing_snapshots_ = 0;
+  said_.Clear();
+  series_.clear();
   may_export_ = false;
   trail_.clear_globals_at_export();
-  last_phase_ = &definition_.phases[phase];
-  phases_hash_ = hash_of(*last_phase_, phases_hash_);
-  if (changes_a_field(*last_phase_)) {
-    changes_hash_ = hash_of(*last_phase_, changes_hash_);
-    told_since_change_ = 0;
-  }
-  told_before_step_ = told_since_change_;
-  globals_hash_ = hash_bytes(globals, globals_hash_);
-  if (is_done_already && !is_replaying()) {
-    has_strayed_ = phases_hash_ != trail_.phases_hash() ||
-                   (must_be_exact_ && globals_hash_ != trail_.globals_hash());
-  }
-  take_results();
-  if (has_strayed_) fiber_.pause();  // For good.
 }
 
 void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
-  compare_final_globals();
-  release_lines();
+  compare_last_globals(phase);
   decision_.phase = phase;
   decision_.globals = globals;
   decision_.globals += after_globals;
@@ -360,57 +275,55 @@ void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
       definition_.marks_debuts && std::ranges::count(trail_.phases_run(), phase) == 0;
   decision_.is_debut = is_debut;
   trail_.set_has_returned(false);
-  trail_.clear_changes_hash();
-  trail_.clear_told_since_change();
-  trail_.clear_closing_snapshots();
+  trail_.clear_before_report();
   trail_.set_pending(short_hash_of(definition_.phases[phase]));
-  trail_.clear_said();
-  if (!trail_.closing().hashes().empty()) *trail_.mutable_said() = trail_.closing();
-  if (!closing_.hashes().empty()) trail_.mutable_said()->MergeFrom(closing_);
+  *trail_.mutable_said() = lines_in_history();
+  if (trail_.said().hashes().empty()) trail_.clear_said();
   trail_.clear_closing();
   fiber_.pause();
   if (is_debut) trail_.add_phases_run(phase);
 }
 
-void LoopRun::compare_final_globals() {
-  const auto are_at_odds = [](auto seen, auto earlier, auto ours) {
-    return earlier != seen && ours != seen && earlier != ours;
-  };
-  if (has_piece(globals_seen_, std::exchange(final_globals_, {}), globals, are_at_odds))
-    disagrees_ = true;
+void LoopRun::compare_last_globals(std::optional<std::uint32_t> next_phase) {
+  if (!predecessor_ || !predecessor_->last_globals_hash) return;
+  differences_.in_last_globals =
+      predecessor_->last_globals_hash != hash_globals(globals, globals_hash_);
+  differences_.next_phase = next_phase;
 }
 
-/// The earlier program's globals take the place of ours at the `next` superstep. So what it has
-/// done to them on its way there must not still lie ahead of us, nor ours be lost. If the body
-/// returns instead, ours stand, and must be those that the tiles have seen.
-void LoopRun::compare_with_pending(const PhaseSpec* next) {
-  const Bytes earlier = std::exchange(pending_globals_, {});
-  if (earlier.empty() || earlier == globals) return;
-  const bool is_exact = globals_hash_ == trail_.globals_hash();
-  const auto lies_ahead = [](auto seen, auto its, auto ours) {
-    return its != seen && ours == seen;
-  };
-  has_turned_off_ = next == nullptr
-                        ? !is_exact
-                        : (trail_.has_pending() && trail_.pending() != short_hash_of(*next)) ||
-                              (is_exact && has_piece(globals_seen_, earlier, globals, lies_ahead));
-}
-
-/// Those of a phase must be the ones that it declares, in that order. Nothing else tells two of a
-/// kind apart.
+/// Those of the last superstep, or at the top of the first iteration, those of the start.
 void LoopRun::take_results() {
-  for (std::size_t place = 0; results_taken_ < trail_.results_size(); ++results_taken_, ++place) {
-    const wire::Trail::Result& result = trail_.results(results_taken_);
-    if (result.step() > step) return;
-    const bool fits = is_result_of(result, definition_.reductions);
-    if (last_phase_ != nullptr) {
-      const std::vector<std::uint32_t>& declared = last_phase_->reductions;
-      if (!fits || place >= declared.size() || declared[place] != result.reduction())
-        has_strayed_ = true;
-    }
-    const auto* values = reinterpret_cast<const std::byte*>(result.values().data());
-    if (fits) results_[result.reduction()].assign(values, values + result.values().size());
+  const int first = results_taken_;
+  while (results_taken_ < trail_.results_size() && trail_.results(results_taken_).step() <= step)
+    ++results_taken_;
+  const std::vector results(trail_.mutable_results()->pointer_begin() + first,
+                            trail_.mutable_results()->pointer_begin() + results_taken_);
+  if (predecessor_) renumber(results);
+  for (const wire::Trail::Result* const result : results) {
+    if (last_phase_ != nullptr && !has_strayed() &&
+        std::ranges::find(last_phase_->reductions, result->reduction()) ==
+            last_phase_->reductions.end())
+      differences_.in_phases = true;
+    const auto* values = reinterpret_cast<const std::byte*>(result->values().data());
+    results_[result->reduction()].assign(values, values + result->values().size());
   }
+  if (last_phase_ != nullptr && results.size() != last_phase_->reductions.size())
+    differences_ = {.in_phases = true};
+}
+
+void LoopRun::renumber(std::span<wire::Trail::Result* const> results) {
+  // The start may make any that the program declared. The last one is for reading cells.
+  std::vector<std::uint32_t> declared(definition_.reductions.size() - 1);
+  std::iota(declared.begin(), declared.end(), 0);
+  if (last_phase_ != nullptr) {
+    declared = last_phase_->reductions;
+  } else if (!results.empty()) {
+    results.back()->set_reduction(kNoId);
+    results = results.first(results.size() - 1);
+  }
+  if (renumber_results(definition_, declared, results)) return;
+  differences_.ambiguous_kernel =
+      last_phase_ != nullptr ? fmt::format("phase '{}'", last_phase_->name) : "the start";
 }
 
 const std::byte* LoopRun::result(std::uint32_t reduction) {

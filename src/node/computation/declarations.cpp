@@ -51,8 +51,8 @@ class Hasher {
     add(field, edges, kind, signs);
   }
   void take(const grid::ReductionSpec& reduction) {
-    const auto& [combine, integer, size] = reduction;
-    add(combine, integer, size);
+    const auto& [combine, integer, size, name] = reduction;
+    add(combine, integer, size, name);
   }
   void take(const grid::FieldUse& use) {
     const auto& [field, access, halo] = use;

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <clocale>
 #include <cmath>
 #include <cstring>
@@ -13,8 +12,6 @@
 #include <future>
 #include <limits>
 #include <memory>
-#include <numeric>
-#include <set>
 
 #ifdef __x86_64__
 #include <cpuid.h>
@@ -88,63 +85,6 @@ void make_nans_alike(Bytes& cells) {
   }
 }
 
-/// The start kernels may make them all.
-std::vector<std::uint32_t> reductions_of(const grid::Definition& definition,
-                                         std::optional<std::uint32_t> phase) {
-  if (phase) return definition.phases[*phase].reductions;
-  std::vector<std::uint32_t> all(definition.reductions.size());
-  std::iota(all.begin(), all.end(), 0);
-  return all;
-}
-
-double weighted_sum(const grid::Column& column, const grid::ReductionSpec& spec) {
-  const grid::ReductionValues values = column.result(spec);
-  double sum = 0;
-  for (std::size_t at = 0; at < spec.size; ++at) {
-    std::int64_t bits = 0;
-    std::memcpy(&bits, &values[at * sizeof bits], sizeof bits);
-    const double value = spec.integer ? static_cast<double>(bits) : std::bit_cast<double>(bits);
-    if (std::isfinite(value)) sum += value / static_cast<double>(at + 1);
-  }
-  return sum;
-}
-
-/// `words` are what try_kernel() gave.
-void add_reduced(const grid::Definition& definition, std::optional<std::uint32_t> phase,
-                 const std::string& kernel, const Words& words, wire::Probe& probe) {
-  if (words.size() < 3) return;
-  const std::vector<std::uint32_t> reductions = reductions_of(definition, phase);
-  wire::Probe::Reduced& reduced = *probe.add_reduced();
-  reduced.set_kernel(kernel);
-  for (std::size_t place = 0; place + 1 < words.size(); ++place) {
-    const auto& [combine, integer, size] = definition.reductions[reductions[place]];
-    reduced.add_reductions(reductions[place]);
-    reduced.add_kinds(fmt::format("{} {} {}", static_cast<int>(combine), integer, size));
-    reduced.add_values(std::bit_cast<double>(words[place + 1]));
-  }
-}
-
-/// Whether the reduction at `place` now gives nearly what the one at `other` gave, and another what
-/// it gave itself. Half of that could be a coincidence. "Nearly" lets a kernel change a little too.
-bool has_taken_over(const wire::Probe::Reduced& then, const wire::Probe::Reduced& now, int place,
-                    int other) {
-  const auto gives_for = [&](int one, int earlier) {
-    constexpr double kFarNearer = 0.03;
-    return then.kinds(one) == then.kinds(earlier) &&
-           std::abs(now.values(one) - then.values(earlier)) <
-               kFarNearer * std::abs(then.values(one) - then.values(earlier));
-  };
-  // Where there are many, some are near by chance.
-  const auto gives_just = [&](int one, int earlier) {
-    return gives_for(one, earlier) && now.values(one) == then.values(earlier);
-  };
-  if (gives_for(place, other) && gives_for(other, place)) return true;
-  for (int third = 0; gives_just(place, other) && third < then.values_size(); ++third) {
-    if (gives_just(third, place)) return true;
-  }
-  return false;
-}
-
 Triple counts_of(const TileCounts& tiles) {
   Triple counts{1, 1, 1};
   std::copy_n(tiles.begin(), std::min(tiles.size(), 3), counts.begin());
@@ -204,21 +144,14 @@ class LoneTile {
   std::unique_ptr<grid::Tile> tile_;
 };
 
-/// Gives a hash of the tile, after the program's start if there is no `phase`, and then the
-/// value of each reduction.
+/// Gives a hash of the tile, after the program's start if there is no `phase`.
 Words try_kernel(const grid::Definition& definition, const TileCounts& tiles,
                  std::optional<std::uint32_t> phase) {
   LoneTile tile(definition, tiles, phase ? LoneTile::Cells::kMadeUp : LoneTile::Cells::kOfTheStart,
                 middle_of(tiles));
   const grid::Partial partial =
       phase ? tile.compute(*phase, definition.first_globals) : tile.take_start();
-  Words words{tile.hash_cells(tile.results_of(partial).hash())};
-  const std::vector<std::uint32_t> reductions = reductions_of(definition, phase);
-  for (std::size_t place = 0; place < partial.columns().size(); ++place) {
-    words.push_back(std::bit_cast<std::uint64_t>(
-        weighted_sum(partial.columns()[place], definition.reductions[reductions[place]])));
-  }
-  return words;
+  return {tile.hash_cells(tile.results_of(partial).hash())};
 }
 
 /// The first supersteps, as if the tile were the whole grid. With the first globals alone a kernel
@@ -237,36 +170,8 @@ Words try_loop(const grid::Definition& definition, const TileCounts& tiles, Tile
   return {tile.hash_cells(hash_bytes(course))};
 }
 
-Words try_kernel_at(grid::Definition definition, const TileCounts& tiles, TileId id,
-                    std::uint32_t phase, Step step, std::string_view globals) {
-  grid::Kernel& kernel = definition.phases[phase].kernel;
-  kernel = [step, plain = kernel](grid::KernelContext& tile) {
-    tile.step = step;
-    plain(tile);
-  };
-  LoneTile tile(definition, tiles, LoneTile::Cells::kMadeUp, id);
-  return {tile.hash_cells(tile.results_of(tile.compute(phase, globals)).hash())};
-}
-
-/// All of a small grid. Of a large one the first, the last, the middle, and some that are
-/// scattered.
-std::set<TileId> sample_of(const grid::Definition& definition, const TileCounts& tiles) {
-  constexpr std::uint64_t kCellsInAll = std::uint64_t{1} << 24;
-  constexpr std::uint64_t kMostTiles = 64;
-  const Triple counts = counts_of(tiles);
-  const auto count = static_cast<TileId>(counts[0] * counts[1] * counts[2]);
-  std::uint64_t cells = 1;
-  for (const Index extent : definition.grid.extent) cells *= extent;
-  const auto wanted = std::min<std::uint64_t>({count, kMostTiles, kCellsInAll * count / cells});
-  std::set<TileId> sample{0, middle_of(tiles), count - 1};
-  for (std::uint64_t nth = 0; sample.size() < wanted; ++nth)
-    sample.insert(hash_bytes(std::to_string(nth)) % count);
-  return sample;
-}
-
 struct Trial {
   std::string code;  ///< Whose it is.
-  std::optional<std::uint32_t> phase;
   std::function<Words()> run;
 
   std::string name() const { return fmt::format("what {} gives on a probe tile", code); }
@@ -275,12 +180,12 @@ struct Trial {
 std::vector<Trial> trials_of(const grid::Definition& definition, const TileCounts& tiles) {
   std::vector<Trial> trials;
   for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase) {
-    trials.push_back({fmt::format("phase '{}'", definition.phases[phase].name), phase,
+    trials.push_back({fmt::format("phase '{}'", definition.phases[phase].name),
                       [&, phase] { return try_kernel(definition, tiles, phase); }});
   }
-  trials.push_back({"the start", {}, [&] { return try_kernel(definition, tiles, {}); }});
-  trials.push_back({"the loop", {}, [&] { return try_loop(definition, tiles, middle_of(tiles)); }});
-  trials.push_back({"the loop, in a corner,", {}, [&] { return try_loop(definition, tiles, 0); }});
+  trials.push_back({"the start", [&] { return try_kernel(definition, tiles, {}); }});
+  trials.push_back({"the loop", [&] { return try_loop(definition, tiles, middle_of(tiles)); }});
+  trials.push_back({"the loop, in a corner,", [&] { return try_loop(definition, tiles, 0); }});
   return trials;
 }
 
@@ -306,7 +211,6 @@ wire::Probe try_kernels(const grid::Definition& definition, const TileCounts& ti
     result.set_name(trial.name());
     result.set_path("probe");
     result.set_hash(words->front());
-    add_reduced(definition, trial.phase, trial.code, *words, probe);
   }
   return probe;
 }
@@ -366,58 +270,6 @@ bool are_phases_alike(const wire::Probe& before, const wire::Probe& after) {
            earlier->hash() == result.hash();
   };
   return std::ranges::count_if(after.results(), is_as_before) == after.phases();
-}
-
-wire::Probe probe_at(const grid::Definition& definition, const TileCounts& tiles,
-                     const wire::Cursor& cursor) {
-  wire::Trail trail;
-  if (!trail.ParseFromString(cursor.trail())) throw Error("the record of its iteration is damaged");
-  // Either may hold a time step of zero: one that is yet to be set, or that the end has cut short.
-  std::set<std::string> all_globals{cursor.globals().substr(0, definition.first_globals.size())};
-  if (trail.has_globals()) all_globals.insert(trail.globals());
-  wire::Probe probe;
-  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase) {
-    if (!definition.phases[phase].kernel) continue;
-    Ingredient& result = *probe.add_results();
-    result.set_name(definition.phases[phase].name);
-    for (const std::string& globals : all_globals) {
-      for (const TileId id : sample_of(definition, tiles)) {
-        const auto run = [&] {
-          return try_kernel_at(definition, tiles, id, phase, cursor.step(), globals);
-        };
-        const std::optional<Words> words = run_in_sandbox(run, kAtTheDoor.each, Words{0});
-        if (!words) throw Error("phase '{}' cannot be probed", result.name());
-        result.set_hash(31 * result.hash() + words->front());
-      }
-    }
-  }
-  return probe;
-}
-
-std::optional<std::string> find_traded_reductions(const wire::Probe& before,
-                                                  const wire::Probe& after,
-                                                  const wire::Trail& trail) {
-  const auto is_whole = [](const wire::Probe::Reduced& one) {
-    return one.kinds_size() == one.reductions_size() && one.values_size() == one.reductions_size();
-  };
-  for (const wire::Probe::Reduced& then : before.reduced()) {
-    const auto now =
-        std::ranges::find(after.reduced(), then.kernel(), &wire::Probe::Reduced::kernel);
-    if (now == after.reduced().end() || !is_whole(then) || !is_whole(*now)) continue;
-    // Any other change of the declarations shows when the iteration is replayed.
-    if (!std::ranges::equal(then.reductions(), now->reductions()) ||
-        !std::ranges::equal(then.kinds(), now->kinds()))
-      continue;
-    for (int place = 0; place < then.reductions_size(); ++place) {
-      if (std::ranges::count(trail.results(), then.reductions(place),
-                             &wire::Trail::Result::reduction) == 0)
-        continue;
-      for (int other = 0; other < then.reductions_size(); ++other) {
-        if (has_taken_over(then, *now, place, other)) return then.kernel();
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 bool is_machine_alike(const wire::Probe& job) {

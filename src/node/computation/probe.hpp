@@ -6,8 +6,6 @@
 #include "base/check.hpp"
 #include "bellows/detail/definition.hpp"
 #include "wire/job.pb.h"
-#include "wire/record.pb.h"
-#include "wire/trail.pb.h"
 
 // The ingredients are what is known to bear on an answer. The probe is for the rest, such as a
 // library that is linked in and tunes itself: it runs the start, each phase and the first few
@@ -35,16 +33,5 @@ std::optional<wire::Ingredient> find_other_result(const grid::Definition& defini
 
 /// Whether each phase of an amended program is known to give what it gave before.
 bool are_phases_alike(const wire::Probe& before, const wire::Probe& after);
-
-/// Each phase on tiles all over the grid, at the step and with the globals of a job's last
-/// iteration. Two programs whose results are the same are alike as far as that can show.
-wire::Probe probe_at(const grid::Definition& definition, const TileCounts& tiles,
-                     const wire::Cursor& cursor);
-
-/// Names a kernel in which an amended program has swapped two reductions of one kind, if `trail`
-/// has a result of one. The declarations do not show that, but what the kernel gives for each does.
-std::optional<std::string> find_traded_reductions(const wire::Probe& before,
-                                                  const wire::Probe& after,
-                                                  const wire::Trail& trail);
 
 }  // namespace bellows::node

@@ -13,10 +13,10 @@
 namespace bellows::grid {
 namespace {
 
-constexpr ReductionSpec kSum{Combine::kSum, false, 1};
-constexpr ReductionSpec kMin{Combine::kMin, false, 1};
-constexpr ReductionSpec kMax{Combine::kMax, false, 1};
-constexpr ReductionSpec kCount{Combine::kSum, true, 1};
+const ReductionSpec kSum{Combine::kSum, false, 1};
+const ReductionSpec kMin{Combine::kMin, false, 1};
+const ReductionSpec kMax{Combine::kMax, false, 1};
+const ReductionSpec kCount{Combine::kSum, true, 1};
 
 template <class T>
 Column column(const ReductionSpec& spec, T value) {
