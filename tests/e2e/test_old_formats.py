@@ -1,0 +1,106 @@
+"""Jobs that earlier releases made are exported as before, and go on once they are amended.
+
+tools/store_jobs.py made those in stored_jobs. Their `reef` was written with between().
+"""
+
+import json
+import shutil
+import subprocess
+import tarfile
+from pathlib import Path
+
+import h5py
+import pytest
+from harness import program
+
+ARCHIVES = sorted((Path(__file__).parent / "stored_jobs").glob("format-*.tar.xz"))
+KESTREL = ("kestrel", "--grid", "12,12,12", "--shots", 1, "--duration", 0.3, "--iterations", 2)
+SEQUELS = {
+    "flow": ("flow", 16, 120, 1000),
+    "kestrel": KESTREL,
+    "reef": ("reef", "--edge", 7, "--steps", 40),
+}
+
+
+def unpack(archive, name, job, donor):
+    """Makes it seem to have been at `job.path` all along. Gives the export that was made of it."""
+    with tarfile.open(archive) as packed:
+        packed.extractall(job.folder / "stored")
+    shutil.copytree(job.folder / "stored" / name, job.path)
+    donor.create(1, program("heat"))
+    shutil.copytree(donor.path / "credentials", job.path / "credentials")
+    path = job.path / "settings.json"
+    settings = json.loads(path.read_text())
+    if "home" in settings:
+        settings["home"] = {"path": str(job.path), "inode": job.path.stat().st_ino}
+        path.write_text(json.dumps(settings))
+    for part in job.path.rglob("*"):
+        part.touch()
+    return job.folder / "stored" / f"{name}.h5"
+
+
+def datasets(path):
+    found = {}
+
+    def note(name, item):
+        if isinstance(item, h5py.Dataset):
+            found[name] = (item.shape, item[()].tobytes())
+
+    with h5py.File(path) as file:
+        file.visititems(note)
+    assert found
+    return found
+
+
+def history(job):
+    return [json.loads(line) for line in job.command("events").splitlines()]
+
+
+def test_every_earlier_format_is_stored(job):
+    job.create(1, program("heat"))
+    formats = range(json.loads((job.path / "settings.json").read_text())["format"])
+    assert {path.name for path in ARCHIVES} >= {f"format-{number}.tar.xz" for number in formats}
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.split(".")[0])
+@pytest.mark.parametrize(
+    "name",
+    ["kestrel-stopped", *(f"{one}-{end}" for one in SEQUELS for end in ("suspended", "finished"))],
+)
+def test_a_stored_job_is_exported_amended_and_finished(job, new_job, archive, name):
+    earlier_export = unpack(archive, name, job, new_job())
+    status = job.status()
+    assert status["state"] == ("suspended" if name.endswith("suspended") else "finished")
+    job.command("export", job.folder / "out.h5")
+    assert datasets(job.folder / "out.h5") == datasets(earlier_export)
+    job.command("report", job.folder / "report.html")
+    before = history(job)
+
+    command = program(*SEQUELS[name.split("-")[0]])
+    if name == "reef-finished":  # It cannot be extended, since its last superstep is a checksum.
+        command = (*command[:-1], str(status["step"]))
+    # This format did not record which of two results is the sum, and which the maximum.
+    is_ambiguous = (name, archive.name) == ("kestrel-finished", "format-0.tar.xz")
+    job.command("amend", "--", *command, unchecked="reductions" if is_ambiguous else None)
+    assert job.run(2).wait() == 0, job.runner.stderr
+
+    tile = "8,8" if name.startswith("flow") else "12,12,6"
+    alone = ("env", f"BELLOWS_TILE={tile}", *command)
+    *lines, digest = subprocess.check_output(alone, text=True, cwd=job.folder).splitlines()
+    assert job.status()["outcome"] == digest.split()[-1]
+    after = history(job)
+    assert after[: len(before)] == before
+    (amended,) = [event for event in after if event["event"] == "amended"]
+    assert amended["step"] == status["step"] > 0
+    output = [event["text"] for event in after if event["event"] == "output"]
+    if name == "kestrel-finished" and archive in ARCHIVES[:2]:
+        lines.insert(3, lines[3])  # These formats did not note that their last line was emitted.
+    if name == "flow-finished":
+        del output[:2]  # It was made to emit more often.
+    assert output == lines
+
+
+def test_a_port_from_between_must_run_the_phase_that_was_chosen(job, new_job):
+    unpack(ARCHIVES[2], "reef-suspended", job, new_job())
+    command = program("reef", "--edge", 7, "--steps", job.status()["step"] + 1)
+    assert "was to run phase 'grow' next" in job.refused("amend", "--", *command)
