@@ -85,8 +85,8 @@ const BIO_METHOD* TlsSession::memory_method() {
   return method;
 }
 
-TlsSession::TlsSession(const TlsContext& context, Role role)
-    : ssl_(SSL_new(context.context_.get())) {
+TlsSession::TlsSession(const TlsContext& context, Role role, std::uint64_t records_per_key)
+    : ssl_(SSL_new(context.context_.get())), records_per_key_(records_per_key) {
   BIO* bio = BIO_new(memory_method());
   BELLOWS_CHECK(ssl_ && bio != nullptr);
   BIO_set_data(bio, this);
@@ -116,6 +116,11 @@ std::optional<std::string_view> TlsSession::open(std::string_view sealed, std::s
 
 bool TlsSession::seal(std::string_view plain, Bytes& sealed) {
   output_ = &sealed;
+  if (records_ >= records_per_key_) {
+    if (SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return false;
+    records_ = 0;
+  }
+  records_ += (plain.size() + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
   std::size_t written = 0;
   return SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1;
 }

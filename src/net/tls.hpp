@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -41,7 +42,11 @@ class TlsSession {
   /// How many more bytes open() can give than it takes: those of a record begun earlier.
   static constexpr std::size_t kCarriedBytes = SSL3_RT_MAX_PACKET_SIZE;
 
-  TlsSession(const TlsContext& context, Role role);
+  /// AES-GCM is safe for 2^24.5 records under one key (RFC 8446, 5.5), and OpenSSL does not renew
+  /// keys by itself. So each end renews the key that it sends with.
+  static constexpr std::uint64_t kRecordsPerKey = std::uint64_t{1} << 23;
+
+  TlsSession(const TlsContext& context, Role role, std::uint64_t records_per_key = kRecordsPerKey);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -60,6 +65,8 @@ class TlsSession {
   static const BIO_METHOD* memory_method();
 
   Owned<SSL, SSL_free> ssl_;
+  const std::uint64_t records_per_key_;
+  std::uint64_t records_ = 0;  ///< Sent under the present key.
   // What OpenSSL reads from and writes to, during a call.
   std::string_view input_;
   Bytes* output_ = nullptr;
