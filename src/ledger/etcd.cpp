@@ -99,17 +99,22 @@ std::optional<Stored> ask(Gateway& gateway, const std::string& path, const json&
 
 }  // namespace
 
-Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
-    : Etcd(job, settings, Seal(net::load_credentials(job), settings.job_id())) {}
+std::string key_folder(const wire::Settings& settings) {
+  return settings.etcd_user().empty() ? "/bellows/" : "/bellows/" + settings.etcd_user() + "/";
+}
 
-Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Seal& seal)
-    : prefix_("/bellows/" + settings.job_id() + "/"), seal_(seal) {
+Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
+    : Etcd(job, settings,
+           {Seal(net::load_credentials(job), settings.job_id()), load_login(job, settings)}) {}
+
+Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets)
+    : prefix_(key_folder(settings) + settings.job_id() + "/"), seal_(secrets.seal) {
   if (settings.etcd().empty()) {
     directory_ = std::make_shared<Directory>(job);
     gateway_ = std::make_unique<Gateway>(private_access(job, directory_));
   } else {
-    gateway_ =
-        std::make_unique<Gateway>(site_access({settings.etcd().begin(), settings.etcd().end()}));
+    gateway_ = std::make_unique<Gateway>(
+        site_access({settings.etcd().begin(), settings.etcd().end()}, secrets.login));
     tenancy_ = std::make_unique<Tenancy>(*gateway_, settings.job_id());
   }
 }
@@ -118,6 +123,20 @@ Etcd::~Etcd() = default;
 
 void Etcd::hurry() {
   gateway_->hurry();
+}
+
+// etcd checks the rights for both branches of a transaction, and this one takes the first.
+bool Etcd::try_access() {
+  const json request = {{"success", json::array({{{"request_range", all_keys(prefix_)}}})},
+                        {"failure", json::array({{{"request_delete_range", all_keys(prefix_)}}})}};
+  const bool is_allowed = gateway_->call("/v3/kv/txn", request).has_value();
+  error_ = gateway_->error();
+  return is_allowed;
+}
+
+bool Etcd::was_denied() const {
+  return gateway_->was_refused(Refusal::kInvalidArgument) ||
+         gateway_->was_refused(Refusal::kPermissionDenied);
 }
 
 std::optional<Entry> Etcd::read() {
@@ -132,7 +151,8 @@ std::optional<Entry> Etcd::read() {
 std::optional<Entry> Etcd::swap(const std::string& expected_stamp, const Entry& next) {
   if (!tenancy_) {
     auto stored = write(stamp_is(prefix_ + "stamp", expected_stamp), next);
-    if (gateway_->is_full()) gateway_->make_room();  // For the caller's next try.
+    // For the caller's next try.
+    if (gateway_->was_refused(Refusal::kResourceExhausted)) gateway_->make_room();
     return unless_replaced(std::move(stored));
   }
   if (!tenancy_->hold_lease()) {

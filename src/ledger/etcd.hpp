@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "ledger/login.hpp"
 #include "ledger/seal.hpp"
 #include "protocol/world.hpp"
 #include "wire/job.pb.h"
@@ -19,6 +20,12 @@ class Gateway;
 class Tenancy;
 struct Stored;
 
+/// All that it takes from JOB to use a site's etcd.
+struct Secrets {
+  Seal seal;
+  Login login = {};
+};
+
 /// A job's entry in etcd: the site's if the settings name one, or else the job's private one, whose
 /// members are looked up in JOB/ledger again after every failure.
 ///
@@ -31,8 +38,8 @@ class Etcd {
  public:
   /// Makes no connection yet. Throws Error if the job's credentials cannot be read.
   Etcd(const std::filesystem::path& job, const wire::Settings& settings);
-  /// The same. For a site's etcd, it does not touch JOB.
-  Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Seal& seal);
+  /// The same. For a site's etcd, it touches JOB only if the password is refused.
+  Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets);
   ~Etcd();
 
   /// Linearizable. The stamp is empty if nothing has been written.
@@ -42,11 +49,17 @@ class Etcd {
   /// A swap that gave nothing may still take effect.
   std::optional<Entry> swap(const std::string& expected_stamp, const Entry& next);
 
+  /// Whether etcd answers, and would let the job read and write. It changes nothing.
+  bool try_access();
+
   /// Deletes the entry from a site's etcd, as far as that answers. For a job that is over.
   void erase();
 
   /// As Gateway::hurry().
   void hurry();
+
+  /// Whether the last call gave nothing because etcd does not let the job in, or at its keys.
+  bool was_denied() const;
 
   /// Why the last call gave nothing, in one line.
   const std::string& error() const { return error_; }
@@ -64,5 +77,8 @@ class Etcd {
   Seal seal_;
   std::string error_;
 };
+
+/// The folder of a site's etcd in which the job's user must be allowed to read and write.
+std::string key_folder(const wire::Settings& settings);
 
 }  // namespace bellows::ledger

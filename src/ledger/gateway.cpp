@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <utility>
@@ -23,6 +24,9 @@ constexpr int kPollMilliseconds = 50;
 constexpr Seconds kNoNewAttemptAfter = 2 * kPatience + 1;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{32} << 20;
 constexpr const char* kAlarms = "/v3/maintenance/alarm";
+constexpr const char* kAuthenticate = "/v3/auth/authenticate";
+// To check a password is slow by design, and hundreds of nodes may have the same wrong one.
+constexpr Seconds kBetweenRefusedLogins = 30;
 
 std::size_t collect(char* data, std::size_t, std::size_t size, void* target) {
   std::string& answer = *static_cast<std::string*>(target);
@@ -39,6 +43,28 @@ bool is_write(const std::string& path) {
 std::string raft_term(const nlohmann::json& answer) {
   const nlohmann::json::json_pointer term("/header/raft_term");
   return answer.contains(term) ? answer.at(term).dump() : "";
+}
+
+/// The code and the reason in an answer that is no success.
+std::pair<Refusal, std::string> refusal_in(const nlohmann::json& answer, const std::string& text,
+                                           long http_status) try {
+  // A stream wraps its error, and before etcd 3.6 has another name for the code.
+  const bool is_wrapped = answer.contains("error") && answer.at("error").is_object();
+  const nlohmann::json& error = is_wrapped ? answer.at("error") : answer;
+  return {error.value("code", error.value("grpc_code", Refusal::kUnknown)), error.at("message")};
+} catch (const nlohmann::json::exception&) {
+  constexpr std::size_t kMostQuoted = 200;
+  std::string quoted = text.substr(0, kMostQuoted);
+  quoted.erase(std::ranges::find_if(quoted, [](char c) { return c < ' ' || c > '~'; }),
+               quoted.end());
+  return {Refusal::kNone, fmt::format("unexpected answer (HTTP {}) '{}'", http_status, quoted)};
+}
+
+/// A token that has expired is `unauthenticated`. One from before a change of users, or none where
+/// one is needed, has a code that other errors have too.
+bool may_need_login(Refusal refusal) {
+  return refusal == Refusal::kUnauthenticated || refusal == Refusal::kInvalidArgument ||
+         refusal == Refusal::kUnknown;
 }
 
 /// How many it has got through. Each takes a round trip, and so has a patience of its own.
@@ -82,12 +108,14 @@ Access private_access(const std::filesystem::path& job, std::shared_ptr<Director
   return {endpoints, net::load_credentials(job), true};
 }
 
-Access site_access(std::vector<std::string> urls) {
+Access site_access(std::vector<std::string> urls, Login login) {
   for (std::string& url : urls) {
     while (url.ends_with('/')) url.pop_back();
   }
   return {[urls = std::move(urls)] { return urls; },
-          {variable("ETCDCTL_CACERT"), variable("ETCDCTL_CERT"), variable("ETCDCTL_KEY")}};
+          {variable("ETCDCTL_CACERT"), variable("ETCDCTL_CERT"), variable("ETCDCTL_KEY")},
+          false,
+          std::move(login)};
 }
 
 Gateway::Gateway(Access access)
@@ -96,13 +124,8 @@ Gateway::Gateway(Access access)
       curl_(make_curl(), curl_easy_cleanup),
       transfers_(curl_multi_init(), curl_multi_cleanup) {
   BELLOWS_CHECK(curl_ != nullptr && transfers_ != nullptr);
-  // The second makes a member that is cut off say so at once; the third saves a round trip.
-  for (const char* header :
-       {"Content-Type: application/json", "Grpc-Metadata-hasleader: true", "Expect:"}) {
-    headers_.reset(curl_slist_append(headers_.release(), header));
-  }
+  set_token(std::nullopt);
   CURL* curl = curl_.get();
-  curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers_.get());
   curl_easy_setopt(curl, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(curl, CURLOPT_PROXY, "");
   curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "http,https");
@@ -126,12 +149,11 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
   if (endpoints_.empty()) endpoints_ = access_.endpoints();
   if (endpoints_.empty()) error_ = "the job has no ledger; start one with `bellows ledger`";
 
-  is_full_ = false;
+  refusals_.clear();
   const std::string body = request.dump();
   const Seconds give_up = steady_seconds() + kNoNewAttemptAfter - (is_hurried_ ? kPatience : 0);
   for (std::size_t tried = 0; tried < endpoints_.size(); ++tried) {
-    if (auto answer = post(endpoints_[current_ % endpoints_.size()], path, body)) return answer;
-    is_full_ = is_full_ || error_.ends_with("database space exceeded");
+    if (auto answer = post_as_user(endpoint(), path, body)) return answer;
     ++current_;
     if (steady_seconds() > give_up) break;
   }
@@ -140,17 +162,19 @@ std::optional<nlohmann::json> Gateway::call(const std::string& path,
 }
 
 void Gateway::make_room() try {
-  const auto now = call("/v3/kv/range", {{"key", to_base64("/")}});
+  const auto raised = call(kAlarms, {{"action", "GET"}});
+  if (!raised) return;
+  auto alarms = raised->value("alarms", std::vector<nlohmann::json>());
+  std::erase_if(alarms, [](const auto& alarm) { return alarm.at("alarm") != "NOSPACE"; });
+  const auto now = alarms.empty() ? std::nullopt : call("/v3/kv/range", {{"key", to_base64("/")}});
   if (!now) return;
   call("/v3/kv/compaction", {{"revision", now->at("header").at("revision")}, {"physical", true}});
   // The quota is for each member's file, which only this makes smaller.
   for (const std::string& member : access_.endpoints())
     post(member, "/v3/maintenance/defragment", "{}");
-  const auto raised = call(kAlarms, {{"action", "GET"}});
-  if (!raised) return;
-  for (nlohmann::json alarm : raised->value("alarms", nlohmann::json::array())) {
+  for (nlohmann::json& alarm : alarms) {
     alarm["action"] = "DEACTIVATE";
-    if (alarm.at("alarm") == "NOSPACE") call(kAlarms, alarm);
+    call(kAlarms, alarm);
   }
 } catch (const nlohmann::json::exception&) {
   return;
@@ -158,6 +182,62 @@ void Gateway::make_room() try {
 
 std::string Gateway::endpoint() const {
   return endpoints_.empty() ? "" : endpoints_[current_ % endpoints_.size()];
+}
+
+std::optional<nlohmann::json> Gateway::post_as_user(const std::string& endpoint,
+                                                    const std::string& path,
+                                                    const std::string& body) {
+  if (access_.login.user.empty()) return post(endpoint, path, body);
+  if (token_) {
+    auto answer = post(endpoint, path, body);
+    if (answer || !may_need_login(last_refusal_)) return answer;
+  }
+  return log_in(endpoint) ? post(endpoint, path, body) : std::nullopt;
+}
+
+bool Gateway::log_in(const std::string& endpoint) {
+  set_token(std::nullopt);
+  if (!has_password_to_try()) return false;
+  const Login& login = access_.login;
+  const nlohmann::json request = {{"name", login.user}, {"password", login.password}};
+  auto answer = post(endpoint, kAuthenticate, request.dump());
+  if (answer && (*answer)["token"].is_string()) {
+    set_token((*answer)["token"].get<std::string>());
+  } else if (last_refusal_ == Refusal::kFailedPrecondition) {
+    set_token("");  // The site has turned authentication off.
+  } else if (last_refusal_ == Refusal::kInvalidArgument) {
+    next_login_ = steady_seconds() + kBetweenRefusedLogins;
+    login_error_ = error_;
+  }
+  if (token_) login_error_.clear();
+  return token_.has_value();
+}
+
+/// The password's file is on the shared disk, which may hang. So it is read only for want of a
+/// password that works.
+bool Gateway::has_password_to_try() try {
+  Login& login = access_.login;
+  if (!login.password.empty() && login_error_.empty()) return true;
+  const std::string refused = std::exchange(login.password, read_password(login.file));
+  if (login.password != refused) login_error_.clear();
+  if (login_error_.empty() || steady_seconds() >= next_login_) return true;
+  error_ = login_error_;
+  return false;
+} catch (const Error& error) {
+  error_ = error.what();
+  return false;
+}
+
+void Gateway::set_token(std::optional<std::string> token) {
+  token_ = std::move(token);
+  // The second makes a member that is cut off say so at once; the third saves a round trip.
+  std::vector<std::string> headers{"Content-Type: application/json",
+                                   "Grpc-Metadata-hasleader: true", "Expect:"};
+  if (token_ && !token_->empty()) headers.push_back("Authorization: " + *token_);
+  headers_.reset();
+  for (const std::string& header : headers)
+    headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
+  curl_easy_setopt(curl_.get(), CURLOPT_HTTPHEADER, headers_.get());
 }
 
 std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const std::string& path,
@@ -170,8 +250,11 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   curl_easy_setopt(curl, CURLOPT_WRITEDATA, &text);
   if (endpoint != last_endpoint_) raft_term_.clear();
   last_endpoint_ = endpoint;
+  last_refusal_ = Refusal::kNone;
   // Whoever only looks, and has never heard from this member, is better served by the next.
-  const bool may_wait = is_write(path) || (!raft_term_.empty() && !is_hurried_);
+  // A login may be queued behind those of all other nodes.
+  const bool may_wait =
+      is_write(path) || ((!raft_term_.empty() || path == kAuthenticate) && !is_hurried_);
   if (const CURLcode code = perform(may_wait); code != CURLE_OK) {
     raft_term_.clear();
     error_ = fmt::format("etcd at {}: {}", endpoint, curl_easy_strerror(code));
@@ -184,10 +267,10 @@ std::optional<nlohmann::json> Gateway::post(const std::string& endpoint, const s
   raft_term_ = raft_term(answer);
   // Every answer about keys has a header. Without one, silence about a key must not be believed.
   if (status == 200 && (answer.contains("header") || path == kAlarms)) return answer;
-  const bool explained = answer.contains("error") && answer["error"].is_string();
-  error_ = fmt::format("etcd at {}: {}", endpoint,
-                       explained ? answer["error"].get<std::string>()
-                                 : fmt::format("unexpected answer (HTTP {})", status));
+  const auto [refusal, why] = refusal_in(answer, text, status);
+  last_refusal_ = refusal;
+  refusals_.insert(refusal);
+  error_ = fmt::format("etcd at {}: {}", endpoint, why);
   return std::nullopt;
 }
 
@@ -225,6 +308,8 @@ bool Gateway::is_only_slow() {
   curl_easy_setopt(probe.get(), CURLOPT_TIMEOUT_MS, kProbeMilliseconds);
   if (curl_easy_perform(probe.get()) != CURLE_OK) return false;
   const auto status = nlohmann::json::parse(text, nullptr, false);
+  // etcd asks who we are only after it has found that it has a leader.
+  if (may_need_login(refusal_in(status, text, 0).first)) return true;
   if (raft_term_.empty()) raft_term_ = raft_term(status);
   return status.contains("leader") && raft_term(status) == raft_term_;
 }

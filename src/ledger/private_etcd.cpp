@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "ledger/etcd_program.hpp"
 #include "ledger/gateway.hpp"
 #include "ledger/membership.hpp"
 #include "net/address.hpp"
@@ -96,6 +97,18 @@ bool is_running(const fs::path& job, const Member& member) {
   return gateway.call("/v3/cluster/member/list", nlohmann::json::object()).has_value();
 }
 
+/// A machine with several interfaces may dial from another address than it listens on. An etcd that
+/// cannot tell its version will not start either, and then says why.
+std::string flag_for_any_peer_address(const std::string& program) {
+  const auto version = version_of(program);
+  if (version && version < EtcdVersion{3, 4}) {
+    throw Error("{} is version {}.{}; put etcd 3.4 or later on the PATH", program, version->major,
+                version->minor);
+  }
+  return version >= EtcdVersion{3, 6} ? "--peer-skip-client-san-verification"
+                                      : "--experimental-peer-skip-client-san-verification";
+}
+
 std::vector<std::string> etcd_command(const std::string& program, const Member& member,
                                       const fs::path& data, const net::Credentials& files,
                                       bool listens_on_files) {
@@ -110,8 +123,7 @@ std::vector<std::string> etcd_command(const std::string& program, const Member& 
       "--advertise-client-urls=" + member.client_url,
       "--listen-peer-urls=" + listening(member.peer_url, kPeerFile),
       "--initial-advertise-peer-urls=" + member.peer_url,
-      // A machine with several interfaces may dial from another address than it listens on.
-      "--experimental-peer-skip-client-san-verification",
+      flag_for_any_peer_address(program),
       "--heartbeat-interval=50",
       "--election-timeout=500",
       "--pre-vote",
@@ -172,6 +184,10 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
   const fs::path job = fs::absolute(options.job);
   net::load_credentials(job);
   const asio::ip::address address = net::local_address(options.listen);
+  if (address.is_v6() && address.to_v6().is_link_local()) {
+    throw Error("etcd cannot serve at {}, which is link-local; give --listen another address",
+                address.to_string());
+  }
   const FolderLock lock(ledger_folder(job));
 
   check_may_start(options);

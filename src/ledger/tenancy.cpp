@@ -29,7 +29,7 @@ bool Tenancy::hold_lease() {
   if (!renewal) return false;
   const bool is_held = renewal->contains("TTL") ||
                        gateway_.call("/v3/lease/grant", {{"ID", lease_}, {"TTL", kLeaseSeconds}}) ||
-                       gateway_.error().ends_with("lease already exists");
+                       gateway_.was_refused(Refusal::kFailedPrecondition);  // It exists by now.
   if (is_held) renewed_at_ = steady_seconds();
   return is_held;
 }

@@ -152,9 +152,10 @@ class Process {
     config.age_s = process_age();
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
-        std::move(transport), std::make_unique<ledger::Etcd>(job_.way(), settings_, seal_));
+        std::move(transport),
+        std::make_unique<ledger::Etcd>(job_.way(), settings_, ledger_secrets_));
     // For when it is fenced off. JOB is read for this, and may hang by then.
-    ledger::Etcd etcd(job_.way(), settings_, seal_);
+    ledger::Etcd etcd(job_.way(), settings_, ledger_secrets_);
     protocol::Node node(world, std::move(config), std::exchange(copies_, {}));
 
     watchdog::may_be_needed();
@@ -180,7 +181,7 @@ class Process {
     if (settings_.etcd().empty()) return;
     const auto last = final_status();
     if (!last || !wire::is_over(*last) || last->coordinator() != options_.name) return;
-    ledger::Etcd(job_.way(), settings_, seal_).erase();
+    ledger::Etcd(job_.way(), settings_, ledger_secrets_).erase();
   } catch (const Error& error) {
     log_->info("the job's keys are left in etcd: {}", error.what());
   }
@@ -318,7 +319,8 @@ class Process {
   const store::Folder job_;
   const net::Credentials credentials_;
   const wire::Settings settings_;
-  const ledger::Seal seal_{credentials_, settings_.job_id()};
+  const ledger::Secrets ledger_secrets_{{credentials_, settings_.job_id()},
+                                        ledger::load_login(job_.way(), settings_)};
   const JobFolder folder_;
   const Presence presence_;
   const std::shared_ptr<ProvedSlip> proved_slip_ = std::make_shared<ProvedSlip>();

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -108,7 +109,7 @@ def test_a_member_is_not_announced_before_it_has_caught_up(job, tmp_path):
     job.ledger(name="b")
     slow = tmp_path / "bin/etcd"
     slow.parent.mkdir()
-    late = f"sleep 3; touch {tmp_path}/started"
+    late = f'[ "$1" = --version ] || (sleep 3; touch {tmp_path}/started)'
     slow.write_text(f'#!/bin/sh\n{late}; exec {shutil.which("etcd")} "$@"\n')
     slow.chmod(0o755)
     job.ledger(name="c", env={"PATH": f"{slow.parent}:{os.environ['PATH']}"})
@@ -136,7 +137,7 @@ def site_etcd(tmp_path):
     etcd = ["etcd", f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls={peer}"]
     etcd += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
     server = Process(etcd, tmp_path / "etcd")
-    wait_until(lambda: "serving insecure client requests" in server.stderr, "etcd to start")
+    wait_until(lambda: re.search("serving.* insecure", server.stderr), "etcd to start")
     yield client
     server.kill()
 

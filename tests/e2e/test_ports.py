@@ -30,6 +30,8 @@ def test_a_backward_range_is_refused(job):
 # Stands in for etcd. For its first few starts, the port has been taken since it was chosen.
 LATE_ETCD = """#!{python}
 import os, socket, sys
+if "--version" in sys.argv:
+    os.execv("{etcd}", sys.argv)
 with open("{starts}", "a") as starts:
     starts.write("x")
 if os.path.getsize("{starts}") <= {taken}:

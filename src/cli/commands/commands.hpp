@@ -20,6 +20,7 @@ struct JobOptions {
   wire::Settings settings;  ///< As far as the user chooses them.
   std::vector<std::int64_t> tile;
   std::uint32_t max_nodes = 0;  ///< That tiles are cut for. Zero if it is not known.
+  std::string etcd_password_file;
 };
 
 struct ExportOptions {

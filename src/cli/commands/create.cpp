@@ -110,12 +110,25 @@ void check_folder_is_free(const std::string& folder) {
               folder, Job::open(folder).resume_command());
 }
 
-void check_ledger_answers(const fs::path& job, const wire::Settings& settings) {
-  ledger::Etcd etcd(job, settings);
-  if (!etcd.read()) {
-    throw Error("etcd is unreachable ({}); check --etcd, or leave it out for a private one",
-                etcd.error());
+void connect_to_sites_etcd(const fs::path& job, const JobOptions& options) {
+  const wire::Settings& settings = options.settings;
+  for (const std::string& url : settings.etcd()) {
+    if (url.find('@') != url.npos)
+      throw Error(
+          "a password in --etcd would show in logs; use --etcd-user and --etcd-password-file");
   }
+  if (!settings.etcd_user().empty())
+    ledger::keep_password(job, ledger::read_password(options.etcd_password_file));
+  ledger::Etcd etcd(job, settings);
+  if (etcd.try_access()) return;
+  if (etcd.was_denied()) {
+    throw Error(
+        "etcd refuses the job ({}); give --etcd-user and --etcd-password-file for a user who may "
+        "read and write under {}",
+        etcd.error(), ledger::key_folder(settings));
+  }
+  throw Error("etcd is unreachable ({}); check --etcd, or leave it out for a private one",
+              etcd.error());
 }
 
 }  // namespace
@@ -133,7 +146,7 @@ Job create_job(const std::string& folder, JobOptions options) {
   Draft draft(folder);
   const fs::path& way = draft.folder().way();
   net::create_credentials(way);
-  if (!settings.etcd().empty()) check_ledger_answers(way, settings);
+  if (!settings.etcd().empty()) connect_to_sites_etcd(way, options);
   keep_program(draft.folder(), settings);
   // Later, the disk may be too full for a folder.
   for (const char* part : {node::kRunnersFolder, node::kWritersFolder})

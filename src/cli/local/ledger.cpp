@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/show/text.hpp"
+#include "ledger/etcd_program.hpp"
 #include "ledger/members.hpp"
 #include "node/machine.hpp"
 #include "store/disk/files.hpp"
@@ -43,22 +44,6 @@ fs::path log_of(const ledger::MemberOptions& member) {
   return fs::path(kLogFolder) / fmt::format("ledger-{}.log", member.name);
 }
 
-/// After a panic, the log ends in a backtrace.
-std::string why_it_stopped(const Child& etcd, const Job& job, const fs::path& log) {
-  std::string why = etcd.last_words();
-  if (!why.starts_with('\t')) return why;
-  std::ifstream lines(job.folder.way() / log);
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("panic: ") || line.starts_with("fatal error: ")) why = line;
-  }
-  return fmt::format("{}; see {}, and check `ulimit -v`", why, (job.path / log).string());
-}
-
-// Another process can take a port between our choosing it and etcd's listening on it.
-bool lost_its_port(const Child& etcd) {
-  return etcd.last_words().find("address already in use") != std::string::npos;
-}
-
 }  // namespace
 
 LocalLedger::LocalLedger(const Job& job, ledger::MemberOptions options, std::string scratch)
@@ -70,8 +55,7 @@ LocalLedger::LocalLedger(const Job& job, ledger::MemberOptions options, std::str
   if (options_.may_move) ledger::move_data(options_, ledger::data_folder(options_));
   constexpr int kAttempts = 4;
   for (int attempt = 1; !start_and_wait(); ++attempt) {
-    if (attempt == kAttempts)
-      throw Error("etcd did not start: {}", why_it_stopped(*process_, job_, log_of(options_)));
+    if (attempt == kAttempts) throw Error("etcd did not start: {}", why_it_stopped());
     retreat();
   }
 }
@@ -84,6 +68,16 @@ LocalLedger::~LocalLedger() {
   } catch (const Error& error) {
     complain(fmt::format("warning: the ledger's data is left in JOB: {}", error.what()));
   }
+}
+
+std::string LocalLedger::why_it_stopped() {
+  if (!process_->gave_up()) return process_->last_words();
+  std::ifstream log(job_.folder.way() / log_of(options_));
+  log.seekg(log_began_);
+  const ledger::EtcdFailure failure = ledger::failure_in(log).value_or(
+      ledger::EtcdFailure{fmt::format("exit code {}", process_->exit_code())});
+  return fmt::format("{}; see {}{}", failure.cause, (job_.path / log_of(options_)).string(),
+                     failure.is_crash ? ", and check `ulimit -v`, `-s` and `-u`" : "");
 }
 
 /// An etcd that has lost its porter is of no use, and is ended.
@@ -121,7 +115,7 @@ bool LocalLedger::start_and_wait() {
 
 std::optional<std::string> LocalLedger::revive() {
   if (is_running() || steady_seconds() < started_at_ + kRestartGap) return std::nullopt;
-  const std::string why = why_it_stopped(*process_, job_, log_of(options_));
+  const std::string why = why_it_stopped();
   started_at_ = steady_seconds();
   try {
     retreat();
@@ -136,7 +130,9 @@ std::optional<std::string> LocalLedger::revive() {
 /// etcd gives up when its disk is full or fails, or its data is damaged. A full disk takes its last
 /// words too, so we do not ask which: we try another disk first, and then no data.
 void LocalLedger::retreat() {
-  if (!process_->gave_up() || lost_its_port(*process_)) return;
+  if (!process_->gave_up()) return;
+  // Another process can take a port before etcd listens on it. etcd has no exit code for that.
+  if (why_it_stopped().find("address already in use") != std::string::npos) return;
   if (!scratch_) return move_to_scratch();
   std::error_code ignored;
   fs::remove_all(ledger::data_folder(options_), ignored);
@@ -162,6 +158,9 @@ void LocalLedger::start() {
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
   const fs::path log = job_.folder.way() / log_of(options_);
+  std::error_code absent;
+  const auto log_bytes = fs::file_size(log, absent);
+  log_began_ = absent ? 0 : static_cast<std::streamoff>(log_bytes);
   if (!options_.listens_on_files) {
     process_.emplace(Launch{member.command}, log);
     usher_.emplace(process_->pid());

@@ -39,6 +39,7 @@ class LocalLedger {
  private:
   void start();
   bool is_running();
+  std::string why_it_stopped();
   bool start_and_wait();
   std::unique_ptr<node::ScratchFolder> make_scratch() const;
   void retreat();
@@ -54,6 +55,7 @@ class LocalLedger {
   std::optional<Usher> usher_;
   std::optional<Child> porter_;
   Seconds started_at_ = 0;
+  std::streamoff log_began_ = 0;  ///< What comes before is from earlier runs of etcd.
 };
 
 }  // namespace bellows::cli

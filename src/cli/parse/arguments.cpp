@@ -32,6 +32,22 @@ CLI::Option* add_setting(CLI::App& command, const std::string& name, wire::Setti
   return command.add_option_function<Value>(name, assign, help)->group(kJobOptions);
 }
 
+void add_login_options(CLI::App& command, JobOptions& job) {
+  CLI::Option* user = command
+                          .add_option("--etcd-user", *job.settings.mutable_etcd_user(),
+                                      "If the site's etcd has users")
+                          ->needs("--etcd")
+                          ->option_text("NAME")
+                          ->group(kJobOptions);
+  CLI::Option* file =
+      command
+          .add_option("--etcd-password-file", job.etcd_password_file, "Holds that user's password")
+          ->needs(user)
+          ->option_text("FILE")
+          ->group(kJobOptions);
+  user->needs(file);
+}
+
 void add_durability_options(CLI::App& command, wire::Settings& settings) {
   using wire::Settings;
   settings.set_checkpoint_every_s(600);
@@ -161,6 +177,7 @@ void add_computation_options(CLI::App& command, wire::Settings& settings) {
 void add_job_options(CLI::App& command, JobOptions& job) {
   wire::Settings& settings = job.settings;
   add_durability_options(command, settings);
+  add_login_options(command, job);
   add_ports_option(command, settings);
   add_computation_options(command, settings);
   // --max-nodes cuts finer tiles, so that a job that grows far can still even out its load. That

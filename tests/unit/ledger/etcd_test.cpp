@@ -175,7 +175,7 @@ TEST_F(EtcdTest, ASitesEtcdIsReachedPastDeadEndpointsAndProxies) {
   setenv("https_proxy", "http://127.0.0.1:1", 1);
   setenv("no_proxy", "nowhere", 1);
   const Seal seal(credentials_, "site");
-  Etcd site(job_.path() / "no credentials here", settings, seal);
+  Etcd site(job_.path() / "no credentials here", settings, {seal});
   EXPECT_EQ(swap(site, "", {"1", "value"}).stamp, "1");
 }
 
