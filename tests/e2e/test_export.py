@@ -47,6 +47,7 @@ def test_nodes_and_launched_writers_write_what_one_process_would(job, tmp_path):
     wait_until(lambda: export(job, shared)[0] > 0, "an export that the nodes take part in")
     job.command("suspend")
     assert job.runner.wait() == 0
+    newest = job.status()["checkpoint_step"]
 
     # With the suspension's checkpoint out of the way, the newest is the one that was exported.
     with h5py.File(shared) as file:
@@ -54,7 +55,6 @@ def test_nodes_and_launched_writers_write_what_one_process_would(job, tmp_path):
     for checkpoint in (job.path / "checkpoints").glob("*-*-*"):
         if int(checkpoint.name.split("-")[0]) > step:
             (checkpoint / "manifest").unlink()
-    newest = job.status()["checkpoint_step"]
     missing = newest if newest > step else None
     assert export(job, alone, missing=missing) == (0, "")
     assert filecmp.cmp(shared, alone, shallow=False)

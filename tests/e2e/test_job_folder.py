@@ -12,7 +12,6 @@ import sys
 
 import pytest
 from harness import GAUNTLET, HEAT, KESTREL, Job, program, wait_until
-from harness.known import still_open
 
 NOBODY = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -465,8 +464,8 @@ def test_a_resume_is_refused_until_missing_snapshots_are_back_or_given_up(filmed
     third.unlink()
     assert "2 snapshots" in job.refused("run", nodes=1)
     shutil.move(tmp_path / second.name, second)
-    assert f"touch {job.path}/do-without" in job.refused("run", nodes=1)
-    (job.path / "do-without").touch()
+    assert f"`bellows accept-losses {job.path}`" in job.refused("run", nodes=1)
+    job.command("accept-losses")
     assert job.run(1).wait() == 0
     events = map(json.loads, job.command("events").splitlines())
     lost = [event["file"] for event in events if event["event"] == "snapshot_lost"]
@@ -480,22 +479,23 @@ def test_a_resume_is_refused_until_missing_snapshots_are_back_or_given_up(filmed
     )
 
 
-@pytest.mark.parametrize(
-    "size", [0, pytest.param(100, marks=still_open("holes-in-the-check-of-a-resume.md"))]
-)
+@pytest.mark.parametrize("size", [0, 100])
 def test_a_snapshot_that_has_been_cut_short_counts_as_missing(filmed, size):
     os.truncate(min(filmed.path.glob("snapshots/*.h5")), size)
-    if "1 snapshot" not in filmed.attempt("run", nodes=1).stderr:
-        pytest.fail("the job went on without it")
+    assert "1 snapshot" in filmed.refused("run", nodes=1)
 
 
-@still_open("holes-in-the-check-of-a-resume.md")
-def test_a_resume_by_a_node_uses_up_the_users_word(filmed):
-    (filmed.path / "do-without").touch()
-    filmed.ledger()
-    assert filmed.node("a").wait() == 0
-    if (filmed.path / "do-without").exists():
-        pytest.fail("it would cover a later loss")
+def test_a_resume_by_a_node_leaves_no_word_over_for_a_later_loss(filmed):
+    assert "nothing is missing" in filmed.command("accept-losses")
+    ledger = filmed.ledger()
+    assert filmed.node("a").wait() == 0 and ledger.wait() == 0
+    filmed.command("amend", "--", *film(14))
+    min(filmed.path.glob("snapshots/*.h5")).unlink()
+    assert "1 snapshot" in filmed.refused("run", nodes=1)
+
+
+def test_losses_are_not_accepted_while_the_job_runs(running):
+    assert "is running" in running(1).refused("accept-losses")
 
 
 def test_a_copy_that_is_refused_is_left_so_that_it_can_be_copied_again(filmed, new_job):
@@ -519,7 +519,7 @@ def test_so_is_a_backup_that_missed_a_snapshot_in_the_making(job, new_job):
     backup = copy_of(job, new_job)
     shutil.rmtree(backup.path / "snapshots")
     assert "that the job was making" in backup.refused("run", nodes=1)
-    (backup.path / "do-without").touch()
+    backup.command("accept-losses")
     assert backup.run(1).wait() == 0 and "snapshot_lost" in backup.command("events")
     assert job.run(1).wait() == 0 and len(list(job.path.glob("snapshots/*.h5"))) == 10
 
@@ -528,7 +528,7 @@ def test_so_is_one_whose_history_has_been_cut(filmed):
     segment = min(filmed.path.glob("events/*.jsonl"))
     os.truncate(segment, segment.stat().st_size // 2)
     assert "events and output are missing" in filmed.refused("run", nodes=1)
-    (filmed.path / "do-without").touch()
+    filmed.command("accept-losses")
     assert filmed.run(1).wait() == 0
     filmed.command("amend", "--", *film(14))
     assert filmed.run(1).wait() == 0
@@ -544,7 +544,7 @@ def test_a_node_misses_snapshots_too_after_a_restore(filmed, new_job, where):
         job = filmed
     job.command("amend", "--", *film(14))  # That gives it a new home.
     assert "5 snapshots" in job.refused("node")
-    (job.path / "do-without").touch()
+    job.command("accept-losses")
     job.ledger()
     assert job.node("a").wait() == 0
 

@@ -36,11 +36,11 @@ wire::Peer peer_of(const wire::Member& member) {
 
 }  // namespace
 
-CoordinatorClient::CoordinatorClient(const Job& job)
-    : job_(job),
-      client_(net::load_credentials(job.folder.way()), job.settings),
-      etcd_(job.folder.way(), job.settings) {
-  etcd_.hurry();  // `status` has 5 s, and two silent members of three are no ledger anyway.
+CoordinatorClient::CoordinatorClient(const Job& job) : job_(job) {
+  if (job.is_copy) return;
+  client_.emplace(net::load_credentials(job.folder.way()), job.settings);
+  etcd_.emplace(job.folder.way(), job.settings);
+  etcd_->hurry();  // `status` has 5 s, and two silent members of three are no ledger anyway.
 }
 
 void CoordinatorClient::refuse_if_copy() {
@@ -81,7 +81,7 @@ void CoordinatorClient::refuse_if_snapshot() {
       job_.name, node::kRunnersFolder);
 }
 
-std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
+std::optional<wire::Reply> CoordinatorClient::request(wire::Request request, Seconds began) {
   refuse_if_copy();
   request.set_id(new_request_id());
   // A checkpoint is answered only when it is durable, however long that takes.
@@ -89,7 +89,8 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request) {
   if (request.has_checkpoint()) tell_if_starting();
   Seconds heard_at = steady_seconds();
   while (!job_.final_status()) {
-    if (auto reply = address(request) ? find_and_ask(request, timeout) : std::nullopt) {
+    if (auto reply = request.has_release() ? ask_for_release(request, began, timeout)
+                                           : find_and_ask(request, timeout)) {
       if (!reply->error().empty()) throw Error("{}", reply->error());
       return reply;
     }
@@ -115,12 +116,17 @@ std::optional<wire::Reply> CoordinatorClient::follow_up(const wire::Reply& relea
   return ask_once(request, kAskTimeout);
 }
 
-/// A release is not sent until a live coordinator is found, so it is known when it was first heard.
-bool CoordinatorClient::address(wire::Request& request) {
-  if (!request.has_release() || request.release().first_term() != 0) return true;
+/// Each try first reads the clock of the coordinator that it goes to, and tells it by that clock
+/// when the command began. So no two clocks are compared, and no delay on the way puts off the
+/// deadline.
+std::optional<wire::Reply> CoordinatorClient::ask_for_release(wire::Request& request, Seconds began,
+                                                              Seconds timeout) {
   const auto reply = find_and_ask(status_request(false), kAskTimeout);
-  if (reply) request.mutable_release()->set_first_term(reply->status().term());
-  return reply.has_value();
+  if (!reply) return std::nullopt;
+  auto& release = *request.mutable_release();
+  if (release.first_term() == 0) release.set_first_term(reply->status().term());
+  release.set_asked_at(reply->status().now() - (steady_seconds() - began));
+  return ask_once(request, timeout);
 }
 
 std::optional<wire::JobStatus> CoordinatorClient::status(Seconds patience, bool with_layout) {
@@ -142,7 +148,7 @@ std::optional<wire::JobStatus> CoordinatorClient::glance() {
 }
 
 std::optional<wire::Record> CoordinatorClient::read_record() {
-  const auto entry = job_.is_copy ? std::nullopt : etcd_.read();
+  const auto entry = etcd_ ? etcd_->read() : std::nullopt;
   was_ledger_away_ = !entry;
   if (!entry) return std::nullopt;
   return entry->stamp.empty() ? wire::Record() : wire::unpack_record(entry->value);
@@ -153,7 +159,7 @@ bool CoordinatorClient::any_member_answers(const wire::Record& record) {
   const int probes = std::min(members, kProbes);
   for (int probe = 1; probe <= probes; ++probe) {
     const wire::Member& member = record.members(probe * members / probes - 1);
-    if (client_.ask(peer_of(member), status_request(false), kProbeTimeout)) return true;
+    if (client_ && client_->ask(peer_of(member), status_request(false), kProbeTimeout)) return true;
   }
   return false;
 }
@@ -195,8 +201,8 @@ void CoordinatorClient::follow(std::uint64_t term, wire::Peer coordinator) {
 
 std::optional<wire::Reply> CoordinatorClient::ask_once(const wire::Request& request,
                                                        Seconds timeout) {
-  if (!peer_ || job_.is_copy) return std::nullopt;
-  auto reply = client_.ask(*peer_, request, timeout);
+  if (!peer_ || !client_) return std::nullopt;
+  auto reply = client_->ask(*peer_, request, timeout);
   return reply && !reply->retry() ? reply : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/clock.hpp"
 #include "base/types.hpp"
 #include "cli/client/job.hpp"
 #include "ledger/etcd.hpp"
@@ -22,7 +23,8 @@ class CoordinatorClient {
 
   /// Asks until there is an answer, with one id so that the request is acted on once. Gives nothing
   /// if the job ends first. Throws Error if the request is refused, or no coordinator is found.
-  std::optional<wire::Reply> request(wire::Request request);
+  /// A release's deadline counts from `began`, a time of steady_seconds().
+  std::optional<wire::Reply> request(wire::Request request, Seconds began = steady_seconds());
 
   /// One try to learn how the release that gave this reply stands now. It releases nobody.
   std::optional<wire::Reply> follow_up(const wire::Reply& release);
@@ -58,15 +60,17 @@ class CoordinatorClient {
   void refuse_if_copy();
   bool do_nodes_work_elsewhere(const node::Lookout& lookout);
   void tell_if_starting();
-  bool address(wire::Request& request);
+  std::optional<wire::Reply> ask_for_release(wire::Request& request, Seconds began,
+                                             Seconds timeout);
   void follow_history();
   void follow(std::uint64_t term, wire::Peer coordinator);
   std::optional<wire::Reply> ask_once(const wire::Request& request, Seconds timeout);
   std::optional<wire::Reply> find_and_ask(const wire::Request& request, Seconds timeout);
 
   const Job& job_;
-  net::Client client_;
-  ledger::Etcd etcd_;
+  // A copy has neither: it must reach no node or ledger, and its credentials are to be replaced.
+  std::optional<net::Client> client_;
+  std::optional<ledger::Etcd> etcd_;
   bool was_ledger_away_ = false;
   std::uint64_t term_ = 0;
   std::optional<wire::Peer> peer_;

@@ -11,7 +11,7 @@
 
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
-#include "cli/client/mixture.hpp"
+#include "cli/client/results.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
 #include "protocol/coordinator/office/chronicle.hpp"
@@ -202,7 +202,9 @@ bool is_copy(const fs::path& folder, const wire::Settings& settings) {
 }
 
 bool may_be_restored(const Job& job) {
-  return job.is_copy || !has_same_key(home_of(job.path), job.settings.home()) ||
+  const wire::Home here = home_of(job.path);
+  const bool cannot_tell = here.key_changed_ns() == 0;  // The disk has failed.
+  return job.is_copy || cannot_tell || !has_same_key(here, job.settings.home()) ||
          job.disk->size(kRestoredMark);
 }
 
@@ -228,10 +230,14 @@ void remember_restore(const Job& job) {
   if (may_be_restored(job) && !job.disk->size(kRestoredMark)) job.disk->create(kRestoredMark);
 }
 
-void settle_restore(Job& job) {
-  refuse_missing_results(job);
+void part_from_any_later_ledger(Job& job) {
   part_from_later_ledger(job, job.settings);
   if (may_have_later_private_ledger(job)) leave_ledger_behind(job, job.settings);
+}
+
+void settle_restore(Job& job) {
+  refuse_missing_results(job);
+  part_from_any_later_ledger(job);
   job.disk->remove(kRestoredMark);
   job.settings.mutable_home()->set_key_changed_ns(home_of(job.path).key_changed_ns());
 }

@@ -30,6 +30,9 @@ void leave_ledger_behind(const Job& job, wire::Settings& next);
 /// Then `next` gets another id, and with that an empty ledger. Only for a job that is not running.
 void part_from_later_ledger(const Job& job, wire::Settings& next);
 
+/// The same for the job's own settings, and also if only may_have_later_private_ledger() says so.
+void part_from_any_later_ledger(Job& job);
+
 /// Does that, unless it throws Error for results that are missing. For a command that is about to
 /// resume the job, and writes the settings first.
 void settle_restore(Job& job);

@@ -98,6 +98,12 @@ bool Job::has_disowned(const wire::Manifest& checkpoint) const {
   return store::is_disowned(checkpoint, settings);
 }
 
+Step Job::reported_checkpoint() const try {
+  return has_untold_amendment() ? settings.amended_step() : store::summarise(*disk).checkpoint;
+} catch (const Error&) {
+  return 0;
+}
+
 std::string Job::explain_end(const wire::JobStatus& status) const {
   switch (status.state()) {
     case wire::FINISHED:

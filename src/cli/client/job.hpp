@@ -41,6 +41,9 @@ struct Job {
   /// What an earlier program computed beyond an amendment is no longer the job's.
   bool has_disowned(const wire::Manifest& checkpoint) const;
 
+  /// The step of the last checkpoint that the history tells of. Zero if that cannot be read.
+  Step reported_checkpoint() const;
+
   /// Why a job with that status cannot be given work, and what to do instead.
   std::string explain_end(const wire::JobStatus& status) const;
 

@@ -54,6 +54,7 @@ struct EstimateOptions {
 Job create_job(const std::string& folder, JobOptions options);
 void run_job(const std::string& folder, JobOptions options, node::Options node);
 void amend_job(const std::string& folder, const JobOptions& options);
+void accept_losses(const std::string& folder);
 void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json);
 void serve_ledger(const Job& job, ledger::MemberOptions options);
 /// Until this process becomes a node, it ends by itself if JOB hangs or it is asked back.
@@ -67,7 +68,7 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
 void play_slurm_role(const std::string& folder, const std::string& id, const std::string& role);
 
 // Steering.
-void release_nodes(const Job& job, const ReleaseOptions& options);
+void release_nodes(const std::string& folder, const ReleaseOptions& options);
 void checkpoint_job(const Job& job);
 void suspend_job(const Job& job);
 /// The same, but what waits in Slurm's queue stays there.
@@ -81,6 +82,7 @@ void show_events(const Job& job, bool follow);
 void export_job(const Job& job, const std::string& out, const ExportOptions& options);
 /// What ExportOptions::launcher starts.
 void join_export(const Job& job, const std::string& folder);
+void verify_job(const Job& job);
 void write_report(const Job& job, const std::string& out);
 void print_estimate(const EstimateOptions& options);
 

@@ -19,7 +19,6 @@
 #include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history.hpp"
-#include "store/history/history_reader.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -75,7 +74,10 @@ std::variant<double, Damage> try_export(const store::Checkpoints& checkpoints,
     const auto held = checkpoints.hold(name);
     return hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out, options);
   } catch (const Error& error) {
-    if (reader && reader->met_damage()) return Damage("{}", error.what());
+    if (reader && reader->met_damage()) {
+      checkpoints.doubt(name);
+      return Damage("{}", error.what());
+    }
     if (reader && !reader->failed()) throw;
     // The job may have deleted it just before it was held.
     if (!checkpoints.is_whole(name)) return Damage("{}", error.what());
@@ -141,15 +143,6 @@ void add_doubts(const std::optional<wire::JobStatus>& end, const wire::Manifest&
     warnings.emplace_back("two nodes have computed different results, and that is not settled");
 }
 
-/// The step of the last one that the history tells of. A history that cannot be read is no reason
-/// to withhold a checkpoint.
-Step told_checkpoint(const Job& job) try {
-  if (job.has_untold_amendment()) return job.settings.amended_step();
-  return store::summarise(*job.disk).checkpoint;
-} catch (const Error&) {
-  return 0;
-}
-
 /// A script must not take an older step for the newest, so that is an error. Damage to a still
 /// older one takes nothing from the export.
 void tell_of_trouble(const wire::Manifest& exported, const std::vector<std::string>& damage,
@@ -179,7 +172,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   const std::optional<std::string> silence = checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
   const auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.
-  const Step told = told_checkpoint(job);  // Before the listing, as the job may go on.
+  const Step told = job.reported_checkpoint();  // Before the listing, as the job may go on.
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();
   std::erase_if(manifests, [&](const auto& manifest) { return job.has_disowned(manifest); });

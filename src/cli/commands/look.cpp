@@ -10,6 +10,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "cli/client/checkpoint_check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/sighting.hpp"
@@ -22,7 +23,6 @@
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history_reader.hpp"
-#include "wire/record_codec.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -144,11 +144,10 @@ void write_output(const std::string& out, std::string_view text) {
 
 void show_status(const Job& job, bool json, bool watch) {
   CoordinatorClient coordinator(job);
+  CheckpointCheck checkpoint_check(job);
   while (true) {
     Sighting sighting = look_at(job, coordinator);
-    // The job itself must remember how far it had come, lest it start again unasked.
-    if (sighting.status.outcome().starts_with(wire::kNoCheckpointVerifies))
-      sighting.status.clear_checkpoint_step();
+    checkpoint_check.correct(sighting);
     json ? print_status_json(sighting) : print_status_page(sighting, watch);
     check_printed();
     if (!watch || has_ended(sighting.status)) return;

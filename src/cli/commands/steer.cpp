@@ -213,7 +213,9 @@ wire::JobStatus cancel_even_on_a_full_disk(const Job& job) try {
 
 }  // namespace
 
-void release_nodes(const Job& job, const ReleaseOptions& options) {
+void release_nodes(const std::string& folder, const ReleaseOptions& options) {
+  const Seconds began = steady_seconds();  // First, since the disk may be slow to open the job.
+  const Job job = Job::open(folder);
   if (options.any == 0 && options.names.empty()) {
     throw Error("say which nodes to release, with --any N or --names A,B,...");
   }
@@ -227,9 +229,8 @@ void release_nodes(const Job& job, const ReleaseOptions& options) {
   store::HistoryReader history(*job.disk);
   if (options.wait) history.skip_to_end();
 
-  const Seconds began = steady_seconds();
   CoordinatorClient coordinator(job);
-  const auto reply = coordinator.request(request);
+  const auto reply = coordinator.request(request, began);
   if (!reply)
     throw Error("no nodes to release: {}", job.explain_end(wait_for_end(job, coordinator)));
   print_release(*reply, options.json);

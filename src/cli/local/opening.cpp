@@ -6,6 +6,7 @@
 
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/local/program.hpp"
 #include "store/disk/files.hpp"
@@ -51,8 +52,7 @@ void refuse_mixture(const std::string& folder) {
 /// To make a copy a job of its own seals its history, and nothing that is copied later counts.
 void refuse_incomplete_copy(const Job& job) {
   if (!job.is_copy) return;
-  if (const auto last = job.final_status(); !last || !is_over(*last))
-    check_for_missing_results(job);
+  if (const auto last = job.final_status(); !last || !is_over(*last)) refuse_missing_results(job);
 }
 
 }  // namespace
@@ -70,10 +70,14 @@ Job open_as_own(const std::string& folder) {
   return reopen(job, JobLock(job));
 }
 
-Job open_to_start(const std::string& folder) {
+void check_can_go_on(const std::string& folder) {
   wait_for_writer(Job::open_to_run(folder));
   Job::open_to_run(folder).check_format();
   refuse_mixture(folder);
+}
+
+Job open_to_start(const std::string& folder) {
+  check_can_go_on(folder);
   refuse_incomplete_copy(Job::open_to_run(folder));
   Job job = open_as_own(folder);
   CoordinatorClient(job).refuse_if_snapshot();

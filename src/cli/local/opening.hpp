@@ -16,7 +16,11 @@ Job reopen(const Job& job, const JobLock& lock);
 /// As Job::open_to_run(). It takes the lock only for business that is left over.
 Job open_as_own(const std::string& folder);
 
-/// The same, once no command is changing the job, and only if this Bellows can run it.
+/// Waits until no command is changing the job. Refuses one of an older format, or whose folder is a
+/// mixture of several moments.
+void check_can_go_on(const std::string& folder);
+
+/// As open_as_own(), after check_can_go_on().
 Job open_to_start(const std::string& folder);
 
 /// The same, for a node that a scheduler may start with nobody looking. Snapshots that a user has

@@ -132,7 +132,7 @@ Examples:
       ->option_text("SECONDS");
   release.add_flag("--wait", options.wait, "Return only when all are released");
   add_json_flag(release, options.json);
-  release.callback([&args] { release_nodes(Job::open(args.folder), args.release); });
+  release.callback([&args] { release_nodes(args.folder, args.release); });
 }
 
 void add_steering_commands(CLI::App& app, Arguments& args) {
@@ -212,6 +212,16 @@ Examples:
   report.callback([&args] { write_report(Job::open(args.folder), args.out); });
 }
 
+void add_loss_commands(CLI::App& app, Arguments& args) {
+  add_command(app, args, "verify", "Read the checkpoints, snapshots and history for damage",
+              "It reads every byte, and names each file that is damaged or missing.")
+      .callback([&args] { verify_job(Job::open(args.folder)); });
+  add_command(app, args, "accept-losses",
+              "Let a job resume without snapshots or events it has lost",
+              "The job must not be running. This covers what is missing now, and no later loss.")
+      .callback([&args] { accept_losses(args.folder); });
+}
+
 void add_porter(CLI::App& app) {
   CLI::App& porter = *app.add_subcommand("porter", "What may guard a private ledger")->group("");
   const CLI::Option* doors = porter.add_option("DOORS")->required()->expected(4);
@@ -229,6 +239,7 @@ void add_commands(CLI::App& app, Arguments& args) {
   add_release_command(app, args);
   add_steering_commands(app, args);
   add_looking_commands(app, args);
+  add_loss_commands(app, args);
   add_estimate_command(app);
   app.add_subcommand("completion", "Print the script for completion in bash")
       ->footer("Example:\n  source <(bellows completion)")

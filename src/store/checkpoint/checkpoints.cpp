@@ -176,10 +176,14 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
   return others;
 }
 
-void Checkpoints::read_all(const std::string& name) const {
+void Checkpoints::verify(const std::string& name) const try {
   const auto reader = open(name);
   for (TileId tile = 0; std::cmp_less(tile, reader->manifest().writer_of_tile_size()); ++tile)
     reader->read(tile);
+  if (job_->size(file_of(name, kDoubted))) try_remove(*job_, file_of(name, kDoubted));
+} catch (const Damage&) {
+  doubt(name);
+  throw;
 }
 
 std::vector<std::string> Checkpoints::make_room(const std::string& next) const {
@@ -206,7 +210,7 @@ std::vector<std::string> Checkpoints::make_room(const std::string& next) const {
   for (std::size_t kept = 0; kept < may_stay && kept + 1 < published.size(); ++kept) {
     try {
       sync_path(*job_, file_of(published[kept], kManifest));
-      read_all(published[kept]);
+      verify(published[kept]);
     } catch (const Error& error) {
       troubles.emplace_back(error.what());
       continue;
@@ -245,8 +249,19 @@ void Checkpoints::condemn(const std::string& name) const {
   job_->sync_folder(folder_of(name));
 }
 
-void Checkpoints::doubt(const std::string& name) const {
-  if (is_published(*job_, name)) job_->create(file_of(name, kDoubted));
+void Checkpoints::doubt(const std::string& name) const try {
+  if (!is_published(*job_, name)) return;
+  job_->create(file_of(name, kDoubted));
+  job_->sync_folder(folder_of(name));
+} catch (const Error&) {
+  return;
+}
+
+bool Checkpoints::was_found_damaged(Step step) const {
+  return std::ranges::any_of(list_attempts(*job_), [&](const Attempt& attempt) {
+    return attempt.step == step && (job_->size(file_of(attempt.name, kDoubted)) ||
+                                    job_->size(file_of(attempt.name, kCondemned)));
+  });
 }
 
 void Checkpoints::try_writing(NodeId writer) const {

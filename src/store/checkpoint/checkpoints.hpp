@@ -60,9 +60,16 @@ class Checkpoints {
   /// the two that are kept.
   void condemn(const std::string& name) const;
 
-  /// For one that only one node has found damaged. It stays listed, and is not deleted until a
-  /// checkpoint has come as far. But it is not relied on as one of the two.
+  /// Marks one that only one node or command has found damaged, if the disk takes the mark. It
+  /// stays listed, and is not deleted until a checkpoint has come as far. But it no longer counts
+  /// as whole.
   void doubt(const std::string& name) const;
+
+  /// Whether one of that superstep is doubted or condemned.
+  bool was_found_damaged(Step step) const;
+
+  /// Reads all of it. If it is damaged, doubts it and throws Damage. If not, lifts any doubt.
+  void verify(const std::string& name) const;
 
   /// Writes a small file among the checkpoints, reads it back and deletes it.
   void try_writing(NodeId writer) const;
@@ -87,7 +94,6 @@ class Checkpoints {
 
  private:
   bool is_disowned(const std::string& name) const;
-  void read_all(const std::string& name) const;
   std::vector<Step> prune(const std::string& published) const;
 
   std::shared_ptr<Disk> job_;

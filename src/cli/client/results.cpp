@@ -1,0 +1,144 @@
+#include "cli/client/results.hpp"
+
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "base/clock.hpp"
+#include "cli/show/text.hpp"
+#include "node/watchdog.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/history/history_reader.hpp"
+#include "store/snapshot/snapshots.hpp"
+
+namespace bellows::cli {
+namespace {
+
+/// What JOB is to answer for, less what the history has given up already.
+struct Results {
+  std::map<std::string, wire::Event> snapshots;  ///< By file.
+  std::map<std::string, Step> unfinished;        ///< Snapshots that were never reported.
+  std::vector<store::HistoryDamage> damage;
+};
+
+/// The snapshots that were being made at the newest checkpoint, and whose parts are not there. If
+/// that cannot be read now, the job has its own ways to wait for it.
+std::map<std::string, Step> find_unfinished(const Job& job) try {
+  std::map<std::string, Step> files;
+  for (const wire::Manifest& manifest : store::Checkpoints(job.disk).list().manifests) {
+    if (job.has_disowned(manifest)) continue;
+    for (const auto& snapshot : manifest.unfinished_snapshots()) {
+      if (!store::Snapshots(job.disk).has_parts_of(snapshot.step()))
+        files[snapshot.file()] = snapshot.step();
+    }
+    break;
+  }
+  return files;
+} catch (const Error&) {
+  return {};
+}
+
+/// Adds the snapshots that the history reports, and removes whatever it gives up.
+Results apply_history(const Job& job, Results results) {
+  // What the earlier program made beyond its checkpoint is no longer the job's.
+  const auto amend = [&](Step from) {
+    std::erase_if(results.snapshots,
+                  [&](const auto& file) { return from == 0 || file.second.step() > from; });
+  };
+  store::HistoryReader(*job.disk, store::Extent::kWritten).read_new([&](std::string_view line) {
+    node::watchdog::note_sign_of_life();
+    if (line.find(R"("event":"step")") != line.npos) return;  // Most lines, and slow to parse.
+    const wire::Event event = store::parse_event(line).value_or(wire::Event());
+    if (event.event() == "snapshot") results.snapshots[event.file()] = event;
+    if (event.event() == "snapshot_lost") results.snapshots.erase(event.file());
+    if (event.event().starts_with("snapshot")) results.unfinished.erase(event.file());
+    if (event.event() == "amended") amend(event.step());
+    if (event.event() == "events_lost")
+      std::erase(results.damage, store::HistoryDamage{event.file(), event.bytes()});
+  });
+  if (job.has_untold_amendment()) amend(job.settings.amended_step());
+  return results;
+}
+
+Results find_missing(const Job& job) {
+  Results missing = apply_history(
+      job, {.unfinished = find_unfinished(job), .damage = store::find_damage(*job.disk)});
+  std::erase_if(missing.snapshots,
+                [&](const auto& file) { return has_reported_size(job, file.second); });
+  std::erase_if(missing.unfinished,
+                [&](const auto& file) { return job.disk->size(file.first) > 0U; });
+  return missing;
+}
+
+/// Empty if nothing is missing.
+std::string describe(const Results& missing) {
+  std::vector<std::string> parts;
+  if (!missing.snapshots.empty()) {
+    parts.push_back(fmt::format(
+        "{} that the job reported, up to {}, cannot be found with the reported size",
+        counted(missing.snapshots.size(), "snapshot"), missing.snapshots.rbegin()->first));
+  }
+  if (!missing.unfinished.empty()) {
+    parts.push_back(fmt::format("{} that the job was making, up to {}, cannot be found",
+                                counted(missing.unfinished.size(), "snapshot"),
+                                missing.unfinished.rbegin()->first));
+  }
+  if (!missing.damage.empty()) {
+    parts.push_back("some of the job's events and output are missing: " +
+                    missing.damage.front().sentence());
+  }
+  return fmt::format("{}", fmt::join(parts, ", and "));
+}
+
+}  // namespace
+
+std::map<std::string, wire::Event> reported_snapshots(const Job& job) {
+  return apply_history(job, {}).snapshots;
+}
+
+// Formats before 3 reported no size. But a copy that runs out of room leaves empty files.
+bool has_reported_size(const Job& job, const wire::Event& snapshot) {
+  const auto size = job.disk->size(snapshot.file());
+  return snapshot.has_bytes() ? size == snapshot.bytes() : size > 0U;
+}
+
+void refuse_missing_results(const Job& job) {
+  std::string what;
+  try {
+    what = describe(find_missing(job));
+  } catch (const Error& error) {
+    throw Error("cannot tell whether the job's results are all there ({}); try again",
+                error.what());
+  }
+  if (what.empty()) return;
+  throw Error(
+      "{0}; the job will not make them again, so put them back in {1}, or if you moved or changed "
+      "them yourself or can do without, run `bellows accept-losses {1}`",
+      what, job.name);
+}
+
+std::string give_up_missing_results(const Job& job) {
+  const Results missing = find_missing(job);
+  std::vector<wire::Event> events;
+  const auto add = [&](const char* name, const std::string& file,
+                       const std::string& why) -> wire::Event& {
+    wire::Event& event = events.emplace_back();
+    event.set_t(unix_seconds());
+    event.set_event(name);
+    event.set_file(file);
+    event.set_why(why);
+    return event;
+  };
+  auto steps = missing.unfinished;
+  for (const auto& [file, snapshot] : missing.snapshots) steps[file] = snapshot.step();
+  for (const auto& [file, step] : steps) {
+    add("snapshot_lost", file,
+        "it is no longer in JOB as it was written, and the user accepts that")
+        .set_step(step);
+  }
+  for (const auto& damage : missing.damage)
+    add("events_lost", damage.path, damage.sentence()).set_bytes(damage.offset);
+  if (!events.empty()) job.open_history()->append(events, true);
+  return describe(missing);
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,131 @@
+// The commands on lost and damaged results: verify and accept-losses.
+
+#include "base/check.hpp"
+#include "base/file_crc.hpp"
+#include "cli/client/home.hpp"
+#include "cli/client/results.hpp"
+#include "cli/client/sighting.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/local/opening.hpp"
+#include "cli/show/text.hpp"
+#include "store/checkpoint/checkpoints.hpp"
+#include "store/history/history_reader.hpp"
+
+namespace bellows::cli {
+namespace {
+
+/// Reads a job's files against their checksums, and prints a line for each problem.
+class Verifier {
+ public:
+  explicit Verifier(const Job& job) : job_(job) {}
+
+  void verify_history() {
+    for (const auto& damage : store::find_damage(*job_.disk)) report(damage.sentence());
+  }
+
+  /// Gives how many are sound.
+  std::size_t verify_checkpoints() {
+    const Step reported = job_.reported_checkpoint();  // Before the listing, as the job may go on.
+    const store::Checkpoints checkpoints(job_.disk);
+    auto [manifests, damage, failures] = checkpoints.list();
+    for (const std::string& line : damage) report(line);
+    for (const auto& [name, why] : failures) report(why);
+    std::erase_if(manifests, [&](const auto& manifest) { return job_.has_disowned(manifest); });
+    if (reported > (manifests.empty() ? 0 : manifests.front().cursor().step()))
+      report(fmt::format("the checkpoint of step {} is missing", reported));
+    std::size_t sound = 0;
+    for (const wire::Manifest& manifest : manifests) {
+      try {
+        const auto held = checkpoints.hold(manifest.name());
+        checkpoints.verify(manifest.name());
+        ++sound;
+      } catch (const Error& error) {
+        // A running job may have deleted it before it was held.
+        if (job_.disk->size(checkpoints.parts(manifest.name()).manifest_path()))
+          report(error.what());
+      }
+    }
+    return sound;
+  }
+
+  /// Gives how many there should be.
+  std::size_t verify_snapshots() {
+    const auto snapshots = reported_snapshots(job_);
+    std::size_t without_checksum = 0;
+    for (const auto& [file, event] : snapshots) {
+      if (!event.has_crc32()) ++without_checksum;
+      try {
+        verify_snapshot(event);
+      } catch (const Error& error) {
+        report(error.what());
+      }
+    }
+    if (without_checksum > 0) {
+      complain(fmt::format("warning: an older Bellows reported no checksum for {}",
+                           counted(without_checksum, "snapshot")));
+    }
+    return snapshots.size();
+  }
+
+  std::size_t problems() const { return problems_; }
+
+ private:
+  void report(const std::string& problem) {
+    print_line(problem);
+    ++problems_;
+  }
+
+  void verify_snapshot(const wire::Event& snapshot) const {
+    constexpr std::uint64_t kReadBytes = 32 << 20;
+    const std::string& file = snapshot.file();
+    const auto size = job_.disk->size(file);
+    if (!size) throw Damage("{} is missing", file);
+    if (!has_reported_size(job_, snapshot))
+      throw Damage("{} has {} bytes, which is not its size as it was written", file, *size);
+    if (!snapshot.has_crc32()) return;
+    FileCrc crc;
+    for (std::uint64_t at = 0; at < *size; at += kReadBytes)
+      crc.add(at, job_.disk->read(file, at, std::min(kReadBytes, *size - at)));
+    if (fmt::format("{:08x}", FileCrc::finish(crc.partial(), *size)) != snapshot.crc32())
+      throw Damage("{} has been damaged or changed: its CRC-32 was {}", file, snapshot.crc32());
+  }
+
+  const Job& job_;
+  std::size_t problems_ = 0;
+};
+
+}  // namespace
+
+void verify_job(const Job& job) {
+  Verifier verifier(job);
+  verifier.verify_history();
+  const std::size_t checkpoints = verifier.verify_checkpoints();
+  const std::size_t snapshots = verifier.verify_snapshots();
+  if (verifier.problems() > 0) {
+    throw Error("found {} in {}; put those files back from a backup, and verify it again",
+                counted(verifier.problems(), "problem"), job.name);
+  }
+  print_line(fmt::format("found no damage in the history, {} and {}",
+                         counted(checkpoints, "checkpoint"), counted(snapshots, "snapshot")));
+}
+
+void accept_losses(const std::string& folder) {
+  check_can_go_on(folder);
+  const Job found = Job::open_to_run(folder);
+  const JobLock lock(found);
+  Job job = reopen(found, lock);
+  CoordinatorClient coordinator(job);
+  refuse_if_running(
+      job, coordinator,
+      fmt::format("{} is running, and misses nothing until it is resumed; give this command then",
+                  job.name));
+  // A restore is known by the times of the history's files, which a new event would change.
+  const std::string id = job.settings.job_id();
+  part_from_any_later_ledger(job);
+  if (job.settings.job_id() != id) lock.write_settings(job);
+  lock.check_held();
+  const std::string losses = give_up_missing_results(job);
+  print_line(losses.empty() ? "nothing is missing" : "accepted: " + losses);
+}
+
+}  // namespace bellows::cli
