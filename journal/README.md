@@ -54,7 +54,9 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 ## What outlives a node
 
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
+- [Four versions of etcd](etcd-versions.md): errors by their codes, logging in, why etcd stopped, and renewing TLS keys.
 - [The history](history.md): one story from many coordinators.
+- [Events by number](event-numbers.md): why one counter is too few, a CRC from many nodes, and marks on damaged checkpoints.
 - [A second opinion](second-opinion.md): telling a sick node from a faulty program.
 - [Uneven work after a loss](uneven-recovery.md): costs that outlive a coordinator, and costly tiles that land on one survivor.
 - [Stalls after losses and releases](stalls-after-losses.md): two reports that we could not repeat, and what was changed all the same.

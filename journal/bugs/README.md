@@ -26,8 +26,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [Lines written to a log that was opened with `"r+"` go to the job's copy of it](a-log-spoilt-the-jobs-copy.md), which `amend` deletes.
-- [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
-- [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 
@@ -184,6 +182,8 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)
 - [A node turned wrong, all nodes were lost, and its results stayed in the checkpoint](a-resume-was-not-compared.md)
 - [A job finished without results that a restore had lost](a-resume-was-silent-about-lost-results.md)
+- [A resume overlooked a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md)
+- [A checkpoint that had been reported went missing from the history](a-checkpoint-went-missing-from-the-history.md)
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)

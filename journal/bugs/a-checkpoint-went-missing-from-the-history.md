@@ -7,10 +7,10 @@ The checkpoint was on disk, and was resumed from.
 
 **Fix.** The history is synced after each checkpoint, before a client is answered or the job ends. If the disk refuses, the ledger carries the event.
 
-**Still open.** In the simulator (seed 40022831 of the harshest mix), the disk filled just as a suspension's checkpoint was to be logged, and the resume did not log it either. No work was lost.
-That job had been resumed before, by a clock that was two minutes behind. A successor tells by their times which of the ledger's events the history has, unless they [follow a decision that it lacks](rare-lost-saves-beside-many-faults.md), so this one seems to have looked old.
-A cure would have to number every event, which has not been tried.
+**A second cause.** In the simulator (seed 40022831 of the harshest mix), the disk filled just as a suspension's checkpoint was to be logged, and the resume did not log it either.
+That job had been resumed before, by a clock that was two minutes behind. A successor told by their times which of the ledger's events the history had, so this one seems to have looked old.
+[Events now have numbers](../event-numbers.md), and no times are compared.
 
 **Cost.** One more sync for each checkpoint.
 
-**Test.** `Checkpoints.APowerCutDoesNotTakeOneOutOfTheHistory`. The seed is in `tests/sim/known-failures.txt`.
+**Test.** `Checkpoints.APowerCutDoesNotTakeOneOutOfTheHistory`, and `NotYetLogged.*` in `tests/unit/protocol/chronicle_test.cpp`. The seed had stopped showing it before the fix.

@@ -6,7 +6,7 @@ Another was unpacked over a job that had gone on since, and cut 150 lines out of
 **Cause.** Missing snapshots were looked for only in a copy in another folder, and damage to the history only by `events` and `report`. Neither kept the job from going on.
 
 **Fix.** `run` and `submit` refuse to resume a job that lacks a snapshot which it has reported, or a part of its history. They cannot make these again, since the state that they came from is usually gone.
-Put them back, or say `touch JOB/do-without`. The next resume then names each in the history, a snapshot with a `snapshot_lost` event, and removes that file. So your word covers no later loss.
+Put them back, or run `bellows accept-losses`, which [took the place of a file](holes-in-the-check-of-a-resume.md). It names each in the history. So your word covers no later loss.
 
 Nothing tells a bad restore from snapshots that you moved away, and those must not stop a job that nobody is watching. So a job that is running does not look, nor does Slurm's renewal.
 `bellows node` and `add` look only if nothing is running and JOB has been copied or restored, which they know by the time of its key file. A restore that leaves that file alone, as `rsync --delete` can, is to them the same as moving files away.
