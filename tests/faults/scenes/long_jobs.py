@@ -9,6 +9,12 @@ from .scene import Scene
 SKEWED_KESTREL = Program("kestrel --state-mib 12 --noise 7 --skew --steps {steps}")
 
 
+def _awaiting(client, kind, count=1):
+    """Gives a function that waits for so many more events. It counts, as job time can lag."""
+    last = len(client.events(kind)) + count - 1
+    return lambda: client.wait_until(lambda: client.events(kind)[last:], kind, every=0.005)[0]
+
+
 class Aftermath(Scene):
     """Most nodes must go at short notice, often beside a slow store. A survivor dies as they do."""
 
@@ -39,13 +45,13 @@ class Aftermath(Scene):
     def _reclaim_and_kill(self, leavers, survivor):
         """At the first release or the last, at once or after clients have seen the holders."""
         count, delay = self._draw.choice([1, len(leavers)]), self._draw.choice([0, 2])
-        began = time.time()
+        await_releases = _awaiting(self._client, "released", count)
         self.reclaim(leavers)
-        self._client.wait_until(
-            lambda: len(self._client.events("released", began)) >= count, "a release", every=0.005
-        )
+        await_releases()
         time.sleep(delay)
-        self._client.wait("rollback", self._faults.kill(survivor) - 0.1)
+        await_loss = _awaiting(self._client, "lost")
+        self._faults.kill(survivor)
+        await_loss()
 
 
 class Days(Scene):
@@ -102,12 +108,12 @@ class Days(Scene):
         store.heal()
 
     def _crash_in_a_move(self):
-        names, began = self.members(), time.time()
+        names, await_move = self.members(), _awaiting(self._client, "resize_begin")
         if self._draw.random() < 0.5:
             self._job.grant(3, prepare=self._furnish)
         else:
             self.reclaim(self._draw.sample(names, len(names) // 2))
-        self._client.wait("resize_begin", began)
+        await_move()
         self._faults.kill(names[0])
         self.steps_on()
 
@@ -118,9 +124,9 @@ class Days(Scene):
         self._keeps_the_save("D10", lambda: self._faults.partition(self._a_rack()))()
 
     def _keeps_the_save(self, promise, inflict):
-        began = time.time()
+        await_rollback = _awaiting(self._client, "rollback")
         heal = inflict()
-        back = self._client.wait("rollback", began)
+        back = await_rollback()
         saved = [e["step"] for e in self._client.events("saved") if e["t"] < back["t"]][-1]
         self.require(promise, back["step"] >= saved, f"save {saved}, one fault, and then {back}")
         return heal
