@@ -609,6 +609,19 @@ def test_a_deadline_may_leave_the_save_to_the_disk():
     assert judge(story.record()) == []
 
 
+@pytest.mark.parametrize("but", [None, "unwarned", "not due", "not on disk", "older", "later"])
+def test_only_a_deadline_that_is_too_short_may_cost_a_rollback(but):
+    story = Story()
+    story.release["args"][-1] = "20" if but == "not due" else "8"
+    if but != "unwarned":
+        warn_and_go_at(story, 38.5)
+    if but != "not on disk":
+        story.event(38, "checkpoint", step=31)
+    t, step = 39.5 if but == "later" else 38.7, 16 if but == "older" else 31
+    story.event(t, "rollback", step=step, source="memory", layout=4)
+    assert len(judge(story.record(), [losses.rollback_has_a_cause])) == bool(but)
+
+
 def test_two_members_of_three_may_decide():
     story = Story()
     decide_without(story, "first")

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from .record import FATAL, LEDGER, SILENCING, SLACK_S
-from .releases import a_deadline_left_the_save_on_disk
+from .releases import a_deadline_cut_a_drain_short, a_deadline_left_the_save_on_disk
 
 
 class Claim(NamedTuple):
@@ -197,7 +197,10 @@ def _was_left_by_run(record, node, t):
 
 
 def rollback_has_a_cause(record):
-    """Only a working node's fault rolls back: never a newcomer's, a release or the ledger."""
+    """Only a working node's fault rolls back: never a newcomer's, a release or the ledger.
+
+    The exception is a release whose deadline leaves no time to move the tiles.
+    """
     for rollback in record.events("rollback"):
         t = rollback["t"]
         step = record.last("step", before=t)
@@ -207,6 +210,8 @@ def rollback_has_a_cause(record):
         if any(not record.is_newcomer(lost["node"], lost["t"]) for lost in losses):
             continue
         if _verdict_may_have_lapsed(record, t) or _a_task_was_overdue(record, since, t):
+            continue
+        if a_deadline_cut_a_drain_short(record, rollback):
             continue
         if not _took_over_from_a_faulty_node(record, since, t):
             names = [lost["node"] for lost in losses]

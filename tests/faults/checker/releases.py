@@ -58,6 +58,21 @@ def a_deadline_left_the_save_on_disk(record, rollback, step, saved_at):
     return is_kept and any(map(went_when_due, demands(record)))
 
 
+def a_deadline_cut_a_drain_short(record, rollback):
+    """A leaver whose deadline `release` had called too short went on time, before its tiles."""
+    t = rollback["t"]
+    earlier = record.last("rollback", "started", before=math.nextafter(t, 0))
+    saved = record.last_save(t)
+
+    def went_when_due(demand):
+        since = max(earlier["t"], demand.deadline - _EARLY_S)
+        went = record.first("released", node=demand.node, after=since, before=t)
+        return demand.warned and went and not record.events("step", after=went["t"], before=t)
+
+    is_kept = saved and rollback["step"] >= saved["step"] and record.is_on_disk(saved["step"], t)
+    return is_kept and any(map(went_when_due, demands(record)))
+
+
 def a_release_leaves_two_copies_or_a_checkpoint(record):
     """Without a released node, the last `saved` step is on two nodes or on disk.
 
