@@ -1,8 +1,8 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
-# add_each_test(PROGRAM PREFIX [PROPERTY VALUE...]) shows CTest the program's tests one by one, so
-# that they run side by side. Those of the highest COST start first.
+# add_each_test(PROGRAM PREFIX [PROPERTY VALUE...] [TEST_FILTER FILTER]) shows CTest the program's
+# tests one by one, so that they run side by side. Those of the highest COST start first.
 function(add_each_test program prefix)
   gtest_discover_tests(${program} TEST_PREFIX ${prefix}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
                        DISCOVERY_TIMEOUT 120 PROPERTIES ${ARGN})
