@@ -1,7 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
 bellows_layer(node bellows_grid bellows_store bellows_hdf5 bellows_protocol bellows_ledger
-              prometheus-cpp::pull spdlog::spdlog ${CMAKE_DL_LIBS})
+              prometheus-cpp::pull spdlog::spdlog elf seccomp ${CMAKE_DL_LIBS})
 
 # Debian's GCC comes with libbacktrace, in a folder that other compilers and linters do not search.
 # Without it, a crash's backtrace has addresses in place of lines.

@@ -2,14 +2,12 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "grid/check/rehearsal.hpp"
 #include "grid/loop/takeover.hpp"
 #include "grid/user_code.hpp"
 #include "net/client.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/input_watch.hpp"
-#include "node/computation/twin.hpp"
 #include "node/job_folder.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/history/history.hpp"
@@ -63,36 +61,10 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
   checked->takeover = grid::takeover_of(settings.computation());
   Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return checked;
-  const auto watch = std::make_shared<InputWatch>(*inputs, std::move(job), settings);
-  inputs->recall_with(std::bind_front(&InputWatch::find_other_answer, watch));
-  // With no kernels, which may hold large tables.
-  const auto declared = std::make_shared<const grid::Definition>(grid::Definition{
-      .grid = definition.grid, .fields = definition.fields, .reductions = definition.reductions});
-  const auto watched = [=](const grid::PhaseSpec& phase) -> grid::Kernel {
-    return [=, cues = std::make_shared<Cues>()](grid::KernelContext& tile) {
-      try {
-        Twin twin(*watch, *cues);
-        twin.rehearse(*declared, phase, tile);
-        phase.kernel(tile);
-        twin.compare(*declared, phase, tile);
-      } catch (...) {
-        inputs->forget_missed();
-        throw;
-      }
-      watch->check();
-    };
-  };
-  checked->starts.emplace_back([=](grid::KernelContext&) { inputs->check_unchanged(); });
-  for (grid::Kernel& start : checked->starts) start = watched(as_phase(definition, start));
-  for (grid::PhaseSpec& phase : checked->phases) {
-    if (phase.kernel) phase.kernel = watched(phase);
-  }
-  if (!definition.loop) return checked;
-  checked->loop = [=, body = definition.loop](grid::LoopContext& loop) {
-    const bool goes_on = body(loop);
-    watch->check();
-    return goes_on;
-  };
+  // Never destroyed, since a kernel may outlast the node.
+  auto* const watch = new InputWatch(*inputs, job, settings);
+  grid::call_watch = watch;
+  checked->starts.emplace_back([watch](grid::KernelContext&) { watch->check_large_inputs(); });
   return checked;
 }
 

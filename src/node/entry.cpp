@@ -22,6 +22,7 @@
 #include "node/binding.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/computation/main_files.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
@@ -94,7 +95,7 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   answer.set_format(store::kFormat);
   // Before the preflights, which no node runs.
   Inputs* const inputs = watched_inputs();
-  const auto sought = inputs != nullptr ? inputs->sought_by_main() : std::vector<std::string>();
+  const auto sought = inputs != nullptr ? sought_by_main(*inputs) : std::vector<std::string>();
   *answer.mutable_schema() = cut_into_tiles(definition, tile);
   describe_computation(definition, answer);
   answer.mutable_computation()->mutable_sought()->Assign(sought.begin(), sought.end());
@@ -162,11 +163,13 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   Inputs* const inputs = watched_inputs();
   unsetenv(kKeptInputsVariable);
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
-  if (inputs != nullptr) inputs->stop_noting();
+  if (inputs != nullptr) inputs->end_main();
   if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);
   if (const auto options = take_variable(kNodeVariable)) {
-    return spare_main_thread_if_needed(
+    const int code = spare_main_thread_if_needed(
         [&] { return run_node(std::move(definition), decode_options(*options)); });
+    if (inputs != nullptr) inputs->kept().leave_private_copies();
+    return code;
   }
   run_solo(std::move(definition));
   return EXIT_SUCCESS;

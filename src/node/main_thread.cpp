@@ -139,7 +139,6 @@ class Comparer {
     main_thread.load()->run([&, call = grid::own_call().value_or(grid::Call{})] {
       const grid::InCall in_call(call);
       outcome = rehearse(phase, real);
-      forget_opened_here();
     });
     return outcome;
   }

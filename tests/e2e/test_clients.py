@@ -80,7 +80,7 @@ def test_a_ledger_that_went_back_never_shows_through(job):
 
 def test_waiting_for_a_release_fails_if_the_leaver_is_lost(job, tmp_path):
     gate = tmp_path / "gate"
-    job.create(3, BALLAST.command(pace=0.1))
+    job.create(3, BALLAST.command(pace=0.1), unchecked=gate)
     job.ledger()
     for name in "abc":
         job.node(name, env={"BALLAST_GATE": gate})

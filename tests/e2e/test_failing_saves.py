@@ -15,7 +15,14 @@ def switches(job, tmp_path):
     """Starts four nodes, and gives the switches that make one of them fail. That one spills."""
     folder = tmp_path / "switches"
     folder.mkdir()
-    job.create(4, FRAIL.command(pace=0.2), tile=TILE, checkpoint_every=0, save_every=5)
+    job.create(
+        4,
+        FRAIL.command(pace=0.2),
+        tile=TILE,
+        checkpoint_every=0,
+        save_every=5,
+        unchecked=folder / "*",
+    )
     job.ledger()
     for name in "abc":
         job.node(name)
@@ -75,7 +82,7 @@ def test_a_flip_in_the_copy_of_a_field_that_never_changes_is_never_saved(job, tm
     rocky = Workload(FRAIL.line + " --rock")
     # The first to hash a field, in the first save, is always its owner.
     (tmp_path / "flip-rock").touch()
-    job.create(3, rocky.command(pace=0.2), tile=TILE, checkpoint_every=0)
+    job.create(3, rocky.command(pace=0.2), tile=TILE, checkpoint_every=0, unchecked=tmp_path / "*")
     job.ledger()
     for name in "abc":
         job.node(name, env={"FRAIL_SWITCHES": str(tmp_path)})

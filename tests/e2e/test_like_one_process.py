@@ -10,7 +10,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
-from harness import BIN, program, wait_until
+from harness import BIN, program
 from harness.known import still_open
 
 LATE = 45  # No probe gets as far as this superstep.
@@ -141,6 +141,7 @@ def test_an_error_of_the_disk_that_hdf5_swallows_loads_no_zeros(job, call, error
 
 @pytest.mark.parametrize("error", ["EIO", "EACCES"])
 def test_an_error_of_the_disk_does_not_hide_a_deck_that_only_kernels_read(job, error):
+    os.truncate("deck", 65 << 20)  # Too large to be kept.
     command = homebody("optional", LATE)
     job.create(2, command, unchecked="libhiccup.so")
     job.ledger()
@@ -187,7 +188,7 @@ def test_a_node_is_refused_if_main_meets_an_error_inside_the_c_library(job, way)
     assert job.digest() == alone(command)
 
 
-@pytest.mark.parametrize("way", ["fread", "readdir"])
+@pytest.mark.parametrize("way", ["fread", "ftell"])
 def test_an_error_that_a_kernel_meets_inside_the_c_library_costs_only_its_node(job, way):
     command = stumbler(way, LATE)
     job.create(2, command)
@@ -198,18 +199,11 @@ def test_an_error_that_a_kernel_meets_inside_the_c_library_costs_only_its_node(j
     assert job.events.all("sick", node="hit")
 
 
-def age_deck():
-    """Of a file that is only seconds old, a node cannot tell that it was there before."""
-    time.sleep(max(0, os.stat("deck").st_ctime + 6.1 - time.time()))
-
-
-def run_with_optional_deck(job, env):
+def run_with_optional_deck(job, env, way="optional"):
     """Gives the one node's exit code."""
     os.truncate("deck", 65 << 20)  # Too large to be kept.
-    job.create(1, homebody("optional", LATE), unchecked="libhiccup.so")
+    job.create(1, homebody(way, LATE), unchecked="libhiccup.so")
     job.ledger()
-    if "HICCUP_ECHO" in env:
-        age_deck()
     return job.node("hit", threads=1, env=env).wait()
 
 
@@ -218,55 +212,42 @@ def test_an_error_that_says_no_such_file_once_is_put_right(job):
     assert job.digest() == alone(homebody("optional", LATE))
 
 
-@pytest.mark.parametrize(
-    "echo",
-    [
-        None,
-        "once",
-        pytest.param("always", marks=still_open("errors-of-the-disk-that-were-not-on-the-list.md")),
-    ],
-)
-def test_an_error_that_looks_true_is_noticed(job, echo):
+@pytest.mark.parametrize("way", ["optional", "undeclared"])
+@pytest.mark.parametrize("echo", [None, "once", "always"])
+def test_an_error_that_looks_true_is_noticed(job, echo, way):
     env = {**hiccup("open", "ENOENT", 0), **({"HICCUP_ECHO": echo} if echo else {})}
-    if run_with_optional_deck(job, env) == 0 and job.digest() != alone(homebody("optional", LATE)):
-        pytest.fail("the job has finished with another answer")
+    assert run_with_optional_deck(job, env, way) != 0
+    assert "deck" in job.nodes["hit"].stderr and not job.events.all("finished")
 
 
 @pytest.mark.parametrize("error, echo", [("ENOENT", "always"), ("EACCES", "once")])
-@pytest.mark.parametrize("first", ["good", "hit"])
-def test_an_error_that_looks_true_may_not_differ_between_nodes(job, error, echo, first):
-    """The node that is first to look sets the job's standard."""
+def test_an_error_that_looks_true_costs_only_its_node(job, error, echo):
+    os.truncate("deck", 65 << 20)  # Too large to be kept.
     command = homebody("optional", LATE)
     job.create(2, command, unchecked="libhiccup.so")
     job.ledger()
-    envs = {"good": {}, "hit": {**hiccup("open", error, 0), "HICCUP_ECHO": echo}}
-    nodes = [
-        job.node(name, env={**env, **({} if name == first else {"WAIT_FOR": "turn"})})
-        for name, env in envs.items()
-    ]
-    wait_until(lambda: list(job.path.glob("**/opened/*/*")), "a look at the deck")
-    Path("turn").touch()
-    if first == "good":
-        assert job.digest() == alone(command)
-    else:
-        assert all(node.wait() != 0 for node in nodes)
-        assert "deck has changed: it is found here" in job.events.wait("failed")["why"]
-
-
-def test_an_error_on_a_detour_to_a_deck_costs_no_node(job):
-    age_deck()
-    job.run(1, homebody("detour", LATE))
-    assert job.digest() == alone(homebody("detour", LATE))
+    job.node("good")
+    job.node("hit", env={**hiccup("open", error, 0), "HICCUP_ECHO": echo})
+    assert job.digest() == alone(command)
+    assert {event["node"] for event in job.events.all("sick") + job.events.all("refused")} == {
+        "hit"
+    }
 
 
 def test_an_error_that_every_node_hears_costs_none(job):
-    command = homebody("optional", LATE)
     env = {**hiccup("open", "EACCES", 0), "HICCUP_ECHO": "once"}
-    job.create(2, command, unchecked="libhiccup.so")
+    job.create(2, homebody("undeclared", LATE), unchecked="libhiccup.so")
     job.ledger()
-    nodes = [job.node(name, env=env) for name in "ab"]
-    assert job.digest() == alone(command, **env)
-    assert [node.wait() for node in nodes] == [0, 0]
+    for name in "ab":
+        job.node(name, env=env)
+    assert "deck, which is no input" in job.events.wait("failed")["why"]
+    assert not job.events.all("sick")
+
+
+def test_an_error_on_a_detour_to_a_deck_costs_no_node(job):
+    os.truncate("deck", 65 << 20)  # Too large to be kept.
+    job.run(1, homebody("detour", LATE))
+    assert job.digest() == alone(homebody("detour", LATE))
 
 
 def test_an_error_that_is_the_truth_about_a_file_costs_no_node(job):
@@ -305,20 +286,9 @@ def test_such_a_deck_is_refused_if_it_is_left_open(job):
     assert "for reading only" in job.refused("create", "--", *homebody("left-open"), nodes=1)
 
 
-@pytest.mark.parametrize(
-    "first", [0, pytest.param(LATE, marks=still_open("a-deck-was-taken-for-an-output.md"))]
-)
-def test_a_deck_that_the_program_adds_to_may_not_be_edited(job, first):
-    expected = alone(homebody("signed", first))
-    job.create(1, homebody("signed", first))
-    Path("deck").write_text("4")
-    run = job.attempt("run", nodes=1)
-    if run.returncode == 0 and job.digest() != expected:
-        pytest.fail("the job has finished with another answer")
-    assert "deck is written by the program too" in run.stderr
-    Path("deck").write_text("3")
-    job.run(1)
-    assert job.digest() == expected
+@pytest.mark.parametrize("first", [0, LATE])
+def test_a_deck_that_the_program_adds_to_is_refused(job, first):
+    assert "reads and changes" in job.refused("create", "--", *homebody("signed", first), nodes=1)
 
 
 @pytest.mark.parametrize("loses_times", [False, True])
@@ -337,16 +307,6 @@ def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
     command = homebody(way, LATE)
     job.run(1, command, threads=3, tile=4)
     assert job.digest() == alone(command, BELLOWS_TILE="4")
-
-
-def test_a_node_probes_the_loop_though_main_has_used_its_scratch(job):
-    """The first time step is zero, so only the probe of the loop shows the rate."""
-    job.create(1, homebody("scratch-and-signed"))
-    Path("deck").write_text("4")
-    job.ledger()
-    node = job.node("edited")
-    assert node.wait() != 0
-    assert "deck is written by the program too" in node.stderr
 
 
 def test_a_long_kernel_is_not_run_again_on_the_thread_of_main(job):

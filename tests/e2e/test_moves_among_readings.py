@@ -16,7 +16,9 @@ def right_digest():
 
 def start_reading(job, cue, environments):
     """The next kernel comes once `cue` exists, or in a minute."""
-    job.create(len(environments), program("sounder", cue), tile=TILE, no_balancing=True)
+    job.create(
+        len(environments), program("sounder", cue), tile=TILE, no_balancing=True, unchecked=cue
+    )
     job.ledger()
     for name, env in environments.items():
         job.node(name, env=env)

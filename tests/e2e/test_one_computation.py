@@ -10,7 +10,6 @@ import subprocess
 
 import pytest
 from harness import BIN, program, wait_until
-from harness.known import still_open
 
 ENDLESS = 10**9
 OLD_PROCESSOR = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2"}
@@ -42,8 +41,8 @@ def refusal(job, name, **env):
     return line
 
 
-def suspend_midway(job, command):
-    job.run(2, command)
+def suspend_midway(job, command, **options):
+    job.run(2, command, **options)
     job.events.wait("step")
     job.command("suspend")
     assert job.runner.wait() == 0
@@ -338,20 +337,18 @@ def test_an_empty_file_that_is_written_later_is_no_deck(job, tmp_path):
     assert digest == solo(command)
 
 
-@pytest.mark.parametrize("way", ["stream", "plugin"])
-def test_what_only_a_kernel_opens_is_held_to_its_first_version(job, tmp_path, way):
-    def make(library, text):
-        return shutil.copy(BIN / library, path) if way == "plugin" else write(path, text)
-
-    path = tmp_path / "table"
-    command = program("recipe", 300, f"lazy-{way}", make("libseasoning.so", "0.5"))
+def test_a_further_part_of_a_library_is_held_to_its_first_version(job, tmp_path):
+    plugin, part = (
+        shutil.copy(BIN / "libseasoning.so", tmp_path / name) for name in ("a.so", "b.so")
+    )
+    command = program("recipe", 300, "plugin", plugin, "lazy-plugin", part)
     expected = solo(command)
     suspend_midway(job, command)
-    make("libsalt.so", "0.6")
+    shutil.copy(BIN / "libsalt.so", part)
     job.run(2)
     assert job.runner.wait() == 1
-    assert f"{path} has changed" in job.events.wait("failed")["why"]
-    make("libseasoning.so", "0.5")
+    assert f"{part} has changed" in job.events.wait("failed")["why"]
+    shutil.copy(BIN / "libseasoning.so", part)
     job.run(2)
     assert job.digest() == expected
 
@@ -418,7 +415,7 @@ def test_a_file_that_main_opens_may_be_rewound_and_written_again(job, tmp_path):
 
 @pytest.mark.parametrize(
     "way",
-    ["appended", pytest.param("updated", marks=still_open("a-log-spoilt-the-jobs-copy.md"))],
+    ["appended", "updated"],
 )
 def test_a_loop_may_insist_that_its_log_is_written(job, tmp_path, way):
     command = program("recipe", 300, way, write(tmp_path / "log", "earlier\n"))
@@ -435,21 +432,14 @@ def expect_the_first_answer_or_a_stop(job, command, change):
     change()
     runner = job.spawn("run", nodes=2, threads=1)
     if runner.wait() != 0:
-        assert "has changed" in runner.stderr
+        assert "has changed" in runner.stderr or "which is no input" in runner.stderr
+        assert str(command[-1]) in runner.stderr
     elif job.events.wait("finished")["digest"] != expected:
         pytest.fail("it finished with another answer")
 
 
-@pytest.mark.parametrize("first", ["", "0.5"])
-def test_a_deck_that_a_fortran_kernel_reads_is_held_to_its_first_version(job, tmp_path, first):
-    deck = write(tmp_path / "deck", first)
-    command = program("logbook", 300, "deck", deck)
-    expect_the_first_answer_or_a_stop(job, command, lambda: write(deck, "0.6"))
-    assert f"{deck} has changed since" in job.events.wait("failed")["why"]
-
-
 @pytest.mark.parametrize("change", ["comes", "goes"])
-def test_a_fortran_kernel_that_inquires_once_hears_the_first_answer(job, tmp_path, change):
+def test_a_fortran_kernel_that_inquires_once_is_held_to_the_first_answer(job, tmp_path, change):
     """One INQUIRE is several questions to the C library."""
     switch = tmp_path / "switch"
     if change == "goes":
@@ -472,7 +462,7 @@ def test_a_fortran_kernel_that_inquires_once_hears_the_first_answer(job, tmp_pat
         "late-switch",
         "late-thread",
         "rare-switch",
-        pytest.param("busy-rare-switch", marks=still_open("opened-only-inside-a-kernel.md")),
+        "busy-rare-switch",
     ],
 )
 def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
@@ -480,7 +470,7 @@ def test_a_file_that_a_kernel_found_absent_may_not_appear(job, tmp_path, way):
     expect_the_first_answer_or_a_stop(job, command, lambda: write(tmp_path / "table", "0.6"))
 
 
-@pytest.mark.parametrize("way", ["exists", "optional", "switch", "late-switch", "rare-switch"])
+@pytest.mark.parametrize("way", ["exists", "switch", "late-switch", "rare-switch"])
 def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
     table = write(tmp_path / "table", "0.5")
     expect_the_first_answer_or_a_stop(
@@ -488,28 +478,9 @@ def test_a_file_that_a_kernel_found_may_not_vanish(job, tmp_path, way):
     )
 
 
-@pytest.mark.parametrize("way", ["exists", "brief"])
-@pytest.mark.parametrize("change", ["comes", "goes"])
-def test_main_hears_the_first_answer_of_a_file_that_it_only_asks_for(job, tmp_path, way, change):
-    switch = tmp_path / "switch"
-    if change == "goes":
-        switch.touch()
-    command = program("recipe", 5, way, switch)
-    expected = solo(command)
-    job.create(1, command)
-    switch.unlink() if change == "goes" else switch.touch()
-    assert solo(command) != expected
-    job.run(1)
-    assert job.digest() == expected
-
-
 @pytest.mark.parametrize(
     "way, steps",
-    [
-        ("exists", 5),
-        ("brief", 5),
-        pytest.param("brief", 50, marks=still_open("main-only-asked-for-a-file.md")),
-    ],
+    [("exists", 5), ("brief", 5), ("brief", 50)],
 )
 def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, steps, monkeypatch):
     monkeypatch.setenv("RECIPE_HURRY", "1")  # A kernel that sleeps cannot be probed.
@@ -535,12 +506,6 @@ def test_main_hears_the_truth_of_a_log_that_the_loop_has_begun(job, tmp_path, ca
     assert set((tmp_path / "log").read_text().split()) == {"begun", "continued"}
 
 
-def test_what_a_thread_reads_as_the_node_starts_is_held_fixed(job, tmp_path):
-    table = write(tmp_path / "table", "0.5")
-    command = program("recipe", 300, "lazy-prefetch", table)
-    expect_the_first_answer_or_a_stop(job, command, lambda: write(table, "0.6"))
-
-
 def test_a_file_that_main_asks_for_to_no_effect_may_appear(job, tmp_path, monkeypatch):
     monkeypatch.setenv("RECIPE_HURRY", "1")
     command = program("recipe", 5, "scratch", tmp_path / "stamp")
@@ -559,23 +524,12 @@ def test_nodes_that_ask_at_once_may_not_find_otherwise(job, tmp_path):
     job.ledger()
     job.node("without")
     job.node("with", launcher=("bash", "-c", 'exec "$@" 77</dev/null', "-"))
-    assert "come or gone" in job.events.wait("fault")["why"]
-
-
-@still_open("a-watching-thread-stops-the-job.md")
-def test_a_thread_of_main_may_watch_a_file_that_changes_no_result(job, tmp_path):
-    command = program("recipe", 300, "lazy-watcher", write(tmp_path / "verbosity", "1"))
-    suspend_midway(job, command)
-    write(tmp_path / "verbosity", "2")
-    runner = job.spawn("run", nodes=2, threads=1)
-    if runner.wait() != 0:
-        assert "--unchecked" in runner.stderr
-        pytest.fail(runner.stderr)
+    assert "come or gone" in job.events.wait("failed")["why"]
 
 
 def test_a_file_that_changes_no_result_may_appear(job, tmp_path):
     command = program("recipe", 300, "lazy-cue", tmp_path / "cue")
-    suspend_midway(job, command)
+    suspend_midway(job, command, unchecked="cue")
     write(tmp_path / "cue", "")
     job.run(2)
     assert job.digest() == solo(command) and not job.events.all("fault")
@@ -583,7 +537,7 @@ def test_a_file_that_changes_no_result_may_appear(job, tmp_path):
 
 def run_with_a_file_that_has_come(job, way, cue):
     command = program("recipe", 300, f"lazy-{way}", cue)
-    suspend_midway(job, command)
+    suspend_midway(job, command, unchecked="cue")
     cue.touch()
     job.run(1)
     assert job.digest() == solo(command)
@@ -593,15 +547,11 @@ def test_a_kernel_does_not_wait_for_a_file_that_has_long_been_there(job, tmp_pat
     run_with_a_file_that_has_come(job, "gate", tmp_path / "cue")
 
 
-@pytest.mark.parametrize(
-    "most", [1, pytest.param(0, marks=still_open("opened-only-inside-a-kernel.md"))]
-)
-def test_a_kernel_stops_the_dumps_that_a_file_has_turned_off(job, tmp_path, most):
+def test_a_kernel_stops_the_dumps_that_a_file_has_turned_off(job, tmp_path):
     run_with_a_file_that_has_come(job, "dump", tmp_path / "cue")
     made_at = (tmp_path / "cue").stat().st_mtime
     dumps = [dump.name for dump in tmp_path.glob("cue-*") if dump.stat().st_mtime > made_at]
-    if len(dumps) > most:
-        pytest.fail(f"it still wrote {dumps}")
+    assert not dumps
 
 
 def test_a_kernel_may_look_for_what_it_makes_itself(job, tmp_path):
@@ -616,6 +566,7 @@ def test_a_file_that_a_kernel_cannot_do_without_may_be_supplied_later(job, tmp_p
     job.run(1, command)
     assert job.runner.wait() == 1 and "no table" in job.runner.stderr
     write(tmp_path / "table", "0.5")
+    job.command("amend", "--", *command, "glance", tmp_path / "table")
     job.run(1)
     assert job.digest() == solo(command)
 

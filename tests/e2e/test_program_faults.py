@@ -140,7 +140,7 @@ def test_a_kernel_that_gets_its_process_killed_costs_no_work(job, reference, nod
 
 def test_a_decision_that_outlasts_a_rollback_is_thrown_away(job, reference, tmp_path):
     command = program("dawdler")
-    job.create(len(NAMES), command, save_every=1000)
+    job.create(len(NAMES), command, save_every=1000, unchecked=tmp_path / "*")
     job.ledger()
     for name in NAMES:
         job.node(name, env={"DAWDLER": str(tmp_path)})

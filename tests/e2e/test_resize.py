@@ -51,7 +51,7 @@ def test_supersteps_end_while_tiles_are_in_flight(job, direction):
 
 def test_no_tile_crosses_between_the_commit_and_the_switch(job, gate):
     """The gate holds the commit back until all seeds are counted, so that no count is in doubt."""
-    job.run(3, BALLAST.command(pace=0.3), save_every=0, no_balancing=True)
+    job.run(3, BALLAST.command(pace=0.3), save_every=0, no_balancing=True, unchecked=gate)
     job.events.wait("step")
     job.node("newcomer", env={"BALLAST_GATE": gate})
     planned = job.events.wait("resize_begin")["bytes"]
@@ -156,7 +156,7 @@ def test_sigterm_is_a_demand_for_release(job, assert_exact):
 
 
 def test_a_reclaim_during_a_grow(job, assert_exact, gate):
-    job.run(4, BALLAST.command(pace=0.5), no_balancing=True)
+    job.run(4, BALLAST.command(pace=0.5), no_balancing=True, unchecked=gate)
     job.events.wait("step")
     job.node("newcomer", env={"BALLAST_GATE": gate})
     grow = job.events.wait("resize_begin", to=5)
@@ -180,7 +180,7 @@ def test_two_reclaims_at_once(running, assert_exact):
 
 
 def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact, gate):
-    job.run(2, BALLAST.command(pace=0.2), no_balancing=True)
+    job.run(2, BALLAST.command(pace=0.2), no_balancing=True, unchecked=gate)
     job.events.wait("step")
     before = job.layout()
     newcomer = job.node("newcomer", env={"BALLAST_GATE": gate})
@@ -195,7 +195,7 @@ def test_a_node_reclaimed_before_it_owns_anything(job, assert_exact, gate):
 
 
 def test_the_same_release_again_is_one_release(job, assert_exact, gate):
-    job.create(3, BALLAST.command(pace=0.1))
+    job.create(3, BALLAST.command(pace=0.1), unchecked=gate)
     job.ledger()
     gate.unlink()
     for name in "abc":

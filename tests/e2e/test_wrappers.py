@@ -50,7 +50,7 @@ def test_a_wrapper_that_closes_the_way_to_the_jobs_copies_changes_no_answer(tmp_
     with Job(tmp_path, project / "job") as job:
         job.create(1, (str(script), *program("recipe", 5, "brief", switch)))
         switch.touch()
-        assert "descriptor" in job.refused("run", nodes=1)
+        assert f"{switch} has come or gone" in job.refused("run", nodes=1)
         switch.unlink()
         job.run(1)
         assert job.events.wait("finished")["step"] == 5

@@ -6,7 +6,7 @@ target_link_libraries(gauntlet_program PUBLIC bellows_grid)
 add_executable(gauntlet gauntlet_main.cpp)
 target_link_libraries(gauntlet gauntlet_program Bellows::bellows)
 
-foreach(program album almanac ballast clock dawdler dozer fickle frail glacier highway hoarder homebody large_scratch loader marcher marsh medley orchard pacer probed reef slipper slog stumbler survey thinker toil traders)
+foreach(program album almanac ballast clerk clock dawdler dozer fickle frail glacier highway hoarder homebody large_scratch loader marcher marsh medley orchard pacer probed reef slipper slog stumbler survey thinker toil traders)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()

@@ -36,7 +36,7 @@ thread_local bool runs_kernels = false;
 
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
-  return fs::path(folder != nullptr ? folder : "/nonexistent") / name;
+  return fs::path(folder != nullptr ? folder : "/dev/no-switches") / name;
 }
 
 void flip_a_bit(const void* bytes) {

@@ -3,7 +3,6 @@
 
 #include <fcntl.h>
 #include <hdf5.h>
-#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -66,12 +65,6 @@ double read_digit() {
   if (read(file, &digit, 1) != 1) digit = '1';
   close(file);
   return digit - '0';
-}
-
-/// So that a test can choose which node is the first to open the deck. Bellows does not see this.
-void wait_for_turn() {
-  const char* const cue = std::getenv("WAIT_FOR");
-  while (cue != nullptr && syscall(SYS_faccessat, AT_FDCWD, cue, F_OK) != 0) usleep(1000);
 }
 
 bool hears_honest_errors_of_streams() {
@@ -167,7 +160,6 @@ int main(int argc, char** argv) {
   static double rate = rate_by(way);
   if (way == "constant" || way == "corner" || way == "brief") constant = 3;
   if (way.ends_with("scratch")) rate = by_way_of_scratch(3);
-  if (way == "scratch-and-signed") rate = by_way_of_scratch(rate_by("signed"));
   if (way == "loop") stride = 0.5;
   if (way == "table") table = {2};
   if (way == "allocated") allocated = new double;
@@ -176,6 +168,7 @@ int main(int argc, char** argv) {
   const auto u = program.field<double>("u");
   if (way == "load") bellows::load(program, u, {"model.h5", "velocity"});
   if (way == "preflight") program.preflight([] { rate = 3; });
+  if (way == "optional" || way == "detour") program.preflight(read_digit);
   const auto grow = program.phase("grow").updates(u).kernel([=](auto& tile) {
     const bool is_in_corner = tile.box().contains(0, 0, 0);
     double gain = rate * (way != "corner" || is_in_corner ? constant : 1);
@@ -186,8 +179,7 @@ int main(int argc, char** argv) {
     if (static_cast<bellows::Index>(tile.step()) < first) return;
     if (way == "detour") gain = read_deck("missing/../deck") * read_digit();
     if (way == "brief" && static_cast<bellows::Index>(tile.step()) > first) return;
-    wait_for_turn();
-    if (way == "optional") gain = read_digit();
+    if (way == "optional" || way == "undeclared") gain = read_digit();
     const auto cells = tile.write(u);
     tile.for_each([&](auto i, auto j, auto k) { cells(i, j, k) += gain * tile.globals().dt; });
   });

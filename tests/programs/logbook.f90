@@ -6,6 +6,7 @@
 !   greeting: the main program opens and closes it, and the loop does as for append;
 !   latest: the main program opens it, and the loop puts a line in place of the last;
 !   deck:   the kernel reads a number from it, if it has one;
+!   opened-deck: the same, after the main program has opened and closed it;
 !   switch: the kernel inquires once whether it exists, which bears on the last superstep.
 module logbook
   use, intrinsic :: iso_c_binding, only: c_int
@@ -41,7 +42,7 @@ contains
     if (way == 'switch' .and. .not. has_inquired) inquire (file=path, exist=is_there)
     has_inquired = .true.
     if (is_there .and. t%step == steps) source = 1
-    if (way == 'deck') then
+    if (index(way, 'deck') > 0) then
       open (newunit=deck, file=path)
       read (deck, *, iostat=status) source
       close (deck)
@@ -59,7 +60,7 @@ contains
     logical :: is_open
     call loop%run(diffuse)
     iterate = loop%step() < steps
-    if (way == 'deck' .or. way == 'switch') return
+    if (index(way, 'deck') > 0 .or. way == 'switch') return
     inquire (log, opened=is_open)
     if (.not. is_open) open (log, file=path, position='append')
     if (way == 'latest') rewind (log)
@@ -78,8 +79,8 @@ program main
   call get_command_argument(2, way)
   call get_command_argument(3, path)
   if (way == 'early' .or. way == 'greeting') open (log, file=path, position='append')
-  if (way == 'greeting') close (log)
-  if (way == 'latest') open (log, file=path)
+  if (way == 'latest' .or. way == 'opened-deck') open (log, file=path)
+  if (way == 'greeting' .or. way == 'opened-deck') close (log)
   p = bellows_program([64])
   u = p%field('u', 0d0, margin=bellows_halo(1))
   call p%tiles(least=[32])

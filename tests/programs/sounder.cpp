@@ -2,8 +2,6 @@
 // until the file that is its argument exists. On a node that has SOUNDER_TURNS set, that kernel
 // errs once it has met the iteration which that gives.
 
-#include <fcntl.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -25,11 +23,6 @@ struct Globals {
 };
 
 std::atomic<bool> has_turned = false;
-
-/// Past the runtime's watch on inputs, since it only sets the pace.
-bool exists(const char* path) {
-  return syscall(SYS_faccessat, AT_FDCWD, path, F_OK) == 0;
-}
 
 }  // namespace
 
@@ -54,7 +47,7 @@ int main(int /*argc*/, char** argv) {
     loop.emit("iteration " + std::to_string(loop.iteration()));
     for (int nth = 0; nth < kReadings && loop.iteration() > 0; ++nth) {
       loop.read(u, nth % 96, 0);
-      if (!exists(argv[1])) std::this_thread::sleep_for(kForEachReading);
+      if (access(argv[1], F_OK) != 0) std::this_thread::sleep_for(kForEachReading);
     }
     return loop.iteration() + 1 < kIterations;
   });

@@ -103,7 +103,7 @@ int rate_by(const std::string& way) {
 int main(int argc, char** argv) {
   const std::string way = argv[1];
   const std::uint64_t first = argc > 2 ? std::atoi(argv[2]) : 0;
-  if (access("deck", F_OK) != 0) return EXIT_FAILURE;
+  if (!std::ifstream("deck")) return EXIT_FAILURE;
   const int rate = first == 0 ? rate_by(way) : 0;
   bellows::Program<> program({.extent = {16, 16, 16}});
   const auto u = program.field<double>("u");

@@ -19,6 +19,7 @@
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/contents.hpp"
+#include "node/computation/file_index.hpp"
 #include "node/computation/inputs.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/teams.hpp"
@@ -37,28 +38,6 @@ constexpr const char* kFolder = "program";
 constexpr const char* kTunables = "GLIBC_TUNABLES";
 constexpr const char* kLibraryPath = "LD_LIBRARY_PATH";
 constexpr std::int64_t kMaxLibraryBytes = std::int64_t{256} << 20;
-
-bool was_written_to(const Ingredient& input) {
-  struct stat now{};
-  return input.writable() && stat(input.name().c_str(), &now) == 0 &&
-         (now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec != input.modified_ns() ||
-          static_cast<std::uint64_t>(now.st_size) != input.size());
-}
-
-/// A file that the program has read, and left with the same bytes, is an input whatever its time
-/// says. Throws Error if it is one that nodes could not be held to.
-bool is_output(const Ingredient& file, const wire::Settings& settings) {
-  if (!was_written_to(file)) return false;
-  if (!file.has_first_hash() || node::is_exempt(file, settings) ||
-      node::version_of(file.name()).size != file.size() ||
-      node::hash_of_file(file.name()) != file.first_hash())
-    return true;
-  if (file.is_private()) return false;
-  throw Error(
-      "the program reads {0} and also writes to it, so the job cannot hold it fixed; open it for "
-      "reading only, or pass `--unchecked {0}` if no result depends on it",
-      file.name());
-}
 
 /// One that the user may build again. The system's are the same on every node, or refused.
 bool is_users_own(const Ingredient& library) {
@@ -265,13 +244,15 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   *computation.mutable_arguments() = settings.command();
   computation.clear_ingredients();
   for (const Ingredient& ingredient : answer.computation().ingredients()) {
-    if (is_output(ingredient, settings)) computation.add_outputs(ingredient.name());
-    if (!node::is_exempt(ingredient, settings)) *computation.add_ingredients() = ingredient;
+    if (node::is_exempt(ingredient, settings)) continue;
+    if (ingredient.writable()) throw Error("{}", node::explain_mixed_use(ingredient.name()));
+    *computation.add_ingredients() = ingredient;
   }
-  computation.clear_sought();
-  for (const std::string& name : answer.computation().sought()) {
-    if (!node::is_exempt(node::input_named(name), settings)) computation.add_sought(name);
-  }
+  const auto is_exempt = [&](const std::string& name) {
+    return node::is_exempt(node::input_named(name), settings);
+  };
+  for (auto* const names : {computation.mutable_sought(), computation.mutable_asked()})
+    names->erase(std::remove_if(names->begin(), names->end(), is_exempt), names->end());
   for (const Ingredient& result : computation.probe().unlike()) {
     if (!node::is_exempt(result, settings)) throw node::bound_to_main(result);
   }
@@ -292,6 +273,7 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
       copy_into(job, ingredient.path(), folder / "lib" / name);
   }
   node::write_real_names(*store::posix_disk(job), computation);
+  node::FileIndex::write(*store::posix_disk(job), settings);
   check_fit_for_loader(job.path() / folder / "lib");
   hash_large_inputs(job.way(), computation);
   try {

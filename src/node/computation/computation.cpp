@@ -14,6 +14,7 @@
 #include "node/computation/declarations.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/libraries.hpp"
+#include "node/computation/main_files.hpp"
 #include "node/computation/mapped_file.hpp"
 #include "node/computation/probe.hpp"
 
@@ -30,7 +31,7 @@ std::uint64_t binary_hash() {
 wire::Computation take_stock(const grid::Definition& definition, const wire::Computation* job) {
   wire::Computation found;
   Inputs* const inputs = watched_inputs();
-  if (inputs != nullptr) inputs->close(job, found);
+  if (inputs != nullptr) describe_files(*inputs, job, found);
   const auto add = [&](const std::vector<Ingredient>& more) {
     found.mutable_ingredients()->Add(more.begin(), more.end());
   };
@@ -51,7 +52,7 @@ bool are_same(const Ingredient& ours, const Ingredient& jobs) {
 
 /// Its size, its time and a sample of it are the job's.
 std::optional<std::string> find_edited_input(const Contents& contents) {
-  const Inputs* const inputs = watched_inputs();
+  Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return std::nullopt;
   for (const auto& [name, opened] : inputs->not_kept()) {
     if (!contents.is_as_at_first(name, opened))
@@ -62,57 +63,43 @@ std::optional<std::string> find_edited_input(const Contents& contents) {
 
 /// Whether main() has read something that may stand in for an input, such as a cache.
 bool has_read_unchecked(Inputs& inputs, const wire::Settings& job) {
-  return std::ranges::any_of(inputs.files_read(), [&](const std::string& name) {
-    return is_exempt(input_named(name), job) &&
-           std::ranges::count(job.computation().outputs(), name) == 0;
+  return std::ranges::any_of(inputs.uses_by_main(), [&](const auto& entry) {
+    return entry.second.read && is_exempt(input_named(entry.first), job);
   });
 }
 
-/// The job cannot hold such a file fixed, though it may be a deck as well.
-std::optional<std::string> find_output_read(Inputs& inputs, const wire::Settings& job) {
-  for (const std::string& name : inputs.files_read()) {
-    if (std::ranges::count(job.computation().outputs(), name) > 0) return name;
+std::optional<std::string> find_other_use(Inputs& inputs, const wire::Settings& job,
+                                          store::Disk& disk) {
+  const std::vector<std::string> others = other_answers(inputs, job.computation(), disk);
+  if (!others.empty()) {
+    return fmt::format(
+        "{0} has come or gone, or changed its size, since main() asked for it when the job was "
+        "created; undo that, or use `bellows amend`, with `--unchecked {0}` if no result depends "
+        "on it",
+        others.front());
+  }
+  for (const std::string& name : missed_by_main(inputs, job.computation())) {
+    if (find_input(name, job.computation()) != nullptr && !has_read_unchecked(inputs, job))
+      return explain(input_named(name),
+                     "is no longer found by main(), which read it when the job was created");
   }
   return std::nullopt;
 }
 
-/// Where main() has not heard the first answers, it has asked for a folder or for the program's own
-/// output. That may rightly lead it to other files, and the probe decides whether it matters. But
-/// if it leaves an input unread for no such reason, it has not found it.
-std::optional<std::string> find_other_behaviour(const grid::Definition& definition,
-                                                const wire::Settings& job,
-                                                const Contents& contents) {
-  Inputs* const inputs = watched_inputs();
-  std::vector<std::string> files;
-  if (inputs != nullptr) files = contents.other_answers(inputs->asked_by_main());
-  std::erase_if(files, [&](const std::string& name) { return is_exempt(input_named(name), job); });
-  if (!files.empty() && !inputs->has_first_answers()) {
-    return explain(input_named(files.front()),
-                   "has come or gone, and a wrapper has closed the descriptor, 47, through which "
-                   "main() would hear what it first heard");
-  }
-  if (inputs != nullptr) {
-    const bool has_reason = !files.empty() || has_read_unchecked(*inputs, job);
-    for (const std::string& name : inputs->missed_by_main(job.computation())) {
-      if (!has_reason && is_input(name, job.computation()))
-        return explain(input_named(name),
-                       "is no longer found by main(), which read it when the job was created");
-      files.push_back(name);
-    }
-  }
-  const std::optional<std::string> output =
-      inputs != nullptr ? find_output_read(*inputs, job) : std::nullopt;
+std::optional<std::string> find_other_arithmetic(const grid::Definition& definition,
+                                                 const wire::Settings& job) {
   const wire::Probe& probe = job.computation().probe();
-  if (files.empty() && !output && is_machine_alike(probe)) return std::nullopt;
+  if (is_machine_alike(probe)) return std::nullopt;
   const std::optional<Ingredient> result = find_other_result(definition, probe);
   if (!result || is_exempt(*result, job)) return std::nullopt;
-  if (files.empty() && output)
-    return explain(input_named(*output),
-                   fmt::format("is written by the program too, so it is not kept, and {} differs",
-                               result->name()));
-  if (files.empty()) return explain(*result, "differs");
-  return explain(input_named(files.front()),
-                 fmt::format("has come or gone, and {} differs", result->name()));
+  return explain(*result, "differs");
+}
+
+std::string explain_extra(const Ingredient& ingredient, const wire::Settings& job) {
+  if (ingredient.kind() == Ingredient::INPUT &&
+      is_output(*watched_inputs(), ingredient.name(), job))
+    return explain_mixed_use(ingredient.name());
+  return explain(ingredient, "is in use here, and was not when the job was created");
 }
 
 }  // namespace
@@ -153,13 +140,24 @@ bool is_exempt(const Ingredient& ingredient, const wire::Settings& job) {
     return fnmatch(pattern.c_str(), name.c_str(), 0) == 0 ||
            fnmatch(("*/" + pattern).c_str(), name.c_str(), 0) == 0;
   };
-  return std::ranges::any_of(job.unchecked(), matches) ||
-         std::ranges::count(job.computation().outputs(), name) > 0;
+  return std::ranges::any_of(job.unchecked(), matches);
+}
+
+bool is_output(Inputs& inputs, const std::string& name, const wire::Settings& job) {
+  return std::ranges::count(job.computation().outputs(), name) > 0 || inputs.outputs().has(name);
+}
+
+std::string explain_mixed_use(const std::string& name) {
+  return fmt::format(
+      "the program both reads and changes {0}, so the job cannot hold it fixed; open it for "
+      "reading only or for writing only, or pass `--unchecked {0}` if no result depends on it",
+      name);
 }
 
 std::optional<std::string> find_unreadable_file(Inputs& inputs, const wire::Settings& job) {
   for (const auto& [name, error] : inputs.unreadable()) {
-    if (is_exempt(input_named(name), job)) continue;
+    const bool is_input = find_input(name, job.computation()) != nullptr;
+    if (is_exempt(input_named(name), job) || (!is_input && is_output(inputs, name, job))) continue;
     return fmt::format("the input file {} could not be read on this node: {}", name,
                        std::generic_category().message(error));
   }
@@ -211,7 +209,7 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
   for (const Ingredient& ours : found.ingredients()) {
     if (is_exempt(ours, job)) continue;
     const auto [jobs, end] = expected.equal_range({ours.kind(), ours.name()});
-    if (jobs == end) return explain(ours, "is in use here, and was not when the job was created");
+    if (jobs == end) return explain_extra(ours, job);
     if (!are_same(ours, *jobs->second)) {
       const std::string why = explain(ours, "has changed since the job was created");
       if (ours.kind() != Ingredient::DECLARATIONS) return why;
@@ -220,10 +218,13 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
     expected.erase(jobs);
   }
   if (!expected.empty()) return explain(*expected.begin()->second, "is missing on this node");
-  const Contents contents(std::move(disk), job.computation());
+  const Contents contents(disk, job.computation());
   if (auto edit = find_edited_input(contents)) return edit;
+  if (Inputs* const inputs = watched_inputs()) {
+    if (auto use = find_other_use(*inputs, job, *disk)) return use;
+  }
   if (consequence) return consequence;
-  return find_other_behaviour(definition, job, contents);
+  return find_other_arithmetic(definition, job);
 }
 
 wire::Computation repeat(const grid::Definition& definition, const wire::Computation& first) {
@@ -231,7 +232,7 @@ wire::Computation repeat(const grid::Definition& definition, const wire::Computa
   *again.mutable_probe() = repeat_probe(definition, first.probe());
   Inputs* const inputs = watched_inputs();
   const auto missed =
-      inputs != nullptr ? inputs->missed_by_main(first) : std::vector<std::string>();
+      inputs != nullptr ? missed_by_main(*inputs, first) : std::vector<std::string>();
   for (const std::string& name : first.sought()) {
     if (std::ranges::count(missed, name) == 0) again.add_sought(name);
   }
@@ -241,15 +242,10 @@ wire::Computation repeat(const grid::Definition& definition, const wire::Computa
 void note_what_main_found(const wire::Settings& job, std::shared_ptr<store::Disk> disk) {
   Inputs* const inputs = watched_inputs();
   if (inputs == nullptr) return;
-  auto steady = inputs->steady_answers();
-  std::erase_if(steady,
-                [&](const auto& entry) { return is_exempt(input_named(entry.first), job); });
-  FirstAnswers::write(*disk, job.computation().folder(), steady);
-  auto followed = inputs->followed_to_inputs();
+  auto followed = followed_to_inputs(*inputs);
   std::erase_if(followed,
                 [&](const std::string& name) { return is_exempt(input_named(name), job); });
   write_followed_names(*disk, job.computation().folder(), followed);
-  Contents(std::move(disk), job.computation()).note_answers(inputs->asked_by_main());
 }
 
 }  // namespace bellows::node

@@ -8,13 +8,12 @@
 #include <cerrno>
 #include <charconv>
 #include <cstring>
-#include <set>
-#include <sstream>
 #include <utility>
 #include <vector>
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "node/computation/caller.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::node {
@@ -22,32 +21,9 @@ namespace {
 
 using wire::Ingredient;
 
-constexpr const char* kJustPresent = "present";
-constexpr const char* kDenial = "denied";
-constexpr const char* kAnswersFile = "/asked";
-
 std::string text_of(const Ingredient& ingredient) {
   return fmt::format("{:016x}-{}-{}", ingredient.hash(), ingredient.size(),
                      ingredient.modified_ns());
-}
-
-std::string text_of_presence(bool exists) {
-  return exists ? kJustPresent : text_of(absent_input(""));
-}
-
-std::string text_of_answer(const std::string& name, bool exists) {
-  return (exists ? "+" : "-") + name;
-}
-
-bool is_unread(const std::string& text) {
-  return text == kJustPresent || text == kDenial || text == text_of_presence(false);
-}
-
-bool agree(const std::string& one, const std::string& other) {
-  if (one == kDenial || other == kDenial) return is_unread(one) && is_unread(other);
-  const std::string absent = text_of_presence(false);
-  return one == other ||
-         ((one == kJustPresent || other == kJustPresent) && one != absent && other != absent);
 }
 
 class OpenFile {
@@ -99,56 +75,8 @@ Ingredient input_named(const std::string& name) {
   return input;
 }
 
-Ingredient absent_input(const std::string& name) {
-  Ingredient input = input_named(name);
-  input.set_modified_ns(kAbsent.modified_ns);
-  return input;
-}
-
 Contents::Contents(std::shared_ptr<store::Disk> job, const wire::Computation& computation)
     : job_(std::move(job)), folder_(computation.folder()) {}
-
-bool Contents::admit(const Ingredient& ingredient) const {
-  return admit(ingredient, text_of(ingredient));
-}
-
-bool Contents::admit_presence(const std::string& name, bool exists) const {
-  if (admit(input_named(name), text_of_presence(exists)) || exists) return true;
-  return std::ranges::all_of(job_->list(record_of(input_named(name))), is_unread);
-}
-
-bool Contents::admit_denial(const std::string& name) const {
-  return admit(input_named(name), kDenial);
-}
-
-bool Contents::has_done_without(const std::string& name) const {
-  return std::ranges::any_of(job_->list(record_of(input_named(name))), [](const std::string& text) {
-    return text == kDenial || text == text_of_presence(false);
-  });
-}
-
-bool Contents::contradicts(const std::string& name, bool exists) const {
-  return std::ranges::count(job_->list(record_of(input_named(name))), text_of_presence(!exists)) >
-         0;
-}
-
-std::optional<Answer> Contents::find_other_answer(const std::string& name, bool exists) const {
-  if (job_->list(record_of(input_named(name))) != std::vector{text_of_presence(!exists)})
-    return std::nullopt;
-  if (exists) return Answer{};
-  const std::vector<std::string> sizes = job_->list(sizes_of(name));
-  const auto size = sizes.size() == 1 ? store::numbers_in(sizes[0]) : std::vector<std::uint64_t>();
-  if (size.size() != 1) return std::nullopt;
-  return Answer{true, size[0], true};
-}
-
-void Contents::note_size(const std::string& name, std::uint64_t size) const {
-  if (job_->list(sizes_of(name)).empty()) job_->create(fmt::format("{}/{}", sizes_of(name), size));
-}
-
-std::string Contents::sizes_of(const std::string& name) const {
-  return fmt::format("{}/sized/{:016x}", folder_, hash_bytes(name));
-}
 
 std::string Contents::record_of(const Ingredient& ingredient) const {
   return fmt::format("{}/opened/{:016x}", folder_,
@@ -157,16 +85,17 @@ std::string Contents::record_of(const Ingredient& ingredient) const {
 
 /// The record is a folder with an empty file for each version that a node has used. So two nodes
 /// that come at once with different ones cannot both find theirs alone there.
-bool Contents::admit(const Ingredient& ingredient, const std::string& ours) const {
+bool Contents::admit(const Ingredient& ingredient) const {
+  const std::string ours = text_of(ingredient);
   const std::string folder = record_of(ingredient);
-  const auto is_compatible = [&](const std::string& other) { return agree(ours, other); };
+  const auto is_ours = [&](const std::string& other) { return other == ours; };
   const std::vector<std::string> found = job_->list(folder);
-  if (!std::ranges::all_of(found, is_compatible)) return false;
+  if (!std::ranges::all_of(found, is_ours)) return false;
   if (std::ranges::count(found, ours) > 0) return true;
   const std::string path = folder + "/" + ours;
   if (const auto file = job_->create(path)) file->sync();
   store::sync_path(*job_, path);
-  return std::ranges::all_of(job_->list(folder), is_compatible);
+  return std::ranges::all_of(job_->list(folder), is_ours);
 }
 
 std::optional<Ingredient> Contents::describe(const std::string& name,
@@ -199,25 +128,6 @@ bool Contents::is_as_at_first(const std::string& name, const Version& opened) co
 bool Contents::differs_from(const Contents& earlier, const std::string& name) const {
   const std::vector<std::string> then = earlier.job_->list(earlier.record_of(input_named(name)));
   return !then.empty() && then != job_->list(record_of(input_named(name)));
-}
-
-void Contents::note_answers(const std::map<std::string, bool>& answers) const {
-  if (answers.empty()) return;
-  std::string texts;
-  for (const auto& [name, exists] : answers) texts += text_of_answer(name, exists) + '\0';
-  store::replace_file(*job_, folder_ + kAnswersFile, "new", texts);
-}
-
-std::vector<std::string> Contents::other_answers(const std::map<std::string, bool>& answers) const {
-  if (answers.empty()) return {};
-  std::istringstream texts(store::read_file(*job_, folder_ + kAnswersFile).value_or(""));
-  std::set<std::string> first;
-  for (std::string text; std::getline(texts, text, '\0');) first.insert(text);
-  std::vector<std::string> names;
-  for (const auto& [name, exists] : answers) {
-    if (first.contains(text_of_answer(name, !exists))) names.push_back(name);
-  }
-  return names;
 }
 
 std::string Contents::folder_of(const std::string& name, const Version& version) const {

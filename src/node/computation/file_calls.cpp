@@ -1,7 +1,7 @@
 // The C library's calls that take a file's name, lseek(), those that read or write, and
 // pthread_create(). Defined in the program itself, these are found before the library's own, by
 // C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which
-// file is meant. They are weak, so a program may define its own.
+// file is meant. Most are weak, so a program may define its own.
 
 #include "node/computation/file_calls.hpp"
 
@@ -9,6 +9,7 @@
 #include <fcntl.h>
 #include <link.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
@@ -18,44 +19,17 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <filesystem>
 #include <memory>
 #include <string_view>
 #include <tuple>
+#include <type_traits>
 
-#include "node/computation/inner_calls.hpp"
-#include "node/computation/twin.hpp"
+#include "node/computation/call_filter.hpp"
 #include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
 namespace {
-
-[[gnu::constructor(101)]] void watch_stdio_before_main() {
-  if (std::getenv(kKeptInputsVariable) != nullptr) watch_stdio();
-}
-
-void make_up(int /*rights*/, const Answer& /*answer*/) {}
-void make_up(void* status, const Answer& answer) {
-  struct stat file{};
-  file.st_mode = S_IFREG | S_IRUSR;
-  file.st_size = static_cast<off_t>(answer.size);
-  std::memcpy(status, &file, sizeof file);
-}
-
-Answer describe_found(int folder, const char* path) {
-  const Inside inside;
-  struct stat file{};
-  if (fstatat(folder, path, &file, 0) != 0) return {true};
-  return {true, static_cast<std::uint64_t>(file.st_size), S_ISREG(file.st_mode)};
-}
-
-Answer answer_kernel(Inputs& inputs, const std::string& name, bool exists) {
-  Twin* const twin = Twin::of_thread();
-  // A twin may not touch the job's folder.
-  if (twin == nullptr || !twin->has_split()) {
-    if (const auto first = inputs.answer_first_question(name, exists)) return *first;
-  }
-  return {twin != nullptr ? twin->answer(name, exists) : exists};
-}
 
 bool wants_more(int rights) {
   return (rights & (W_OK | X_OK)) != 0;
@@ -65,22 +39,36 @@ bool wants_more(void* /*status*/) {
 }
 
 void before_reading(int descriptor) {
-  Inputs* const inputs = own_work() != Work::kRuntime ? Inputs::of_process() : nullptr;
-  if (inputs != nullptr) inputs->reading(descriptor);
+  Inputs* const inputs = programs_inputs();
+  if (inputs == nullptr) return;
+  inputs->streams().bypassed(descriptor);
+  inputs->reading(descriptor);
 }
 
-/// A search for a hole, or for data, has errors of its own.
+/// On any thread, since a library empties its buffers as the process ends.
+void before_writing(int descriptor) {
+  Inputs* const inputs = Inputs::of_process();
+  if (inputs == nullptr) return;
+  inputs->streams().bypassed(descriptor);
+  inputs->writing(descriptor);
+}
+
 template <class Seek>
 off_t seek_watched(int descriptor, int whence, Seek seek) {
+  if (Inputs* const inputs = Inputs::of_process()) {
+    inputs->streams().bypassed(descriptor);
+    if (whence == SEEK_SET) inputs->kept().seeking(descriptor);
+  }
+  // A search for a hole, or for data, has errors of its own.
   return whence <= SEEK_END ? read_watched(descriptor, seek) : seek();
 }
 
 /// A link that main() only follows must agree with the copy that it comes to, as in its size.
-const char* place_to_ask(const Inputs& inputs, int folder, const char* path) {
-  const char* const place = inputs.substitute(folder, path);
+const char* place_to_ask(Inputs& inputs, int folder, const char* path) {
+  const char* const place = inputs.kept().substitute(folder, path);
   const RealName* const real =
       place == path && inputs.is_in_main() ? inputs.real_name(folder, path) : nullptr;
-  return real == nullptr ? place : inputs.substitute(AT_FDCWD, real->path.c_str());
+  return real == nullptr ? place : inputs.kept().substitute(AT_FDCWD, real->path.c_str());
 }
 
 /// `ask` takes the path to ask about. `detail` is where its answer goes, if not a number.
@@ -89,22 +77,18 @@ int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return ask(path);
   const char* const place = place_to_ask(*inputs, folder, path);
-  const bool exists =
-      call_watched({folder, path, place, wants_more(detail)}, [&] { return ask(place); }) == 0;
-  if (!exists && errno != ENOENT) return -1;
-  const int error = errno;
-  Answer answer{exists};
-  if (inputs->is_in_main())
-    answer = inputs->answer_main(folder, path, exists ? describe_found(folder, place) : answer);
-  const auto name = inputs->looked_for(folder, path, exists ? kFound : kNotFound);
-  if (name) answer = answer_kernel(*inputs, *name, exists);
-  if (answer.exists && !exists) make_up(detail, answer);
-  errno = answer.exists ? error : ENOENT;
-  return answer.exists ? 0 : -1;
+  const int outcome =
+      call_watched({folder, path, place, wants_more(detail)}, [&] { return ask(place); });
+  if (outcome == 0 && place != path) {
+    inputs->found_copy(folder, path);
+  } else if (outcome == 0 || errno == ENOENT) {
+    inputs->asked(folder, path, outcome == 0, std::is_pointer_v<Detail>);
+  }
+  return outcome;
 }
 
 const RealName* real_name(int folder, const char* path) {
-  const Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   return inputs == nullptr ? nullptr : inputs->real_name(folder, path);
 }
 
@@ -132,7 +116,7 @@ int tell_of_link(int outcome, int folder, const char* path, void* status) {
   const RealName* const real = outcome == 0 ? real_name(folder, path) : nullptr;
   if (real == nullptr) return outcome;
   auto* const file = static_cast<struct stat*>(status);
-  if (real->link.empty()) return real->is_private ? fstatat(folder, path, file, 0) : outcome;
+  if (real->link.empty()) return S_ISLNK(file->st_mode) ? fstatat(folder, path, file, 0) : outcome;
   file->st_mode = S_IFLNK | ACCESSPERMS;
   file->st_size = static_cast<off_t>(real->link.size());
   return outcome;
@@ -141,27 +125,31 @@ int tell_of_link(int outcome, int /*folder*/, const char* /*path*/, int /*rights
   return outcome;
 }
 
-void before_changing(int folder, const char* path) {
-  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
-  if (inputs == nullptr) return;
-  Twin* const twin = own_work() != Work::kRuntime ? Twin::of_thread() : nullptr;
-  if (twin != nullptr) twin->note_change();
-  inputs->changing(folder, path);
+template <class Call>
+int make_watched(int folder, const char* path, Call call) {
+  if (Inputs* const inputs = path == nullptr ? nullptr : programs_inputs())
+    inputs->making(folder, path, /*is_afresh=*/false);
+  return pass_on(call);
 }
 
-void before_writing(int descriptor) {
-  if (Inputs* const inputs = Inputs::of_process()) inputs->writing(descriptor);
+template <class Call>
+int remove_watched(int folder, const char* path, Call call) {
+  const int outcome = call();
+  if (Inputs* const inputs = outcome != 0 ? nullptr : programs_inputs())
+    inputs->removed(folder, path);
+  return outcome;
 }
 
 struct ThreadStart {
   void* (*function)(void*);
   void* argument;
-  Work work;
+  bool inherits_filter;
 };
 
 void* start_thread(void* given) {
   const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(given));
-  set_own_work(start.work);
+  set_own_work(Work::kProgram);
+  call_filter::watch_programs_thread(start.inherits_filter);
   return start.function(start.argument);
 }
 
@@ -170,6 +158,12 @@ int descriptor_of(int file) {
 }
 int descriptor_of(FILE* file) {
   return file == nullptr ? -1 : fileno(file);
+}
+FILE* stream_of(int /*file*/) {
+  return nullptr;
+}
+FILE* stream_of(FILE* file) {
+  return file;
 }
 int discard(int file) {
   close(file);
@@ -180,35 +174,51 @@ FILE* discard(FILE* file) {
   return nullptr;
 }
 
+[[gnu::alias("write")]] ssize_t our_write(int, const void*, std::size_t);
+
+/// These libraries write by write(), writev() and ftruncate() alone. That helps unless the program
+/// or a sanitizer has defined its own.
+bool shows_writes(const void* code) {
+  Dl_info place{};
+  if (code == nullptr || dladdr(code, &place) == 0 || place.dli_fname == nullptr) return false;
+  const std::string library = std::filesystem::path(place.dli_fname).filename();
+  return (library.starts_with("libgfortran") || library.starts_with("libstdc++")) &&
+         dlsym(RTLD_DEFAULT, "write") == reinterpret_cast<void*>(our_write);
+}
+
 /// `open` takes the path to open.
 template <class Open>
 auto open_watched(int folder, const char* path, int flags, Open open,
                   const void* caller = nullptr) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return open(path);
-  const bool overwrites = (flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0;
-  if (overwrites || (flags & O_CREAT) != 0) before_changing(folder, path);
-  const char* const place = overwrites ? path : inputs->substitute(folder, path, flags);
+  const char* const place = inputs->opening(folder, path, flags);
   const bool wants_more = (flags & (O_ACCMODE | O_CREAT | O_NOATIME)) != O_RDONLY;
-  auto file = overwrites
-                  ? open(path)
-                  : call_watched({folder, path, place, wants_more}, [&] { return open(place); });
-  if (descriptor_of(file) < 0 && errno == ENOENT && !overwrites) {
-    inputs->could_not_reach(folder, path, ENOENT);
-    if ((flags & O_CREAT) == 0) inputs->looked_for(folder, path, kAbsent);
-    errno = ENOENT;
-  }
-  if (descriptor_of(file) >= 0 &&
-      !inputs->opened(folder, path, flags, descriptor_of(file), caller)) {
+  const auto call = [&] { return open(place); };
+  auto file =
+      only_writes(flags) ? pass_on(call) : call_watched({folder, path, place, wants_more}, call);
+  if (descriptor_of(file) < 0) {
+    if (!only_writes(flags)) inputs->could_not_open(folder, path, flags, errno);
+  } else if (!inputs->opened({folder, path, flags, descriptor_of(file), stream_of(file),
+                              (flags & O_ACCMODE) == O_RDWR && shows_writes(caller)})) {
     file = discard(file);
     errno = ESTALE;
   }
   return file;
 }
 
+template <class Reopen>
+FILE* reopen_watched(const char* path, int flags, FILE* file, Reopen reopen) {
+  if (Inputs* const inputs = Inputs::of_process()) inputs->streams().take(file);
+  return open_watched(AT_FDCWD, path, flags, reopen);
+}
+
 int flags_of(std::string_view mode) {
-  if (!mode.starts_with('r')) return O_WRONLY;
-  return mode.find('+') == std::string_view::npos ? O_RDONLY : O_RDWR;
+  const int making = mode.starts_with('r')   ? 0
+                     : mode.starts_with('a') ? O_CREAT | O_APPEND
+                                             : O_CREAT | O_TRUNC;
+  if (mode.find('+') != std::string_view::npos) return making | O_RDWR;
+  return making | (making == 0 ? O_RDONLY : O_WRONLY);
 }
 
 bool takes_mode(int flags) {
@@ -224,36 +234,48 @@ bool takes_mode(int flags) {
   const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0; \
   va_end(rest)
 
-#define BELLOWS_OPENS(suffix)                                                                    \
-  BELLOWS_STANDS_IN(open##suffix, int, const char* path, int flags, ...) {                       \
-    BELLOWS_TAKE_MODE;                                                                           \
-    return open_watched(                                                                         \
-        AT_FDCWD, path, flags,                                                                   \
-        [&](const char* at) { return next_open##suffix()(at, flags, mode); },                    \
-        __builtin_return_address(0));                                                            \
-  }                                                                                              \
-  BELLOWS_STANDS_IN(openat##suffix, int, int folder, const char* path, int flags, ...) {         \
-    BELLOWS_TAKE_MODE;                                                                           \
-    return open_watched(folder, path, flags, [&](const char* at) {                               \
-      return next_openat##suffix()(folder, at, flags, mode);                                     \
-    });                                                                                          \
-  }                                                                                              \
-  BELLOWS_STANDS_IN(__open##suffix##_2, int, const char* path, int flags) {                      \
-    return open_watched(AT_FDCWD, path, flags,                                                   \
-                        [&](const char* at) { return next___open##suffix##_2()(at, flags); });   \
-  }                                                                                              \
-  BELLOWS_STANDS_IN(__openat##suffix##_2, int, int folder, const char* path, int flags) {        \
-    return open_watched(folder, path, flags, [&](const char* at) {                               \
-      return next___openat##suffix##_2()(folder, at, flags);                                     \
-    });                                                                                          \
-  }                                                                                              \
-  BELLOWS_STANDS_IN(fopen##suffix, FILE*, const char* path, const char* mode) {                  \
-    return open_watched(AT_FDCWD, path, flags_of(mode),                                          \
-                        [&](const char* at) { return next_fopen##suffix()(at, mode); });         \
-  }                                                                                              \
-  BELLOWS_STANDS_IN(freopen##suffix, FILE*, const char* path, const char* mode, FILE* file) {    \
-    return open_watched(AT_FDCWD, path, flags_of(mode),                                          \
-                        [&](const char* at) { return next_freopen##suffix()(at, mode, file); }); \
+#define BELLOWS_OPENS(suffix)                                                                      \
+  BELLOWS_STANDS_IN(open##suffix, int, const char* path, int flags, ...) {                         \
+    BELLOWS_TAKE_MODE;                                                                             \
+    return open_watched(                                                                           \
+        AT_FDCWD, path, flags,                                                                     \
+        [&](const char* at) { return next_open##suffix()(at, flags, mode); },                      \
+        __builtin_return_address(0));                                                              \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(openat##suffix, int, int folder, const char* path, int flags, ...) {           \
+    BELLOWS_TAKE_MODE;                                                                             \
+    return open_watched(folder, path, flags, [&](const char* at) {                                 \
+      return next_openat##suffix()(folder, at, flags, mode);                                       \
+    });                                                                                            \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(__open##suffix##_2, int, const char* path, int flags) {                        \
+    return open_watched(AT_FDCWD, path, flags,                                                     \
+                        [&](const char* at) { return next___open##suffix##_2()(at, flags); });     \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(__openat##suffix##_2, int, int folder, const char* path, int flags) {          \
+    return open_watched(folder, path, flags, [&](const char* at) {                                 \
+      return next___openat##suffix##_2()(folder, at, flags);                                       \
+    });                                                                                            \
+  }                                                                                                \
+  BELLOWS_ALWAYS_STANDS_IN(fopen##suffix, FILE*, const char* path, const char* mode) {             \
+    return open_watched(                                                                           \
+        AT_FDCWD, path, flags_of(mode),                                                            \
+        [&](const char* at) { return next_fopen##suffix()(at, mode); },                            \
+        __builtin_return_address(0));                                                              \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(freopen##suffix, FILE*, const char* path, const char* mode, FILE* file) {      \
+    return reopen_watched(path, flags_of(mode), file,                                              \
+                          [&](const char* at) { return next_freopen##suffix()(at, mode, file); }); \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(creat##suffix, int, const char* path, mode_t mode) {                           \
+    return open_watched(AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC,                              \
+                        [&](const char* at) { return next_creat##suffix()(at, mode); });           \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(mkstemp##suffix, int, char* pattern) {                                         \
+    const int file = pass_on([&] { return next_mkstemp##suffix()(pattern); });                     \
+    if (Inputs* const inputs = file < 0 ? nullptr : programs_inputs())                             \
+      inputs->making(AT_FDCWD, pattern, /*is_afresh=*/true);                                       \
+    return file;                                                                                   \
   }
 
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
@@ -283,6 +305,13 @@ BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
 
+BELLOWS_STANDS_IN(statx, int, int folder, const char* path, int flags, unsigned wanted, void* to) {
+  // A copy in memory is reached through a link.
+  return ask_watched(folder, path, to, [&](const char* at) {
+    return next_statx()(folder, at, at == path ? flags : flags & ~AT_SYMLINK_NOFOLLOW, wanted, to);
+  });
+}
+
 BELLOWS_STANDS_IN(readlink, ssize_t, const char* path, char* to, std::size_t bytes) {
   return read_link(AT_FDCWD, path, to, bytes, [&] { return next_readlink()(path, to, bytes); });
 }
@@ -310,6 +339,8 @@ BELLOWS_STANDS_IN(realpath, char*, const char* path, char* to) {
   const char* const name = real != nullptr
                                ? real->path.c_str()
                                : next_realpath()(path, to != nullptr ? to : found.data());
+  Inputs* const inputs = real == nullptr && path != nullptr ? programs_inputs() : nullptr;
+  if (inputs != nullptr && !inputs->is_in_main()) inputs->asked(AT_FDCWD, path, name != nullptr);
   if (name == nullptr || name == to) return name == nullptr ? nullptr : to;
   return to != nullptr ? static_cast<char*>(std::memcpy(to, name, std::strlen(name) + 1))
                        : strdup(name);
@@ -319,70 +350,62 @@ BELLOWS_STANDS_IN(__realpath_chk, char*, const char* path, char* to, std::size_t
   return bytes >= PATH_MAX ? stand_in_realpath(path, to) : next___realpath_chk()(path, to, bytes);
 }
 
-// A sanitizer makes the folder for its reports before any code that it watches can run.
+// A sanitizer calls these before any code that it watches can run.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
-  before_changing(AT_FDCWD, path);
-  return next_mkdir()(path, mode);
+  return make_watched(AT_FDCWD, path, [&] { return next_mkdir()(path, mode); });
 }
+
+#define BELLOWS_MAPS(name)                                                                 \
+  BELLOWS_STANDS_IN(name, void*, void* at, std::size_t bytes, int rights, int flags,       \
+                    int descriptor, off_t from) {                                          \
+    if (Inputs* const inputs = (flags & MAP_ANONYMOUS) != 0 ? nullptr : programs_inputs()) \
+      inputs->reading(descriptor);                                                         \
+    return next_##name()(at, bytes, rights, flags, descriptor, from);                      \
+  }
+BELLOWS_MAPS(mmap)
+BELLOWS_MAPS(mmap64)
 #endif
 
-BELLOWS_STANDS_IN(rename, int, const char* from, const char* to) {
-  before_changing(AT_FDCWD, from);
-  before_changing(AT_FDCWD, to);
-  return next_rename()(from, to);
-}
-
-BELLOWS_STANDS_IN(unlink, int, const char* path) {
-  before_changing(AT_FDCWD, path);
-  return next_unlink()(path);
-}
-
-BELLOWS_STANDS_IN(remove, int, const char* path) {
-  before_changing(AT_FDCWD, path);
-  return next_remove()(path);
-}
-
-BELLOWS_STANDS_IN(creat, int, const char* path, mode_t mode) {
-  before_changing(AT_FDCWD, path);
-  return next_creat()(path, mode);
-}
-
-BELLOWS_STANDS_IN(creat64, int, const char* path, mode_t mode) {
-  before_changing(AT_FDCWD, path);
-  return next_creat64()(path, mode);
-}
-
 BELLOWS_STANDS_IN(mkdirat, int, int folder, const char* path, mode_t mode) {
-  before_changing(folder, path);
-  return next_mkdirat()(folder, path, mode);
+  return make_watched(folder, path, [&] { return next_mkdirat()(folder, path, mode); });
+}
+
+BELLOWS_STANDS_IN(rename, int, const char* from, const char* to) {
+  return remove_watched(AT_FDCWD, from, [&] {
+    return make_watched(AT_FDCWD, to, [&] { return next_rename()(from, to); });
+  });
 }
 
 BELLOWS_STANDS_IN(renameat, int, int source, const char* from, int folder, const char* to) {
-  before_changing(source, from);
-  before_changing(folder, to);
-  return next_renameat()(source, from, folder, to);
+  return remove_watched(source, from, [&] {
+    return make_watched(folder, to, [&] { return next_renameat()(source, from, folder, to); });
+  });
+}
+
+BELLOWS_STANDS_IN(unlink, int, const char* path) {
+  return remove_watched(AT_FDCWD, path, [&] { return next_unlink()(path); });
+}
+
+BELLOWS_STANDS_IN(remove, int, const char* path) {
+  return remove_watched(AT_FDCWD, path, [&] { return next_remove()(path); });
 }
 
 BELLOWS_STANDS_IN(unlinkat, int, int folder, const char* path, int flags) {
-  before_changing(folder, path);
-  return next_unlinkat()(folder, path, flags);
+  return remove_watched(folder, path, [&] { return next_unlinkat()(folder, path, flags); });
 }
 
 BELLOWS_STANDS_IN(link, int, const char* from, const char* to) {
-  before_changing(AT_FDCWD, to);
-  return next_link()(from, to);
+  return make_watched(AT_FDCWD, to, [&] { return next_link()(from, to); });
 }
 
 BELLOWS_STANDS_IN(linkat, int, int source, const char* from, int folder, const char* to,
                   int flags) {
-  before_changing(folder, to);
-  return next_linkat()(source, from, folder, to, flags);
+  return make_watched(folder, to, [&] { return next_linkat()(source, from, folder, to, flags); });
 }
 
 BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
-  before_changing(AT_FDCWD, path);
-  return next_symlink()(target, path);
+  return make_watched(AT_FDCWD, path, [&] { return next_symlink()(target, path); });
 }
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
@@ -442,8 +465,6 @@ BELLOWS_STANDS_IN(ftruncate, int, int descriptor, off_t size) {
 }
 
 BELLOWS_STANDS_IN(lseek, off_t, int descriptor, off_t offset, int whence) {
-  Inputs* const inputs = whence == SEEK_SET ? Inputs::of_process() : nullptr;
-  if (inputs != nullptr) inputs->seeking(descriptor);
   return seek_watched(descriptor, whence, [&] { return next_lseek()(descriptor, offset, whence); });
 }
 
@@ -454,12 +475,19 @@ BELLOWS_STANDS_IN(lseek64, off_t, int descriptor, off_t offset, int whence) {
 
 BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* attributes,
                   void* (*function)(void*), void* argument) {
-  if (own_work() == Work::kRuntime || Inputs::of_process() == nullptr)
+  if (programs_inputs() == nullptr)
     return next_pthread_create()(thread, attributes, function, argument);
-  auto start = std::make_unique<ThreadStart>(ThreadStart{function, argument, own_work()});
+  auto start = std::make_unique<ThreadStart>(
+      ThreadStart{function, argument, call_filter::is_installed_here()});
   const int error = next_pthread_create()(thread, attributes, start_thread, start.get());
   if (error == 0) std::ignore = start.release();
   return error;
+}
+
+BELLOWS_STANDS_IN(system, int, const char* command) {
+  const int status = next_system()(command);
+  if (Inputs* const inputs = programs_inputs()) inputs->ran_command();
+  return status;
 }
 
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {
@@ -473,6 +501,8 @@ BELLOWS_STANDS_IN(dlclose, int, void* handle) {
 // NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
 
 Inputs* watched_inputs() {
+  link_listing_calls();
+  link_stream_calls();
   return Inputs::of_process();
 }
 

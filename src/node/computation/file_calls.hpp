@@ -8,4 +8,8 @@ namespace bellows::node {
 /// report to it, which nothing else may name.
 Inputs* watched_inputs();
 
+/// These do nothing. They are how that reaches the other files of stand-ins.
+void link_listing_calls();
+void link_stream_calls();
+
 }  // namespace bellows::node

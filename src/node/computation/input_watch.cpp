@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <optional>
 #include <utility>
 
@@ -14,7 +13,9 @@
 #include "grid/slip.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
+#include "node/computation/file_names.hpp"
 #include "node/computation/libraries.hpp"
+#include "node/computation/main_files.hpp"
 
 namespace bellows::node {
 namespace {
@@ -23,29 +24,9 @@ namespace fs = std::filesystem;
 using wire::Ingredient;
 
 constexpr Seconds kWeedingGap = 1;
-/// A file server may keep whole seconds, by a clock of its own.
-constexpr std::time_t kClockSlackS = 5;
 constexpr const char* kChangedInUse = "has changed while the program was using it";
+constexpr const char* kChangedSinceCreate = "has changed since the job was created";
 constexpr const char* kChangedSinceUse = "has changed since the job first used it";
-
-/// Of the files that this process has open or mapped, without their folders. None if that cannot be
-/// told. It touches no disk, which might hang.
-std::optional<std::set<std::string>> names_in_use() {
-  std::set<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator at("/proc/self/fd", error), end; !error && at != end;
-       at.increment(error)) {
-    std::error_code closed;
-    names.insert(fs::read_symlink(*at, closed).filename());
-  }
-  std::ifstream maps("/proc/self/maps");
-  if (error || !maps) return std::nullopt;
-  for (std::string line; std::getline(maps, line);) {
-    if (const auto slash = line.rfind('/'); slash != std::string::npos)
-      names.insert(line.substr(slash + 1));
-  }
-  return names;
-}
 
 std::string explain_failure(const Ingredient& ingredient, std::string_view how) {
   const bool is_input = ingredient.kind() == Ingredient::INPUT;
@@ -53,98 +34,123 @@ std::string explain_failure(const Ingredient& ingredient, std::string_view how) 
          (is_input ? ", naming it with `--unchecked` if no result depends on it" : "");
 }
 
-/// Whether neither the file nor any link or folder on the way to it has been put there since. To
-/// move a folder sets the time of its change alone, and a new entry in it sets both its times.
-bool has_stood_since(const std::string& name, std::time_t time) {
-  std::error_code gone;
-  for (const fs::path& way : {fs::path(name), fs::canonical(name, gone)}) {
-    for (fs::path part = way; part.has_relative_path(); part = part.parent_path()) {
-      struct stat status{};
-      if (lstat(part.c_str(), &status) != 0) return false;
-      const bool is_only_busy = part != way && S_ISDIR(status.st_mode) &&
-                                status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
-                                status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
-      if (status.st_ctim.tv_sec >= time && !is_only_busy) return false;
-    }
-  }
-  return !gone;
+/// `use` is a verb, and `cure` what would make the file an input.
+std::string explain_undeclared(std::string_view use, const std::string& name, std::string_view cure,
+                               const std::string& pattern) {
+  return fmt::format(
+      "the program {} {}, which is no input of the job and may differ between nodes or runs; {}, "
+      "or pass `--unchecked {}` if no result depends on it",
+      use, name, cure, pattern);
+}
+
+bool is_in_kernel() {
+  return grid::own_call()->tile.has_value();
 }
 
 }  // namespace
 
-InputWatch::InputWatch(Inputs& inputs, std::shared_ptr<store::Disk> job, wire::Settings settings)
+InputWatch::InputWatch(Inputs& inputs, const std::shared_ptr<store::Disk>& job,
+                       wire::Settings settings)
     : inputs_(inputs),
       settings_(std::move(settings)),
-      contents_(std::move(job), settings_.computation()),
+      contents_(job, settings_.computation()),
+      index_(*job, settings_.computation()),
       loadings_seen_(library_loadings()),
       libraries_(library_paths(inputs.closed_libraries())),
       files_(inputs.not_kept()) {
+  call_filter::start();
   const Inside inside;
   for (const auto& [name, version] : files_) watch(name, version);
 }
 
-void InputWatch::check() {
-  const std::uint64_t openings = inputs_.late_openings();
-  const std::uint64_t loadings = library_loadings();
-  const std::map<std::string, Version> opened_here = inputs_.take_opened_here();
-  if (openings == openings_seen_ && loadings == loadings_seen_ && is_at_ease_ &&
-      opened_here.empty())
-    return;
+void InputWatch::begin() {
+  if (is_in_kernel()) call_filter::begin_kernel();
+}
+
+void InputWatch::end() {
+  if (is_in_kernel()) call_filter::end_kernel();
   const Inside inside;
+  FileUses uses = inputs_.take_uses_by_call();
+  if (const auto changed = inputs_.kept().find_changed()) uses[*changed].has_spoilt_copy = true;
+  // Whoever takes the threads' uses has cleared `is_at_ease_` before, so that is read last.
+  if (!uses.empty() || inputs_.may_have_uses_by_threads() || inputs_.has_unreadable() ||
+      library_loadings() != loadings_seen_ || !is_at_ease_)
+    check(std::move(uses));
+}
+
+void InputWatch::check(FileUses uses) {
+  const std::uint64_t loadings = library_loadings();
   const std::lock_guard lock(mutex_);
-  if (!failure_.empty()) throw Error("{}", failure_);
+  if (failure_) std::rethrow_exception(failure_);
   is_at_ease_ = false;
-  for (const auto& file : inputs_.take_opened_late()) pending_.insert(file);
-  for (const auto& [name, outcome] : opened_here) take_outcome(name, outcome);
+  pending_.merge(uses);
+  pending_.merge(inputs_.take_uses_by_threads());
   if (const auto trouble = find_unreadable_file(inputs_, settings_)) throw Error("{}", *trouble);
   if (loadings > loadings_seen_) take_libraries();
   loadings_seen_ = std::max<std::uint64_t>(loadings, loadings_seen_);
-  openings_seen_ = std::max<std::uint64_t>(openings, openings_seen_);
   for (auto file = pending_.begin(); file != pending_.end(); file = pending_.erase(file))
-    take_file(file->first, file->second);
-  // They may have been edited as they were read, and be closed by now.
-  for (const auto& [name, opened] : opened_here) {
-    if (!is_missed(opened) && !is_only_asked_for(opened))
-      check_unchanged(name, opened, version_of(name));
-  }
+    judge(file->first, file->second);
+  if (call_filter::has_overflowed())
+    fail_for_breach("the program names too many files by bare system calls; use the C library's");
   look_at_watched();
   is_at_ease_ = watched_.empty();
 }
 
-/// If a file has come or gone by now, the kernel may have done that. But if it has been there all
-/// along, the disk has denied it for a while.
-void InputWatch::take_outcome(const std::string& name, const Version& outcome) {
-  const bool has_come = (outcome == kAbsent || outcome == kNotFound) && version_of(name) != kAbsent;
-  const bool has_gone = outcome == kFound && version_of(name) == kAbsent;
-  if (has_come && has_stood_since(name, began_ - kClockSlackS))
-    inputs_.could_not_read(AT_FDCWD, name.c_str(), ENOENT);
-  if (!has_come && !has_gone) pending_.emplace(name, outcome);
-}
-
-std::optional<Answer> InputWatch::find_other_answer(const std::string& name, bool exists) try {
-  if (is_exempt(input_named(name), settings_)) return std::nullopt;
-  return contents_.find_other_answer(name, exists);
-} catch (const Error&) {
-  return std::nullopt;  // It cannot pass through the C library's callers. check() will meet it too.
-}
-
-bool InputWatch::contradicts(const std::string& name, bool exists) try {
-  const std::lock_guard lock(mutex_);
-  auto known = contradictions_.find({name, exists});
-  if (known == contradictions_.end()) {
-    const bool counts =
-        !is_exempt(input_named(name), settings_) && contents_.contradicts(name, exists);
-    known = contradictions_.emplace(std::pair(name, exists), counts).first;
+void InputWatch::judge(const std::string& name, const FileUse& use) {
+  if (is_exempt(input_named(name), settings_)) return;
+  if (const Ingredient* const input = find_input(name, settings_.computation()))
+    return judge_input(*input, use);
+  if (use.is_made && use.is_removed) return;  // A scratch file.
+  if (is_installed(name)) {
+    if (use.read && *use.read != kAbsent) take_file(name, *use.read);
+  } else if (use.read) {
+    fail_for_breach(
+        use.is_written || (!use.opened_both_ways && is_output(inputs_, name, settings_))
+            ? explain_mixed_use(name)
+            : explain_undeclared("reads", name, "open it in main() too, for reading only", name));
+  } else if (use.is_listed && !is_output(inputs_, name, settings_)) {
+    fail_for_breach(explain_undeclared("lists", name, "do that in main()", name));
+  } else {
+    for (const Answer answer : use.answers) judge_answer(name, answer, use);
   }
-  return known->second;
-} catch (const Error&) {
-  return false;  // It cannot pass through the C library's callers. check() will meet it too.
 }
 
-void InputWatch::fail_for_presence(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  is_at_ease_ = false;
-  fail(input_named(name), "has changed: it has come or gone, and the results differ with that");
+void InputWatch::judge_input(const Ingredient& input, const FileUse& use) {
+  const std::string& name = input.name();
+  // The original of a kept input may be written, as long as nothing reads the copy afterwards.
+  const bool may_read = use.read || !input.kept();
+  if (use.has_spoilt_copy || (may_read && (use.is_written || inputs_.outputs().has(name))))
+    fail_for_breach(explain_mixed_use(name));
+  const auto is_as_then = [&](Answer answer) { return agrees(answer, input.size()); };
+  if (!std::ranges::all_of(use.answers, is_as_then)) fail(input, kChangedSinceCreate);
+  if (!use.has_read_original) return;
+  if (!use.read->looks_like({input.size(), input.modified_ns()})) fail(input, kChangedSinceCreate);
+  if (input.kept() && !files_.contains(name) && hash_of_file(name) != input.hash())
+    fail(input, kChangedSinceCreate);
+  take_file(name, *use.read);
+}
+
+/// Each name has at most one answer that is allowed, so no two calls can go on from different ones.
+void InputWatch::judge_answer(const std::string& name, Answer answer, const FileUse& use) {
+  // To open a log, or to remove it, takes a look at it first.
+  const bool is_handled = answer != kNotFound && (use.opened_both_ways || use.is_removed);
+  const std::optional<Answer> at_create = index_.find(name);
+  const bool is_allowed = is_handled  ? at_create != kNotFound
+                          : at_create ? agrees(answer, *at_create)
+                                      : answer == kFoundFolder;
+  if (is_allowed || is_output(inputs_, name, settings_)) return;
+  if (!at_create) fail_for_breach(explain_undeclared("looks for", name, "do that in main()", name));
+  fail_for_breach(fmt::format(
+      "the program looks for {0}, which has changed, come or gone since the job was created, so "
+      "results may differ; undo that, or pass `--unchecked {0}` if no result depends on it",
+      name));
+}
+
+bool InputWatch::is_part_of_known_library(const std::string& path) const {
+  const auto is_beside = [&](const fs::path& known) {
+    return path.starts_with((known.parent_path() / "").native());
+  };
+  return is_installed(path) || std::ranges::any_of(libraries_, is_beside);
 }
 
 void InputWatch::take_libraries() {
@@ -153,43 +159,37 @@ void InputWatch::take_libraries() {
   if (std::ranges::includes(libraries_, paths)) return;
   const Libraries found = find_libraries(closed);
   for (const Ingredient& library : found.counted) {
-    if (!libraries_.contains(library.path())) compare_with_record(library);
+    if (libraries_.contains(library.path()) || is_exempt(library, settings_)) continue;
+    if (!is_part_of_known_library(library.path())) {
+      fail_for_breach(
+          explain_undeclared("loads", library.path(), "call dlopen() in main()", library.name()));
+    }
+    compare_with_record(library);
   }
   for (const Ingredient& choice : probe_choices(found)) compare_with_record(choice);
   libraries_.merge(paths);
 }
 
 void InputWatch::take_file(const std::string& name, const Version& opened) {
-  const Ingredient input = input_named(name);
-  if (is_exempt(input, settings_)) return;
-  const auto known = files_.find(name);
-  if (is_only_asked_for(opened)) {
-    if (known != files_.end() && known->second == opened) return;
-    if (!contents_.admit_presence(name, opened == kFound)) fail(input, kChangedSinceUse);
-    std::error_code is_no_plain_file;
-    const std::uint64_t size = fs::file_size(name, is_no_plain_file);
-    if (opened == kFound && !is_no_plain_file) contents_.note_size(name, size);
-    if (known == files_.end() || is_only_asked_for(known->second)) files_[name] = opened;
-    // Another node may have put the other answer on record since this one looked.
-    const auto asked = contradictions_.find({name, opened == kFound});
-    if (asked != contradictions_.end() && !asked->second) contradictions_.erase(asked);
-    return;
-  }
-  if (opened == kDenied) {
-    if (known != files_.end() && known->second == opened) return;
-    if (!contents_.admit_denial(name))
-      fail(input, "may be read on some nodes, or at some times, and not on others");
-  } else if (known == files_.end() || known->second != opened) {
-    const auto large = inputs_.not_kept().find(name);
-    if (large != inputs_.not_kept().end() && !large->second.looks_like(opened))
-      fail(input, "has changed since the job was created");
-    const auto found = opened == kAbsent ? absent_input(name) : contents_.describe(name, opened);
-    if (!found && version_of(name) == kAbsent) return;  // The kernel's own scratch.
-    if (!found) fail(input, kChangedInUse);
+  if (const auto known = files_.find(name); known == files_.end() || known->second != opened) {
+    const std::optional<Ingredient> found = contents_.describe(name, opened);
+    if (!found && version_of(name) == kAbsent) return;  // It was whole for whoever had it open.
+    if (!found) fail(input_named(name), kChangedInUse);
     compare_with_record(*found);
   }
   files_[name] = opened;
-  if (!is_missed(opened)) watch(name, opened);
+  watch(name, opened);
+  // It may have been edited as it was read, and be closed by now.
+  check_unchanged(name, opened, version_of(name));
+}
+
+void InputWatch::check_large_inputs() {
+  const Inside inside;
+  for (const auto& [name, version] : inputs_.not_kept()) {
+    // Whoever has one open that has been deleted still has the right one.
+    if (const Version now = version_of(name); now != kAbsent && !now.looks_like(version))
+      throw Error("the input file {} has changed; undo that, or use `bellows amend`", name);
+  }
 }
 
 /// If only its stamp has changed, its bytes decide.
@@ -200,16 +200,8 @@ void InputWatch::check_unchanged(const std::string& name, const Version& was, co
 }
 
 void InputWatch::compare_with_record(const Ingredient& ingredient) {
-  if (is_exempt(ingredient, settings_) || contents_.admit(ingredient)) return;
-  const bool is_found =
-      ingredient.kind() == Ingredient::INPUT && ingredient.modified_ns() != kAbsent.modified_ns;
-  if (!is_found || !contents_.has_done_without(ingredient.name()))
+  if (!is_exempt(ingredient, settings_) && !contents_.admit(ingredient))
     fail(ingredient, kChangedSinceUse);
-  // Those that missed it may have a bad mount, and would go on to the end without this node.
-  failure_ = explain_failure(
-      ingredient,
-      "has changed: it is found here, and was missing or forbidden where the job first looked");
-  throw grid::breach(failure_);
 }
 
 void InputWatch::watch(const std::string& name, const Version& version) {
@@ -248,8 +240,13 @@ void InputWatch::forget_closed() {
 
 /// For good, since the program may have kept what it read.
 void InputWatch::fail(const Ingredient& ingredient, std::string_view how) {
-  failure_ = explain_failure(ingredient, how);
-  throw Error("{}", failure_);
+  failure_ = std::make_exception_ptr(Error("{}", explain_failure(ingredient, how)));
+  std::rethrow_exception(failure_);
+}
+
+void InputWatch::fail_for_breach(std::string_view what) {
+  failure_ = std::make_exception_ptr(grid::breach(what));
+  std::rethrow_exception(failure_);
 }
 
 }  // namespace bellows::node

@@ -4,16 +4,15 @@
 
 #include <atomic>
 #include <cstdint>
-#include <ctime>
+#include <exception>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <set>
 #include <string>
-#include <utility>
 
 #include "base/types.hpp"
+#include "grid/user_code.hpp"
 #include "node/computation/contents.hpp"
 #include "node/computation/inputs.hpp"
 #include "store/disk/disk.hpp"
@@ -21,24 +20,25 @@
 
 namespace bellows::node {
 
-/// Holds fixed what the door cannot. A file or a library that only a kernel opens, or looks for, is
-/// put on record in JOB by the first node that meets it, and must be the same for all others. And a
-/// file of which the job has no copy must not change while this process has it open or mapped.
-/// Thread-safe.
-class InputWatch {
+/// Enforces the rule for files after run(). A kernel, the loop or a thread of the program may
+///  - read the job's inputs, while they are unchanged;
+///  - write, and ask whether what the program writes exists;
+///  - ask for a name in the FileIndex, while the answer is as it was;
+///  - use the machine's own files, and those that are named with --unchecked;
+///  - read the system's installed files, and load more parts of the job's libraries. The first node
+///    that meets one puts it on record in JOB, and it must be the same for all others.
+/// Anything else is a breach, which stops the job before the call's result is used. Thread-safe.
+class InputWatch final : public grid::CallWatch {
  public:
-  /// For a process that has just come through the door.
-  InputWatch(Inputs& inputs, std::shared_ptr<store::Disk> job, wire::Settings settings);
+  /// For a process that has just come through the door. Throws Error.
+  InputWatch(Inputs& inputs, const std::shared_ptr<store::Disk>& job, wire::Settings settings);
 
-  /// To be called after the program's code has run, and before its result is used. Throws Error if
-  /// it may have read something else than other nodes, and from then on.
-  void check();
+  void begin() override;
+  /// Throws Error if the program may have read something else than other nodes, and from then on.
+  void end() override;
 
-  /// What the job first heard of a file, if that was otherwise.
-  std::optional<Answer> find_other_answer(const std::string& name, bool exists);
-  /// A kernel has asked whether a file exists. Gives true if the job has had the other answer.
-  bool contradicts(const std::string& name, bool exists);
-  [[noreturn]] void fail_for_presence(const std::string& name);
+  /// Throws Error if any input of which the job has no copy has changed.
+  void check_large_inputs();
 
  private:
   struct Watched {
@@ -47,7 +47,11 @@ class InputWatch {
     std::string real_name;  ///< Without its folder, once links have been followed.
   };
 
-  void take_outcome(const std::string& name, const Version& outcome);
+  void check(FileUses uses);
+  void judge(const std::string& name, const FileUse& use);
+  void judge_input(const wire::Ingredient& input, const FileUse& use);
+  void judge_answer(const std::string& name, Answer answer, const FileUse& use);
+  bool is_part_of_known_library(const std::string& path) const;
   void take_libraries();
   void take_file(const std::string& name, const Version& opened);
   void check_unchanged(const std::string& name, const Version& was, const Version& now);
@@ -56,25 +60,23 @@ class InputWatch {
   void look_at_watched();
   void forget_closed();
   [[noreturn]] void fail(const wire::Ingredient& ingredient, std::string_view how);
+  [[noreturn]] void fail_for_breach(std::string_view what);
 
   Inputs& inputs_;
   const wire::Settings settings_;
   const Contents contents_;
-  const std::time_t began_ = std::time(nullptr);
+  const FileIndex index_;
 
-  // While nothing is watched and these counts stand, check() takes no lock.
-  std::atomic<std::uint64_t> openings_seen_ = 0;
+  // While nothing is watched and this count stands, end() takes no lock.
   std::atomic<std::uint64_t> loadings_seen_;
   std::atomic<bool> is_at_ease_ = false;
 
   std::mutex mutex_;
-  std::string failure_;
+  std::exception_ptr failure_;
   std::set<std::string> libraries_;              ///< The paths of those that are settled.
   std::map<std::string, Version> files_;         ///< Those that are settled.
-  std::multimap<std::string, Version> pending_;  ///< They wait here if JOB's disk fails.
+  std::multimap<std::string, FileUse> pending_;  ///< They wait here if JOB's disk fails.
   std::map<std::string, Watched> watched_;
-  /// By name and answer, whether the job has had the other.
-  std::map<std::pair<std::string, bool>, bool> contradictions_;
   bool may_watch_too_many_ = false;
   Seconds next_weeding_ = 0;
 };

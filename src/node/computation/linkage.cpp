@@ -1,67 +1,65 @@
 #include "node/computation/linkage.hpp"
 
-#include <elf.h>
+#include <gelf.h>
 
-#include <algorithm>
-#include <cstdint>
-#include <cstring>
+#include <memory>
 
 namespace bellows::node {
 namespace {
 
-std::string_view part(std::string_view bytes, std::uint64_t offset, std::uint64_t size) {
-  return bytes.substr(std::min<std::uint64_t>(offset, bytes.size()), size);
-}
-
+/// `get` is libelf's function for the kind of entry.
 template <class Entry>
-std::vector<Entry> table(std::string_view bytes) {
-  std::vector<Entry> entries(bytes.size() / sizeof(Entry));
-  if (!entries.empty()) std::memcpy(entries.data(), bytes.data(), entries.size() * sizeof(Entry));
+std::vector<Entry> entries_of(Elf_Scn* section, Entry* (*get)(Elf_Data*, int, Entry*)) {
+  Elf_Data* const data = elf_getdata(section, nullptr);
+  std::vector<Entry> entries;
+  for (Entry entry{}; get(data, static_cast<int>(entries.size()), &entry) != nullptr;)
+    entries.push_back(entry);
   return entries;
 }
 
-std::string text_at(std::string_view strings, std::uint64_t offset) {
-  const std::string_view rest = part(strings, offset, strings.size());
-  return std::string(rest.substr(0, rest.find('\0')));
+void add_dynamic_symbol(const GElf_Sym& symbol, std::string_view name, Linkage& linkage) {
+  if (symbol.st_shndx == SHN_UNDEF) linkage.imports.emplace_back(name);
+  if (symbol.st_shndx == SHN_UNDEF || symbol.st_shndx == SHN_ABS) return;
+  linkage.has_resolver |= GELF_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC;
+  linkage.exports.emplace(name);
+  if (GELF_ST_BIND(symbol.st_info) == STB_GLOBAL) linkage.strong_exports.emplace_back(name);
+}
+
+void add_section(Elf* elf, Elf_Scn* section, Linkage& linkage) {
+  GElf_Shdr header{};
+  if (gelf_getshdr(section, &header) == nullptr) return;
+  const auto text_at = [&](std::size_t offset) {
+    const char* const text = elf_strptr(elf, header.sh_link, offset);
+    return std::string_view(text != nullptr ? text : "");
+  };
+  if (header.sh_type == SHT_DYNAMIC) {
+    for (const GElf_Dyn& entry : entries_of(section, gelf_getdyn)) {
+      if (entry.d_tag == DT_NEEDED) linkage.needed.emplace_back(text_at(entry.d_un.d_val));
+      if (entry.d_tag == DT_SONAME) linkage.soname = text_at(entry.d_un.d_val);
+    }
+  } else if (header.sh_type == SHT_RELA) {
+    for (const GElf_Rela& entry : entries_of(section, gelf_getrela))
+      linkage.has_resolver |= GELF_R_TYPE(entry.r_info) == R_X86_64_IRELATIVE;
+  } else if (header.sh_type == SHT_DYNSYM || header.sh_type == SHT_SYMTAB) {
+    for (const GElf_Sym& symbol : entries_of(section, gelf_getsym)) {
+      const std::string_view name = text_at(symbol.st_name);
+      linkage.has_matmul |=
+          name.starts_with("_gfortran_matmul_r") || name.starts_with("_gfortran_matmul_c");
+      if (header.sh_type == SHT_DYNSYM) add_dynamic_symbol(symbol, name, linkage);
+    }
+  }
 }
 
 }  // namespace
 
 Linkage read_linkage(std::string_view file) {
+  elf_version(EV_CURRENT);
+  // It only reads the bytes.
+  const std::unique_ptr<Elf, decltype(&elf_end)> elf(
+      elf_memory(const_cast<char*>(file.data()), file.size()), elf_end);
   Linkage linkage;
-  const auto header = table<Elf64_Ehdr>(part(file, 0, sizeof(Elf64_Ehdr)));
-  if (header.empty()) return linkage;
-  const auto sections =
-      table<Elf64_Shdr>(part(file, header[0].e_shoff, header[0].e_shnum * sizeof(Elf64_Shdr)));
-  const auto contents = [&](const Elf64_Shdr& section) {
-    return part(file, section.sh_offset, section.sh_size);
-  };
-  for (const Elf64_Shdr& section : sections) {
-    if (section.sh_link >= sections.size()) continue;
-    const std::string_view strings = contents(sections[section.sh_link]);
-    if (section.sh_type == SHT_DYNSYM || section.sh_type == SHT_SYMTAB) {
-      for (const char* name : {"_gfortran_matmul_r", "_gfortran_matmul_c"})
-        linkage.has_matmul |= strings.find(name) != std::string_view::npos;
-    }
-    if (section.sh_type == SHT_DYNAMIC) {
-      for (const Elf64_Dyn& entry : table<Elf64_Dyn>(contents(section))) {
-        if (entry.d_tag == DT_NEEDED) linkage.needed.push_back(text_at(strings, entry.d_un.d_val));
-        if (entry.d_tag == DT_SONAME) linkage.soname = text_at(strings, entry.d_un.d_val);
-      }
-    } else if (section.sh_type == SHT_RELA) {
-      for (const Elf64_Rela& entry : table<Elf64_Rela>(contents(section)))
-        linkage.has_resolver |= ELF64_R_TYPE(entry.r_info) == R_X86_64_IRELATIVE;
-    } else if (section.sh_type == SHT_DYNSYM) {
-      for (const Elf64_Sym& symbol : table<Elf64_Sym>(contents(section))) {
-        if (symbol.st_shndx == SHN_UNDEF)
-          linkage.imports.push_back(text_at(strings, symbol.st_name));
-        if (symbol.st_shndx == SHN_UNDEF || symbol.st_shndx == SHN_ABS) continue;
-        linkage.has_resolver |= ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC;
-        const std::string& name = *linkage.exports.insert(text_at(strings, symbol.st_name)).first;
-        if (ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) linkage.strong_exports.push_back(name);
-      }
-    }
-  }
+  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;)
+    add_section(elf.get(), section, linkage);
   return linkage;
 }
 

@@ -53,7 +53,6 @@ bool calls_for_retry(int error, const Subject& file, bool may_retry) {
     inputs->could_not_read(file.folder, file.path != nullptr ? file.path : "", error);
   } else if (error == EACCES && !file.wants_more && file.path != nullptr) {
     inputs->could_not_reach(file.folder, file.path, error);
-    inputs->looked_for(file.folder, file.path, kDenied);
   }
   return false;
 }

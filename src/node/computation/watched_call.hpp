@@ -2,8 +2,10 @@
 
 #include <dlfcn.h>
 
+#include <array>
 #include <cerrno>
 #include <concepts>
+#include <cstdio>
 
 #include "node/computation/inputs.hpp"
 
@@ -16,16 +18,28 @@ Function* next(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
+template <class Function>
+Function* sanitizers_or_next(const char* name) {
+  std::array<char, 64> theirs{};
+  std::snprintf(theirs.data(), theirs.size(), "__interceptor_%s", name);
+  void* const found = dlsym(RTLD_DEFAULT, theirs.data());
+  return found != nullptr ? reinterpret_cast<Function*>(found) : next<Function>(name);
+}
+
 // Each gets its symbol by a label, since the headers may declare the name as a macro or inline.
 // NOLINTBEGIN(bugprone-macro-parentheses)
-#define BELLOWS_STANDS_IN(name, Result, ...)                        \
-  using Call_##name = Result(__VA_ARGS__);                          \
-  [[gnu::weak]] Result stand_in_##name(__VA_ARGS__) __asm__(#name); \
-  static Call_##name* next_##name() {                               \
-    static Call_##name* const found = next<Call_##name>(#name);     \
-    return found;                                                   \
-  }                                                                 \
+#define BELLOWS_DEFINES(binding, find, name, Result, ...)       \
+  using Call_##name = Result(__VA_ARGS__);                      \
+  binding Result stand_in_##name(__VA_ARGS__) __asm__(#name);   \
+  static Call_##name* next_##name() {                           \
+    static Call_##name* const found = find<Call_##name>(#name); \
+    return found;                                               \
+  }                                                             \
   Result stand_in_##name(__VA_ARGS__)
+#define BELLOWS_STANDS_IN(...) BELLOWS_DEFINES([[gnu::weak]], next, __VA_ARGS__)
+/// A sanitizer that is linked into the program has weak definitions too, which come first. Without
+/// these few, the job would not know its inputs.
+#define BELLOWS_ALWAYS_STANDS_IN(...) BELLOWS_DEFINES(, sanitizers_or_next, __VA_ARGS__)
 // NOLINTEND(bugprone-macro-parentheses)
 
 /// What a call is about.
@@ -51,11 +65,23 @@ inline bool has_failed(const void* outcome) {
   return outcome == nullptr;
 }
 
+/// Null unless this thread is running the program's code.
+inline Inputs* programs_inputs() {
+  return own_work() == Work::kProgram ? Inputs::of_process() : nullptr;
+}
+
+/// Makes the real call. The stand-in reports it, so the filter must not.
+template <class Call>
+auto pass_on(Call call) {
+  const Inside inside;
+  return call();
+}
+
 template <class Call>
 auto call_watched(const Subject& file, Call call) {
   constexpr int kMostRetries = 100;
   for (int retries = 0;; ++retries) {
-    const auto outcome = call();
+    const auto outcome = pass_on(call);
     if (!has_failed(outcome) || own_work() == Work::kRuntime) return outcome;
     const int error = errno;
     if (calls_for_retry(error, file, retries < kMostRetries)) continue;

@@ -1,67 +1,20 @@
-// The C library's calls to itself do not come to the stand-ins of file_calls.cpp. So the faults
-// that it meets inside fread(), fscanf() or a listing of a folder are caught here.
-
-#include "node/computation/inner_calls.hpp"
+// Stand-ins for the calls that list a folder: see file_calls.cpp.
 
 #include <dirent.h>
 #include <fcntl.h>
 #include <ftw.h>
 #include <glob.h>
-#include <link.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
-#include <algorithm>
-#include <cstdint>
-#include <cstdio>
-#include <span>
 #include <utility>
 
+#include "node/computation/file_calls.hpp"
 #include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
 namespace {
 
-ssize_t (*library_read)(FILE*, void*, ssize_t) = nullptr;
-off64_t (*library_seek)(FILE*, off64_t, int) = nullptr;
-
-ssize_t read_stream(FILE* file, void* to, ssize_t bytes) {
-  return read_watched(file->_fileno, [&] { return library_read(file, to, bytes); });
-}
-
-off64_t seek_stream(FILE* file, off64_t offset, int whence) {
-  return read_watched(file->_fileno, [&] { return library_seek(file, offset, whence); });
-}
-
-/// Whether the loader has made this page read-only.
-bool is_sealed(void* page) {
-  const auto holds_it = [](dl_phdr_info* module, std::size_t, void* place) {
-    const std::uintptr_t at = reinterpret_cast<std::uintptr_t>(place) - module->dlpi_addr;
-    const auto seals = [&, bytes = static_cast<std::uintptr_t>(getpagesize())](const auto& part) {
-      return part.p_type == PT_GNU_RELRO && at + bytes > part.p_vaddr &&
-             at + bytes <= part.p_vaddr + part.p_memsz;
-    };
-    return std::ranges::any_of(std::span(module->dlpi_phdr, module->dlpi_phnum), seals) ? 1 : 0;
-  };
-  return dl_iterate_phdr(holds_it, page) != 0;
-}
-
-/// Every FILE of a descriptor points to one of two tables of functions, which old binaries rely on.
-/// The library checks where a table lies, so it cannot be given another.
-template <class Function>
-void replace_in_tables(Function* theirs, Function* ours) {
-  constexpr std::size_t kEntries = 21;
-  for (const char* const name : {"_IO_file_jumps", "_IO_wfile_jumps"}) {
-    auto* const table = next<Function*>(name);
-    if (table == nullptr || theirs == nullptr) return;
-    Function** const entry = std::find(table, table + kEntries, theirs);
-    if (entry == table + kEntries) continue;
-    char* const page =
-        reinterpret_cast<char*>(entry) - reinterpret_cast<std::uintptr_t>(entry) % getpagesize();
-    if (mprotect(page, getpagesize(), PROT_READ | PROT_WRITE) != 0) continue;
-    *entry = ours;
-    if (is_sealed(page)) mprotect(page, getpagesize(), PROT_READ);
-  }
+void before_listing(int folder, const char* path) {
+  if (Inputs* const inputs = programs_inputs()) inputs->listing(folder, path);
 }
 
 /// Only `errno` tells an error from the end of the folder.
@@ -69,6 +22,7 @@ template <class Read>
 void* read_entry(DIR* folder, Read read) {
   if (own_work() == Work::kRuntime) return read();
   const int before = errno;
+  before_listing(dirfd(folder), "");
   void* entry = nullptr;
   const int outcome = read_watched(dirfd(folder), [&] {
     errno = 0;
@@ -112,6 +66,7 @@ class Walk {
 
   Walk(const char* root, Visit* visit)
       : root_{AT_FDCWD, root, root}, visit_(visit), outer_(std::exchange(innermost, this)) {
+    before_listing(AT_FDCWD, root);
     errno = 0;
   }
   Walk(const Walk&) = delete;
@@ -152,7 +107,9 @@ using NewWalk = Walk<const char*, const void*, int, void*>;
 }  // namespace
 
 BELLOWS_STANDS_IN(opendir, DIR*, const char* path) {
-  return call_watched({AT_FDCWD, path, path}, [&] { return next_opendir()(path); });
+  DIR* const folder = call_watched({AT_FDCWD, path, path}, [&] { return next_opendir()(path); });
+  if (Inputs* const inputs = programs_inputs()) inputs->asked(AT_FDCWD, path, folder != nullptr);
+  return folder;
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses)
@@ -161,6 +118,7 @@ BELLOWS_STANDS_IN(opendir, DIR*, const char* path) {
     return read_entry(folder, [&] { return next_readdir##suffix()(folder); });                   \
   }                                                                                              \
   BELLOWS_STANDS_IN(scandir##suffix, int, const char* path, void* to, void* pick, void* order) { \
+    before_listing(AT_FDCWD, path);                                                              \
     return call_watched({AT_FDCWD, path, path},                                                  \
                         [&] { return next_scandir##suffix()(path, to, pick, order); });          \
   }                                                                                              \
@@ -184,11 +142,6 @@ BELLOWS_STANDS_IN(opendir, DIR*, const char* path) {
 BELLOWS_LISTS()
 BELLOWS_LISTS(64)
 
-void watch_stdio() {
-  library_read = next<decltype(read_stream)>("_IO_file_read");
-  library_seek = next<decltype(seek_stream)>("_IO_file_seek");
-  replace_in_tables(library_read, read_stream);
-  replace_in_tables(library_seek, seek_stream);
-}
+void link_listing_calls() {}
 
 }  // namespace bellows::node

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "node/computation/file_index.hpp"
+#include "node/computation/version.hpp"
+
+namespace bellows::node {
+
+/// What the program has done with one name: in main(), or in one call of a kernel or the loop.
+struct FileUse {
+  std::set<Answer> answers;     ///< To its questions. A failure to open the file is one too.
+  std::optional<Version> read;  ///< As it first was. To open a file for reading only is to read it.
+  bool has_read_original = false;  ///< And not only the job's copy.
+  bool is_listed = false;
+
+  /// As it was when it was opened for both reading and writing, which does not tell a deck from a
+  /// log. Fortran opens every file so, unless it is told otherwise.
+  std::optional<Version> opened_both_ways;
+  bool shows_writes = false;  ///< The code that did so writes only through the stand-ins.
+  std::optional<std::uint64_t> first_hash;  ///< Of its bytes then. Only as the job is created.
+
+  bool is_made = false;  ///< From nothing, before it was read.
+  bool is_written = false;
+  bool is_removed = false;  ///< And not written again.
+  bool is_mixed = false;    ///< Written after it was read, or read back through the same opening.
+  bool has_spoilt_copy = false;  ///< Its writes have gone to a private copy.
+
+  bool is_on_first_thread = false;
+};
+using FileUses = std::map<std::string, FileUse>;
+
+/// Whether nothing that was in a file before can be read through an opening with these flags.
+inline bool only_writes(int flags) {
+  return (flags & O_ACCMODE) == O_WRONLY || (flags & (O_TRUNC | O_EXCL)) != 0 ||
+         (flags & O_TMPFILE) == O_TMPFILE;
+}
+
+}  // namespace bellows::node

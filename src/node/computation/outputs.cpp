@@ -1,0 +1,46 @@
+#include "node/computation/outputs.hpp"
+
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <fstream>
+#include <utility>
+
+#include "base/hash.hpp"
+
+namespace bellows::node {
+namespace {
+
+constexpr const char* kMarksFolder = "/outputs";
+constexpr std::size_t kMaxNames = 1'000'000;
+
+}  // namespace
+
+bool Outputs::has(const std::string& name) {
+  if ((add_uses(name, 0) & kWritten) != 0) return true;
+  std::error_code unknown;
+  if (folder_.empty() || !std::filesystem::exists(mark_of(name), unknown)) return false;
+  add_uses(name, kMarked);
+  return true;
+}
+
+void Outputs::note(const std::string& name, std::uint8_t use) {
+  const std::uint8_t before = add_uses(name, use);
+  if (folder_.empty() || before == kMarked || (before | use) != kMarked) return;
+  std::error_code ignored;
+  std::filesystem::create_directory(folder_ + kMarksFolder, folder_, ignored);
+  const std::ofstream mark(mark_of(name));
+}
+
+std::uint8_t Outputs::add_uses(const std::string& name, std::uint8_t uses) {
+  const std::lock_guard lock(mutex_);
+  if (uses_.size() >= kMaxNames) uses_.clear();
+  std::uint8_t& known = uses_[hash_bytes(name)];
+  return std::exchange(known, known | uses);
+}
+
+std::string Outputs::mark_of(const std::string& name) const {
+  return fmt::format("{}{}/{:016x}", folder_, kMarksFolder, hash_bytes(name));
+}
+
+}  // namespace bellows::node

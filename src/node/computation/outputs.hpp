@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+
+namespace bellows::node {
+
+/// The files and folders that the program makes or writes. It may ask whether those exist, as
+/// before it adds to a log, and nodes rightly get different answers. So one that a process has both
+/// written and asked for gets a mark in JOB, which tells the others.
+///
+/// Thread-safe. Nothing here throws: a mark that is lost can only stop the job or refuse a node.
+class Outputs {
+ public:
+  /// By the computation's folder, as a whole path. If that is empty, no marks are made.
+  explicit Outputs(std::string folder) : folder_(std::move(folder)) {}
+
+  /// Before the file is touched, so that no node finds it without its mark.
+  void writing(const std::string& name) { note(name, kWritten); }
+  void asking(const std::string& name) { note(name, kAsked); }
+
+  bool has(const std::string& name);
+
+ private:
+  static constexpr std::uint8_t kWritten = 1;
+  static constexpr std::uint8_t kAsked = 2;
+  static constexpr std::uint8_t kMarked = kWritten | kAsked;
+
+  void note(const std::string& name, std::uint8_t use);
+  /// Gives those that it had before.
+  std::uint8_t add_uses(const std::string& name, std::uint8_t uses);
+  std::string mark_of(const std::string& name) const;
+
+  const std::string folder_;
+  std::mutex mutex_;
+  std::unordered_map<std::uint64_t, std::uint8_t> uses_;  ///< By the name's hash.
+};
+
+}  // namespace bellows::node

@@ -1,0 +1,64 @@
+// Stand-ins for the calls that wipe out a FILE's state: see file_calls.cpp and Streams.
+
+#include <fcntl.h>
+
+#include <cerrno>
+#include <cstdio>
+
+#include "node/computation/file_calls.hpp"
+#include "node/computation/watched_call.hpp"
+
+namespace bellows::node {
+namespace {
+
+template <class Call>
+int reset_watched(FILE* file, Call call) {
+  Inputs* const inputs = Inputs::of_process();
+  const auto stream = inputs == nullptr ? std::nullopt : inputs->streams().take(file);
+  const int outcome = call();
+  if (!stream) return outcome;
+  const int error = errno;
+  if (outcome != 0 && !may_be_true(error, {fileno(file), nullptr, "", stream->is_writable}))
+    inputs->could_not_read(AT_FDCWD, stream->name.c_str(), error);
+  inputs->streams().add(*stream);
+  errno = error;
+  return outcome;
+}
+
+}  // namespace
+
+#define BELLOWS_SEEKS(name)                                                          \
+  BELLOWS_STANDS_IN(name, int, FILE* file, off_t offset, int whence) {               \
+    return reset_watched(file, [&] { return next_##name()(file, offset, whence); }); \
+  }
+#define BELLOWS_PLACES(name)                                                   \
+  BELLOWS_STANDS_IN(name, int, FILE* file, const void* position) {             \
+    return reset_watched(file, [&] { return next_##name()(file, position); }); \
+  }
+#define BELLOWS_CLEARS(name)                                     \
+  BELLOWS_STANDS_IN(name, void, FILE* file) {                    \
+    reset_watched(file, [&] { return next_##name()(file), 0; }); \
+  }
+
+BELLOWS_SEEKS(fseek)
+BELLOWS_SEEKS(fseeko)
+BELLOWS_SEEKS(fseeko64)
+BELLOWS_PLACES(fsetpos)
+BELLOWS_PLACES(fsetpos64)
+BELLOWS_CLEARS(rewind)
+BELLOWS_CLEARS(clearerr)
+
+BELLOWS_ALWAYS_STANDS_IN(fclose, int, FILE* file) {
+  if (Inputs* const inputs = Inputs::of_process()) inputs->streams().take(file);
+  return next_fclose()(file);
+}
+
+BELLOWS_STANDS_IN(fdopen, FILE*, int descriptor, const char* mode) {
+  FILE* const file = next_fdopen()(descriptor, mode);
+  if (Inputs* const inputs = file == nullptr ? nullptr : programs_inputs()) inputs->wrapped(file);
+  return file;
+}
+
+void link_stream_calls() {}
+
+}  // namespace bellows::node

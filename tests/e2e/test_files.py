@@ -1,0 +1,250 @@
+"""A file is an input that is fixed at `create`, or it is declared, or it is refused."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BIN, program, wait_until
+
+FIRST_STEP = 20  # In which `clerk` uses its file.
+LATE = ["kernel", "thread", "loop"]
+
+
+@pytest.fixture(autouse=True)
+def home(tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    monkeypatch.chdir(tmp_path / "home")
+
+
+@pytest.fixture
+def file(home):
+    Path("file").write_text("3\n")
+    return Path("file").absolute()
+
+
+def clerk(where, way, *way_of_main):
+    return program("clerk", where, way, "file", *way_of_main)
+
+
+def alone(command):
+    env = {**os.environ, "RECIPE_HURRY": "1"}
+    return subprocess.check_output(command, text=True, env=env).split()[-1]
+
+
+def breach(job):
+    """Runs the job, which must stop and blame no node. Gives its reason."""
+    assert job.attempt("run", nodes=2, threads=1).returncode == 1
+    why = job.events.wait("failed")["why"]
+    assert "the program is at fault" in why and "--unchecked" in why
+    assert not job.events.all("sick") and not job.events.all("finished")
+    return why
+
+
+def finish(job):
+    job.run(2)
+    return job.digest()
+
+
+@pytest.mark.parametrize(
+    "where, way",
+    [(where, "read") for where in LATE]
+    + [("kernel", f"read-{how}") for how in ("both-ways", "r+", "a+", "mapped")]
+    + [("thread", "bare-read"), pytest.param("kernel", "bare-read", marks=pytest.mark.sanitize)],
+)
+def test_to_read_a_file_that_is_no_input_stops_the_job_until_it_is_declared(job, file, where, way):
+    command = clerk(where, way)
+    job.create(2, command, save_every=1)
+    assert f"reads {file}," in breach(job)
+    saved = max((event["step"] for event in job.events.all("saved")), default=0)
+    assert saved <= job.status()["checkpoint_step"] < FIRST_STEP
+    job.command("amend", "--", *command, unchecked=file)
+    assert finish(job) == alone(command)
+
+
+@pytest.mark.parametrize("where", LATE)
+def test_to_list_a_folder_stops_the_job(job, file, where):
+    job.create(2, clerk(where, "list"))
+    assert f"lists {file.parent}," in breach(job)
+
+
+def test_a_kernel_may_load_only_a_library_that_main_has_loaded(new_job, tmp_path):
+    plugin = shutil.copy(BIN / "libseasoning.so", tmp_path / "plugin.so")
+    job = new_job()
+    job.create(2, program("clerk", "kernel", "load", plugin))
+    assert f"loads {plugin}," in breach(job)
+    job, command = new_job(), program("clerk", "kernel", "load", plugin, "load")
+    job.create(2, command)
+    assert finish(job) == alone(command)
+
+
+@pytest.mark.parametrize("first", ["", "0.5"])
+def test_a_deck_that_only_a_fortran_kernel_reads_stops_the_job(job, file, first):
+    file.write_text(first)
+    job.create(2, program("logbook", 30, "deck", file))
+    assert f"reads {file}," in breach(job)
+
+
+@pytest.mark.parametrize("way", ["thread", "pool", "prefetch", "watcher"])
+def test_what_the_programs_threads_read_must_be_declared(job, file, way):
+    command = program("recipe", 100, f"lazy-{way}", file)
+    job.create(2, command)
+    run = job.attempt("run", nodes=2, threads=1)
+    assert run.returncode == 1 and str(file) in run.stderr
+    job.command("amend", "--", *command, unchecked="file")
+    assert finish(job) == alone(command)
+
+
+def test_a_thread_may_watch_a_file_that_is_declared(job, file):
+    command = program("recipe", 300, "lazy-watcher", file)
+    job.run(2, command, unchecked="file")
+    job.events.wait("step")
+    file.write_text("4")
+    assert job.digest() == alone(command) and not job.events.all("fault")
+
+
+@pytest.mark.parametrize("where", ["main", "kernel", "loop"])
+@pytest.mark.parametrize("way", ["read", "read-both-ways", "read-r+", "read-a+", "read-mapped"])
+def test_a_deck_that_main_opens_is_held_fixed(job, file, where, way):
+    command = clerk(where, way, way)
+    expected = alone(command)
+    job.create(2, command)
+    file.write_text("44")
+    assert finish(job) == expected != alone(command)
+    assert file.read_text() == "44"
+
+
+def test_a_deck_that_fortran_only_opens_in_main_is_held_fixed(job, file):
+    command = program("logbook", 30, "opened-deck", file)
+    expected = alone(command)
+    job.create(2, command)
+    file.write_text("44")
+    assert finish(job) == expected != alone(command)
+
+
+def test_a_bare_call_may_read_an_input_only_while_it_is_unchanged(new_job, file):
+    command = clerk("kernel", "bare-read", "read")
+    jobs = [new_job(), new_job()]
+    for job in jobs:
+        job.create(2, command)
+    assert finish(jobs[0]) == alone(command)
+    file.write_text("4\n")
+    assert f"{file} has changed" in jobs[1].attempt("run", nodes=2, threads=1).stderr
+
+
+@pytest.mark.parametrize(
+    "where, way, change",
+    [(where, "ask", change) for where in LATE for change in ("comes", "goes")]
+    + [("kernel", "bare-ask", "comes"), ("thread", "bare-ask", "goes")]
+    + [("kernel", "size", "grows"), ("loop", "consume", "comes")],
+)
+def test_a_question_must_get_the_answer_that_it_would_have_at_create(job, file, where, way, change):
+    def put(text):
+        file.write_text(text) if text else file.unlink(missing_ok=True)
+
+    first, second = {"comes": ("", "3"), "goes": ("3", ""), "grows": ("3", "33")}[change]
+    put(first)
+    job.create(2, clerk(where, way))
+    put(second)
+    assert f"{file}, which has changed" in breach(job)
+    put(first)
+    assert finish(job) == alone(clerk(where, way))
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_a_question_about_a_folder_that_create_has_not_seen_stops_the_job(job, file, exists):
+    for number in range(5001):
+        os.symlink("file", str(number))
+    if not exists:
+        file.unlink()
+    job.create(2, clerk("kernel", "ask"))
+    assert f"looks for {file}, which is no input" in breach(job)
+    job.command("amend", "--", *clerk("kernel", "ask", "ask"))
+    assert finish(job) == alone(clerk("kernel", "ask"))
+
+
+@pytest.mark.parametrize("way", ["exists", "brief"])
+@pytest.mark.parametrize("change", ["comes", "goes"])
+def test_a_node_is_refused_if_main_gets_another_answer(job, file, way, change):
+    def flip():
+        file.unlink() if file.exists() else file.write_text("3\n")
+
+    if change == "comes":
+        flip()
+    command = program("recipe", 50, way, file)
+    job.create(1, command)
+    flip()
+    assert f"{file} has come or gone" in job.refused("run", nodes=1)
+    flip()
+    assert finish(job) == alone(command)
+
+
+@pytest.mark.parametrize("way", ["read-and-add", "read-and-remove"])
+def test_create_refuses_a_file_that_is_read_and_changed(job, file, way):
+    line = job.refused("create", "--", *clerk("main", way), nodes=1)
+    assert f"reads and changes {file}," in line
+
+
+@pytest.mark.parametrize("way", ["read-and-add", "add-and-read"])
+def test_the_loop_may_not_read_and_change_an_input(job, file, way):
+    job.create(2, clerk("loop", way, "read"))
+    assert f"reads and changes {file}," in breach(job)
+    assert next(job.path.glob("program/*/inputs/**/file")).read_text() == "3\n"
+
+
+@pytest.mark.parametrize("where", ["main", "kernel", "loop"])
+@pytest.mark.parametrize("way", ["log", "log-r+", "log-a+", "log-both-ways"])
+def test_a_log_needs_no_declaring(job, file, where, way):
+    job.create(2, clerk(where, way))
+    digest = finish(job)
+    lines = file.read_text().split()
+    assert lines[0] == "3" and lines.count("line") >= (3 if where == "main" else 20)
+    assert digest == alone(clerk(where, way))
+
+
+@pytest.mark.parametrize(
+    "where, way",
+    [(where, "log-in-folder") for where in ("main", "kernel", "loop")]
+    + [(where, "log-in-commands-folder") for where in ("main", "loop")],
+)
+@pytest.mark.parametrize("folder", ["new", "old", "cleared away"])
+def test_the_program_may_make_its_output_folder(job, where, way, folder):
+    command = clerk(where, way)
+    expected = alone(command)
+    if folder == "new":
+        shutil.rmtree("file")
+    job.create(2, command)
+    if folder == "cleared away":
+        shutil.rmtree("file")
+    assert finish(job) == expected
+    assert "line" in Path("file/a/log").read_text()
+
+
+@pytest.mark.parametrize("where", ["main", *LATE])
+@pytest.mark.parametrize(
+    "way", ["scratch", pytest.param("machine", marks=pytest.mark.sanitize), "commands"]
+)
+def test_scratch_files_the_machines_own_and_commands_are_free(job, where, way, monkeypatch):
+    monkeypatch.setenv("TZ", "Europe/Paris")
+    monkeypatch.setenv("BELLOWS_TILE", "16")
+    job.run(2, clerk(where, way), threads=2, tile=16)
+    assert job.digest() == alone(clerk(where, way))
+
+
+def test_a_command_of_the_loop_may_outlive_its_node(job):
+    job.start(["a"], clerk("loop", "late-command"))
+    assert job.nodes["a"].wait() == 0
+    wait_until(lambda: Path("file").exists() and Path("file").read_text(), "the command's output")
+
+
+def test_only_threads_that_run_kernels_are_filtered(job):
+    def filters(task):
+        return (task / "status").read_text().split("Seccomp_filters:")[1].split()[0]
+
+    job.start(["a"], program("recipe", 10**9))
+    job.events.wait("step")
+    tasks = Path(f"/proc/{job.status()['nodes'][0]['pid']}/task").iterdir()
+    filtered = [task for task in tasks if filters(task) != filters(Path("/proc/self"))]
+    pools = {(task / "comm").read_text().split()[0] for task in filtered}
+    assert pools - {"idle"} == {"compute"}

@@ -1,0 +1,201 @@
+// Uses one file in one way, and adds what it learns to its cells.
+// Usage: clerk WHERE WAY FILE [WAY OF MAIN]
+// WHERE is main, kernel, thread (one that a kernel starts, with all signals blocked) or loop. Those
+// begin at superstep 20 of 40. The loop has one iteration.
+
+#include <dirent.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <glob.h>
+#include <iconv.h>
+#include <pwd.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <bellows/bellows.hpp>
+#include <clocale>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <map>
+#include <string>
+#include <thread>
+
+namespace {
+
+namespace fs = std::filesystem;
+using Path = const std::string&;
+using Way = int (*)(Path);
+
+constexpr std::uint64_t kFirstStep = 20;
+constexpr std::uint64_t kSteps = 40;
+
+int first_byte(int file) {
+  char byte = 0;
+  if (read(file, &byte, 1) != 1) byte = 0;
+  close(file);
+  return byte;
+}
+
+int first_byte(FILE* file) {
+  const int byte = std::fgetc(file);
+  std::fclose(file);
+  return byte;
+}
+
+int read_mapped(Path path) {
+  const int file = open(path.c_str(), O_RDWR);
+  return *static_cast<const char*>(mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0));
+}
+
+int count_matches(Path path) {
+  glob_t found{};
+  const int count = glob((path + "*").c_str(), 0, nullptr, &found) == 0 ? found.gl_pathc : 0;
+  globfree(&found);
+  return count;
+}
+
+int add_line(Path path, const char* mode, bool reads) {
+  FILE* const file = std::fopen(path.c_str(), mode);
+  const int byte = reads ? std::fgetc(file) : 0;
+  std::fseek(file, 0, SEEK_END);
+  std::fputs("line\n", file);
+  return byte + std::fclose(file);
+}
+
+int write_log(Path path) {
+  if (!fs::exists(path)) std::ofstream(path) << "header\n";
+  std::ofstream(path, std::ios::app) << "line\n";
+  return 0;
+}
+
+int log_in_commands_folder(Path path) {
+  const int status = fs::exists(path) ? 0 : std::system(("mkdir -p " + path + "/a").c_str());
+  return status + write_log(path + "/a/log");
+}
+
+int use_scratch(Path path) {
+  std::string name = path + "XXXXXX";
+  close(mkstemp(name.data()));
+  std::ofstream(name) << 'x';
+  const int byte = std::ifstream(name).get();
+  fs::remove(name);
+  FILE* const file = std::tmpfile();
+  std::fputc(byte, file);
+  std::rewind(file);
+  return first_byte(file);
+}
+
+/// The C library reads files of its own for each of these.
+int use_machine(Path /*path*/) {
+  const std::time_t time = 0;
+  std::tm parts{};
+  localtime_r(&time, &parts);
+  if (const locale_t locale = newlocale(LC_ALL_MASK, "C.UTF-8", nullptr)) freelocale(locale);
+  iconv_close(iconv_open("ISO-8859-2", "UTF-8"));
+  passwd user{};
+  passwd* found = nullptr;
+  std::array<char, 4096> text{};
+  getpwuid_r(getuid(), &user, text.data(), text.size(), &found);
+  first_byte(open("/proc/self/status", O_RDONLY));
+  return sysconf(_SC_NPROCESSORS_ONLN) > 0 && dlopen("libanl.so.1", RTLD_NOW) != nullptr ? 1 : 0;
+}
+
+int run_commands(Path path) {
+  FILE* const output = popen("cat /dev/null && echo 7", "r");
+  const int byte = std::fgetc(output);
+  return byte + pclose(output) + std::system(("ls / >" + path).c_str());
+}
+
+/// The command goes on once this process has ended.
+int leave_command(Path path) {
+  const std::string wait = "while kill -0 $PPID; do sleep 0.1; done";
+  return std::system(("(" + wait + "; ls / >" + path + ") >/dev/null 2>&1 &").c_str());
+}
+
+Way way_named(const std::string& name) {
+  const std::map<std::string, Way> ways{
+      {"none", [](Path) { return 0; }},
+      {"read", [](Path path) { return std::ifstream(path).get(); }},
+      {"read-both-ways", [](Path path) { return std::fstream(path).get(); }},
+      {"read-r+", [](Path path) { return first_byte(std::fopen(path.c_str(), "r+")); }},
+      {"read-a+", [](Path path) { return first_byte(std::fopen(path.c_str(), "a+")); }},
+      {"read-mapped", read_mapped},
+      {"bare-read",
+       [](Path path) { return first_byte(syscall(SYS_openat, AT_FDCWD, path.c_str(), 0)); }},
+      {"ask", [](Path path) { return access(path.c_str(), F_OK); }},
+      {"bare-ask",
+       [](Path path) -> int { return syscall(SYS_faccessat, AT_FDCWD, path.c_str(), F_OK); }},
+      {"size", [](Path path) -> int { return fs::file_size(path); }},
+      {"consume", [](Path path) { return fs::exists(path) && fs::remove(path) ? 1 : 0; }},
+      {"list", count_matches},
+      {"load", [](Path path) { return dlopen(path.c_str(), RTLD_NOW) != nullptr ? 1 : 0; }},
+      {"log", write_log},
+      {"log-r+", [](Path path) { return add_line(path, "r+", false); }},
+      {"log-a+", [](Path path) { return add_line(path, "a+", false); }},
+      {"log-both-ways",
+       [](Path path) { return std::fstream(path).seekp(0, std::ios::end) << "line\n" ? 0 : 1; }},
+      {"log-in-folder",
+       [](Path path) { return fs::create_directories(path + "/a"), write_log(path + "/a/log"); }},
+      {"read-and-add", [](Path path) { return add_line(path, "r+", true); }},
+      {"add-and-read", [](Path path) { return write_log(path), std::ifstream(path).get(); }},
+      {"read-and-remove",
+       [](Path path) {
+         const int byte = std::ifstream(path).get();
+         return fs::remove(path) ? byte : 0;
+       }},
+      {"log-in-commands-folder", log_in_commands_folder},
+      {"scratch", use_scratch},
+      {"machine", use_machine},
+      {"commands", run_commands},
+      {"late-command", leave_command}};
+  return ways.at(name);
+}
+
+int on_deaf_thread(Way way, Path path) {
+  const auto use = [&] {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    return way(path);
+  };
+  return std::async(std::launch::async, use).get();
+}
+
+struct Globals {
+  std::int64_t gain = 0;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::string where = argv[1];
+  const Way way = way_named(argv[2]);
+  const std::string path = argv[3];
+  if (argc > 4) way_named(argv[4])(path);
+  const int base = where == "main" ? way(path) : 0;
+
+  bellows::Program<Globals> program({.extent = {32, 32}});
+  const auto u = program.field<double>("u");
+  const auto grow = program.phase("grow").updates(u).kernel([=](auto& tile) {
+    std::int64_t gain = base + tile.globals().gain;
+    if (tile.step() >= kFirstStep && where == "kernel") gain += way(path);
+    if (tile.step() >= kFirstStep && where == "thread") gain += on_deaf_thread(way, path);
+    const auto cells = tile.write(u);
+    tile.for_each([&](auto i, auto j, auto) { cells(i, j) += gain; });
+  });
+  program.loop([=](auto& loop) {
+    while (loop.run(grow).step() < kSteps) {
+      if (loop.step() + 1 >= kFirstStep && where == "loop") loop.globals().gain = way(path);
+    }
+    return false;
+  });
+  return program.run();
+}
