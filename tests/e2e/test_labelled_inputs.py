@@ -146,8 +146,8 @@ def test_kestrel_refuses_a_model_that_does_not_fit_its_grid(save, case):
 
 @pytest.mark.sanitize
 def test_shots_are_read_in_their_own_units_and_order_and_the_models_frame(save, tmp_path):
-    def misfit(model, shots):
-        return output_of("kestrel", "--model", model, "--observed", shots, "--iterations", 0)
+    def digest(model, shots):
+        return output_of("kestrel", "--model", model, "--observed", shots, "--steps", 2)
 
     plain = write_uniform_shots(
         tmp_path / "s.h5", [(3, 4, 5)], [(8, 7, 3), (7, 3, 8)], 2e3, 20, 0.3
@@ -167,6 +167,6 @@ def test_shots_are_read_in_their_own_units_and_order_and_the_models_frame(save, 
             {"trace": [2, 1], "time": ("time", np.arange(150) * 2.0, {"units": "ms"})},
         )
     model = save(placed(1, (5000, 7000, 100)))
-    assert misfit(model, save(shots.to_netcdf)) == misfit(save(by_h5py()), plain)
+    assert digest(model, save(shots.to_netcdf)) == digest(save(by_h5py()), plain)
     late = save(along("time", np.arange(150) * 2.0 + 40, shots, units="ms").to_netcdf)
     assert "sample 0 at 0.04 s" in refusal_of("kestrel", "--model", model, "--observed", late)

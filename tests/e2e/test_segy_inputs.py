@@ -175,7 +175,7 @@ class Survey:
         sources, receivers = [(2, 3, 4), (3, 6, 2), (2, 2, 8)], [(7, 6, 2), (7, 2, 8), (6, 5, 7)]
         self.path = write_uniform_shots(folder / "shots.sgy", sources, receivers, 2e3, 20, 0.2)
         model = write_model(folder / "model.h5", CUBE)
-        self.command = "kestrel", "--model", model, "--observed", self.path, "--iterations", 0
+        self.command = "kestrel", "--model", model, "--observed", self.path, "--steps", 2
 
     def open(self):
         return segyio.open(self.path, "r+", ignore_geometry=True)
