@@ -25,3 +25,4 @@ fi
 kestrel=(kestrel --grid "16,16,16" --steps 20)
 expected=$("$build/bin/kestrel" "${kestrel[@]:1}" | awk '/^digest/ { print $2 }')
 env PATH=/nowhere prefix/bin/bellows run job --nodes 2 -- "${kestrel[@]}" | grep "$expected"
+ls job/program/*/bin/kestrel # The job runs a copy of its own.

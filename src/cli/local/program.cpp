@@ -9,7 +9,9 @@
 #include <cstring>
 #include <fstream>
 #include <limits>
+#include <map>
 #include <regex>
+#include <set>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
@@ -21,6 +23,8 @@
 #include "node/computation/contents.hpp"
 #include "node/computation/file_index.hpp"
 #include "node/computation/inputs.hpp"
+#include "node/computation/linkage.hpp"
+#include "node/computation/mapped_file.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/teams.hpp"
 #include "node/entry.hpp"
@@ -40,10 +44,10 @@ constexpr const char* kLibraryPath = "LD_LIBRARY_PATH";
 constexpr std::int64_t kMaxLibraryBytes = std::int64_t{256} << 20;
 
 /// One that the user may build again. The system's are the same on every node, or refused.
-bool is_users_own(const Ingredient& library) {
+bool is_users_own(const std::string& library) {
   struct stat file{};
-  return !library.path().starts_with("/lib") && !library.path().starts_with("/usr/lib") &&
-         stat(library.path().c_str(), &file) == 0 && file.st_uid == geteuid() &&
+  return !library.starts_with("/lib") && !library.starts_with("/usr/lib") &&
+         stat(library.c_str(), &file) == 0 && file.st_uid == geteuid() &&
          file.st_size <= kMaxLibraryBytes;
 }
 
@@ -83,6 +87,34 @@ std::vector<fs::path> paths_from_origin(const fs::path& binary) {
   }
   if (!file.eof()) throw Error("cannot read {}", binary.string());
   return paths;
+}
+
+/// The paths of the libraries that the job keeps copies of, by their names. The runtime's own are
+/// no ingredients. They are kept if they lie beside the others and the program looks from its own
+/// folder on, as one from a package does: its copy would not find them.
+std::map<std::string, fs::path> libraries_to_keep(const wire::Settings& settings) {
+  std::map<std::string, fs::path> kept;
+  std::set<std::string> known;
+  std::set<fs::path> folders;
+  std::vector<fs::path> unread{settings.command(0)};
+  for (const Ingredient& library : settings.computation().ingredients()) {
+    if (library.kind() != Ingredient::LIBRARY) continue;
+    known.insert(library.name());
+    if (!is_users_own(library.path())) continue;
+    kept[library.name()] = unread.emplace_back(library.path());
+    folders.insert(unread.back().parent_path());
+  }
+  if (kept.empty() || paths_from_origin(settings.command(0)).empty()) return kept;
+  for (std::size_t next = 0; next < unread.size(); ++next) {
+    const node::Linkage linkage = node::read_linkage(node::MappedFile(unread[next]).bytes());
+    for (const std::string& name : linkage.needed) {
+      const auto has_it = [&](const fs::path& folder) { return is_users_own(folder / name); };
+      const auto folder = std::ranges::find_if(folders, has_it);
+      if (folder != folders.end() && !fs::path(name).has_parent_path() && known.insert(name).second)
+        kept[name] = unread.emplace_back(*folder / name);
+    }
+  }
+  return kept;
 }
 
 /// A binary may have the loader search `$ORIGIN/../../../../lib`. From a copy in
@@ -269,9 +301,9 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
   for (const Ingredient& ingredient : computation.ingredients()) {
     const fs::path name = ingredient.name();
     if (ingredient.kept()) copy_into(job, name, folder / "inputs" / name.relative_path());
-    if (ingredient.kind() == Ingredient::LIBRARY && is_users_own(ingredient))
-      copy_into(job, ingredient.path(), folder / "lib" / name);
   }
+  for (const auto& [name, path] : libraries_to_keep(settings))
+    copy_into(job, path, folder / "lib" / name);
   node::write_real_names(*store::posix_disk(job), computation);
   node::FileIndex::write(*store::posix_disk(job), settings);
   check_fit_for_loader(job.path() / folder / "lib");
