@@ -90,7 +90,7 @@ program main
   call p%edge(v(3), bellows_low_z, surface_tile)
   call p%mirror([s(3), s(5), s(6)], bellows_low_z, -1)
 
-  peak = p%max()
+  peak = p%max(name='peak')
   call p%start(start_tile)
   stress = p%phase('stress', stress_tile, [mu], bellows_halo(1, corners=.true.), updates=s)
   velocity = p%phase('velocity', velocity_tile, updates=v)

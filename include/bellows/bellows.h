@@ -1,8 +1,10 @@
 /* The C interface. It is the C++ one with the types erased, so docs/api.md says what each call
  * means, and docs/c-and-fortran.md how it is spelt here.
  *
- * No call returns an error. A mistake in the declarations is reported by bellows_run(). A mistake
- * in a kernel or in the loop fails the job: the call does not return, and the stack is unwound. */
+ * A mistake in the declarations is reported by bellows_run(). A mistake in a kernel or in the loop
+ * fails the job, and the call does not return. Nor does one in which the loop is waiting when the
+ * job rolls back. Your function is left as by longjmp(), unless bellows_return_on_failure() has
+ * been called. No exception ever passes through it. */
 #ifndef BELLOWS_BELLOWS_H
 #define BELLOWS_BELLOWS_H
 
@@ -131,6 +133,10 @@ bellows_field bellows_add_list(bellows_program* program, const char* name, bello
 /* `type` is BELLOWS_DOUBLE or BELLOWS_INT64. */
 bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combine combine,
                                         bellows_type type, int64_t size);
+/* By its name, `bellows amend` knows a reduction again in a changed program. */
+bellows_reduction bellows_add_named_reduction(bellows_program* program, const char* name,
+                                              bellows_combine combine, bellows_type type,
+                                              int64_t size);
 
 /* `signs` has one element, or one for each value of a cell. With none, the sign is 1. */
 void bellows_mirror(bellows_program* program, bellows_field field, int edges, int sign_count,
@@ -162,6 +168,13 @@ void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_redu
 
 void bellows_expect_steps(bellows_program* program, int64_t steps);
 void bellows_stop_after(bellows_program* program, int64_t steps);
+
+/* For functions that must not be jumped out of, such as an interpreter's. Every call then returns.
+ * After one that otherwise would not have, bellows_must_return() is true, and that call and all
+ * later ones do nothing, and give zeros or null pointers. So ask before you use a view, a list or a
+ * result, and return at once if it is true. What the loop's body then returns is ignored. */
+void bellows_return_on_failure(bellows_program* program);
+bool bellows_must_return(void);
 
 /* Runs `body` for as long as it returns true. Frees the program, and gives the exit status. */
 int bellows_run(bellows_program* program, bellows_body* body, void* data);
@@ -196,7 +209,7 @@ void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reductio
 
 void bellows_tile_emit(const bellows_tile* tile, const char* line);
 
-/* Fails the job with this message, from a kernel or the loop. It does not return. */
+/* Fails the job with this message, from a kernel or the loop, as a mistake does. */
 void bellows_fail(const char* message);
 
 /* ---- In the loop. */

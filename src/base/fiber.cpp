@@ -3,9 +3,9 @@
 #include <cxxabi.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
-#include <ucontext.h>
 
 #include <algorithm>
+#include <boost/context/detail/fcontext.hpp>
 #include <cstddef>
 #include <new>
 #include <utility>
@@ -26,7 +26,9 @@ constexpr std::size_t kGuardBytes = std::size_t{64} << 10;
 
 struct Abandoned {};
 
-thread_local Fiber* entering = nullptr;
+// Boost's own fiber class is built on these two calls. It cannot end a fiber without unwinding it,
+// and it hides some changes of stack from the sanitizers.
+namespace context = boost::context::detail;
 
 /// The exceptions that a thread is in the middle of, as the Itanium C++ ABI lays them out.
 struct Exceptions {
@@ -53,15 +55,19 @@ std::size_t stack_bytes() {
 
 /// The stack and the registers. Sanitizers must be told of each change of stack.
 struct Fiber::Machine {
-  Machine() {
+  explicit Machine(Fiber& fiber) : owner(fiber) {
     void* const mapped = mmap(nullptr, kGuardBytes + size, PROT_READ | PROT_WRITE,
                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
     if (mapped == MAP_FAILED) throw std::bad_alloc();
     mprotect(mapped, kGuardBytes, PROT_NONE);
     stack = static_cast<std::byte*>(mapped) + kGuardBytes;
-    getcontext(&inside);
-    inside.uc_stack = {.ss_sp = stack, .ss_size = size};
-    makecontext(&inside, Fiber::enter, 0);
+    inside = context::make_fcontext(stack + size, size, enter);
+  }
+
+  static void enter(context::transfer_t from) {
+    Fiber& fiber = *static_cast<Fiber*>(from.data);
+    fiber.machine_->come_in(from);
+    fiber.run_body();
   }
 
   ~Machine() {
@@ -90,14 +96,15 @@ struct Fiber::Machine {
 #ifdef __SANITIZE_ADDRESS__
     void* frames = nullptr;
     __sanitizer_start_switch_fiber(&frames, stack, size);
-    jump(outside, inside);
+    inside = context::jump_fcontext(inside, &owner).fctx;
     __sanitizer_finish_switch_fiber(frames, nullptr, nullptr);
 #else
-    jump(outside, inside);
+    inside = context::jump_fcontext(inside, &owner).fctx;
 #endif
   }
 
-  void come_in() {
+  void come_in(context::transfer_t from) {
+    outside = from.fctx;
 #ifdef __SANITIZE_ADDRESS__
     __sanitizer_finish_switch_fiber(asan_frames, &outer_stack, &outer_size);
 #endif
@@ -110,24 +117,15 @@ struct Fiber::Machine {
 #ifdef __SANITIZE_ADDRESS__
     __sanitizer_start_switch_fiber(for_good ? nullptr : &asan_frames, outer_stack, outer_size);
 #endif
-    jump(inside, outside);
-    come_in();
+    come_in(context::jump_fcontext(outside, nullptr));
   }
 
-  /// What swapcontext() does. AddressSanitizer warns of that one, however well it is informed.
-  [[gnu::no_sanitize("thread")]] static void jump(ucontext_t& from, const ucontext_t& to) {
-    volatile bool is_back = false;
-    getcontext(&from);
-    if (is_back) return;
-    is_back = true;
-    setcontext(&to);
-  }
-
+  Fiber& owner;
   const std::size_t size = stack_bytes();
   std::byte* stack = nullptr;
   Exceptions exceptions;  ///< Of whichever side is not running.
-  ucontext_t inside{};
-  ucontext_t outside{};
+  context::fcontext_t inside = nullptr;
+  context::fcontext_t outside = nullptr;
 #ifdef __SANITIZE_THREAD__
   void* tsan_inside = __tsan_create_fiber(0);
   void* tsan_outside = nullptr;
@@ -140,28 +138,25 @@ struct Fiber::Machine {
 };
 
 Fiber::Fiber(std::function<void()> body)
-    : body_(std::move(body)), machine_(std::make_unique<Machine>()) {}
+    : body_(std::move(body)), machine_(std::make_unique<Machine>(*this)) {}
 
 Fiber::~Fiber() {
   is_abandoned_ = true;
   if (is_paused_) machine_->go_in();
 }
 
-void Fiber::enter() {
-  Fiber& self = *entering;
-  self.machine_->come_in();
+void Fiber::run_body() {
   try {
-    self.body_();
+    body_();
   } catch (...) {
-    self.error_ = std::current_exception();
+    error_ = std::current_exception();
   }
-  self.has_ended_ = true;
-  self.machine_->go_out(true);
+  has_ended_ = true;
+  machine_->go_out(true);
 }
 
 void Fiber::resume() {
   BELLOWS_CHECK(!has_ended_);
-  entering = this;
   machine_->go_in();
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }

@@ -31,7 +31,7 @@ class Fiber {
  private:
   struct Machine;
 
-  static void enter();
+  void run_body();
 
   std::function<void()> body_;
   std::unique_ptr<Machine> machine_;

@@ -140,37 +140,44 @@ contains
                             merge(storage_size(mold, c_int64_t)/8, 1_c_int64_t, code < 0))
   end function
 
-  type(bellows_reduction) function reduction(program, combine, size, integers)
+  type(bellows_reduction) function reduction(program, combine, size, integers, name)
     class(bellows_program), intent(in) :: program
     integer(c_int), intent(in) :: combine
     integer, intent(in), optional :: size
     logical, intent(in), optional :: integers
+    character(*), intent(in), optional :: name
     integer(c_int) :: code
+    character(:), allocatable :: text
+    text = ''
+    if (present(name)) text = name
     code = type_double
     if (present(integers)) code = merge(type_int64, type_double, integers)
-    reduction = bellows_add_reduction(program%handle, combine, code, &
-                                      int(or_else(size, 1), c_int64_t))
+    reduction = bellows_add_named_reduction(program%handle, c_text(text), combine, code, &
+                                            int(or_else(size, 1), c_int64_t))
   end function
 
-  type(bellows_reduction) function add_sum(program, size, integers)
+  type(bellows_reduction) function add_sum(program, size, integers, name)
     class(bellows_program), intent(in) :: program
     integer, intent(in), optional :: size
     logical, intent(in), optional :: integers
-    add_sum = reduction(program, combine_sum, size, integers)
+    character(*), intent(in), optional :: name
+    add_sum = reduction(program, combine_sum, size, integers, name)
   end function
 
-  type(bellows_reduction) function add_min(program, size, integers)
+  type(bellows_reduction) function add_min(program, size, integers, name)
     class(bellows_program), intent(in) :: program
     integer, intent(in), optional :: size
     logical, intent(in), optional :: integers
-    add_min = reduction(program, combine_min, size, integers)
+    character(*), intent(in), optional :: name
+    add_min = reduction(program, combine_min, size, integers, name)
   end function
 
-  type(bellows_reduction) function add_max(program, size, integers)
+  type(bellows_reduction) function add_max(program, size, integers, name)
     class(bellows_program), intent(in) :: program
     integer, intent(in), optional :: size
     logical, intent(in), optional :: integers
-    add_max = reduction(program, combine_max, size, integers)
+    character(*), intent(in), optional :: name
+    add_max = reduction(program, combine_max, size, integers, name)
   end function
 
   subroutine mirror(program, fields, edges, sign, signs)

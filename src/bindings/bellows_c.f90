@@ -80,9 +80,11 @@ module bellows_c
       integer(c_int), value :: type
       integer(c_int64_t), value :: width
     end function
-    type(bellows_reduction) function bellows_add_reduction(program, combine, type, size) bind(c)
+    type(bellows_reduction) function bellows_add_named_reduction(program, name, combine, type, &
+                                                                 size) bind(c)
       import
       type(c_ptr), value :: program
+      character(kind=c_char), intent(in) :: name(*)
       integer(c_int), value :: combine, type
       integer(c_int64_t), value :: size
     end function

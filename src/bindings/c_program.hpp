@@ -7,6 +7,7 @@
 
 #include "bellows/bellows.h"
 #include "bellows/detail/definition.hpp"
+#include "bindings/foreign_call.hpp"
 
 namespace bellows::bindings {
 
@@ -45,7 +46,7 @@ std::string_view name_of(bellows_type type);
 
 /// What bellows_tile::runtime points to.
 struct KernelCall {
-  KernelCall(const grid::Definition& program, grid::KernelContext& lent);
+  KernelCall(const bellows_program& program, grid::KernelContext& lent);
   KernelCall(const KernelCall&) = delete;
   KernelCall& operator=(const KernelCall&) = delete;
 
@@ -53,6 +54,7 @@ struct KernelCall {
   grid::KernelContext& context;
   Globals globals;
   bellows_tile tile;
+  ForeignCall foreign;
 };
 
 bellows_box to_c(const Box& box);
@@ -67,10 +69,12 @@ struct bellows_program {
   bellows::grid::Definition definition;
   bellows::bindings::Globals globals;
   std::string mistake;  ///< The first that could not be put into the definition.
+  bool returns_on_failure = false;
 };
 
 struct bellows_loop {
   const bellows::grid::Definition& definition;
   bellows::grid::LoopContext& context;
   bellows::bindings::Globals globals;
+  bellows::bindings::ForeignCall foreign;
 };

@@ -74,8 +74,8 @@ grid::FieldSpec field_of(bellows_program* program, const char* name, bellows_typ
 grid::Kernel kernel_of(bellows_program* program, bellows_kernel* kernel, void* data) {
   require(program, kernel != nullptr, "a kernel is null");
   return [program, kernel, data](grid::KernelContext& context) {
-    const KernelCall call(program->definition, context);
-    kernel(&call.tile, data);
+    KernelCall call(*program, context);
+    call.foreign.run([&] { kernel(&call.tile, data); });
   };
 }
 
@@ -134,6 +134,12 @@ bellows_field bellows_add_list(bellows_program* program, const char* name, bello
 
 bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combine combine,
                                         bellows_type type, int64_t size) {
+  return bellows_add_named_reduction(program, nullptr, combine, type, size);
+}
+
+bellows_reduction bellows_add_named_reduction(bellows_program* program, const char* name,
+                                              bellows_combine combine, bellows_type type,
+                                              int64_t size) {
   static_assert(BELLOWS_MAX == static_cast<int>(Combine::kMax));
   require(program,
           (type == BELLOWS_DOUBLE || type == BELLOWS_INT64) && size >= 1 &&
@@ -141,7 +147,7 @@ bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combin
           "a reduction is a sum, minimum or maximum of at least one double or 64-bit integer");
   return {append(program->definition.reductions,
                  grid::ReductionSpec{static_cast<Combine>(combine), type == BELLOWS_INT64,
-                                     static_cast<std::size_t>(size)})};
+                                     static_cast<std::size_t>(size), name == nullptr ? "" : name})};
 }
 
 void bellows_mirror(bellows_program* program, bellows_field field, int edges, int sign_count,
@@ -159,9 +165,9 @@ void bellows_edge(bellows_program* program, bellows_field field, int edges,
                   bellows_edge_function* function, void* data) {
   require(program, function != nullptr, "an edge function is null");
   const auto fill = [=](grid::KernelContext& context, const Box& ghosts, Edges edge) {
-    const KernelCall call(program->definition, context);
+    KernelCall call(*program, context);
     const bellows_box box = to_c(ghosts);
-    function(&call.tile, &box, static_cast<int>(edge), data);
+    call.foreign.run([&] { function(&call.tile, &box, static_cast<int>(edge), data); });
   };
   add_edge(program, field, edges, {.kind = grid::EdgeSpec::Kind::kFunction, .function = fill});
 }
@@ -235,6 +241,10 @@ void bellows_stop_after(bellows_program* program, int64_t steps) {
   bellows_expect_steps(program, steps);
 }
 
+void bellows_return_on_failure(bellows_program* program) {
+  program->returns_on_failure = true;
+}
+
 int bellows_run(bellows_program* program, bellows_body* body, void* data) {
   const std::shared_ptr<bellows_program> owner(program);
   require(program, body != nullptr, "the loop's body is null");
@@ -244,8 +254,10 @@ int bellows_run(bellows_program* program, bellows_body* body, void* data) {
   }
   program->definition.first_globals = program->globals.bytes();
   program->definition.loop = [=](grid::LoopContext& context) {
-    bellows_loop loop{program->definition, context, Globals(context.globals)};
-    const bool goes_on = body(&loop, data);
+    bellows_loop loop{program->definition, context, Globals(context.globals),
+                      ForeignCall(program->returns_on_failure)};
+    bool goes_on = false;
+    loop.foreign.run([&] { goes_on = body(&loop, data); });
     context.globals = loop.globals.bytes();
     return goes_on;
   };

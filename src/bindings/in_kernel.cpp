@@ -16,11 +16,12 @@ bellows_box to_c(const Box& box) {
   return result;
 }
 
-KernelCall::KernelCall(const grid::Definition& program, grid::KernelContext& lent)
-    : definition(program),
+KernelCall::KernelCall(const bellows_program& program, grid::KernelContext& lent)
+    : definition(program.definition),
       context(lent),
       globals(lent.globals),
-      tile{to_c(lent.box), static_cast<std::int64_t>(lent.step), globals.data(), this} {}
+      tile{to_c(lent.box), static_cast<std::int64_t>(lent.step), globals.data(), this},
+      foreign(program.returns_on_failure) {}
 
 void check_reduction(const grid::Definition& definition, bellows_reduction reduction,
                      std::int64_t element, bool is_integer) {
@@ -74,10 +75,12 @@ bellows_view view_of(const bellows_tile* tile, bellows_field field, bellows_type
 
 template <class T>
 void reduce(const bellows_tile* tile, bellows_reduction reduction, Index element, T value) {
-  const KernelCall& call = call_of(tile);
-  check_reduction(call.definition, reduction, element, std::is_integral_v<T>);
-  detail::combine(call.definition.reductions[reduction.id].combine,
-                  reinterpret_cast<T*>(call.context.partial(reduction.id))[element], value);
+  call_of(tile).foreign.serve([&] {
+    const KernelCall& call = call_of(tile);
+    check_reduction(call.definition, reduction, element, std::is_integral_v<T>);
+    detail::combine(call.definition.reductions[reduction.id].combine,
+                    reinterpret_cast<T*>(call.context.partial(reduction.id))[element], value);
+  });
 }
 
 }  // namespace
@@ -87,30 +90,37 @@ using namespace bellows;
 using namespace bellows::bindings;
 
 bellows_view bellows_read(const bellows_tile* tile, bellows_field field, bellows_type type) {
-  return view_of(tile, field, type, false);
+  return call_of(tile).foreign.serve([&] { return view_of(tile, field, type, false); });
 }
 
 bellows_view bellows_write(const bellows_tile* tile, bellows_field field, bellows_type type) {
-  return view_of(tile, field, type, true);
+  return call_of(tile).foreign.serve([&] { return view_of(tile, field, type, true); });
 }
 
 void bellows_check_bounds(const bellows_view* view, int64_t i, int64_t j, int64_t k, int64_t m) {
-  detail::check_bounds(raw_view(view->tile, view->field, view->is_for_writing), {i, j, k}, m);
+  call_of(view->tile).foreign.serve([&] {
+    detail::check_bounds(raw_view(view->tile, view->field, view->is_for_writing), {i, j, k}, m);
+  });
 }
 
 const void* bellows_read_list(const bellows_tile* tile, bellows_field list, int64_t* count) {
-  const KernelCall& call = call_of(tile);
-  const grid::AlignedBytes& bytes = call.context.read_list(list.id);
-  *count = static_cast<int64_t>(bytes.size() / call.definition.fields[list.id].element_bytes);
-  return bytes.data();
+  *count = 0;
+  return call_of(tile).foreign.serve([&] {
+    const KernelCall& call = call_of(tile);
+    const grid::AlignedBytes& bytes = call.context.read_list(list.id);
+    *count = static_cast<int64_t>(bytes.size() / call.definition.fields[list.id].element_bytes);
+    return bytes.data();
+  });
 }
 
 void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t count) {
-  const KernelCall& call = call_of(tile);
-  grid::AlignedBytes& bytes = call.context.write_list(list.id);
-  if (count < 0 || count > INT32_MAX) throw Error("it gave a list {} items", count);
-  bytes.resize(count * call.definition.fields[list.id].element_bytes);
-  return bytes.data();
+  return call_of(tile).foreign.serve([&] {
+    const KernelCall& call = call_of(tile);
+    grid::AlignedBytes& bytes = call.context.write_list(list.id);
+    if (count < 0 || count > INT32_MAX) throw Error("it gave a list {} items", count);
+    bytes.resize(count * call.definition.fields[list.id].element_bytes);
+    return bytes.data();
+  });
 }
 
 void bellows_reduce(const bellows_tile* tile, bellows_reduction reduction, int64_t element,
@@ -124,14 +134,10 @@ void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reductio
 }
 
 void bellows_tile_emit(const bellows_tile* tile, const char* line) {
-  call_of(tile).context.emit(line);
+  call_of(tile).foreign.serve([&] { call_of(tile).context.emit(line); });
 }
 
 /// For the Fortran module alone.
 extern "C" void bellows_note_draw() {
   bellows::node::note_draw();
-}
-
-void bellows_fail(const char* message) {
-  throw Error("{}", message);
 }

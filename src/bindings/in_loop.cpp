@@ -14,7 +14,9 @@ namespace {
 template <class Action>
 void in_superstep(bellows_loop* loop, const Action& action) {
   loop->context.globals = loop->globals.bytes();
+  ForeignCall::set_current(nullptr);
   action();
+  ForeignCall::set_current(&loop->foreign);
   loop->globals.assign(loop->context.globals);
 }
 
@@ -26,8 +28,10 @@ T element_of(const std::byte* values, Index element) {
 
 template <class T>
 T result(bellows_loop* loop, bellows_reduction reduction, Index element) {
-  check_reduction(loop->definition, reduction, element, std::is_integral_v<T>);
-  return element_of<T>(loop->context.result(reduction.id), element);
+  return loop->foreign.serve([&] {
+    check_reduction(loop->definition, reduction, element, std::is_integral_v<T>);
+    return element_of<T>(loop->context.result(reduction.id), element);
+  });
 }
 
 }  // namespace
@@ -37,7 +41,7 @@ using namespace bellows;
 using namespace bellows::bindings;
 
 void bellows_run_phase(bellows_loop* loop, bellows_phase phase) {
-  in_superstep(loop, [&] { loop->context.run(Phase{phase.id}); });
+  loop->foreign.serve([&] { in_superstep(loop, [&] { loop->context.run(Phase{phase.id}); }); });
 }
 
 double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element) {
@@ -50,28 +54,32 @@ int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, 
 
 double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t j, int64_t k,
                     int64_t m) {
-  const std::byte* cell = nullptr;
-  in_superstep(loop, [&] { cell = loop->context.cell(field.id, {i, j, k}, m); });
-  const grid::FieldSpec& spec = loop->definition.fields[field.id];
-  return with_type(spec.type,
-                   [&]<class T>(T) { return static_cast<double>(element_of<T>(cell, 0)); });
+  return loop->foreign.serve([&] {
+    const std::byte* cell = nullptr;
+    in_superstep(loop, [&] { cell = loop->context.cell(field.id, {i, j, k}, m); });
+    const grid::FieldSpec& spec = loop->definition.fields[field.id];
+    return with_type(spec.type,
+                     [&]<class T>(T) { return static_cast<double>(element_of<T>(cell, 0)); });
+  });
 }
 
 void bellows_snapshot(bellows_loop* loop, int count, const bellows_field* fields,
                       const bellows_snapshot_options* options) {
-  const bellows_snapshot_options chosen =
-      options != nullptr ? *options : bellows_snapshot_options{};
-  Snapshot snapshot;
-  if (chosen.series != nullptr) snapshot.series = chosen.series;
-  if (chosen.box != nullptr)
-    snapshot.box = {std::to_array(chosen.box->lower), std::to_array(chosen.box->upper)};
-  if (chosen.time != nullptr) snapshot.time = *chosen.time;
-  for (int d = 0; d < 3; ++d) snapshot.every[d] = chosen.every[d] == 0 ? 1 : chosen.every[d];
-  std::vector<std::uint32_t> ids(std::max(count, 0));
-  std::transform(fields, fields + ids.size(), ids.begin(),
-                 [](bellows_field field) { return field.id; });
-  loop->context.globals = loop->globals.bytes();
-  loop->context.snapshot(snapshot, ids);
+  loop->foreign.serve([&] {
+    const bellows_snapshot_options chosen =
+        options != nullptr ? *options : bellows_snapshot_options{};
+    Snapshot snapshot;
+    if (chosen.series != nullptr) snapshot.series = chosen.series;
+    if (chosen.box != nullptr)
+      snapshot.box = {std::to_array(chosen.box->lower), std::to_array(chosen.box->upper)};
+    if (chosen.time != nullptr) snapshot.time = *chosen.time;
+    for (int d = 0; d < 3; ++d) snapshot.every[d] = chosen.every[d] == 0 ? 1 : chosen.every[d];
+    std::vector<std::uint32_t> ids(std::max(count, 0));
+    std::transform(fields, fields + ids.size(), ids.begin(),
+                   [](bellows_field field) { return field.id; });
+    loop->context.globals = loop->globals.bytes();
+    loop->context.snapshot(snapshot, ids);
+  });
 }
 
 void* bellows_globals(bellows_loop* loop) {
@@ -87,10 +95,12 @@ int64_t bellows_iteration(const bellows_loop* loop) {
 }
 
 void bellows_emit(bellows_loop* loop, const char* line) {
-  loop->context.emit(line);
+  loop->foreign.serve([&] { loop->context.emit(line); });
 }
 
 void bellows_allow_export(bellows_loop* loop) {
-  loop->context.globals = loop->globals.bytes();
-  loop->context.allow_export();
+  loop->foreign.serve([&] {
+    loop->context.globals = loop->globals.bytes();
+    loop->context.allow_export();
+  });
 }

@@ -90,3 +90,7 @@ if(TARGET Bellows::fortran)
   target_compile_options(tour PRIVATE -fopenmp -fcheck=bounds)
   target_link_options(tour PRIVATE -fopenmp)
 endif()
+
+add_executable(foreigner foreigner.c)
+target_compile_options(foreigner PRIVATE -fno-asynchronous-unwind-tables -fno-unwind-tables)
+target_link_libraries(foreigner PRIVATE Bellows::bellows)

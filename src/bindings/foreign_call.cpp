@@ -1,0 +1,46 @@
+#include "bindings/foreign_call.hpp"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+
+#include "base/check.hpp"
+#include "bellows/bellows.h"
+
+namespace bellows::bindings {
+namespace {
+
+thread_local ForeignCall* current_call = nullptr;
+
+}  // namespace
+
+// Not inlined, so that no caller keeps the variable's address across a change of thread.
+[[gnu::noinline]] ForeignCall* ForeignCall::current() {
+  return current_call;
+}
+
+[[gnu::noinline]] void ForeignCall::set_current(ForeignCall* call) {
+  current_call = call;
+}
+
+/// An interpreter can go on only in the thread that called it. A node ends its waiting loop in
+/// another when it exits, after that thread has gone.
+[[gnu::noinline]] bool ForeignCall::can_return() const {
+  return returns_by_itself_ && thread_ == std::this_thread::get_id();
+}
+
+}  // namespace bellows::bindings
+
+using bellows::bindings::ForeignCall;
+
+void bellows_fail(const char* message) {
+  if (ForeignCall* const call = ForeignCall::current())
+    return call->serve([&] { throw bellows::Error("{}", message); });
+  fmt::print(stderr, "bellows: {}\n", message);
+  std::exit(EXIT_FAILURE);
+}
+
+bool bellows_must_return() {
+  const ForeignCall* const call = ForeignCall::current();
+  return call != nullptr && call->has_failed();
+}
