@@ -47,6 +47,8 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
 - [The time loop](time-loop.md): straight-line code that another node can take over, and amending a job.
+- [`amend` guesses nothing](amend-guesses-nothing.md): an exact replay and named reductions in place of probes.
+- [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
 - [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.

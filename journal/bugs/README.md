@@ -10,9 +10,6 @@ The most harmful come first. Nearly each has a test that is expected to fail.
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
-- [`amend` can mix up two reductions of one kind](amend-swapped-reductions.md), if the new program both changes them and swaps their order.
-- [`amend` can miss that a finished job's time step has changed](amend-rewrote-the-clock.md), so that the job's clock no longer matches its cells.
-- [A finished job can take one step too many](amend-skipped-the-rest-of-an-iteration.md), if `amend` gives it a shorter time step and the same end.
 - [A file that a kernel keeps looking for can come or go unnoticed](opened-only-inside-a-kernel.md), if that kernel also waits or opens other files.
 - [A folder that `main()` looks for can come or go unnoticed](main-only-asked-for-a-file.md), if it matters only later in the job.
 - [An input can be edited unnoticed](a-deck-was-taken-for-an-output.md), if the program also writes to it.
@@ -218,6 +215,9 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [An amendment, a halt or a full node let a wrong node's work go unaudited](amend-halts-and-full-nodes-escaped-the-audit.md)
 - [An amended job overwrote the last snapshot of its first run](amend-overwrote-the-last-snapshot.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
+- [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
+- [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
+- [After `amend`, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)
 - [A struct with an empty member could not be written to a file](an-empty-member-stopped-snapshots.md)
 - [A node was put out just as the other holder of its tiles died](an-eviction-landed-as-the-other-holder-died.md)

@@ -8,4 +8,4 @@
 
 **Cost.** 16 bytes for each such line, in the order of the next superstep. A checkpoint of an older Bellows has no such notes, and is treated as before.
 
-**Test.** `TimeLoop.AJobThatIsAmendedMidwayLosesNoLineAndRepeatsNone`.
+**Test.** `Amending.AJobThatIsAmendedMidwayLosesNoLineAndRepeatsNone`.

@@ -12,4 +12,4 @@ or it ends the iteration there, and would have given the earlier supersteps othe
 
 **Not covered.** The new program may leave a solve early, change the globals, and begin a second solve with the very same phase. That looks like a program that sets a new parameter between two sweeps, which must be allowed. The change is then lost, as the documents say of any that is made before that line.
 
-**Test.** `TimeLoop.GlobalsThatWereMadeReadyForOnePhaseGoToNoOther`.
+**Test.** `Amending.GlobalsThatWereMadeReadyForOnePhaseGoToNoOther`.

@@ -9,16 +9,12 @@ A tester of the third lost those after a shortened last step too, and a frame fo
 
 **Cause.** The new program would have run the last iteration otherwise, so that was left as it was, and the next one began. Nobody looked whether it had been whole.
 
-**Fix.** A finished job notes which phases of its last iteration changed a field. If none did, the new program runs that iteration anew, from its top.
+**A fix that fell short.** The new body was run through that iteration on trial, whatever its globals, and the next one began if it seemed to have no more to do. A shorter time step with the same end then looked like
+a later end, and the job ended at 3.5 and not 3. A final snapshot ahead of a report was refused for nothing.
 
-Otherwise the new body is run through it on trial, whatever its globals. The next iteration begins only if the body ends this one after the same phases, or goes on where the old one ran only a report; if it asks for another iteration; if it changes no global that the old one had left alone; and if it has no line or snapshot there that the old one did not make.
-If not, `amend` refuses. `--unchecked old-globals` goes on with the next iteration all the same.
-To run the missing phases with the job's globals would be a guess, since the body may work out more on its way to them.
+**Fix.** The body must repeat the iteration exactly, up to its end or to the start of a closing report, and goes on from there itself. Otherwise the next iteration begins only on the user's word.
+See [`amend` guesses nothing](../amend-guesses-nothing.md).
 
-**Still open.** A finished job that is given a shorter time step and the *same* end makes one more step, if its body tests for the end at the bottom. On trial the shorter step falls short of the end, which looks just like a later end, and Bellows does not know which global is the time.
-A job that makes a line in each step, and a final snapshot before its report, is refused for nothing; the option above is right for it.
+**Test.** `tests/unit/grid/takeover_test.cpp` and `tests/e2e/test_amended_ends.py`.
 
-**Cost.** Up to 27 bytes in a finished job's record. A program should test for its end at the very top or the very bottom of its body.
-To extend a finished job with renamed phases, or with other reductions in them, now takes that option. So does one with a closing report that an older Bellows ran, or that first writes a field, and a job that is extended by less than one time step.
-
-**Test.** `TimeLoop.TheRestOfAnIterationThatTheEndCutShortIsNotLeftOutUnasked`, `TimeLoop.AClosingReportCostsAnExtendedJobNoPartOfAnIteration` and the four after it; and `tests/e2e/test_amended_ends.py`, of which two are expected to fail.
+**Cost.** A job whose last time step was cut to fit its end needs `--unchecked old-globals` to be extended.
