@@ -30,8 +30,6 @@ where they began. A finished job records that place, and the new body is held to
 **A time step that was cut to fit the end.** To the record this looks just like the third scene above, so it is refused, and takes `--unchecked old-globals`. It used to pass without. The plan was to delete
 that option and `new-globals` as well. Both had to stay: a loop that plans its next step ends with a step of zero in its globals, and with the old ones it would run for ever.
 
-**A line with other numbers.** "5 of 5" and "5 of 8" used to count as one line, by a rule that had once lost "probe 1" to "probe 3". Now only an exact repeat is dropped, and the history has both.
-
 ## Reductions
 
 Each result is recorded with its reduction's name, and renumbered at the takeover. Requiring names would have broken every program, so a result without one goes to the only reduction of its kind,
@@ -43,6 +41,9 @@ Replaying with each permutation, and accepting if only one repeats the record, w
 
 If a job stopped inside an iteration, the old kernels have computed one part of it and the new ones compute the rest. A body that later adds a new, captured time step to its clock then counts the old part wrongly,
 and no record can show that. A time step in the globals is safe, since kernels have seen it. Refusing all such jobs would strand one that crashed in a long iteration.
+
+One rule of thumb stays, and it touches only the output: a line that differs from a recorded one just in its numbers is not emitted again. Dropping only exact repeats was built (1a28ecde), and put "2 of 2" and
+"2 of 3" both into the history. Matching lines by their position would lose "row 3" to a closing "rows 2".
 
 `amend` still compares the hashes that the two programs' [probes for nodes](bugs/door-never-compared-a-result.md) gave, but only to choose which sample it leaves for an audit.
 

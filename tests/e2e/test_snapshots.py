@@ -139,7 +139,7 @@ def time_of(path):
         return file["u"][0, 0], file.attrs["globals"].view("f8")[0]
 
 
-def test_a_job_that_is_extended_tells_only_what_is_new_of_its_last_step(job):
+def test_a_job_that_is_extended_tells_of_its_last_step_once(job):
     assert job.run(1, program("clock", 2)).wait() == 0
     job.command("amend", "--", *program("clock", 3))
     assert job.run(1).wait() == 0
@@ -147,7 +147,7 @@ def test_a_job_that_is_extended_tells_only_what_is_new_of_its_last_step(job):
     lines = [event["text"] for event in events if event["event"] == "output"]
     files = [event["file"] for event in events if event["event"] == "snapshot"]
     assert [time_of(job.path / file) for file in files] == [(1, 1), (2, 2), (3, 3)]
-    assert lines == ["1 of 2", "2 of 2", "2 of 3", "3 of 3"]
+    assert lines == ["1 of 2", "2 of 2", "3 of 3"]
 
 
 def test_nor_does_another_request_replace_the_snapshot_of_that_step(job):

@@ -8,6 +8,7 @@
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/loop/cell_reading.hpp"
+#include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
 
 extern "C" [[gnu::weak]] int omp_get_level();
@@ -68,7 +69,7 @@ bool LoopRun::replay(Step last) {
 
 void LoopRun::take_over(const wire::Trail::Place& place, Step jobs_step) {
   predecessor_ = Predecessor{.jobs_step = jobs_step,
-                             .lines = {place.said().hashes().begin(), place.said().hashes().end()},
+                             .said = place.said(),
                              .series = {place.series().begin(), place.series().end()}};
   // Before an iteration's first superstep, nothing that the earlier body did has reached a cell.
   if (place.step() > step) predecessor_->last_globals_hash = place.last_globals_hash();
@@ -153,7 +154,7 @@ void LoopRun::iterate() {
   if (before_report_) *trail_.mutable_before_report() = *before_report_;
   trail_.clear_pending();
   trail_.clear_said();
-  *trail_.mutable_closing() = lines_in_history();
+  *trail_.mutable_closing() = release_lines();
   decision_.phase.reset();
 }
 
@@ -162,24 +163,31 @@ bool LoopRun::run_body() {
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
   compare_last_globals(std::nullopt);
+  release_lines();
   // Before format 2 a body's last lines were not noted. If it returns again, the history has all.
   if (trail_.has_returned() && !trail_.has_closing()) output_ = {};
   return goes_on;
 }
 
 void LoopRun::emit(std::string_view line) {
-  const std::uint64_t hash = hash_bytes(line);
-  said_.add_hashes(hash);
-  const bool is_in_history = predecessor_ && !is_replaying() && predecessor_->lines.extract(hash);
-  if (!is_in_history) output_.emit(line);
+  note_line(line, said_);
+  if (predecessor_ && !is_replaying()) {
+    predecessor_->held.emplace_back(line);
+  } else {
+    output_.emit(line);
+  }
 }
 
-/// Those since the last superstep, whichever program emitted them.
-wire::Trail::Lines LoopRun::lines_in_history() const {
-  wire::Trail::Lines lines = said_;
-  if (predecessor_)
-    lines.mutable_hashes()->Add(predecessor_->lines.begin(), predecessor_->lines.end());
-  return lines;
+/// Emits those of the held lines that are new. Gives all that the history then has since the last
+/// superstep, whichever program emitted them.
+const wire::Trail::Lines& LoopRun::release_lines() {
+  if (!predecessor_) return said_;
+  for (const std::string& line :
+       new_lines(std::exchange(predecessor_->held, {}), predecessor_->said)) {
+    note_line(line, predecessor_->said);
+    output_.emit(line);
+  }
+  return predecessor_->said;
 }
 
 void LoopRun::snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) {
@@ -277,7 +285,7 @@ void LoopRun::await(std::uint32_t phase, std::string_view after_globals) {
   trail_.set_has_returned(false);
   trail_.clear_before_report();
   trail_.set_pending(short_hash_of(definition_.phases[phase]));
-  *trail_.mutable_said() = lines_in_history();
+  *trail_.mutable_said() = release_lines();
   if (trail_.said().hashes().empty()) trail_.clear_said();
   trail_.clear_closing();
   fiber_.pause();

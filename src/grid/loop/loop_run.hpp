@@ -80,7 +80,7 @@ class LoopRun final : private LoopContext {
   void renumber(std::span<wire::Trail::Result* const> results);
   void compare_last_globals(std::optional<std::uint32_t> next_phase);
   void await(std::uint32_t phase, std::string_view after_globals);
-  wire::Trail::Lines lines_in_history() const;
+  const wire::Trail::Lines& release_lines();
   void conclude();
   void omit_cursors_globals();
   bool is_replaying() const { return step < replay_until_; }
@@ -106,7 +106,8 @@ class LoopRun final : private LoopContext {
   struct Predecessor {
     Step jobs_step = 0;
     std::optional<std::uint64_t> last_globals_hash;
-    std::multiset<std::uint64_t> lines;  ///< That it emitted, and this body has not yet.
+    wire::Trail::Lines said;
+    std::vector<std::string> held;  ///< What this body has emitted in the same place.
     std::set<std::string> series;
   };
   std::optional<Predecessor> predecessor_;

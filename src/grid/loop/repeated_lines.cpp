@@ -1,0 +1,46 @@
+#include "grid/loop/repeated_lines.hpp"
+
+#include <cctype>
+#include <cstdint>
+#include <map>
+#include <set>
+
+#include "base/hash.hpp"
+
+namespace bellows::grid {
+namespace {
+
+/// Of its letters, but for one that follows a digit, as an exponent's does.
+std::uint64_t hash_of_words(std::string_view line) {
+  std::string words;
+  unsigned char before = ' ';
+  for (const unsigned char letter : line) {
+    if ((std::isalpha(letter) != 0 || letter > 127) && std::isdigit(before) == 0)
+      words += static_cast<char>(letter);
+    before = letter;
+  }
+  return hash_bytes(words);
+}
+
+}  // namespace
+
+void note_line(std::string_view line, wire::Trail::Lines& noted) {
+  noted.add_hashes(hash_bytes(line));
+  noted.add_words(hash_of_words(line));
+}
+
+std::vector<std::string> new_lines(const std::vector<std::string>& lines,
+                                   const wire::Trail::Lines& noted) {
+  std::multiset<std::uint64_t> unmatched(noted.hashes().begin(), noted.hashes().end());
+  std::map<std::uint64_t, int> surplus;
+  for (const std::uint64_t words : noted.words()) --surplus[words];
+  for (const std::string& line : lines) ++surplus[hash_of_words(line)];
+  std::vector<std::string> fresh;
+  for (const std::string& line : lines) {
+    if (!unmatched.extract(hash_bytes(line)) && surplus[hash_of_words(line)] > 0)
+      fresh.push_back(line);
+  }
+  return fresh;
+}
+
+}  // namespace bellows::grid
