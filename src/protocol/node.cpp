@@ -16,6 +16,7 @@
 #include "protocol/member/relay.hpp"
 #include "protocol/member/speed_test.hpp"
 #include "protocol/member/watch.hpp"
+#include "protocol/work/save/inventory_reporter.hpp"
 #include "protocol/work/work.hpp"
 
 namespace bellows::protocol {
@@ -36,6 +37,7 @@ class Node::Parts {
   Seconds advance();
   NodeGauges gauges();
   const Copies& copies() const { return copies_; }
+  const Catalog* catalog() const { return coordinator_ ? &coordinator_->catalog() : nullptr; }
 
  private:
   void dispatch(const wire::Peer& from, wire::Message message);
@@ -57,6 +59,7 @@ class Node::Parts {
   SpeedTest speed_test_{context_, contacts_};
   Findings findings_{context_};
   Copies copies_;
+  InventoryReporter inventory_reporter_{context_, copies_};
   Specimens::Kept specimen_;
   Fingerprints::Kept fingerprints_;
   DiskWork::Checkpoint checkpoint_;
@@ -219,6 +222,8 @@ void Node::Parts::advance_parts() {
   if (context_.has_view()) {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
     gather_.advance();
+    if (auto inventory = inventory_reporter_.advance(work_->awaits_copies()))
+      relay_.queue(std::move(*inventory));
     relay_.advance();
     findings_.advance();
     watch_.advance();
@@ -284,6 +289,10 @@ Seconds Node::advance() {
 
 NodeGauges Node::gauges() const {
   return parts_->gauges();
+}
+
+const Catalog* Node::catalog() const {
+  return parts_->catalog();
 }
 
 const Copies& Node::copies() const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "protocol/copies/catalog.hpp"
 #include "protocol/core/config.hpp"
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/save/copies.hpp"
@@ -32,6 +33,8 @@ class Node {
 
   NodeGauges gauges() const;
   const Copies& copies() const;
+  /// Null unless this node coordinates.
+  const Catalog* catalog() const;
 
  private:
   class Parts;

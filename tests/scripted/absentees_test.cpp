@@ -196,7 +196,7 @@ TEST_P(Absentees, CopiesOfShadowsThatWereNeverCheckedAreNotBroughtBack) {
   run_until([&] { return !node(3).copies().inventory().saves().empty(); });
   const auto holds_a_tile = [&] {
     const auto saves = node(3).copies().inventory().saves();
-    return std::ranges::any_of(saves, [](const auto& save) { return !save.tiles().empty(); });
+    return std::ranges::any_of(saves, [](const auto& save) { return !save.runs().empty(); });
   };
   run_until(holds_a_tile);
   require(events("resize_commit").empty(), "the shadows have been checked");

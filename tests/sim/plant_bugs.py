@@ -27,6 +27,26 @@ BUGS = {
             "protocol/coordinator/save/saver.cpp",
             "if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());",
             "return keep(std::max(tally.level(), wire::SAVE_SAFE));",
+        ),
+        (
+            "protocol/coordinator/save/saver.cpp",
+            "BELLOWS_CHECK(is_in_catalog(save, wire::SAVE_SAFE));",
+            "",
+        ),
+    ],
+    "a leaver that takes a second copy": [
+        (
+            "protocol/coordinator/release/releaser.cpp",
+            "const Cut kept = kept_cut(office_);",
+            "const Cut kept;",
+        )
+    ],
+    "a catalog that claims too much": [
+        (
+            "protocol/work/save/copies.cpp",
+            "auto tiles = numbers_of(save.tiles);",
+            "auto tiles = numbers_of(save.tiles);"
+            "if (!save.tiles.contains(0)) tiles.insert(tiles.begin(), 0);",
         )
     ],
     "no fencing of a deposed coordinator": [

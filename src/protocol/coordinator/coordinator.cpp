@@ -202,9 +202,18 @@ void Coordinator::read_reports() {
       recovery_.begin(seeding.mismatch());
     }
     office_.file(std::move(report));
-    next_review_ = std::min(
-        next_review_, reviewed_at_ + tuning::kReportGapForEach * office_.draft().members_size());
+    review_soon();
   }
+  for (const auto& [node, inventory] : tree_.relay.take_inventories()) {
+    if (context_.view().member(node) == nullptr) continue;
+    office_.catalog.hear(inventory);
+    if (office_.order().release_by() > 0) review_soon();
+  }
+}
+
+void Coordinator::review_soon() {
+  next_review_ = std::min(
+      next_review_, reviewed_at_ + tuning::kReportGapForEach * office_.draft().members_size());
 }
 
 // ---- Acting.

@@ -49,6 +49,7 @@ class Coordinator {
   void advance();
 
   std::uint64_t term() const { return office_.order().term(); }
+  const Catalog& catalog() const { return office_.catalog; }
   /// It has been deposed, or has handed over.
   bool is_over() const;
 
@@ -62,6 +63,7 @@ class Coordinator {
   void publish(wire::Record record);
   void hand_over(wire::Record record);
   void read_reports();
+  void review_soon();
   void step();
   void review();
   void review_while_handing_over();

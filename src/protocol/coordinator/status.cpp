@@ -4,7 +4,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "protocol/coordinator/office/holders.hpp"
+#include "protocol/coordinator/office/cover.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -54,16 +54,15 @@ void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& sta
   }
 }
 
-/// The nodes hear of a loss only once the history has it, which a slow disk can put off.
-bool has_lost_a_holder(const Office& office) {
-  const auto& kept = office.order().kept();
-  const auto has_lost_one = [&](std::uint64_t number) {
-    const auto layout = office.context.layout(number);
-    const auto is_lost = [&](NodeId node) { return office.scribe.is_lost(node); };
-    return layout && std::ranges::any_of(layout->nodes(), is_lost);
-  };
-  return has_lost_one(kept.layout()) ||
-         (kept.level() < wire::SAVE_WHOLE && has_lost_one(kept.source_layout()));
+/// Whose copies clients are told of. The nodes hear of a loss only once the history has it, which a
+/// slow disk can put off.
+Catalog::Counts shown_holders(const Office& office, const View& view) {
+  return [&](NodeId node) { return view.is_working(node) && !office.scribe.is_lost(node); };
+}
+
+bool lacks_a_copy(const Office& office, const View& view) {
+  return office.order().has_kept() &&
+         office.catalog.cover(kept_cut(office), shown_holders(office, view)) < Cover::kTwo;
 }
 
 /// For a coordinator that only winds up a job which has finished. The history may lack its end.
@@ -76,11 +75,11 @@ Step final_step(const wire::Record& record, const wire::Order& order) {
 }
 
 void describe_holders(const Office& office, const View& view, wire::JobStatus& status) {
-  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+  const auto is_shown = shown_holders(office, view);
+  for (const auto& nodes : office.catalog.holders(kept_cut(office))) {
     auto& holders = *status.add_holders();
-    for (const NodeId node : holders_of(office, view, tile)) {
-      if (office.scribe.is_lost(node)) continue;
-      if (const auto at = view.position(node)) holders.add_nodes(static_cast<std::uint32_t>(*at));
+    for (const NodeId node : nodes) {
+      if (is_shown(node)) holders.add_nodes(static_cast<std::uint32_t>(*view.position(node)));
     }
   }
 }
@@ -114,7 +113,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   status.set_step_s(order.step_s());
   status.set_expected_steps(office.context.engine().expected_steps());
   status.set_exposed(office.is_exposed() || office.has_flawed_save() ||
-                     office.has_outgrown_save() || has_lost_a_holder(office));
+                     office.has_outgrown_save() || lacks_a_copy(office, view));
   status.set_ledger_away(office.scribe.is_ledger_away());
   for (const auto& dispute : record.disputes()) {
     if (!dispute.is_settled()) *status.add_disputes() = dispute;

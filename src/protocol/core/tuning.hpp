@@ -199,6 +199,9 @@ inline constexpr std::size_t kNewsWindowBytes = 16 << 10;
 inline constexpr std::size_t kPacketBytes = 1400;
 /// Reports that arrive within this time go up together.
 inline constexpr Seconds kReportBatch = 0.005;
+/// Between one node's inventories, for each member, so that the catalog hears 5,000 a second at
+/// most.
+inline constexpr Seconds kInventoryGapForEach = 2e-4;
 /// A report has reached the coordinator by then, and its long parts need not be repeated.
 inline constexpr Seconds kReportDelivery = 2;
 /// By which each heartbeat may set job time back, to follow the drift between clocks.

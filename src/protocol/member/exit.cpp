@@ -141,8 +141,8 @@ void Exit::note_request(const wire::Dismissal& dismissal) {
 bool Exit::has_copies_to_offer(const wire::Dismissal& dismissal) const {
   const bool is_lost =
       dismissal.why() == wire::Departure::LOST || dismissal.why() == wire::Departure::RECLAIMED;
-  const auto is_not_on_disk = [&](const wire::Inventory::Save& save) {
-    return !save.tiles().empty() && save.step() > context_.order().checkpoint_step();
+  const auto is_not_on_disk = [&](const wire::Holding& save) {
+    return !save.runs().empty() && save.step() > context_.order().checkpoint_step();
   };
   return is_lost && dismissal.is_taking_stock() &&
          std::ranges::any_of(list_copies_().saves(), is_not_on_disk);

@@ -27,11 +27,18 @@ void Relay::advance() {
     queue(own);
     if (place.parent == 0) context_.again();
   }
-  if (place.parent != 0 && !reports_.empty() && context_.due(next_batch_)) send(place.parent);
+  const bool has_any = !reports_.empty() || !inventories_.empty();
+  if (place.parent != 0 && has_any && context_.due(next_batch_)) send(place.parent);
 }
 
 void Relay::receive(wire::Reports reports) {
   for (auto& report : *reports.mutable_reports()) queue(std::move(report));
+  for (auto& inventory : *reports.mutable_inventories()) queue(std::move(inventory));
+}
+
+void Relay::queue(wire::Inventory inventory) {
+  auto& queued = inventories_[inventory.node()];
+  if (inventory.revision() >= queued.revision()) queued = std::move(inventory);
 }
 
 void Relay::queue(wire::Report report) {
@@ -44,12 +51,18 @@ void Relay::send(NodeId parent) {
   for (auto& [node, report] : take_reports()) {
     *message.mutable_reports()->add_reports() = std::move(report);
   }
+  for (auto& [node, inventory] : take_inventories())
+    *message.mutable_reports()->add_inventories() = std::move(inventory);
   context_.send(parent, wire::Lane::kControl, std::move(message));
   next_batch_ = context_.now() + tuning::kReportBatch;
 }
 
 std::map<NodeId, wire::Report> Relay::take_reports() {
   return std::exchange(reports_, {});
+}
+
+std::map<NodeId, wire::Inventory> Relay::take_inventories() {
+  return std::exchange(inventories_, {});
 }
 
 }  // namespace bellows::protocol

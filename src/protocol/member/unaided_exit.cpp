@@ -73,8 +73,8 @@ std::optional<std::string> UnaidedExit::reason_to_stay(const wire::Inventory& he
   const auto holders = context_.layout(order.kept().layout());
   const bool has_only_stood_in =
       order.kept().level() == wire::SAVE_WHOLE && holders && !takes_part(*holders, context_.self());
-  const auto is_needed = [&](const wire::Inventory::Save& save) {
-    return !save.tiles().empty() && save.step() > order.checkpoint_step() &&
+  const auto is_needed = [&](const wire::Holding& save) {
+    return !save.runs().empty() && save.step() > order.checkpoint_step() &&
            !(has_only_stood_in && save.step() == order.kept().step());
   };
   if (std::ranges::none_of(held.saves(), is_needed)) return std::nullopt;

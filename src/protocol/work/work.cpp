@@ -160,6 +160,7 @@ void Work::take_stock() {
   owes_inventory_ = is_checking_itself();
   if (owes_inventory_) return;
   auto& inventory = *context_.edit_report().mutable_inventory() = copies_.inventory();
+  inventory.set_node(self);
   copies_.measure_lists(context_.engine(), inventory);
   inventory.set_arrears(context_.arrears().edition());
 }
@@ -471,11 +472,7 @@ void Work::report_idleness() {
                        shadows_.size() == 0 && !saves_.is_writing_a_part() &&
                        !specimens_.wait_for_removal() && !is_checking_itself() &&
                        outbox_.confirm_halos();
-  const auto drained_of = is_idle ? saves_.drained_of().value_or(0) : 0;
-  const auto& report = context_.report();
-  if (report.idle() == is_idle && report.drained_of() == drained_of) return;
-  context_.edit_report().set_idle(is_idle);
-  context_.edit_report().set_drained_of(drained_of);
+  if (context_.report().idle() != is_idle) context_.edit_report().set_idle(is_idle);
 }
 
 std::optional<wire::Tally> Work::tally() {

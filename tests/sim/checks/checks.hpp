@@ -19,6 +19,10 @@ std::unique_ptr<Watcher> check_saves(Cluster& cluster);
 /// loses it. And a step is called saved only while two nodes hold it, or it is on disk.
 std::unique_ptr<Watcher> check_last_copy(Cluster& cluster);
 
+/// The catalog claims no copy that a sound node lacks, and no leaver is let go with the second copy
+/// of a save that is not on disk.
+std::unique_ptr<Watcher> check_catalog(Cluster& cluster);
+
 /// Whatever is lost, the job never goes back beyond a reported checkpoint that is undamaged.
 std::unique_ptr<Watcher> check_checkpoints(Cluster& cluster);
 

@@ -30,7 +30,7 @@ std::set<Step> steps_held(const Stock& stock, std::size_t tiles, int times) {
   for (const wire::Inventory& inventory : stock) {
     for (const auto& save : inventory.saves()) {
       auto& count = counts.try_emplace(save.step(), tiles).first->second;
-      for (const TileId tile : save.tiles()) ++count[tile];
+      for (const TileId tile : protocol::tiles_of(save, tiles)) ++count[tile];
     }
   }
   std::set<Step> steps;
@@ -303,13 +303,12 @@ class LastCopyCheck : public Watcher {
                                [&](Step step) { return wanted.contains(step); });
   }
 
-  static void keep_only(const protocol::Copies& copies, bool intact, wire::Inventory& inventory) {
+  void keep_only(const protocol::Copies& copies, bool intact, wire::Inventory& inventory) const {
     for (auto& save : *inventory.mutable_saves()) {
-      const auto listed = save.tiles();
-      save.clear_tiles();
-      for (const TileId tile : listed) {
-        if (is_intact(*copies.find(save.step(), tile)) == intact) save.add_tiles(tile);
-      }
+      auto held = protocol::tiles_of(save, tiles());
+      std::erase_if(
+          held, [&](TileId tile) { return is_intact(*copies.find(save.step(), tile)) != intact; });
+      save = protocol::make_holding(protocol::cut_of(save), held);
     }
   }
 

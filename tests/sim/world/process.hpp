@@ -55,6 +55,7 @@ class Process : public protocol::World, public Endpoint {
   Seconds started_at() const { return started_at_; }
   protocol::NodeGauges gauges() const { return node_->gauges(); }
   const protocol::Copies& copies() const { return node_->copies(); }
+  const protocol::Catalog* catalog() const { return node_->catalog(); }
   const store::Shelf& shelf() const { return *shelf_; }
   Volume& scratch() { return *scratch_; }
 

@@ -13,6 +13,17 @@ using ::testing::IsEmpty;
 
 class CopiesTest : public ::testing::Test {
  protected:
+  static Cut cut(Step step) { return {step, step + 1}; }
+
+  void SetUp() override { copies_.keep_only(cut(4), cut(8)); }
+
+  void seal(Step step) {
+    wire::Cursor cursor;
+    cursor.set_step(step);
+    cursor.set_globals("globals");
+    copies_.set_cursor(cursor);
+  }
+
   void add(Step step, TileId tile) {
     const Bytes bytes(100, 'a');
     copies_.add({tile, step, {{step, shelf_.put(Buffer::copy_of(bytes), hash_bytes(bytes))}}});
@@ -30,8 +41,10 @@ class CopiesTest : public ::testing::Test {
 };
 
 TEST_F(CopiesTest, KeepsTheOldSaveBesideTheNewAndFreesTheRest) {
-  for (const Step step : {0, 4, 8}) add(step, 1);
-  copies_.keep_only(0, 8);
+  for (const Step step : {0, 4, 8}) {
+    copies_.keep_only(cut(0), cut(step));
+    add(step, 1);
+  }
   EXPECT_THAT(steps_held(), ElementsAre(0, 8));
   EXPECT_TRUE(copies_.inventory().has_kept_step());
   copies_.keep_only(std::nullopt, std::nullopt);
@@ -47,14 +60,31 @@ TEST_F(CopiesTest, ListsOnlyWhatItHolds) {
   copies_.remove(9, 1);
   EXPECT_EQ(copies_.find(4, 3), nullptr);
   ASSERT_THAT(steps_held(), ElementsAre(4));
-  EXPECT_THAT(copies_.inventory().saves(0).tiles(), ElementsAre(1, 5));
+  EXPECT_THAT(tiles_of(copies_.inventory().saves(0), 9), ElementsAre(1, 5));
   EXPECT_FALSE(copies_.inventory().saves(0).has_cursor());
 
-  wire::Cursor cursor;
-  cursor.set_step(4);
-  cursor.set_globals("globals");
-  copies_.set_cursor(cursor);
+  seal(4);
   EXPECT_EQ(copies_.inventory().saves(0).cursor().globals(), "globals");
+}
+
+TEST_F(CopiesTest, DropsAnEarlierAttemptAtTheSameStep) {
+  add(8, 1);
+  copies_.keep_only(cut(4), Cut{8, 77});
+  EXPECT_EQ(copies_.find(8, 1), nullptr);
+}
+
+TEST_F(CopiesTest, OffersTheCatalogOnlyCopiesThatAJobCouldGoOnFrom) {
+  add(8, 1);
+  add(8, 2);
+  EXPECT_THAT(copies_.usable().saves(), IsEmpty());
+  copies_.set_unchecked(true);
+  seal(8);
+  EXPECT_THAT(copies_.usable().saves(), IsEmpty());
+  const auto before = copies_.revision();
+  copies_.set_unchecked(false);
+  EXPECT_GT(copies_.revision(), before);
+  copies_.set_unreadable(8, 1, true);
+  EXPECT_THAT(tiles_of(copies_.usable().saves().at(0), 9), ElementsAre(2));
 }
 
 TEST_F(CopiesTest, FindsEachTilesNewestCopy) {
@@ -68,7 +98,9 @@ TEST_F(CopiesTest, FindsEachTilesNewestCopy) {
 
 TEST_F(CopiesTest, BuildsOnNoDistrustedCopyButKeepsItForARecovery) {
   add(4, 1);
+  copies_.keep_only(cut(4), std::nullopt);
   copies_.distrust();
+  copies_.keep_only(cut(4), cut(8));
   EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
   EXPECT_NE(copies_.find(4, 1), nullptr);
   add(8, 1);
@@ -77,10 +109,9 @@ TEST_F(CopiesTest, BuildsOnNoDistrustedCopyButKeepsItForARecovery) {
 
 TEST_F(CopiesTest, DamageTaintsASaveWhoseCopiesAreStillOnTheirWay) {
   add(4, 1);
-  copies_.keep_only(4, 8);
   copies_.distrust("a bad file");
   add(8, 1);
-  copies_.keep_only(8, 12);
+  copies_.keep_only(cut(8), cut(12));
   EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
   EXPECT_EQ(copies_.damage(8), "a bad file");
   add(12, 1);

@@ -22,7 +22,7 @@ bool has_nothing_to_bring_back(const Office& office, NodeId node) {
   const auto& own = office.report_of(office.context.self());
   return working == 2 && record.layout().nodes_size() == 2 &&
          takes_part(record.layout(), office.context.self()) && own.has_inventory() &&
-         std::ranges::none_of(own.inventory().saves(), &wire::Inventory::Save::has_cursor);
+         std::ranges::none_of(own.inventory().saves(), &wire::Holding::has_cursor);
 }
 
 }  // namespace

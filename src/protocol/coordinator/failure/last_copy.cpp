@@ -4,7 +4,7 @@
 #include <unordered_set>
 #include <utility>
 
-#include "protocol/coordinator/office/holders.hpp"
+#include "protocol/coordinator/office/cover.hpp"
 
 namespace bellows::protocol {
 
@@ -34,31 +34,15 @@ bool LastCopy::is_at_stake() const {
   return office_.step_in_memory() > order.checkpoint_step();
 }
 
-const std::set<LastCopy::Holders>& LastCopy::holders() const {
-  const auto& kept = office_.order().kept();
-  const std::tuple as_of(office_.draft().era(), kept.id(), int{kept.level()},
-                         int{kept.level_before_exposure()});
-  if (std::exchange(holders_as_of_, as_of) == as_of) return holders_;
-  holders_.clear();
-  for (TileId tile = 0; tile < office_.context.tile_count(); ++tile)
-    holders_.insert(holders_of(office_, office_.context.view(), tile));
-  return holders_;
-}
-
 bool LastCopy::is_safe_with(const Stays& stays) const {
   if (!is_at_stake()) return true;
-  std::unordered_set<NodeId> all;
-  for (const auto& member : office_.draft().members()) {
-    if (member.working()) all.insert(member.info().id());
-  }
-  const auto is_left = [&](NodeId node) { return all.contains(node) && stays(node); };
+  const auto works = working_members(office_.draft());
+  const auto is_left = [&](NodeId node) { return works(node) && stays(node); };
   if (office_.draft().has_restore()) {
     // Until stock is taken, nobody knows which of that node's copies are good.
-    const auto& flaw = office_.flaw;
-    if (office_.order().has_kept() && flaw.save() == office_.order().kept().id())
-      all.erase(flaw.node());
-    return std::ranges::all_of(
-        holders(), [&](const Holders& nodes) { return std::ranges::any_of(nodes, is_left); });
+    const NodeId flawed = office_.has_flawed_save() ? office_.flaw.node() : 0;
+    const auto counts = [&](NodeId node) { return node != flawed && is_left(node); };
+    return office_.catalog.cover(kept_cut(office_), counts) >= Cover::kOne;
   }
   if (recovery_.is_save_listed_by(is_left)) return true;
   // Too many have died, and nothing is left to protect.
@@ -78,21 +62,25 @@ bool LastCopy::is_left_to_others_by(NodeId node) const {
 
 bool LastCopy::may_need(NodeId node, const Stays& is_there) const {
   const auto& record = office_.draft();
-  const auto needs_it = [&](const Holders& nodes) {
-    return nodes.contains(node) && std::ranges::none_of(nodes, is_there);
-  };
   if (!is_at_stake()) return false;
-  // A layout may name holders that a repair had yet to reach, but the stock cannot be wrong.
   const auto has_listed = [&](const wire::Member& member) {
     const NodeId other = member.info().id();
     return !member.working() || !is_there(other) || office_.report_of(other).has_inventory();
   };
   if (!record.has_restore() && std::ranges::all_of(record.members(), has_listed))
     return !recovery_.is_save_listed_by(is_there);
-  if (record.has_restore() || !holders_.empty())
-    return std::ranges::any_of(record.has_restore() ? holders() : holders_, needs_it);
+  if (office_.catalog.has_heard(node)) {
+    const auto needs_it = [&](Cut cut) {
+      const bool is_last = cut == kept_cut(office_) || cut.step == office_.saved_step;
+      return is_last && office_.catalog.cover_without(node, cut, is_there) == Cover::kNone;
+    };
+    return std::ranges::any_of(office_.catalog.cuts_on(node), needs_it);
+  }
+  // It has been silent for all of this term, so only the layout can tell what it should hold.
   for (TileId tile = 0; tile < office_.context.tile_count() && record.has_layout(); ++tile) {
-    if (needs_it({owner_of(record.layout(), tile), keeper_of(record.layout(), tile)})) return true;
+    const NodeId owner = owner_of(record.layout(), tile);
+    const NodeId keeper = keeper_of(record.layout(), tile);
+    if ((node == owner || node == keeper) && !is_there(owner) && !is_there(keeper)) return true;
   }
   return false;
 }

@@ -2,8 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <set>
-#include <tuple>
 #include <vector>
 
 #include "protocol/coordinator/failure/recovery.hpp"
@@ -33,7 +31,7 @@ class LastCopy {
   bool is_safe_without(NodeId node) const;
   /// It is safe only because the others have it, and not because it is on disk or lost already.
   bool is_left_to_others_by(NodeId node) const;
-  /// A guess, for when stock has yet to be taken: by the holders as they were last known.
+  /// Whether a node that is silent may hold a saved tile that none of these does.
   bool may_need(NodeId node, const Stays& is_there) const;
   /// Whether the save would be left on one node, with no other for a repair to copy it to. That is
   /// only a risk, and so it counts for a limited time.
@@ -48,19 +46,12 @@ class LastCopy {
   void ask_everyone(Seconds since);
 
  private:
-  using Holders = std::set<NodeId>;
-
   bool is_at_stake() const;
-  const std::set<Holders>& holders() const;
 
   Office& office_;
   Contacts& contacts_;
   const Recovery& recovery_;
   Seconds next_ping_ = 0;
-
-  // There are far fewer sets of holders than tiles, and hundreds of leavers may be judged at once.
-  mutable std::set<Holders> holders_;
-  mutable std::tuple<std::uint64_t, std::uint64_t, int, int> holders_as_of_;
 };
 
 }  // namespace bellows::protocol

@@ -237,7 +237,6 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
   if (!has_stock() || !office_.safekeeping.collect() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
-  office_.recovered_copies.clear();
   auto save = find_save(situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
@@ -470,9 +469,9 @@ bool Recovery::knows_the_last_save() {
 /// keeps is better than an older checkpoint: a history that lacks a rollback names a save long
 /// gone.
 std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
-  std::map<Step, Save> saves;
-  std::set<Step> has_cursor;
-  std::vector<std::tuple<Step, TileId, plan::NodeIndex>> unreadable;
+  std::map<Cut, Save> saves;
+  std::set<Cut> has_cursor;
+  std::vector<std::tuple<Cut, TileId, plan::NodeIndex>> unreadable;
   Step last = office_.saved_step;
   std::set<Step, std::greater<>> candidates;
   for (plan::NodeIndex node = 0; node < situation.ids.size(); ++node) {
@@ -481,27 +480,29 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
     if (inventory.kept_step() > office_.order().checkpoint_step())
       candidates.insert(inventory.kept_step());
     for (const auto& listed : inventory.saves()) {
-      auto& save = saves[listed.step()];
+      const Cut cut = cut_of(listed);
+      auto& save = saves[cut];
+      save.cut = cut;
       save.holders.resize(office_.context.tile_count());
-      if (listed.has_cursor() && has_cursor.insert(listed.step()).second)
-        save.cursor = listed.cursor();
-      for (const TileId tile : listed.tiles()) save.holders.at(tile).push_back(node);
+      if (listed.has_cursor() && has_cursor.insert(cut).second) save.cursor = listed.cursor();
+      const auto tiles = tiles_of(listed, office_.context.tile_count());
+      for (const TileId tile : tiles) save.holders[tile].push_back(node);
       save.list_units.resize(save.holders.size());
-      for (int nth = 0; nth < std::min(listed.tiles_size(), listed.list_units_size()); ++nth)
-        save.list_units.at(listed.tiles(nth)) = listed.list_units(nth);
-      for (const TileId tile : listed.unreadable())
-        unreadable.emplace_back(listed.step(), tile, node);
+      for (int nth = 0; nth < listed.list_units_size(); ++nth)
+        save.list_units[tiles.at(nth)] = listed.list_units(nth);
+      for (const TileId tile : listed.unreadable()) unreadable.emplace_back(cut, tile, node);
     }
   }
-  for (const auto& [step, tile, node] : unreadable) {
-    if (auto& holders = saves[step].holders.at(tile); holders.size() > 1) std::erase(holders, node);
+  for (const auto& [cut, tile, node] : unreadable) {
+    if (auto& holders = saves[cut].holders.at(tile); holders.size() > 1) std::erase(holders, node);
   }
   const auto is_lost = [](const auto& holders) { return holders.empty(); };
   if (!office_.is_save_on_disk()) candidates.insert(office_.saved_step);
   candidates.insert({std::max(last, Step{office_.draft().freed_by_save()}), last});
   for (const Step step : candidates) {
-    if (has_cursor.contains(step) && std::ranges::none_of(saves[step].holders, is_lost))
-      return saves[step];
+    for (const Cut cut : has_cursor) {
+      if (cut.step == step && std::ranges::none_of(saves[cut].holders, is_lost)) return saves[cut];
+    }
   }
   return std::nullopt;
 }
@@ -541,8 +542,8 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
 /// working members they would have to wait until no more arrive.
 void Recovery::discharge_the_empty_handed() {
   const auto& record = office_.draft();
-  const auto is_of_save = [&](const wire::Inventory::Save& save) {
-    return save.step() == record.restore().cursor().step() && !save.tiles().empty();
+  const auto is_of_save = [&](const wire::Holding& save) {
+    return cut_of(save) == cut_of(record.restore()) && !save.runs().empty();
   };
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
@@ -557,13 +558,10 @@ void Recovery::discharge_the_empty_handed() {
 void Recovery::restore_from_memory(Save save) {
   survey_.assume_lists(save.list_units);
   Situation situation = survey_.situation(is_working);
-  for (const auto& holders : save.holders) {
-    BELLOWS_CHECK(!holders.empty());
-    auto& copies = office_.recovered_copies.emplace_back();
-    for (const auto holder : holders) copies.push_back(situation.ids[holder]);
-  }
+  for (const auto& holders : save.holders) BELLOWS_CHECK(!holders.empty());
   wire::Restore restore;
   restore.set_source(wire::Restore::MEMORY);
+  restore.set_cut(save.cut.id);
   *restore.mutable_cursor() = save.cursor;
   std::vector<std::uint64_t> room;
   for (const auto& member : office_.draft().members()) {

@@ -74,6 +74,7 @@ class Recovery {
 
  private:
   struct Save {
+    Cut cut;
     wire::Cursor cursor;
     std::vector<std::vector<plan::NodeIndex>> holders;
     std::vector<std::uint32_t> list_units;

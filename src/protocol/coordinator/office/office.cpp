@@ -102,13 +102,15 @@ bool Office::has_just_reported(NodeId node) const {
 }
 
 void Office::file(wire::Report report) {
+  if (report.has_inventory()) catalog.hear(report.inventory());
   auto& filed = reports_[report.node()];
   if (report.serial() >= filed.report.serial()) filed = {std::move(report), context.now()};
 }
 
 void Office::forget_old_reports() {
-  std::erase_if(reports_,
-                [&](const auto& entry) { return context.view().member(entry.first) == nullptr; });
+  const auto is_member = [&](NodeId node) { return context.view().member(node) != nullptr; };
+  std::erase_if(reports_, [&](const auto& entry) { return !is_member(entry.first); });
+  catalog.forget_all_but(is_member);
 }
 
 bool Office::is_running() const {

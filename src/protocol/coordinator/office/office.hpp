@@ -10,6 +10,7 @@
 #include "protocol/coordinator/office/safekeeping.hpp"
 #include "protocol/coordinator/office/scribe.hpp"
 #include "protocol/coordinator/office/tempo.hpp"
+#include "protocol/copies/catalog.hpp"
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {
@@ -70,8 +71,7 @@ class Office {
   } stock;
   /// The last damage that was found in a kept save.
   wire::Flaw flaw;
-  /// For each tile, who had a copy of the save that this era began from. Empty if none was used.
-  std::vector<std::vector<NodeId>> recovered_copies;
+  Catalog catalog{context.tile_count()};
   /// Newcomers with a link that fails. They stay, but are given no tiles until it works.
   std::set<NodeId> cut_off;
   /// Members that have not answered for a failure timeout, and on which there is no verdict yet.

@@ -65,8 +65,10 @@ bool Safekeeping::collect() {
 Chronicle::Events Safekeeping::what_stands_of(Chronicle::Events events) const {
   std::map<Step, std::set<TileId>> saves;
   for (const auto& member : office_.draft().members()) {
-    for (const auto& listed : office_.report_of(member.info().id()).inventory().saves())
-      saves[listed.step()].insert(listed.tiles().begin(), listed.tiles().end());
+    for (const auto& listed : office_.report_of(member.info().id()).inventory().saves()) {
+      const auto tiles = tiles_of(listed, office_.context.tile_count());
+      saves[listed.step()].insert(tiles.begin(), tiles.end());
+    }
   }
   std::erase_if(
       saves, [&](const auto& save) { return save.second.size() < office_.context.tile_count(); });

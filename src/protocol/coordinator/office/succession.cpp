@@ -77,10 +77,8 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   for (const auto number : needed) {
     if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
   }
-  for (const auto& nodes : office.recovered_copies) {
-    if (kept.repair())
-      succession.add_recovered()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
-  }
+  for (auto& inventory : office.catalog.inventories())
+    *succession.add_catalog() = std::move(inventory);
   *record.mutable_events() = office.chronicle.arrears();
   *succession.mutable_record() = std::move(record);
   return succession;
@@ -100,8 +98,7 @@ void inherit(Office& office, const wire::Succession& succession) {
     office.saved_step = office.order().save().step();
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
   if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
-  for (const auto& holders : succession.recovered())
-    office.recovered_copies.emplace_back(holders.nodes().begin(), holders.nodes().end());
+  for (const auto& inventory : succession.catalog()) office.catalog.hear(inventory);
 }
 
 }  // namespace bellows::protocol

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
@@ -45,6 +46,7 @@ void Releaser::release(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (leaver.working() && office_.order().has_kept()) {
     BELLOWS_CHECK(last_copy_.is_safe_without(node));
+    BELLOWS_CHECK(office_.is_save_on_disk() || leaves_two_copies(node));
     if (!is_safe_to_release(node)) saver_.do_without(node);
     saver_.report_if_exposed(office_.order().kept());
     office_.changes.vouch_for_save(office_.order().kept().step());
@@ -277,8 +279,17 @@ bool Releaser::is_safe_to_release(NodeId node) const {
   if (is_needed_for_saves(node) || saver_.awaits_second_node(kept.layout()) ||
       saver_.awaits_checkpoint(kept.layout()))
     return false;
-  return kept.level() == wire::SAVE_WHOLE ||
-         (kept.level() == wire::SAVE_SAFE && office_.report_of(node).drained_of() == kept.id());
+  // A job that ends on one node has only the disk for its second copies.
+  if (kept.level() == wire::SAVE_WHOLE && office_.is_exposed() && office_.is_save_on_disk())
+    return true;
+  return kept.level() >= wire::SAVE_SAFE && leaves_two_copies(node);
+}
+
+/// Hundreds may be waiting for their tiles to reach the keepers, so the quick answer comes first.
+bool Releaser::leaves_two_copies(NodeId node) const {
+  const Cut kept = kept_cut(office_);
+  return office_.catalog.cover_without(node, kept) == Cover::kTwo &&
+         office_.catalog.cover_without(node, kept, working_members(office_.draft())) == Cover::kTwo;
 }
 
 /// At the deadline, the disk takes the place of second copies.

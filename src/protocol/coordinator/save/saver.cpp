@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
@@ -33,6 +34,7 @@ void Saver::inherit() {
 void Saver::repair(const wire::Cursor& cursor) {
   wire::SaveOrder save;
   save.set_id(office_.next_id());
+  save.set_cut(office_.context.record().restore().cut());
   save.set_step(cursor.step());
   save.set_layout(office_.context.record().layout().number());
   save.set_source_layout(save.layout());
@@ -130,14 +132,22 @@ void Saver::progressed(const wire::SaveTally& tally) {
         (is_disputed && office_.has_time_for_audits());
     if (is_held_up_) return;
     pinned_ = save.id();
+    if (!is_in_catalog(save, tally.level())) return;
     const bool is_safe = tally.level() >= wire::SAVE_SAFE && !awaits_checkpoint(save.layout());
     if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());
     if (office_.order().hurry()) vouch_for(save);
-  } else if (tally.level() == wire::SAVE_WHOLE) {
+  } else if (tally.level() == wire::SAVE_WHOLE && is_in_catalog(save, tally.level())) {
     if (office_.order().kept().level() < wire::SAVE_SAFE) became_safe(save);
     office_.edit_order().mutable_kept()->set_level(wire::SAVE_WHOLE);
     drop();
   }
+}
+
+/// The tally says that the nodes have done their part. A copy counts once its holder has listed it.
+bool Saver::is_in_catalog(const wire::SaveOrder& save, wire::SaveLevel level) const {
+  const bool needs_two = level >= wire::SAVE_SAFE && is_on_two_nodes(save.layout());
+  return office_.catalog.cover(cut_of(save), working_members(office_.draft())) >=
+         (needs_two ? Cover::kTwo : Cover::kOne);
 }
 
 /// A leaver that is late may be killed, with the kept save. This one would then do, though it has
@@ -219,6 +229,7 @@ void Saver::became_safe(const wire::SaveOrder& save) {
   given_up_for_drains_ = 0;
   if (!is_on_two_nodes(save.layout()) || save.step() <= office_.saved_step) return;
   BELLOWS_CHECK(save.has_cursor() && save.layout() <= office_.order().cursor().layout());
+  BELLOWS_CHECK(is_in_catalog(save, wire::SAVE_SAFE));
   office_.saved_step = save.step();
   auto event = office_.chronicle.event("saved");
   event.set_step(save.step());
@@ -242,7 +253,6 @@ void Saver::do_without(NodeId leaver) {
   if (!is_kept(save) && !keeping_ && office_.may_be_in(save.source_layout(), leaver)) drop();
   auto& kept = *office_.edit_order().mutable_kept();
   if (kept.level() == wire::SAVE_WHOLE && !office_.may_be_in(kept.layout(), leaver)) return;
-  kept.set_level_before_exposure(std::max(kept.level(), kept.level_before_exposure()));
   kept.set_level(wire::SAVE_PINNED);
 }
 
@@ -386,10 +396,7 @@ bool Saver::may_save_first() const {
 bool Saver::lacks_save_where_it_stands() const {
   const auto& kept = office_.order().kept();
   // Such an era makes no repair, and so never learns that nothing was missing.
-  if (is_packed()) {
-    const auto is_alone = [](const auto& holders) { return holders.size() < 2; };
-    return kept.repair() && std::ranges::any_of(office_.recovered_copies, is_alone);
-  }
+  if (is_packed()) return kept.repair() && !is_in_catalog(kept, wire::SAVE_SAFE);
   return office_.is_exposed() || office_.has_flawed_save() ||
          (kept.step() < horizon_of(office_.order()) && is_due());
 }
@@ -547,6 +554,8 @@ void Saver::order(std::uint64_t layout, bool replicate) {
   save.set_id(office_.next_id());
   // Some tiles are at this step already, and none can pass it before it hears of this.
   save.set_step(is_packed() ? cursor.step() : horizon_of(office_.order()));
+  const auto& kept = office_.order().kept();
+  save.set_cut(kept.cut() != 0 && kept.step() == save.step() ? kept.cut() : save.id());
   save.set_layout(layout);
   save.set_source_layout(cursor.layout());
   save.set_replicate(replicate);

@@ -66,6 +66,7 @@ class Saver {
   void failed(const std::string& error);
   bool is_for_aborted_plan(const wire::SaveOrder& save) const;
   void progressed(const wire::SaveTally& tally);
+  bool is_in_catalog(const wire::SaveOrder& save, wire::SaveLevel level) const;
   void vouch_for(const wire::SaveOrder& save);
   void keep(wire::SaveLevel level);
   void became_safe(const wire::SaveOrder& save);

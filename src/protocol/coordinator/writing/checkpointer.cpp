@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "protocol/coordinator/office/holders.hpp"
+#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -57,10 +57,11 @@ bool have_leavers_time_to_spare(const Office& office) {
 std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::Layout& owners) {
   wire::Layout writers;
   std::map<NodeId, std::uint32_t> places;
+  const auto all_holders = office.catalog.holders(kept_cut(office));
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     NodeId writer = owner_of(owners, tile);
     if (!works(office, writer)) {
-      const auto holders = holders_of(office, office.context.view(), tile);
+      const auto& holders = all_holders[tile];
       const auto other =
           std::ranges::find_if(holders, [&](NodeId it) { return works(office, it); });
       if (other == holders.end()) return std::nullopt;

@@ -3,19 +3,48 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+std::vector<TileId> numbers_of(const std::map<TileId, store::Copy>& copies) {
+  std::vector<TileId> tiles;
+  tiles.reserve(copies.size());
+  for (const auto& [tile, copy] : copies) tiles.push_back(tile);
+  return tiles;
+}
+
+}  // namespace
+
+Copies::Save& Copies::listed(Step step) {
+  const auto cut = kept_ && kept_->step == step ? kept_ : under_way_;
+  BELLOWS_CHECK(cut && cut->step == step);
+  return saves_.try_emplace(step, Save{*cut}).first->second;
+}
 
 void Copies::add(store::Copy copy) {
-  auto& slot = saves_[copy.step].tiles[copy.tile];
+  auto& slot = listed(copy.step).tiles[copy.tile];
   slot = std::move(copy);
+  ++revision_;
 }
 
 void Copies::remove(Step step, TileId tile) {
-  if (!saves_.contains(step)) return;
-  saves_.at(step).tiles.erase(tile);
-  saves_.at(step).unreadable.erase(tile);
+  if (find(step, tile) == nullptr) return;
+  Save& save = saves_.at(step);
+  save.tiles.erase(tile);
+  save.unreadable.erase(tile);
+  ++save.losses;
+  ++revision_;
+}
+
+void Copies::set_cursor(const wire::Cursor& cursor) {
+  if (!std::exchange(listed(cursor.step()).cursor, cursor)) ++revision_;
+}
+
+void Copies::set_unchecked(bool is_unchecked) {
+  if (std::exchange(is_under_way_unchecked_, is_unchecked) != is_unchecked) ++revision_;
 }
 
 void Copies::set_unreadable(Step step, TileId tile, bool is_unreadable) {
@@ -23,6 +52,7 @@ void Copies::set_unreadable(Step step, TileId tile, bool is_unreadable) {
   auto& unreadable = saves_.at(step).unreadable;
   unreadable.erase(tile);
   if (is_unreadable) unreadable.insert(tile);
+  ++revision_;
 }
 
 bool Copies::is_unreadable(Step step, TileId tile) const {
@@ -31,7 +61,7 @@ bool Copies::is_unreadable(Step step, TileId tile) const {
 
 void Copies::drop_unreadable() {
   for (auto& [step, save] : saves_) {
-    for (const TileId tile : std::exchange(save.unreadable, {})) save.tiles.erase(tile);
+    for (const TileId tile : std::exchange(save.unreadable, {})) remove(step, tile);
   }
 }
 
@@ -59,7 +89,7 @@ store::Copy Copies::newest(TileId tile) const {
 
 void Copies::distrust(const std::string& damage) {
   // Though it holds nothing yet, its copies may be on their way with blobs of the others.
-  if (under_way_) saves_.try_emplace(*under_way_);
+  if (under_way_) listed(under_way_->step);
   for (auto& [step, save] : saves_) {
     save.is_trusted = false;
     if (save.damage.empty()) save.damage = damage;
@@ -71,11 +101,13 @@ std::string Copies::damage(Step step) const {
   return save == saves_.end() ? "" : save->second.damage;
 }
 
-void Copies::keep_only(std::optional<Step> kept, std::optional<Step> under_way) {
+void Copies::keep_only(std::optional<Cut> kept, std::optional<Cut> under_way) {
+  BELLOWS_CHECK(!kept || !under_way || kept == under_way || kept->step < under_way->step);
   kept_ = kept;
   under_way_ = under_way;
-  std::erase_if(saves_,
-                [&](const auto& entry) { return entry.first != kept && entry.first != under_way; });
+  revision_ += std::erase_if(saves_, [&](const auto& entry) {
+    return entry.second.cut != kept && entry.second.cut != under_way;
+  });
 }
 
 void Copies::hold_in_reserve() {
@@ -85,14 +117,25 @@ void Copies::hold_in_reserve() {
   distrust();
 }
 
+wire::Inventory Copies::usable() const {
+  wire::Inventory inventory;
+  inventory.set_revision(revision_);
+  for (const auto& [step, save] : saves_) {
+    if (!save.cursor || (is_under_way_unchecked_ && save.cut != kept_)) continue;
+    auto tiles = numbers_of(save.tiles);
+    for (const TileId tile : save.unreadable) std::erase(tiles, tile);
+    if (!tiles.empty()) *inventory.add_saves() = make_holding(save.cut, tiles);
+  }
+  return inventory;
+}
+
 wire::Inventory Copies::inventory() const {
   wire::Inventory inventory;
-  if (kept_) inventory.set_kept_step(*kept_);
+  inventory.set_revision(revision_);
+  if (kept_) inventory.set_kept_step(kept_->step);
   for (const auto& [step, save] : saves_) {
-    auto& listed = *inventory.add_saves();
-    listed.set_step(step);
+    auto& listed = *inventory.add_saves() = make_holding(save.cut, numbers_of(save.tiles));
     if (save.cursor) *listed.mutable_cursor() = *save.cursor;
-    for (const auto& [tile, copy] : save.tiles) listed.add_tiles(tile);
     listed.mutable_unreadable()->Assign(save.unreadable.begin(), save.unreadable.end());
   }
   return inventory;
@@ -101,7 +144,7 @@ wire::Inventory Copies::inventory() const {
 void Copies::measure_lists(const grid::Engine& engine, wire::Inventory& inventory) const {
   for (auto& listed : *inventory.mutable_saves()) {
     std::uint64_t total = 0;
-    for (const TileId tile : listed.tiles()) {
+    for (const TileId tile : tiles_of(listed, engine.tiling().tile_count())) {
       std::uint64_t bytes = 0;
       for (const auto& field : find(listed.step(), tile)->fields) bytes += field.blob->size();
       bytes -= std::min(bytes, engine.packed_bytes(tile));

@@ -16,8 +16,8 @@ wire::Purpose purpose_of(const wire::SaveOrder& save) {
   return save.repair() ? wire::REPAIR : save.urgent() ? wire::RECLAIM : wire::SAVE;
 }
 
-std::optional<Step> step_of(bool exists, const wire::SaveOrder& save) {
-  return exists ? std::optional(save.step()) : std::nullopt;
+std::optional<Cut> cut_if(bool exists, const wire::SaveOrder& save) {
+  return exists ? std::optional(cut_of(save)) : std::nullopt;
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ Saves::Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
 
 void Saves::order_changed() {
   const auto& order = context_.order();
-  const auto kept = step_of(order.has_kept(), order.kept());
+  const auto kept = cut_if(order.has_kept(), order.kept());
   // Their tiles have come to life from other copies, so a repair must not count these.
   if (!context_.record().restore().packed()) copies_.drop_unreadable();
   if ((duty_ ? duty_->order.id() : 0) != order.save().id()) {
@@ -44,11 +44,9 @@ void Saves::order_changed() {
     duty_.reset();
     receiver_.cancel_if(
         [](const wire::Pull& pull) { return pull.has_step() && pull.part_of().empty(); });
-    // What an abandoned attempt pinned may have come from a shadow that was never checked.
-    copies_.keep_only(kept, std::nullopt);
-    if (order.has_save()) begin(order.save());
   }
-  copies_.keep_only(kept, step_of(order.has_save(), order.save()));
+  copies_.keep_only(kept, cut_if(order.has_save(), order.save()));
+  if (order.has_save() && !duty_) begin(order.save());
   copies_.set_unchecked(order.save().layout() > order.cursor().layout());
   disk_work_.order_changed();
   if (order.save().has_cursor()) copies_.set_cursor(order.save().cursor());
@@ -58,6 +56,7 @@ void Saves::order_changed() {
 void Saves::begin(const wire::SaveOrder& order) {
   auto& duty = duty_.emplace(
       Duty{order, context_.layout(order.source_layout()), context_.layout(order.layout())});
+  duty.losses_before = copies_.losses(order.step());
   // The coordinator names a layout only when all who are in it know it.
   if (!duty.target) return;
   if (!duty.source) duty.source = duty.target;
@@ -72,7 +71,6 @@ void Saves::begin(const wire::SaveOrder& order) {
     const bool computes_it = owner_of(*duty.source, tile) == context_.self();
     if (is_owner) duty.owned.push_back(tile);
     if (!is_owner && !is_keeper) duty.standing_in.insert(tile);
-    duty.is_keeper = duty.is_keeper || is_keeper;
     duty.missing[tile] = *level;
     ++duty.missing_count[*level];
     if (const auto* copy = copies_.find(order.step(), tile)) {
@@ -109,6 +107,8 @@ void Saves::advance(const LinkUse& link) {
     context_.send(node, wire::Lane::kBulk, std::move(message));
   }
   if (!duty_) return;
+  if (duty_->error.empty() && copies_.losses(duty_->order.step()) > duty_->losses_before)
+    duty_->error = "one of its copies has turned out to be of no use";
   if (!duty_->to_pin.empty() && duty_->source != duty_->target &&
       context_.every(tuning::kPinReview, next_review_)) {
     pull_what_cannot_be_pinned();
@@ -426,12 +426,6 @@ void Saves::fill(wire::Tally& tally) const {
     tally.mutable_flaw()->set_node(context_.self());
     tally.mutable_flaw()->set_what(on_this_node(damage));
   }
-}
-
-std::optional<std::uint64_t> Saves::drained_of() const {
-  const bool is_drained = duty_ && !duty_->order.repair() && duty_->owned.empty() &&
-                          !duty_->is_keeper && duty_->standing_in.empty();
-  return is_drained ? std::optional(duty_->order.id()) : std::nullopt;
 }
 
 }  // namespace bellows::protocol

@@ -40,8 +40,7 @@ class Saves : public Supply {
 
   void fill(wire::Tally& tally) const;
   bool is_writing_a_part() const;
-  /// The save that this node is known not to be needed for, if any.
-  std::optional<std::uint64_t> drained_of() const;
+  bool awaits_copies() const { return duty_ && duty_->error.empty() && !duty_->missing.empty(); }
 
  private:
   struct Duty {
@@ -49,7 +48,6 @@ class Saves : public Supply {
     std::shared_ptr<const wire::Layout> source;
     std::shared_ptr<const wire::Layout> target;
     std::vector<TileId> owned;
-    bool is_keeper = false;
     /// The tiles that are not held yet, each with the level that needs it.
     std::map<TileId, wire::SaveLevel> missing;
     std::map<wire::SaveLevel, std::size_t> missing_count;
@@ -58,6 +56,7 @@ class Saves : public Supply {
     /// Those of them that could not be held here. Their keepers get them from the new owners.
     std::set<TileId> given_up;
     std::size_t pulling = 0;
+    std::size_t losses_before = 0;  ///< See Copies::losses().
     Seconds progressed_at = 0;
     std::uint64_t digest = 0;
     std::string error;

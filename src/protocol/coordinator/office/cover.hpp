@@ -1,0 +1,14 @@
+#pragma once
+
+#include "protocol/coordinator/office/office.hpp"
+
+// What the coordinator's parts ask the catalog with.
+namespace bellows::protocol {
+
+/// What a loss would go back to: the kept cut, or the one that is being restored.
+Cut kept_cut(const Office& office);
+
+/// The members whose copies a recovery would find.
+Catalog::Counts working_members(const wire::Record& record);
+
+}  // namespace bellows::protocol

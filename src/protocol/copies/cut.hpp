@@ -1,0 +1,39 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/types.hpp"
+#include "wire/message.pb.h"
+
+namespace bellows::protocol {
+
+/// The tiles as of one superstep, as one attempt to save them has copied them. A second attempt at
+/// that superstep is another cut, so nothing that was said of the first can be taken for it.
+struct Cut {
+  Step step = 0;
+  std::uint64_t id = 0;  ///< Zero for no cut at all.
+
+  auto operator<=>(const Cut&) const = default;
+};
+
+inline Cut cut_of(const wire::SaveOrder& save) {
+  return {save.step(), save.cut()};
+}
+
+inline Cut cut_of(const wire::Holding& holding) {
+  return {holding.step(), holding.cut()};
+}
+
+inline Cut cut_of(const wire::Restore& restore) {
+  return {restore.cursor().step(), restore.cut()};
+}
+
+/// `tiles` are in rising order. A node's tiles lie together, so they are sent as runs.
+wire::Holding make_holding(Cut cut, std::span<const TileId> tiles);
+/// In rising order. Any that a job of `tile_count` tiles cannot have are left out.
+std::vector<TileId> tiles_of(const wire::Holding& holding, TileId tile_count);
+
+}  // namespace bellows::protocol

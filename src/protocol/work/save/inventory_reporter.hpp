@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "protocol/core/context.hpp"
+#include "protocol/work/save/copies.hpp"
+
+namespace bellows::protocol {
+
+/// Decides when the catalog is told what this node holds: whenever that changes, or the way to the
+/// coordinator does. While a save's copies are arriving, only leavers have any use for the news.
+class InventoryReporter {
+ public:
+  InventoryReporter(Context& context, const Copies& copies) : context_(context), copies_(copies) {}
+
+  /// Returns one if it is to be sent now.
+  std::optional<wire::Inventory> advance(bool awaits_copies);
+
+ private:
+  using Path = std::tuple<std::uint64_t, std::uint64_t, NodeId>;  ///< Term, shape and parent.
+
+  bool has_news(bool awaits_copies) const;
+
+  Context& context_;
+  const Copies& copies_;
+  Bytes told_;  ///< The holdings of the last that was sent.
+  Path told_by_;
+  std::uint64_t revision_ = 0;  ///< The last that was looked at.
+  std::size_t losses_ = 0;      ///< Of the kept save, by then.
+  Seconds told_at_ = -kNever;
+};
+
+}  // namespace bellows::protocol

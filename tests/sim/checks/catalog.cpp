@@ -1,0 +1,94 @@
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "protocol/core/view.hpp"
+#include "sim/checks/checks.hpp"
+
+namespace bellows::sim {
+namespace {
+
+/// Holds the catalog, and the releases that rest on it, against what the nodes really hold.
+class CatalogCheck : public Watcher {
+ public:
+  explicit CatalogCheck(Cluster& cluster) : cluster_(cluster) {}
+
+  void on_message(const wire::Message& sent) override {
+    const wire::Order& order = sent.order();
+    const wire::Record& record = cluster_.record();
+    const auto number = [](const auto& of) { return std::pair(of.term(), of.serial()); };
+    if (number(order) <= number(order_) || order.term() != record.term()) return;
+    order_ = order;
+    const Process& coordinator = cluster_.process(record.coordinator());
+    if (!coordinator.alive() || coordinator.catalog() == nullptr) return;
+    for (const auto* save : {&order.kept(), &order.save()})
+      check_claims(*coordinator.catalog(), protocol::cut_of(*save));
+  }
+
+  void on_record(const wire::Record& before, const wire::Record& written) override {
+    if (written.era() != order_.era() || written.term() != order_.term()) return;
+    for (const wire::Member& member : before.members()) {
+      const NodeId node = member.info().id();
+      const auto* now = protocol::find_member(written, node);
+      const bool is_let_go =
+          now != nullptr ? !now->working()
+                         : protocol::why_departed(written, node) == wire::Departure::RELEASED;
+      if (member.working() && is_let_go) check_release(cluster_.process(node), written);
+    }
+  }
+
+ private:
+  /// A node may have lost a copy since it last spoke.
+  bool is_sound(const Process& process, Step step) const {
+    return process.alive() && process.copies().losses(step) == 0;
+  }
+
+  void check_claims(const protocol::Catalog& catalog, protocol::Cut cut) {
+    const auto holders = catalog.holders(cut);
+    for (TileId tile = 0; tile < holders.size(); ++tile) {
+      for (const NodeId node : holders[tile]) {
+        const Process& process = cluster_.process(node);
+        const wire::Member* member = cluster_.member(node);
+        if (member == nullptr || !member->working() || !is_sound(process, cut.step)) continue;
+        if (process.copies().find(cut.step, tile) != nullptr) continue;
+        cluster_.fail("catalog: {} is said to hold tile {} of step {}", process.machine().name,
+                      tile, cut.step);
+      }
+    }
+  }
+
+  void check_release(const Process& leaver, const wire::Record& record) {
+    const Step step = order_.kept().step();
+    if (order_.checkpoint_step() >= order_.saved_step() || !leaver.alive()) return;
+    // The coordinator may have kept the next save since its last order.
+    std::map<Step, std::vector<int>> copies;
+    const auto tiles = static_cast<TileId>(cluster_.scenario().kernel_s.size());
+    for (const Step each : {step, order_.save().step()}) copies[each].assign(tiles, 0);
+    for (const wire::Member& member : record.members()) {
+      const Process& process = cluster_.process(member.info().id());
+      if (!member.working()) continue;
+      if (!is_sound(process, step)) return;
+      for (auto& [each, counts] : copies) {
+        for (TileId tile = 0; tile < tiles; ++tile)
+          counts[tile] += process.copies().find(each, tile) != nullptr ? 1 : 0;
+      }
+    }
+    if (order_.has_save() && std::ranges::min(copies[order_.save().step()]) >= 2) return;
+    for (TileId tile = 0; tile < tiles; ++tile) {
+      if (leaver.copies().find(step, tile) == nullptr || copies[step][tile] >= 2) continue;
+      cluster_.fail("catalog: {} was let go with a second copy of tile {} of step {}",
+                    leaver.machine().name, tile, step);
+    }
+  }
+
+  Cluster& cluster_;
+  wire::Order order_;  ///< The newest.
+};
+
+}  // namespace
+
+std::unique_ptr<Watcher> check_catalog(Cluster& cluster) {
+  return std::make_unique<CatalogCheck>(cluster);
+}
+
+}  // namespace bellows::sim
