@@ -493,6 +493,9 @@ inline constexpr std::uint64_t kFaceOverheadBytes = 128;
 /// Of the job's time, unless it says otherwise, and the most work that this may put at risk.
 inline constexpr double kSaveBudgetPercent = 2;
 inline constexpr Seconds kMostAtRisk = 180;
+/// A loss goes back to the layout of the last save. A job that has grown by this factor saves at
+/// once.
+inline constexpr double kGrowthWorthASave = 1.25;
 /// To halve a job takes the links as long as so many saves: one for seeds, and two for its own.
 inline constexpr double kSavesInADrain = 3;
 /// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.

@@ -259,10 +259,11 @@ bool Election::is_sure() const {
   // With no third node to ask, only the ledger can show that this node's own link is sound.
   if (sample_->nodes.empty() && context_.now() < ledger_was_slow_at_ + context_.failure_timeout())
     return false;
-  // If most are dead, neither side is in touch with a majority.
-  return contacts_.is_in_touch(*sample_, asked_at_) ||
-         (hearsay_.record().has_support() &&
-          contacts_.support(*sample_, asked_at_) > hearsay_.record().support());
+  // A coordinator that lacks a majority says how many it has, and keeps the role in a tie.
+  const auto& record = hearsay_.record();
+  if (!record.has_support()) return contacts_.is_in_touch(*sample_, asked_at_);
+  return contacts_.lead(*sample_, asked_at_) > 0 ||
+         contacts_.support(*sample_, asked_at_) > record.support();
 }
 
 /// Changes the ledger's stamp and nothing else. A live coordinator answers with a new version.

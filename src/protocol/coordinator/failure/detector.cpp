@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <functional>
 #include <utility>
 
 #include "protocol/coordinator/office/roster.hpp"
@@ -10,6 +12,24 @@
 
 namespace bellows::protocol {
 namespace {
+
+using FailureDomain = const std::string& (wire::NodeInfo::*)() const;
+/// The larger first.
+constexpr std::array<FailureDomain, 2> kFailureDomains{&wire::NodeInfo::rack,
+                                                       &wire::NodeInfo::host};
+
+/// The members that would fail with this node. None if the coordinator would have too.
+std::vector<NodeId> others_in(FailureDomain domain, const Office& office,
+                              const wire::NodeInfo& node) {
+  const std::string& name = std::invoke(domain, node);
+  std::vector<NodeId> others;
+  if (name.empty() || name == std::invoke(domain, office.context.config().info)) return others;
+  for (const auto& member : office.draft().members()) {
+    if (member.info().id() != node.id() && std::invoke(domain, member.info()) == name)
+      others.push_back(member.info().id());
+  }
+  return others;
+}
 
 /// Whether a node that was set aside can have no save. Of two working nodes,
 /// each has a copy of every saved tile, so this one would have some of a superstep that has ended.
@@ -73,8 +93,10 @@ Seconds Detector::reached_at(NodeId node) const {
 /// tell.
 bool Detector::is_a_child_overdue() const {
   auto& context = office_.context;
+  // After an election, a child that has said nothing at all may be on the far side of a partition.
+  const Seconds awaited_since = office_.draft().has_restore() ? kNever : began_at_;
   return std::ranges::any_of(context.view().children(context.self()), [&](NodeId child) {
-    return contacts_.is_overdue(context.post().counted_at(child).value_or(kNever));
+    return contacts_.is_overdue(context.post().counted_at(child).value_or(awaited_since));
   });
 }
 
@@ -103,8 +125,12 @@ void Detector::review() {
            office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
   };
   if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe), is_a_child_overdue())) {
+    std::set<NodeId> to_ping;
     for (auto& entry : cases_) {
-      if (is_ripe(entry)) press(entry.first, entry.second);
+      if (is_ripe(entry)) press(entry.first, entry.second, to_ping);
+    }
+    for (const auto& member : office_.draft().members()) {
+      if (to_ping.contains(member.info().id())) contacts_.ping(peer_of(member));
     }
   }
   for (auto next = cases_.begin(); next != cases_.end();) {
@@ -169,13 +195,13 @@ bool Detector::review(NodeId node, Case& open_case) {
     return review_the_living(*member, open_case);
   if (is_gone && !context.due(open_case.verdict_at)) return false;
   if (!may_convict(node, open_case) || waits_for_the_save(*member, open_case)) return false;
-  const auto neighbours = silent_neighbours_on_host(node, open_case.pressed_at);
+  const auto neighbours = silent_with(node, open_case.pressed_at);
   evict(node, sign_of_loss(node), wire::Departure::LOST);
   for (const NodeId other : neighbours) {
     if (would_take_the_save_along(*find_member(office_.draft(), other), open_case.pressed_at)) {
       probe(other);
     } else {
-      evict(other, "its host is silent", wire::Departure::LOST);
+      evict(other, "its whole host or rack is silent", wire::Departure::LOST);
     }
   }
   return true;
@@ -273,15 +299,14 @@ bool Detector::review_the_living(const wire::Member& member, const Case& open_ca
   return true;
 }
 
-/// Also pings the suspect's host, unless that is ours.
-void Detector::press(NodeId node, Case& open_case) {
+/// The suspect is to be pinged, and so are those that may have failed with it.
+void Detector::press(NodeId node, Case& open_case, std::set<NodeId>& to_ping) {
   const auto* suspect = find_member(office_.draft(), node);
   if (suspect == nullptr) return;
   open_case.pressed_at = std::min(open_case.pressed_at, office_.context.now());
-  const auto& host = suspect->info().host();
-  for (const auto& member : office_.draft().members()) {
-    const bool is_asked = host != office_.context.config().info.host() || &member == suspect;
-    if (member.info().host() == host && is_asked) contacts_.ping(peer_of(member));
+  to_ping.insert(node);
+  for (const auto domain : kFailureDomains) {
+    for (const NodeId other : others_in(domain, office_, suspect->info())) to_ping.insert(other);
   }
 }
 
@@ -299,18 +324,16 @@ bool Detector::may_convict(NodeId node, const Case& open_case) const {
   return context.now() >= since + timeouts * context.failure_timeout() + 3;
 }
 
-/// When a whole host goes silent, those of its nodes whose parents died with them have no accuser.
-std::vector<NodeId> Detector::silent_neighbours_on_host(NodeId node, Seconds since) const {
-  const auto& host = find_member(office_.draft(), node)->info().host();
-  std::vector<NodeId> silent;
-  if (host == office_.context.config().info.host() || !roll_call_.is_in_touch()) return silent;
-  for (const auto& member : office_.draft().members()) {
-    const NodeId other = member.info().id();
-    if (other == node || member.info().host() != host) continue;
-    if (contacts_.heard_at(other) >= since) return {};
-    silent.push_back(other);
+/// When a whole rack or host goes silent, those of its nodes whose neighbours in the tree went with
+/// them have no accuser.
+std::vector<NodeId> Detector::silent_with(NodeId node, Seconds since) const {
+  if (!roll_call_.is_in_touch()) return {};
+  const auto is_heard = [&](NodeId other) { return contacts_.heard_at(other) >= since; };
+  for (const auto domain : kFailureDomains) {
+    auto others = others_in(domain, office_, find_member(office_.draft(), node)->info());
+    if (!others.empty() && std::ranges::none_of(others, is_heard)) return others;
   }
-  return silent;
+  return {};
 }
 
 void Detector::evict_the_sick() {

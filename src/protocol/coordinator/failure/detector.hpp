@@ -71,9 +71,9 @@ class Detector {
   bool waits_for_the_save(const wire::Member& member, const Case& open_case);
   bool may_put_out(NodeId node);
   bool review_the_living(const wire::Member& member, const Case& open_case);
-  void press(NodeId node, Case& open_case);
+  void press(NodeId node, Case& open_case, std::set<NodeId>& to_ping);
   bool may_convict(NodeId node, const Case& open_case) const;
-  std::vector<NodeId> silent_neighbours_on_host(NodeId node, Seconds since) const;
+  std::vector<NodeId> silent_with(NodeId node, Seconds since) const;
   void evict_the_sick();
   void resign_if_cut_from_ledger();
   void stand_down(const wire::Retirement& retirement);
@@ -94,6 +94,7 @@ class Detector {
   std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
+  const Seconds began_at_ = office_.context.now();
   Seconds unheard_since_ = kNever;  ///< Since then, verdicts have waited only for the save's sake.
   Seconds last_waited_at_ = -kNever;
   Seconds outnumbered_at_ = -kNever;  ///< The same, with no majority.

@@ -23,8 +23,10 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
     office_.needs_review = true;
   }
   if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
-  // Where most have died no side has a majority, and the sides can compare only through the ledger.
-  if (!is_needed || is_in_touch()) {
+  // Where no side has a majority, the sides can compare only through the ledger.
+  if (wanted && is_tied()) {
+    office_.changes.set_support(contacts_.support(answered_, counted_since()));
+  } else if (!is_needed || is_in_touch()) {
     office_.changes.set_support(std::nullopt);
   } else if (has_failed && asked_at_ > valid_since()) {
     office_.changes.set_support(contacts_.support(*sample_, asked_at_));
@@ -61,6 +63,15 @@ bool RollCall::is_answered() const {
 /// A round ends at a tie, so its later answers count too.
 bool RollCall::has_majority(Seconds since) const {
   return is_in_touch() && last_asked_at_ >= since && contacts_.lead(answered_, since) > 0;
+}
+
+/// A round ends at a tie, so a tie is known only once the others have had their time to answer.
+bool RollCall::is_tied() const {
+  return first_answered_at_ <= counted_since() && contacts_.lead(answered_, counted_since()) == 0;
+}
+
+Seconds RollCall::counted_since() const {
+  return last_asked_at_ - tuning::kProbePatience;
 }
 
 bool RollCall::has_asked(NodeId node) const {

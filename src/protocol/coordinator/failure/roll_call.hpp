@@ -37,6 +37,8 @@ class RollCall {
  private:
   void begin_round();
   bool is_answered() const;
+  bool is_tied() const;
+  Seconds counted_since() const;
   /// Before this the coordinator did not run, or the ledger was away, or some had no vote yet.
   Seconds valid_since() const;
 

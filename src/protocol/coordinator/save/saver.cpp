@@ -325,6 +325,13 @@ bool Saver::is_due() const {
   return office_.has_outgrown_save() || is_time_for_one();
 }
 
+bool Saver::would_a_loss_undo_a_grow() const {
+  const auto saved = office_.context.layout(office_.order().kept().layout());
+  const auto in_force = office_.context.layout_in_force();
+  return saved && in_force &&
+         in_force->nodes_size() >= tuning::kGrowthWorthASave * saved->nodes_size();
+}
+
 bool Saver::is_time_for_one() const {
   const auto& order = office_.order();
   const auto& settings = office_.context.settings();
@@ -334,6 +341,7 @@ bool Saver::is_time_for_one() const {
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
+  if (!is_moving && would_a_loss_undo_a_grow()) return true;
   return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
 }
 

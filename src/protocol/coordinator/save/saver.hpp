@@ -80,6 +80,7 @@ class Saver {
   std::optional<std::uint64_t> layout_to_drain_into() const;
   bool is_urgent(const wire::SaveOrder& save) const;
   bool is_due() const;
+  bool would_a_loss_undo_a_grow() const;
   bool is_time_for_one() const;
   bool is_starved() const;
   bool may_risk_checkpoint() const;
