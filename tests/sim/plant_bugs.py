@@ -25,7 +25,7 @@ BUGS = {
     "a save reported with one copy": [
         (
             "protocol/coordinator/save/saver.cpp",
-            "if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());",
+            "if (will_do && is_in_catalog(save, tally.level())) return keep(tally.level());",
             "return keep(std::max(tally.level(), wire::SAVE_SAFE));",
         ),
         (

@@ -14,61 +14,106 @@ Cover cover_of(int copies) {
 
 }  // namespace
 
+// ---- Hearing.
+
+void Catalog::Entry::count(const Held& held, int more) {
+  for (const TileId tile : held.tiles) {
+    BELLOWS_CHECK(copies[tile] + more >= 0);
+    --tiles_with[static_cast<std::size_t>(cover_of(copies[tile]))];
+    copies[tile] += more;
+    ++tiles_with[static_cast<std::size_t>(cover_of(copies[tile]))];
+  }
+}
+
+void Catalog::Entry::replace(NodeId node, Held held) {
+  count(held, 1);
+  count(std::exchange(holders[node], std::move(held)), -1);
+}
+
+Catalog::Entry& Catalog::entry_of(Cut cut) {
+  const auto [entry, is_new] = cuts_.try_emplace(cut);
+  if (is_new) {
+    entry->second.copies.resize(tile_count_);
+    entry->second.tiles_with = {tile_count_, 0, 0};
+  }
+  return entry->second;
+}
+
 void Catalog::hear(const wire::Inventory& inventory) {
-  Entry& entry = nodes_[inventory.node()];
-  if (inventory.revision() < entry.revision) return;
-  entry.revision = inventory.revision();
-  clear(entry);
+  auto& revision = revisions_[inventory.node()];
+  if (inventory.revision() < revision) return;
+  revision = inventory.revision();
   for (const auto& holding : inventory.saves()) {
     auto tiles = tiles_of(holding, tile_count_);
     for (const TileId tile : holding.unreadable()) std::erase(tiles, tile);
-    if (!tiles.empty()) add(entry, cut_of(holding), std::move(tiles));
+    entry_of(cut_of(holding))
+        .replace(inventory.node(), {.tiles = std::move(tiles), .is_itemised = true});
+  }
+}
+
+void Catalog::take_stock(const wire::Inventory& inventory) {
+  if (inventory.revision() >= revisions_[inventory.node()]) forget_copies(inventory.node());
+  hear(inventory);
+}
+
+void Catalog::hear_tally(Cut cut, const wire::Layout& layout, bool keepers_too) {
+  BELLOWS_CHECK(std::cmp_equal(layout.owners_size(), tile_count_));
+  std::vector<Held> shares(layout.nodes_size());
+  for (int tile = 0; tile < layout.owners_size(); ++tile) {
+    shares.at(layout.owners(tile)).tiles.push_back(tile);
+    if (keepers_too && layout.keepers(tile) != layout.owners(tile))
+      shares.at(layout.keepers(tile)).tiles.push_back(tile);
+  }
+  Entry& entry = entry_of(cut);
+  for (int index = 0; index < layout.nodes_size(); ++index) {
+    const NodeId node = layout.nodes(index);
+    revisions_.try_emplace(node);
+    if (!entry.holders[node].is_itemised) entry.replace(node, std::move(shares[index]));
+  }
+}
+
+void Catalog::forget_copies(NodeId node) {
+  for (auto& [cut, entry] : cuts_) {
+    if (const auto holder = entry.holders.extract(node)) entry.count(holder.mapped(), -1);
   }
 }
 
 void Catalog::forget_all_but(const Counts& stays) {
-  for (auto& [node, entry] : nodes_) {
-    if (!stays(node)) clear(entry);
+  for (const auto& [node, revision] : revisions_) {
+    if (!stays(node)) forget_copies(node);
   }
-  std::erase_if(nodes_, [&](const auto& known) { return !stays(known.first); });
+  std::erase_if(revisions_, [&](const auto& heard) { return !stays(heard.first); });
 }
 
-void Catalog::add(Entry& entry, Cut cut, std::vector<TileId> tiles) {
-  const auto [held, is_new] = entry.tiles.emplace(cut, std::move(tiles));
-  BELLOWS_CHECK(is_new);  // No node counts as two holders.
-  Totals& totals = totals_[cut];
-  totals.copies.resize(tile_count_);
-  ++totals.holders;
-  for (const TileId tile : held->second) ++totals.copies[tile];
+void Catalog::forget_all_but(Cut kept, Cut under_way) {
+  std::erase_if(cuts_,
+                [&](const auto& cut) { return cut.first != kept && cut.first != under_way; });
 }
 
-void Catalog::clear(Entry& entry) {
-  for (const auto& [cut, tiles] : std::exchange(entry.tiles, {})) {
-    Totals& totals = totals_.at(cut);
-    for (const TileId tile : tiles) {
-      BELLOWS_CHECK(totals.copies[tile] > 0);
-      --totals.copies[tile];
-    }
-    if (--totals.holders == 0) totals_.erase(cut);
-  }
-}
+// ---- Answering.
 
 std::span<const TileId> Catalog::tiles_on(NodeId node, Cut cut) const {
-  if (!has_heard(node)) return {};
-  const auto& tiles = nodes_.at(node).tiles;
-  if (!tiles.contains(cut)) return {};
-  return tiles.at(cut);
+  if (!cuts_.contains(cut)) return {};
+  const auto& holders = cuts_.at(cut).holders;
+  if (!holders.contains(node)) return {};
+  return holders.at(node).tiles;
 }
 
 /// Nearly all nodes count, so it takes off the others' copies.
 std::vector<std::uint16_t> Catalog::copies(Cut cut, const Counts& counts) const {
-  if (!totals_.contains(cut)) return std::vector<std::uint16_t>(tile_count_);
-  auto copies = totals_.at(cut).copies;
-  for (const auto& [node, entry] : nodes_) {
+  if (!cuts_.contains(cut)) return std::vector<std::uint16_t>(tile_count_);
+  auto copies = cuts_.at(cut).copies;
+  for (const auto& [node, held] : cuts_.at(cut).holders) {
     if (counts(node)) continue;
-    for (const TileId tile : tiles_on(node, cut)) --copies[tile];
+    for (const TileId tile : held.tiles) --copies[tile];
   }
   return copies;
+}
+
+Cover Catalog::cover(Cut cut) const {
+  if (!cuts_.contains(cut)) return Cover::kNone;
+  const auto& [none, one, two] = cuts_.at(cut).tiles_with;
+  return none > 0 ? Cover::kNone : one > 0 ? Cover::kOne : Cover::kTwo;
 }
 
 Cover Catalog::cover(Cut cut, const Counts& counts) const {
@@ -83,16 +128,16 @@ Cover Catalog::cover_without(NodeId node, Cut cut, const Counts& counts) const {
 }
 
 Cover Catalog::cover_without(NodeId node, Cut cut) const {
-  const auto totals = totals_.find(cut);
+  const auto entry = cuts_.find(cut);
   Cover least = Cover::kTwo;
   for (const TileId tile : tiles_on(node, cut))
-    least = std::min(least, cover_of(totals->second.copies[tile] - 1));
+    least = std::min(least, cover_of(entry->second.copies[tile] - 1));
   return least;
 }
 
 std::vector<std::vector<NodeId>> Catalog::holders(Cut cut) const {
   std::vector<std::vector<NodeId>> holders(tile_count_);
-  for (const auto& [node, entry] : nodes_) {
+  for (const auto& [node, revision] : revisions_) {
     for (const TileId tile : tiles_on(node, cut)) holders[tile].push_back(node);
   }
   return holders;
@@ -100,7 +145,7 @@ std::vector<std::vector<NodeId>> Catalog::holders(Cut cut) const {
 
 std::vector<Cut> Catalog::cuts_on(NodeId node) const {
   std::vector<Cut> cuts;
-  for (const auto& [cut, totals] : totals_) {
+  for (const auto& [cut, entry] : cuts_) {
     if (!tiles_on(node, cut).empty()) cuts.push_back(cut);
   }
   return cuts;
@@ -108,11 +153,12 @@ std::vector<Cut> Catalog::cuts_on(NodeId node) const {
 
 std::vector<wire::Inventory> Catalog::inventories() const {
   std::vector<wire::Inventory> inventories;
-  for (const auto& [node, entry] : nodes_) {
+  for (const auto& [node, revision] : revisions_) {
     auto& inventory = inventories.emplace_back();
     inventory.set_node(node);
-    inventory.set_revision(entry.revision);
-    for (const auto& [cut, tiles] : entry.tiles) *inventory.add_saves() = make_holding(cut, tiles);
+    inventory.set_revision(revision);
+    for (const Cut cut : cuts_on(node))
+      *inventory.add_saves() = make_holding(cut, tiles_on(node, cut));
   }
   return inventories;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -23,13 +24,21 @@ class Catalog {
 
   explicit Catalog(TileId tile_count) : tile_count_(tile_count) {}
 
-  /// Replaces what that node had said, unless this is the older word. Unreadable copies are left
-  /// out.
+  /// Replaces what that node had said of the cuts that it lists, unless this is the older word.
+  /// Unreadable copies are left out.
   void hear(const wire::Inventory& inventory);
+  /// The same, for an inventory that lists all that the node has.
+  void take_stock(const wire::Inventory& inventory);
+  /// The tally says that the owners hold the cut, and perhaps the keepers. That counts for each
+  /// node that has said nothing of it.
+  void hear_tally(Cut cut, const wire::Layout& layout, bool keepers_too);
   void forget_all_but(const Counts& stays);
-  bool has_heard(NodeId node) const { return nodes_.contains(node); }
+  void forget_all_but(Cut kept, Cut under_way);
+  bool has_heard(NodeId node) const { return revisions_.contains(node); }
 
   Cover cover(Cut cut, const Counts& counts) const;
+  /// The same with all nodes counted, which takes no time.
+  Cover cover(Cut cut) const;
   /// What the others would be left with, of the tiles that this node holds. Two if it holds none.
   Cover cover_without(NodeId node, Cut cut, const Counts& counts) const;
   /// The same with all others counted, which looks only at this node's tiles.
@@ -43,23 +52,27 @@ class Catalog {
   std::vector<wire::Inventory> inventories() const;
 
  private:
-  struct Entry {
-    std::uint64_t revision = 0;
-    std::map<Cut, std::vector<TileId>> tiles;
+  struct Held {
+    std::vector<TileId> tiles;
+    bool is_itemised = false;
   };
-  struct Totals {
-    std::vector<std::uint16_t> copies;  ///< Of each tile.
-    std::size_t holders = 0;
+  struct Entry {
+    std::map<NodeId, Held> holders;
+    std::vector<std::uint16_t> copies;   ///< Of each tile.
+    std::array<TileId, 3> tiles_with{};  ///< Each cover.
+
+    void replace(NodeId node, Held held);
+    void count(const Held& held, int more);
   };
 
+  Entry& entry_of(Cut cut);
   std::span<const TileId> tiles_on(NodeId node, Cut cut) const;
   std::vector<std::uint16_t> copies(Cut cut, const Counts& counts) const;
-  void add(Entry& entry, Cut cut, std::vector<TileId> tiles);
-  void clear(Entry& entry);
+  void forget_copies(NodeId node);
 
   TileId tile_count_;
-  std::map<NodeId, Entry> nodes_;
-  std::map<Cut, Totals> totals_;  ///< Of the cuts that somebody holds.
+  std::map<Cut, Entry> cuts_;
+  std::map<NodeId, std::uint64_t> revisions_;  ///< Of each node that has been heard.
 };
 
 }  // namespace bellows::protocol

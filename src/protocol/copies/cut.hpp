@@ -31,6 +31,12 @@ inline Cut cut_of(const wire::Restore& restore) {
   return {restore.cursor().step(), restore.cut()};
 }
 
+/// Whether nodes list their copies of this save for the catalog. They need not if it is a new cut
+/// on the layout that computes it, since the tally then says just who holds what.
+inline bool is_itemised(const wire::SaveOrder& save) {
+  return save.cut() != save.id() || save.layout() != save.source_layout();
+}
+
 /// `tiles` are in rising order. A node's tiles lie together, so they are sent as runs.
 wire::Holding make_holding(Cut cut, std::span<const TileId> tiles);
 /// In rising order. Any that a job of `tile_count` tiles cannot have are left out.

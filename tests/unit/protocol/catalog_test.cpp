@@ -57,6 +57,7 @@ TEST(Catalog, CoverIsThatOfTheWorstHeldTile) {
   for (const Row& row : rows) {
     const Catalog catalog = catalog_of(row.held);
     const auto counts = [&](NodeId node) { return !row.gone.contains(node); };
+    EXPECT_EQ(catalog.cover(kCut), catalog.cover(kCut, everyone)) << row.story;
     EXPECT_EQ(catalog.cover(kCut, counts), row.cover) << row.story;
     EXPECT_EQ(catalog.cover_without(1, kCut, counts), row.without_first) << row.story;
     EXPECT_EQ(catalog.cover_without(1, kCut), catalog.cover_without(1, kCut, everyone))
@@ -82,7 +83,43 @@ TEST(Catalog, KeepsTwoAttemptsAtOneStepApart) {
   const Cut again{.step = kCut.step, .id = 2};
   catalog.hear(holds(2, {0, 1, 2}, 2, again));
   EXPECT_EQ(catalog.cover(again, everyone), kOne);
+  EXPECT_THAT(catalog.cuts_on(2), ElementsAre(kCut, again));
+  catalog.forget_all_but(again, {});
   EXPECT_THAT(catalog.cuts_on(2), ElementsAre(again));
+}
+
+TEST(Catalog, StockReplacesAllThatWasKnownOfANode) {
+  Catalog catalog = catalog_of({{0, 1, 2}, {0, 1, 2}});
+  catalog.take_stock(holds(2, {0}, 2, {.step = 9, .id = 2}));
+  EXPECT_EQ(catalog.cover(kCut), kOne);
+}
+
+TEST(Catalog, ATallySpeaksForAllButThoseWhoHaveSpoken) {
+  wire::Layout ring;
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    ring.add_nodes(index + 1);
+    ring.add_owners(index);
+    ring.add_keepers((index + 1) % 3);
+  }
+  Catalog catalog(3);
+  catalog.hear_tally(kCut, ring, false);
+  EXPECT_EQ(catalog.cover(kCut), kOne);
+  catalog.hear_tally(kCut, ring, true);
+  EXPECT_EQ(catalog.cover(kCut), kTwo);
+  // It has found its copy of tile 0 damaged, and that news overtakes a tally.
+  catalog.hear(holds(2, {1}));
+  catalog.hear_tally(kCut, ring, true);
+  EXPECT_THAT(catalog.holders(kCut)[0], ElementsAre(1));
+}
+
+TEST(Catalog, AnOwnerThatIsItsOwnKeeperCountsOnce) {
+  wire::Layout alone;
+  alone.add_nodes(1);
+  alone.add_owners(0);
+  alone.add_keepers(0);
+  Catalog catalog(1);
+  catalog.hear_tally(kCut, alone, true);
+  EXPECT_EQ(catalog.cover(kCut), kOne);
 }
 
 TEST(Catalog, LeavesOutUnreadableCopies) {

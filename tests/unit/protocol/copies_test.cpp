@@ -76,15 +76,15 @@ TEST_F(CopiesTest, DropsAnEarlierAttemptAtTheSameStep) {
 TEST_F(CopiesTest, OffersTheCatalogOnlyCopiesThatAJobCouldGoOnFrom) {
   add(8, 1);
   add(8, 2);
-  EXPECT_THAT(copies_.usable().saves(), IsEmpty());
+  EXPECT_THAT(copies_.usable(cut(8)).runs(), IsEmpty());
   copies_.set_unchecked(true);
   seal(8);
-  EXPECT_THAT(copies_.usable().saves(), IsEmpty());
+  EXPECT_THAT(copies_.usable(cut(8)).runs(), IsEmpty());
   const auto before = copies_.revision();
   copies_.set_unchecked(false);
   EXPECT_GT(copies_.revision(), before);
   copies_.set_unreadable(8, 1, true);
-  EXPECT_THAT(tiles_of(copies_.usable().saves().at(0), 9), ElementsAre(2));
+  EXPECT_THAT(tiles_of(copies_.usable(cut(8)), 9), ElementsAre(2));
 }
 
 TEST_F(CopiesTest, FindsEachTilesNewestCopy) {

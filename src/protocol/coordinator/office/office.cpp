@@ -51,6 +51,7 @@ std::optional<wire::Order> Office::take_edited_order() {
   if (!std::exchange(order_edited_, false)) return std::nullopt;
   order_.set_serial(order_.serial() + 1);
   check(order_, context.record());
+  if (order_.has_cursor()) catalog.forget_all_but(cut_of(order_.kept()), cut_of(order_.save()));
   return order_;
 }
 
@@ -102,7 +103,8 @@ bool Office::has_just_reported(NodeId node) const {
 }
 
 void Office::file(wire::Report report) {
-  if (report.has_inventory()) catalog.hear(report.inventory());
+  if (report.has_inventory() && report.era() == draft().era() && !draft().has_restore())
+    catalog.take_stock(report.inventory());
   auto& filed = reports_[report.node()];
   if (report.serial() >= filed.report.serial()) filed = {std::move(report), context.now()};
 }

@@ -132,9 +132,10 @@ void Saver::progressed(const wire::SaveTally& tally) {
         (is_disputed && office_.has_time_for_audits());
     if (is_held_up_) return;
     pinned_ = save.id();
-    if (!is_in_catalog(save, tally.level())) return;
+    note_tally(save, tally.level());
     const bool is_safe = tally.level() >= wire::SAVE_SAFE && !awaits_checkpoint(save.layout());
-    if (is_safe || one_copy_will_do_ == save.id()) return keep(tally.level());
+    const bool will_do = is_safe || one_copy_will_do_ == save.id();
+    if (will_do && is_in_catalog(save, tally.level())) return keep(tally.level());
     if (office_.order().hurry()) vouch_for(save);
   } else if (tally.level() == wire::SAVE_WHOLE && is_in_catalog(save, tally.level())) {
     if (office_.order().kept().level() < wire::SAVE_SAFE) became_safe(save);
@@ -143,17 +144,26 @@ void Saver::progressed(const wire::SaveTally& tally) {
   }
 }
 
-/// The tally says that the nodes have done their part. A copy counts once its holder has listed it.
+void Saver::note_tally(const wire::SaveOrder& save, wire::SaveLevel level) {
+  const std::pair news(save.id(), level);
+  if (is_itemised(save) || std::exchange(noted_, news) == news) return;
+  const auto layout = office_.context.layout(save.layout());
+  BELLOWS_CHECK(layout != nullptr);
+  office_.catalog.hear_tally(cut_of(save), *layout, level >= wire::SAVE_SAFE);
+}
+
 bool Saver::is_in_catalog(const wire::SaveOrder& save, wire::SaveLevel level) const {
   const bool needs_two = level >= wire::SAVE_SAFE && is_on_two_nodes(save.layout());
-  return office_.catalog.cover(cut_of(save), working_members(office_.draft())) >=
-         (needs_two ? Cover::kTwo : Cover::kOne);
+  const Cover needed = needs_two ? Cover::kTwo : Cover::kOne;
+  return office_.catalog.cover(cut_of(save)) >= needed &&
+         office_.catalog.cover(cut_of(save), working_members(office_.draft())) >= needed;
 }
 
 /// A leaver that is late may be killed, with the kept save. This one would then do, though it has
 /// one copy so far.
 void Saver::vouch_for(const wire::SaveOrder& save) {
-  if (std::exchange(vouched_for_, save.id()) == save.id()) return;
+  if (vouched_for_ == save.id() || !is_in_catalog(save, wire::SAVE_PINNED)) return;
+  vouched_for_ = save.id();
   office_.safekeeping.when_safe([this, id = save.id(), step = save.step()] {
     if (office_.order().save().id() == id && office_.is_running())
       office_.changes.vouch_for_save(step);

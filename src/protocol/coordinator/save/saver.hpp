@@ -66,6 +66,7 @@ class Saver {
   void failed(const std::string& error);
   bool is_for_aborted_plan(const wire::SaveOrder& save) const;
   void progressed(const wire::SaveTally& tally);
+  void note_tally(const wire::SaveOrder& save, wire::SaveLevel level);
   bool is_in_catalog(const wire::SaveOrder& save, wire::SaveLevel level) const;
   void vouch_for(const wire::SaveOrder& save);
   void keep(wire::SaveLevel level);
@@ -105,6 +106,7 @@ class Saver {
   bool keeping_ = false;      ///< Its events are being made safe, so that the save can be kept.
   bool is_held_up_ = false;   ///< The save under way waits for a snapshot, or for an audit.
   std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
+  std::pair<std::uint64_t, wire::SaveLevel> noted_;  ///< The last tally that the catalog heard.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;
   std::uint64_t spare_ = 0;  ///< The last save that had second copies only for a checkpoint's sake.

@@ -117,16 +117,14 @@ void Copies::hold_in_reserve() {
   distrust();
 }
 
-wire::Inventory Copies::usable() const {
-  wire::Inventory inventory;
-  inventory.set_revision(revision_);
-  for (const auto& [step, save] : saves_) {
-    if (!save.cursor || (is_under_way_unchecked_ && save.cut != kept_)) continue;
-    auto tiles = numbers_of(save.tiles);
-    for (const TileId tile : save.unreadable) std::erase(tiles, tile);
-    if (!tiles.empty()) *inventory.add_saves() = make_holding(save.cut, tiles);
-  }
-  return inventory;
+wire::Holding Copies::usable(Cut cut) const {
+  if (!has_cursor(cut.step) || (is_under_way_unchecked_ && cut != kept_))
+    return make_holding(cut, {});
+  const Save& save = saves_.at(cut.step);
+  BELLOWS_CHECK(save.cut == cut);
+  auto tiles = numbers_of(save.tiles);
+  for (const TileId tile : save.unreadable) std::erase(tiles, tile);
+  return make_holding(cut, tiles);
 }
 
 wire::Inventory Copies::inventory() const {

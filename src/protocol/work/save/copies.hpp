@@ -56,7 +56,7 @@ class Copies {
   std::size_t losses(Step step) const { return saves_.contains(step) ? saves_.at(step).losses : 0; }
   /// For the catalog: the copies that a job could go on from. They are readable, have their cursor,
   /// and are of no shadow that is yet to be checked.
-  wire::Inventory usable() const;
+  wire::Holding usable(Cut cut) const;
   /// For a recovery: every copy, with the cursors.
   wire::Inventory inventory() const;
   /// Adds the sizes of lists to one that has just been taken.

@@ -9,8 +9,9 @@
 
 namespace bellows::protocol {
 
-/// Decides when the catalog is told what this node holds: whenever that changes, or the way to the
-/// coordinator does. While a save's copies are arriving, only leavers have any use for the news.
+/// Tells the catalog what the tally cannot: this node's copies of a save that is itemised, or of
+/// one that has lost a copy here. It does so when they change, or the way to the coordinator does.
+/// While copies are arriving, only leavers have any use for the news.
 class InventoryReporter {
  public:
   InventoryReporter(Context& context, const Copies& copies) : context_(context), copies_(copies) {}
@@ -21,6 +22,8 @@ class InventoryReporter {
  private:
   using Path = std::tuple<std::uint64_t, std::uint64_t, NodeId>;  ///< Term, shape and parent.
 
+  bool is_listed(const wire::SaveOrder& save) const;
+  wire::Inventory holdings() const;
   bool has_news(bool awaits_copies) const;
 
   Context& context_;
