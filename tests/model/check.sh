@@ -1,5 +1,5 @@
 #!/bin/sh
-# Usage: check.sh EXPECTED [-DNAME=VALUE...]
+# Usage: [MODEL=NAME] check.sh EXPECTED [-DNAME=VALUE...]
 # Searches every state. EXPECTED is "kept", or a pattern for the promise that must break.
 set -eu
 expected=$1
@@ -10,9 +10,9 @@ trap 'rm -rf "$folder"' EXIT
 cp "$(dirname "$0")"/*.pml "$folder"
 cd "$folder"
 
-spin "$@" -a bellows.pml
+spin "$@" -a "${MODEL:-bellows}.pml"
 cc "${OPTIMISE:--O1}" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
-./pan -n >report
+./pan -n -m1000000 >report
 grep -E 'violated|errors:|states, stored|elapsed' report
 
 if [ "$expected" = kept ]; then
