@@ -49,7 +49,7 @@ TEST_P(Everyday, ASilentRackIsFoundInOneTimeout) {
 TEST_P(Everyday, ALossSoonAfterADoublingKeepsIt) {
   adjust_ = [](Scenario& scenario) {
     scenario.settings.clear_save_every();
-    scenario.fabric.chunk_scale *= 20;
+    scenario.fabric.chunk_scale *= 10;
   };
   begin(4, 4);
   for (int number = 4; number < 8; ++number) start(number);

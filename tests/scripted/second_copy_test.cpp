@@ -20,7 +20,7 @@ class SecondCopy : public TimedScript {
       scenario.settings.set_release_within_s(kNotice);
       scenario.part_s = part_s;
     };
-    begin_at({.crossing_s = crossing_s, .more = more, .is_timed = false}, 6, 0);
+    begin_at({.crossing_s = crossing_s, .more = more, .is_timed = false}, 6, 1);
   }
 
   /// The check of saves holds the rollback to the last `saved` event.
@@ -46,6 +46,14 @@ TEST_P(SecondCopy, LeaversThatStillHaveTilesAreNotLetGo) {
   EXPECT_GT(time_until_gone(5, 6), kNotice);
   cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
   lose_a_survivor();
+}
+
+TEST_P(SecondCopy, ANewcomerFreesLeaversThatWereWaitingForTheDisk) {
+  begin_with_a_slow_store(0.05);
+  reclaim(1, 6, kNotice);
+  run_for(2 * kNotice);
+  start(6);
+  EXPECT_LT(time_until_gone(1, 6), 30);
 }
 
 TEST_P(SecondCopy, ALeaverThatNobodyCanReleaseWaitsForTheDisk) {

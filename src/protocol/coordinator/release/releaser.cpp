@@ -1,5 +1,7 @@
 #include "protocol/coordinator/release/releaser.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -30,16 +32,17 @@ void Releaser::review() {
 /// Saved work comes before a deadline, and the scheduler should hear why its nodes are late.
 void Releaser::say_who_stays() {
   if (office_.is_save_on_disk()) return;
-  const auto is_late = [&](const wire::Member& member) {
-    return member.working() && is_wanted_back(office_.draft(), member) && is_out_of_time(member);
-  };
-  const auto late = std::ranges::count_if(office_.draft().members(), is_late);
-  if (late == 0) return;
+  std::vector<std::string> late;
+  for (const auto& member : office_.draft().members()) {
+    if (member.working() && is_wanted_back(office_.draft(), member) && is_out_of_time(member))
+      late.push_back(member.info().name());
+  }
+  if (late.empty()) return;
   office_.chronicle.remind(
       "leavers stay",
-      fmt::format("{} of the leavers will stay past the deadline, until the save of step {} is on "
-                  "two other nodes or on disk; to kill them before that puts it at risk",
-                  late, office_.saved_step));
+      fmt::format("{} will stay past the deadline, until the save of step {} is on two other "
+                  "nodes or on disk; a kill before that puts it at risk",
+                  fmt::join(late, ", "), office_.saved_step));
 }
 
 void Releaser::release(const wire::Member& leaver) {

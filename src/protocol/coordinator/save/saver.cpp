@@ -124,15 +124,20 @@ void Saver::progressed(const wire::SaveTally& tally) {
   // The tally is of those who are left, and says nothing of what went with a leaver.
   if (has_lost_a_node(office_, save.layout())) {
     if (!is_kept(save) || tally.level() == wire::SAVE_WHOLE) drop();
-  } else if (!is_kept(save)) {
-    if (would_expose_needlessly(save.layout())) return drop();
+    return;
+  }
+  note_tally(save, tally.level());
+  if (!is_kept(save)) {
+    // A save on one node waits for the disk, which one on two nodes need not.
+    const bool is_outgrown =
+        awaits_checkpoint(save.layout()) && is_on_two_nodes(office_.order().cursor().layout());
+    if (is_outgrown || would_expose_needlessly(save.layout())) return drop();
     const bool is_disputed = save.step() >= first_step_to_repeat(office_.draft());
     is_held_up_ =
         save.step() > std::min(office_.first_unsafe_snapshot, office_.first_unpublished_snapshot) ||
         (is_disputed && office_.has_time_for_audits());
     if (is_held_up_) return;
     pinned_ = save.id();
-    note_tally(save, tally.level());
     const bool is_safe = tally.level() >= wire::SAVE_SAFE && !awaits_checkpoint(save.layout());
     const bool will_do = is_safe || one_copy_will_do_ == save.id();
     if (will_do && is_in_catalog(save, tally.level())) return keep(tally.level());
