@@ -122,8 +122,9 @@ void Saves::advance(const LinkUse& link) {
 void Saves::limit_waiting() {
   auto& duty = *duty_;
   if (!duty.error.empty() || (duty.pulling == 0 && duty.given_up.empty())) return;
-  const auto bytes = receiver_.meter().bytes();
-  const bool is_waiting = std::exchange(bytes_received_, bytes) == bytes &&
+  // Its own requests may be queued behind what it sends.
+  const auto bytes = receiver_.meter().bytes() + context_.sent().save_bytes();
+  const bool is_waiting = std::exchange(bytes_moved_, bytes) == bytes &&
                           copies_.has_cursor(duty.order.step()) &&
                           context_.record().resizes().empty() &&
                           context_.config().carrier->senders_in_mid_chunk().empty();

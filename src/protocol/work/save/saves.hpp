@@ -93,7 +93,7 @@ class Saves : public Supply {
   std::optional<Duty> duty_;
   std::map<NodeId, wire::Message> kept_notices_;
   Seconds next_review_ = 0;
-  std::uint64_t bytes_received_ = 0;
+  std::uint64_t bytes_moved_ = 0;
   int waits_in_vain_ = 0;
   Attempt pulled_instead_;  ///< The last in which a tile was fetched for lack of room to pin it.
   Seconds spilling_s_ = 0;
