@@ -55,6 +55,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 
 ## What outlives a node
 
+- [The catalog](catalog.md): one place that knows who holds which copy, and what it costs to fill.
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [Four versions of etcd](etcd-versions.md): errors by their codes, logging in, why etcd stopped, and renewing TLS keys.
 - [The history](history.md): one story from many coordinators.

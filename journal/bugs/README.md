@@ -93,6 +93,8 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 ## Fixed
 
 - [A backup missed a snapshot that was still being made](a-backup-missed-a-snapshot-in-the-making.md)
+- [In an even split, the two halves deposed each other for ever](an-even-split-was-a-duel.md)
+- [A silent rack took two or three failure timeouts to find](a-silent-rack-took-several-timeouts.md)
 - [A deadline took the second copy of a save](a-deadline-took-the-second-copy.md)
 - [A node that had been fenced off left with the last copy](a-fenced-node-left-with-the-last-copy.md)
 - [A check of the loop changed the answer](a-check-of-the-loop-changed-the-answer.md)

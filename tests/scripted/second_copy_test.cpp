@@ -54,6 +54,7 @@ TEST_P(SecondCopy, ANewcomerFreesLeaversThatWereWaitingForTheDisk) {
   run_for(2 * kNotice);
   start(6);
   EXPECT_LT(time_until_gone(1, 6), 30);
+  cluster().scenario().part_s = 1;
 }
 
 TEST_P(SecondCopy, ALeaverThatNobodyCanReleaseWaitsForTheDisk) {
