@@ -267,6 +267,13 @@ void Checkpointer::save_pinned(const wire::SaveOrder& save) {
   *attempt_->manifest.mutable_cursor() = save.cursor();
   *office_.edit_order().mutable_checkpoint()->mutable_cursor() = save.cursor();
   office_.needs_review = true;
+  if (room_ != Room::kMade) return;
+  // A node may have finished its part of the last attempt after the room was made. By now all have
+  // heard of this one.
+  const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk,
+                                                      office_.context.settings()),
+                     name = save.checkpoint()] { checkpoints.make_room(name); };
+  tasks_.run(Pool::kCleanUp, "make room", {}, work, [](auto) {});
 }
 
 void Checkpointer::save_dropped(const wire::SaveOrder& save) {
