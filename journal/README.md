@@ -46,6 +46,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
+- [One rule for files](files.md): what replaced twins and first answers, and why the filter notifies and does not trap.
 - [The time loop](time-loop.md): straight-line code that another node can take over, and amending a job.
 - [`amend` guesses nothing](amend-guesses-nothing.md): an exact replay and named reductions in place of probes.
 - [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.

@@ -14,6 +14,9 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A folder that `main()` looks for can come or go unnoticed](main-only-asked-for-a-file.md), if it matters only later in the job.
 - [An input can be edited unnoticed](a-deck-was-taken-for-an-output.md), if the program also writes to it.
 - [A faulty mount can tell every node that a file is missing](errors-of-the-disk-that-were-not-on-the-list.md), and a kernel then goes on with a default.
+- [`amend` can mix up two reductions of one kind](amend-swapped-reductions.md), if the new program both changes them and swaps their order.
+- [`amend` can miss that a finished job's time step has changed](amend-rewrote-the-clock.md), so that the job's clock no longer matches its cells.
+- [A finished job can take one step too many](amend-skipped-the-rest-of-an-iteration.md), if `amend` gives it a shorter time step and the same end.
 - [A kernel that keeps state in a static variable is not always caught](an-impure-kernel-finished.md).
 - [A time loop that keeps a counter outside the globals is not always caught](the-loop-kept-its-own-time.md).
 - [Kernels do not see a thread-local variable that `main()` has set](thread-local-variables-were-lost.md), and that is not always caught.
@@ -23,6 +26,8 @@ For a result that matters, run a small case in check mode. Then run the real one
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [Lines written to a log that was opened with `"r+"` go to the job's copy of it](a-log-spoilt-the-jobs-copy.md), which `amend` deletes.
+- [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
+- [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 
@@ -49,7 +54,6 @@ Nothing is lost.
 - [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
 - [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
 - [Under Slurm, a job's only node is not replaced if it hangs](a-hung-core-of-one-suspended-the-job.md). Use `scancel`, and submit again.
-- [A thread that keeps reading a changing file stops the job](a-watching-thread-stops-the-job.md), unless the file is named with `--unchecked`.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A resume asks for too much memory if tile lists were emptied just before the checkpoint](a-checkpoint-notes-old-sizes-of-lists.md).
@@ -92,6 +96,12 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 ## Fixed
 
+- [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
+- [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
+- [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
+- [A file for which `main()` only asked could come or go](main-only-asked-for-a-file.md)
+- [Errors of the disk that were not on our list still changed the answer](errors-of-the-disk-that-were-not-on-the-list.md)
+- [A file or library that only a kernel opened could change unnoticed](opened-only-inside-a-kernel.md)
 - [A backup missed a snapshot that was still being made](a-backup-missed-a-snapshot-in-the-making.md)
 - [In an even split, the two halves deposed each other for ever](an-even-split-was-a-duel.md)
 - [A silent rack took two or three failure timeouts to find](a-silent-rack-took-several-timeouts.md)

@@ -5,7 +5,7 @@ suspended, and the answer belonged to neither version.
 
 **Cause.** The door sees only what is opened before `run()`.
 
-**Fix.** After each kernel, before its result is used, the node looks whether anything new has been opened. The first node to meet
+**First fix.** After each kernel, before its result is used, the node looks whether anything new has been opened. The first node to meet
 a file or library records its hash in JOB, and a kernel that has met another version fails, as do all later ones in that process.
 The job stops with its last save, and goes on if the file is put back. Forbidding such opens would have been simpler, but MKL and
 HDF5 load parts of themselves that way. A file that a kernel fails to open, and does without, is put on record as absent.
@@ -17,15 +17,13 @@ A node looks again once it has put its own answer on record, since two may ask a
 
 A kernel may also ask once, and keep the answer for a later superstep. So each thread's first question gets the job's first answer, as does the first of any thread that the program has started. The next eight in that run of the kernel get it too, since one `INQUIRE` is several questions, and only a later one gives its result. A cue is asked for again, and is heard then.
 
-**Still open.** A kernel cannot be rehearsed if, on the first answer, it does more than compute: it opens a file, say, or waits for this one, or takes ten times as long. A rehearsal would do that for real, which the user has changed the file to prevent.
+**What was left.** A kernel cannot be rehearsed if, on the first answer, it does more than compute: it opens a file, say, or waits for this one, or takes ten times as long. A rehearsal would do that for real, which the user has changed the file to prevent.
 Such a kernel is split at the second, fourth, eighth... question alone, and the copy ends at its first such call. So the file is missed if it also bears on the results. The case `busy-rare-switch` is expected to fail.
 
 A kernel that does such things only now and then is rehearsed until it first does. A tester of this fix found one that then waited, for 1000 polls, for a file that had long been there. So a rehearsal hears the truth once it has asked for a second, and four times the longest real run.
 That costs a poll or two. And a kernel whose rehearsal has made, renamed or removed more files than the real run is never rehearsed again. (At first any change by the real run hid those of the rehearsal, so a tester's kernel that also wrote a progress file dumped every time.) But that one rehearsal cannot be taken back: a dump that the user has turned off is still written once by each node's thread that meets it.
 To send it nowhere would break a program that reads it back or renames it. One case of `test_a_kernel_stops_the_dumps_that_a_file_has_turned_off` is expected to fail.
 
-**Test.** `test_what_only_a_kernel_opens_is_held_to_its_first_version`, `test_a_file_that_a_kernel_found_absent_may_not_appear` `...found_may_not_vanish`, `test_a_kernel_does_not_wait_for_a_file_that_has_long_been_there`, `test_a_fortran_kernel_that_inquires_once...` and `test_nodes_that_ask_at_once_may_not_find_otherwise`, in `tests/e2e/test_one_computation.py`.
+**Fix.** [One rule for files](../files.md). A kernel may read only inputs, and a question must get the answer that it would have got at `create`. Twins, rehearsals and first answers are gone, and the unwanted dump with them.
 
-**Cost.** A look at the loader's counter after each kernel, and a small synced file in JOB for each such name. A log that kernels
-open for reading too, other than [by Fortran](a-fortran-log-stopped-the-job.md), must be named with `--unchecked`. So must [a changing file that one of the program's threads keeps reading](a-watching-thread-stops-the-job.md).
-Each split costs a `fork`, and if the copy spins, 5 s or more. While a file that a kernel asks for is not as it was at first, that kernel runs twice, once on a copy of its tile, and its own prints may appear twice. `--unchecked` spares that.
+**Test.** `tests/e2e/test_files.py`; and `test_a_file_that_a_kernel_found_absent_may_not_appear` and `test_a_kernel_stops_the_dumps_that_a_file_has_turned_off`, in `tests/e2e/test_one_computation.py`.
