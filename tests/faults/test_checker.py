@@ -609,10 +609,13 @@ def test_a_deadline_may_leave_the_save_to_the_disk():
     assert judge(story.record()) == []
 
 
-@pytest.mark.parametrize("but", [None, "unwarned", "not due", "not on disk", "older", "later"])
+@pytest.mark.parametrize(
+    "but", [None, "unwarned", "not due", "not on disk", "older", "later", "notice"]
+)
 def test_only_a_deadline_that_is_too_short_may_cost_a_rollback(but):
     story = Story()
     story.release["args"][-1] = "20" if but == "not due" else "8"
+    story.entries[0].update(release_within=120 if but == "notice" else 8)
     if but != "unwarned":
         warn_and_go_at(story, 38.5)
     if but != "not on disk":

@@ -232,6 +232,7 @@ class Record:
     def _options_of_the_job(self):
         args = next((command["args"] for command in self.commands("create")), [])
         options = {"--save-every": "save_every", "--checkpoint-every": "checkpoint_every"}
+        options |= {"--release-within": "release_within"}
         return {options[a]: float(value) for a, value in zip(args, args[1:]) if a in options}
 
     def _read_history(self):

@@ -59,13 +59,16 @@ def a_deadline_left_the_save_on_disk(record, rollback, step, saved_at):
 
 
 def a_deadline_cut_a_drain_short(record, rollback):
-    """A leaver whose deadline `release` had called too short went on time, before its tiles."""
-    t = rollback["t"]
+    """A leaver whose deadline `release` had called too short went on time, before its tiles.
+
+    Only the end of the job's own notice may do that, and no shorter `--within`.
+    """
+    t, notice = rollback["t"], record.job.get("release_within", DEFAULT_WITHIN_S)
     earlier = record.last("rollback", "started", before=math.nextafter(t, 0))
     saved = record.last_save(t)
 
     def went_when_due(demand):
-        since = max(earlier["t"], demand.deadline - _EARLY_S)
+        since = max(earlier["t"], max(demand.deadline, demand.t + notice) - _EARLY_S)
         went = record.first("released", node=demand.node, after=since, before=t)
         return demand.warned and went and not record.events("step", after=went["t"], before=t)
 
