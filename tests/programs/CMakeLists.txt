@@ -10,6 +10,12 @@ foreach(program album almanac ballast clerk clock dawdler dozer fickle frail gla
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
+# No test that is marked `sanitize` runs these.
+if(BELLOWS_SANITIZE)
+  set_target_properties(almanac dawdler dozer frail glacier highway hoarder homebody large_scratch
+                        marsh medley orchard pacer probed reef slog stumbler thinker toil
+                        PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
 # It stands in for the only function that is used of the hash library, and then calls that.
 target_link_options(frail PRIVATE LINKER:--no-as-needed)
 
