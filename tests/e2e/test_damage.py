@@ -78,6 +78,7 @@ def test_a_checkpoint_that_has_been_put_back_and_verified_counts_again(stopped):
     flip_a_bit(part := newest_part(job))
     find_damage(job, "verify")
     flip_a_bit(part)
+    assert f"`bellows verify {job.path}`" in job.attempt("amend", *SAME).stderr
     assert "2 checkpoints" in job.command("verify")
     assert job.status()["checkpoint_step"] == newest
     assert f"from step {newest} " in job.command("amend", *SAME)

@@ -143,8 +143,9 @@ void refuse_to_go_back(const Job& job, Step step, const JobOptions& options) {
                              job.final_status().value_or(wire::JobStatus()).checkpoint_step());
   if (step >= told || has_word(options, kCheckpoint)) return;
   throw Error(
-      "the checkpoint of step {0} is missing from {1}/checkpoints, or is of no use; put it back, "
-      "or to give it up for good and go on from step {2}, pass `--unchecked {3}`",
+      "the checkpoint of step {0} is missing from {1}/checkpoints, or is of no use; put it back "
+      "and run `bellows verify {1}`, or to give it up for good and go on from step {2}, pass "
+      "`--unchecked {3}`",
       told, job.name, step, kCheckpoint);
 }
 
