@@ -16,7 +16,7 @@ ORDER = {
     "src/store": "disk shelf checkpoint snapshot history",
     "src/protocol/work": "tiles save move audit",
     "src/protocol/coordinator": "office sickness writing save failure resize release",
-    "src/node": "computation",
+    "src/node": "computation state",
     "src/cli": "os show client local slurm report commands parse",
 }
 LAYERS = ORDER["src"].split()

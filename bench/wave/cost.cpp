@@ -1,7 +1,10 @@
 #include "cost.hpp"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <thread>
 
 namespace wave {
@@ -41,13 +44,20 @@ void calculate(Index rounds) {
   seed = value;
 }
 
+/// Of each thread's last sleep. In a `thread_local` variable it would be taken for hidden state.
+const pthread_key_t kOverrun = [] {
+  pthread_key_t key{};
+  pthread_key_create(&key, nullptr);
+  return key;
+}();
+
 /// Every sleep ends a little late, so each is shortened by what the last one overran.
 void sleep_until(Clock::time_point deadline) {
   constexpr Clock::duration kMostToMakeUp = std::chrono::milliseconds(10);
-  thread_local Clock::duration overrun{};
-  deadline -= overrun;
+  deadline -= std::bit_cast<Clock::duration>(pthread_getspecific(kOverrun));
   std::this_thread::sleep_until(deadline);
-  overrun = std::min(Clock::now() - deadline, kMostToMakeUp);
+  pthread_setspecific(kOverrun,
+                      std::bit_cast<void*>(std::min(Clock::now() - deadline, kMostToMakeUp)));
 }
 
 }  // namespace

@@ -14,8 +14,10 @@ namespace {
 
 class ProgramEngine final : public Engine {
  public:
-  explicit ProgramEngine(std::shared_ptr<const Blueprint> blueprint)
-      : blueprint_(std::move(blueprint)), definition_(*blueprint_->definition) {
+  ProgramEngine(std::shared_ptr<const Blueprint> blueprint, LoopCheck check)
+      : blueprint_(std::move(blueprint)),
+        definition_(*blueprint_->definition),
+        check_(std::move(check)) {
     for (const Blueprint::FieldPlan& field : blueprint_->fields) live_bytes_ += field.buffer_bytes;
   }
 
@@ -63,11 +65,14 @@ class ProgramEngine final : public Engine {
     return !is_cell_reading(definition_, phase);
   }
 
-  Decision first_decision(const Partial& start) const override { return loop_.begin(start); }
+  Decision first_decision(const Partial& start) const override {
+    return checked({.total = start}, loop_.begin(start));
+  }
 
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
                   const Partial& total) const override {
-    Decision decision = loop_.decide(step, phase, globals, trail, total);
+    Decision decision = checked({step, phase, globals, trail, total},
+                                loop_.decide(step, phase, globals, trail, total));
     if (!definition_.is_in_check_mode) return decision;
     const Decision again = second_loop_.decide(step, phase, globals, trail, total);
     if (!is_same_course(again, decision) || again.output != decision.output) {
@@ -82,6 +87,11 @@ class ProgramEngine final : public Engine {
   }
 
  private:
+  Decision checked(const LoopInput& input, Decision decision) const {
+    if (check_) check_(input, decision);
+    return decision;
+  }
+
   std::unique_ptr<LiveTile> blank(TileId id) const {
     if (id >= tiling().tile_count()) throw Error("the grid has no tile {}", id);
     return std::make_unique<LiveTile>(blueprint_, id);
@@ -89,6 +99,7 @@ class ProgramEngine final : public Engine {
 
   std::shared_ptr<const Blueprint> blueprint_;
   const Definition& definition_;
+  const LoopCheck check_;
   TimeLoop loop_{definition_};
   TimeLoop second_loop_{definition_};
   std::uint64_t live_bytes_ = 0;
@@ -97,7 +108,7 @@ class ProgramEngine final : public Engine {
 }  // namespace
 
 std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> definition,
-                                          const wire::Schema& schema) {
+                                          const wire::Schema& schema, LoopCheck check) {
   validate(*definition);
   const Tiling tiling = tiling_of(schema);
   if (schema_of(*definition, tiling.counts()).SerializeAsString() != schema.SerializeAsString()) {
@@ -107,7 +118,8 @@ std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> defi
   check_limits(*definition, tiling);
   check_halos(*definition, tiling);
   return std::make_shared<ProgramEngine>(
-      std::make_shared<Blueprint>(with_cell_reading(std::move(definition)), tiling));
+      std::make_shared<Blueprint>(with_cell_reading(std::move(definition)), tiling),
+      std::move(check));
 }
 
 }  // namespace bellows::grid

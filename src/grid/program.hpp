@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "bellows/detail/definition.hpp"
@@ -8,9 +9,21 @@
 
 namespace bellows::grid {
 
+/// What a decision is made from. Before the first superstep there is only `total`.
+struct LoopInput {
+  Step step = 0;
+  std::uint32_t phase = 0;
+  std::string_view globals;
+  std::string_view trail;
+  const Partial& total;
+};
+
+/// Sees each decision before it counts. If it throws, the loop has failed.
+using LoopCheck = std::function<void(const LoopInput&, const Decision&)>;
+
 /// Binds a program to its job's tiling. Throws Error for a schema that describe() could not have
 /// given for this definition.
 std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> definition,
-                                          const wire::Schema& schema);
+                                          const wire::Schema& schema, LoopCheck check = nullptr);
 
 }  // namespace bellows::grid

@@ -30,10 +30,6 @@ void note_draw() {
   ++draws;
 }
 
-void forget_draws() {
-  draws = 0;
-}
-
 std::uint64_t own_draws() {
   return draws;
 }

@@ -9,6 +9,5 @@ namespace bellows::node {
 std::uint64_t own_draws();
 /// For a generator that is watched in another way.
 void note_draw();
-void forget_draws();
 
 }  // namespace bellows::node

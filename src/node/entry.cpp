@@ -30,6 +30,7 @@
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
+#include "node/state/guard.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
@@ -157,7 +158,9 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
 
 }  // namespace
 
+// The argument lies among the caller's variables, which are watched, so it is not moved from.
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
+  const void* const frame = __builtin_frame_address(0);
   grid::set_traps_aside();
   give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();
@@ -166,12 +169,13 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   if (inputs != nullptr) inputs->end_main();
   if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);
   if (const auto options = take_variable(kNodeVariable)) {
-    const int code = spare_main_thread_if_needed(
-        [&] { return run_node(std::move(definition), decode_options(*options)); });
+    const auto guard = std::make_shared<StateGuard>(definition, frame);
+    const auto node = [&] { return run_node(definition, guard, decode_options(*options)); };
+    const int code = guard->has_main_set_thread_locals() ? spare_main_thread(node) : node();
     if (inputs != nullptr) inputs->kept().leave_private_copies();
     return code;
   }
-  run_solo(std::move(definition));
+  run_solo(definition, frame);
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "bellows: {}\n", message_for(error));

@@ -22,7 +22,6 @@
 #include "node/job_folder.hpp"
 #include "node/log.hpp"
 #include "node/machine.hpp"
-#include "node/main_thread.hpp"
 #include "node/network.hpp"
 #include "node/presence.hpp"
 #include "node/process_world.hpp"
@@ -31,6 +30,7 @@
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
+#include "node/state/guard.hpp"
 #include "node/timed_calls.hpp"
 #include "node/watchdog.hpp"
 #include "protocol/core/view.hpp"
@@ -78,7 +78,8 @@ void watch_exit(const Outcome& outcome) {
 /// What a node keeps from one incarnation to the next.
 class Process {
  public:
-  Process(std::shared_ptr<const grid::Definition> definition, const Options& options)
+  Process(std::shared_ptr<const grid::Definition> definition,
+          const std::shared_ptr<StateGuard>& guard, const Options& options)
       : doorbell_(catch_signals()),
         options_(with_defaults(options)),
         job_(find_job_folder(options.job, options.computation)),
@@ -86,7 +87,8 @@ class Process {
         settings_(pass_the_door(*definition, options_, job_)),
         folder_(job_, settings_),
         presence_(job_.way() / kRunnersFolder, settings_, Presence::IfAbsent::kMakeAgain),
-        engine_(grid::make_engine(with_all_checks(std::move(definition)), settings_.schema())),
+        engine_(grid::make_engine(with_all_checks(std::move(definition), guard), settings_.schema(),
+                                  loop_check_by(guard, proved_slip_))),
         log_(make_log(options_.name, STDERR_FILENO)),
         scratch_(options_.scratch),
         housekeeper_(options_, settings_.job_id()) {
@@ -107,10 +109,13 @@ class Process {
 
  private:
   std::shared_ptr<const grid::Definition> with_all_checks(
-      std::shared_ptr<const grid::Definition> plain) const {
-    auto checked = with_input_checks(*with_spot_checks(plain, steady_seconds, proved_slip_),
-                                     folder_.disk(), settings_);
-    return with_checks_on_main_thread(std::move(checked), std::move(plain));
+      std::shared_ptr<const grid::Definition> plain,
+      const std::shared_ptr<StateGuard>& guard) const {
+    if (std::ranges::count(settings_.unchecked(), StateGuard::kUncheckedWord) > 0)
+      guard->let_variables_change();
+    return with_input_checks(
+        *with_spot_checks(std::move(plain), steady_seconds, proved_slip_, guard), folder_.disk(),
+        settings_);
   }
 
   /// Once a job has run, its ledger is waited for as long as it takes.
@@ -340,12 +345,13 @@ class Process {
 
 }  // namespace
 
-int run_node(std::shared_ptr<const grid::Definition> definition, const Options& options) {
+int run_node(std::shared_ptr<const grid::Definition> definition,
+             const std::shared_ptr<StateGuard>& guard, const Options& options) {
   watch_tls_allocations();
   raise_file_limit();
   watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
   watchdog::must_not_hang(options.patience_s);
-  const int code = Process(std::move(definition), options).run();
+  const int code = Process(std::move(definition), guard, options).run();
   std::fflush(nullptr);
   // What the program does after its run is its own affair, until its machine is asked for.
   watchdog::holds_nothing(code, "the node has ended, and the program was still busy");

@@ -7,10 +7,13 @@
 
 namespace bellows::node {
 
+class StateGuard;
+
 /// Runs this process as a node of a job, one incarnation after another, until it is released or
 /// the job ends. Gives the exit code; but if a task is still running then, it exits the process
 /// itself, since the task may use what the caller is about to destroy. Throws Error if the node
 /// cannot start.
-int run_node(std::shared_ptr<const grid::Definition> definition, const Options& options);
+int run_node(std::shared_ptr<const grid::Definition> definition,
+             const std::shared_ptr<StateGuard>& guard, const Options& options);
 
 }  // namespace bellows::node

@@ -18,6 +18,7 @@
 #include "node/computation/probe.hpp"
 #include "node/entry.hpp"
 #include "node/spot_checks.hpp"
+#include "node/state/guard.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -57,7 +58,9 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
                         max_nodes);
 }
 
-void run_solo(std::shared_ptr<const grid::Definition> definition) {
+void run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
+  const auto guard = std::make_shared<StateGuard>(definition, frame);
+  if (variable("BELLOWS_UNCHECKED") == StateGuard::kUncheckedWord) guard->let_variables_change();
   // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile
   // and superstep, where spot checks only sample. Off, as it is many times slower (no figure was
   // recorded). Turn it on, with a small grid, after any change to a kernel. See
@@ -70,9 +73,10 @@ void run_solo(std::shared_ptr<const grid::Definition> definition) {
     if (!probe.unlike().empty()) throw bound_to_main(probe.unlike(0));
   }
   definition = bystander ? grid::with_checks(std::move(definition), bystander)
-                         : with_spot_checks(std::move(definition), steady_seconds);
+                         : with_spot_checks(std::move(definition), steady_seconds,
+                                            std::make_shared<ProvedSlip>(), guard);
 
-  grid::SerialRun run(grid::make_engine(std::move(definition), schema));
+  grid::SerialRun run(grid::make_engine(std::move(definition), schema, loop_check_by(guard)));
   for (;; run.advance()) {
     for (const std::string& line : run.decision().output) fmt::print("{}\n", line);
     std::fflush(stdout);

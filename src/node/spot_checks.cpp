@@ -9,14 +9,15 @@
 #include <optional>
 #include <utility>
 
-#include "grid/check/frozen_input.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/check/tripwire.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
 #include "node/draws.hpp"
+#include "node/main_thread.hpp"
 #include "node/sampler.hpp"
+#include "node/state/guard.hpp"
 
 namespace bellows::node {
 namespace {
@@ -39,15 +40,14 @@ struct Common {
   std::shared_ptr<const grid::Definition> definition;
   std::function<Seconds()> clock;
   std::shared_ptr<ProvedSlip> proved;
-  std::atomic<bool> has_run_loop = false;
-  std::atomic<std::int64_t> room_for_precedents_bytes = std::int64_t{64} << 20;
+  std::shared_ptr<StateGuard> guard;
 };
 
 /// Checks one phase's kernel on some of the tiles that this process computes. Thread-safe.
 class SpotChecker {
  public:
-  SpotChecker(std::shared_ptr<Common> common, grid::PhaseSpec phase)
-      : common_(std::move(common)), phase_(std::move(phase)) {}
+  SpotChecker(std::shared_ptr<Common> common, grid::PhaseSpec phase, FunctionId id)
+      : common_(std::move(common)), phase_(std::move(phase)), id_(id) {}
 
   void run(grid::KernelContext& real) try {
     if (Step step = real.step;
@@ -59,6 +59,7 @@ class SpotChecker {
       const Seconds began = clock_();
       check(real);
       sampler_.checked(clock_() - began, *reserved);
+      if (guard_ != nullptr && !real.is_debut) guard_->sample(id_, real);
     }
     const Seconds began = clock_();
     run_for_real(real);
@@ -73,14 +74,6 @@ class SpotChecker {
   using Outcome = std::optional<grid::Rehearsal::Outcome>;
   using Place = grid::Poison::Place;
 
-  /// A run that is kept, to see whether it comes out alike once the loop has run some more.
-  struct Precedent {
-    std::unique_ptr<grid::FrozenInput> input;
-    std::int64_t bytes = 0;
-    std::uint64_t hash = 0;
-    Step repeated_in = 0;
-  };
-
   bool is_middle(const Box& box) const {
     Triple middle{};
     std::ranges::transform(definition_.grid.extent, middle.begin(), [](Index n) { return n / 2; });
@@ -92,7 +85,9 @@ class SpotChecker {
   void run_for_real(grid::KernelContext& real) {
     constexpr std::uint64_t kOneIn = 64;
     const std::uint64_t draws = own_draws();
-    const bool has_tripped = tripwire_.run(real);
+    bool has_tripped = false;
+    const auto run = [&](grid::KernelContext& tile) { has_tripped = tripwire_.run(tile); };
+    guard_ != nullptr ? guard_->run_kernel(id_, real, run) : run(real);
     if (own_draws() != draws && std::has_single_bit(++runs_with_draws_)) follow_up_draws(real);
     if (!has_tripped) return;
     const std::uint64_t trips = ++trips_;
@@ -143,7 +138,6 @@ class SpotChecker {
       if (rehearse(real, poison, kWide) != clean) investigate(real, poison, clean);
       if (clock_() > until) break;
     }
-    if (clean && real.step > 0 && common_->has_run_loop) compare_with_precedent(real, *clean);
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 
@@ -164,6 +158,7 @@ class SpotChecker {
     constexpr int kMoreRuns = 8;
     const Outcome again = rehearse(real, {}, kWide);
     if (!clean || !again || again == clean) return;
+    if (guard_ != nullptr) guard_->explain(id_, real);
     for (int run = 0; run < kMoreRuns; ++run) {
       const Outcome later = rehearse(real, {}, kWide);
       if (later && later != again) throw grid::unrepeatable(*again, *later);
@@ -188,44 +183,18 @@ class SpotChecker {
     }
   }
 
-  /// The precedent is renewed as the job gets older, since fields often begin as zeros.
-  void compare_with_precedent(grid::KernelContext& real, const grid::Rehearsal::Outcome& clean) {
-    const std::unique_lock lock(precedent_mutex_, std::try_to_lock);
-    if (!lock || std::exchange(precedent_.repeated_in, real.step) == real.step) return;
-    if (grid::FrozenInput* const input = precedent_.input.get()) {
-      const auto differs = [&] {
-        const Outcome now = rehearse(*input, {}, kWide);
-        return now && grid::hash_of(*now) != precedent_.hash;
-      };
-      if (differs()) {
-        accuse_if_impure(*input, rehearse(*input, {}, kWide));
-        if (differs()) throw grid::hidden_state(fmt::format("in superstep {}", input->step));
-      }
-      if (real.step < 2 * input->step) return;
-    }
-    precedent_.input.reset();
-    auto& room = common_->room_for_precedents_bytes;
-    room += std::exchange(precedent_.bytes, 0);
-    const auto bytes =
-        static_cast<std::int64_t>(grid::FrozenInput::size_of(definition_, phase_, real));
-    if (bytes > room) return;
-    room -= precedent_.bytes = bytes;
-    precedent_.input = std::make_unique<grid::FrozenInput>(definition_, phase_, real);
-    precedent_.hash = grid::hash_of(clean);
-  }
-
   const std::shared_ptr<Common> common_;
   const grid::Definition& definition_ = *common_->definition;
   const std::function<Seconds()>& clock_ = common_->clock;
+  StateGuard* const guard_ = common_->guard.get();
   const grid::PhaseSpec phase_;
+  const FunctionId id_;
   const grid::Tripwire tripwire_{definition_, phase_};
   Sampler sampler_;
   std::atomic<std::size_t> later_checks_ = 0;
   std::atomic<std::uint64_t> trips_ = 0;
   std::atomic<std::uint64_t> runs_with_draws_ = 0;
   std::atomic<Step> suspect_step_ = kNoStep;
-  std::mutex precedent_mutex_;
-  Precedent precedent_;
 };
 
 }  // namespace
@@ -248,25 +217,43 @@ std::optional<wire::Fault> ProvedSlip::fault() const {
 
 std::shared_ptr<const grid::Definition> with_spot_checks(
     std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
-    std::shared_ptr<ProvedSlip> proved) {
+    std::shared_ptr<ProvedSlip> proved, std::shared_ptr<StateGuard> guard) {
   auto checked = std::make_shared<grid::Definition>(*definition);
-  const auto common = std::make_shared<Common>(definition, clock, std::move(proved));
+  const auto common =
+      std::make_shared<Common>(definition, clock, std::move(proved), std::move(guard));
+  FunctionId id = 0;
   const auto wrap = [&](const grid::PhaseSpec& phase) -> grid::Kernel {
-    return [checker = std::make_shared<SpotChecker>(common, phase)](grid::KernelContext& real) {
-      checker->run(real);
-    };
+    const auto checker = std::make_shared<SpotChecker>(common, phase, id);
+    return [checker](grid::KernelContext& real) { checker->run(real); };
   };
-  for (grid::Kernel& start : checked->starts) start = wrap(as_phase(*definition, start));
   for (grid::PhaseSpec& phase : checked->phases) {
     if (phase.kernel) phase.kernel = wrap(phase);
+    ++id;
+  }
+  for (grid::Kernel& start : checked->starts) {
+    start = wrap(as_phase(*definition, start));
+    ++id;
   }
   checked->marks_debuts = true;
-  if (!definition->loop) return checked;
-  checked->loop = [common](grid::LoopContext& context) {
-    common->has_run_loop = true;
-    return common->definition->loop(context);
-  };
   return checked;
+}
+
+// A decision that fails ahead of its time is made again, and must then fail again.
+grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
+                              std::shared_ptr<ProvedSlip> proved) {
+  return [guard = std::move(guard), proved = std::move(proved)](const grid::LoopInput& input,
+                                                                const grid::Decision& decision) {
+    if (const auto fault = proved->fault()) throw grid::ProgramError(fault->kind(), fault->what());
+    run_where_loop_runs([&] {
+      const grid::InCall in_call({.function = "the loop", .step = input.step});
+      try {
+        guard->check_decision(input, decision);
+      } catch (const Error& error) {
+        proved->note(error);
+        grid::rethrow_from(*grid::own_call(), "failed");
+      }
+    });
+  };
 }
 
 }  // namespace bellows::node

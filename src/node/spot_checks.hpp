@@ -8,9 +8,12 @@
 
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
+#include "grid/program.hpp"
 #include "wire/record.pb.h"
 
 namespace bellows::node {
+
+class StateGuard;
 
 /// The first slip that a check has proved in this process. What a kernel throws is dropped with its
 /// task, if a resize is aborted or the job rolls back meanwhile, and this is not. Thread-safe.
@@ -28,9 +31,14 @@ class ProvedSlip {
 /// The same program, with the same results, but now and then a kernel is first rehearsed on copies,
 /// with poison where it must not look. It throws a slip if it reads beyond its declared halo,
 /// writes what it only reads, breaks the promise of `overwrites`, or is impure. Unlike check mode,
-/// this is cheap enough for every run.
+/// this is cheap enough for every run. Each call of a kernel goes through `guard`, if there is one.
 std::shared_ptr<const grid::Definition> with_spot_checks(
     std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
-    std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>());
+    std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>(),
+    std::shared_ptr<StateGuard> guard = nullptr);
+
+/// For the engine of such a program.
+grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
+                              std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>());
 
 }  // namespace bellows::node

@@ -11,7 +11,6 @@ import h5py
 import numpy as np
 import pytest
 from harness import BIN, program
-from harness.known import still_open
 
 LATE = 45  # No probe gets as far as this superstep.
 
@@ -328,15 +327,7 @@ def test_a_program_that_needs_the_thread_of_main_is_refused(job, way):
     assert checked.returncode == 1 and "thread-local" in checked.stderr
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        "constant",
-        "table",
-        "corner",
-        pytest.param("brief", marks=still_open("thread-local-variables-were-lost.md")),
-    ],
-)
+@pytest.mark.parametrize("way", ["constant", "table", "corner", "brief"])
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_thread_local_variable_that_counts_only_late_is_noticed(job, way, nodes):
     command = homebody(way, LATE)

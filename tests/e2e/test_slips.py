@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 from harness import program, wait_until
-from harness.known import still_open
 
 
 def start(job, slip, steps=10**6, **options):
@@ -60,15 +59,10 @@ def test_a_kernel_that_reads_a_variable_of_the_loop_stops_the_job(job):
     expect_stop(job, "keep that in the globals")
 
 
-def test_a_loop_with_a_count_of_its_own_stops_the_job_once_another_node_runs_it(job):
-    start(job, "own-count", 1500)
-    job.events.wait("step")
-    job.release(job.status()["coordinator"], wait=False)
-    end = ending(job)
-    if end["event"] == "finished":  # The job may have outrun the release.
-        assert end["step"] == 1500
-    else:
-        assert "the loop" in end["why"] and "in doubt" in end["why"]
+@pytest.mark.parametrize("slip, steps", [("own-count", 1500), ("own-rare-count", 190)])
+def test_a_loop_with_a_count_of_its_own_stops_an_undisturbed_job(job, slip, steps):
+    start(job, slip, steps)
+    expect_stop(job, "the loop", "a variable of main()")
 
 
 @pytest.mark.parametrize("slip", ["rate", "rate-set-once", "own-count"])
@@ -82,7 +76,7 @@ def test_check_mode_finds_state_that_the_loop_keeps(slip):
 @pytest.mark.parametrize(
     "slip",
     [
-        pytest.param("rare-static", marks=still_open("an-impure-kernel-finished.md")),
+        "rare-static",
         "rare-random",
         "rare-noise",
         "rare-halo-write",
@@ -104,28 +98,3 @@ def test_a_slip_that_no_sample_meets_stops_the_run(slip):
 def test_a_fortran_kernel_that_seldom_draws_a_random_number_stops_the_run():
     alone = subprocess.run(program("gambler"), capture_output=True, text=True)
     assert alone.returncode == 1 and "in doubt" in alone.stderr
-
-
-def test_a_private_count_that_seldom_matters_stops_a_job_that_is_resumed(job, reference):
-    command = program("slipper", "own-rare-count", 10**6)
-    job.run(1, command, tile="32,32")
-    job.events.wait("step")
-    job.command("suspend")
-    job.runner.wait()
-    command = program("slipper", "own-rare-count", job.status()["checkpoint_step"] + 300)
-    job.command("amend", "--", *command)
-    job.run(1)
-    end = ending(job)
-    if end["event"] != "finished":
-        assert "in doubt" in end["why"]
-    elif end["digest"] != reference(command, tile="32,32"):
-        pytest.fail("it finished with another digest than the same program alone")
-
-
-def test_a_private_count_stops_a_resumed_job_that_ends_before_it_has_counted_far(job):
-    job.run(1, program("slipper", "own-rare-count", 190), tile="32,32")
-    assert job.runner.wait() == 0
-    job.command("amend", "--", *program("slipper", "own-rare-count", 210))
-    job.run(1)
-    assert job.runner.wait() == 1
-    assert "a variable of its own" in job.events.wait("failed")["why"]

@@ -7,9 +7,11 @@
 #include <csignal>
 #include <cstdio>
 
+#include "machine_flag.hpp"
+
 namespace {
 
-std::atomic<bool> dozes{false};
+std::atomic<bool>& dozes = make_machine_flag();
 
 }  // namespace
 

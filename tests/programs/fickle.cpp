@@ -16,11 +16,13 @@
 #include <thread>
 #include <vector>
 
+#include "machine_flag.hpp"
+
 namespace {
 
 using bellows::Index;
 
-std::atomic<bool> is_odd = false;
+std::atomic<bool>& is_odd = make_machine_flag();
 
 void sleep_for(double seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(seconds));

@@ -12,6 +12,8 @@
 #include <string>
 #include <thread>
 
+#include "machine_flag.hpp"
+
 namespace {
 
 constexpr std::uint64_t kIterations = 3;
@@ -22,7 +24,8 @@ struct Globals {
   std::uint64_t iteration = 0;
 };
 
-std::atomic<bool> has_turned = false;
+std::atomic<bool>& has_turned = make_machine_flag();
+const pid_t node = getpid();
 
 }  // namespace
 
@@ -33,8 +36,9 @@ int main(int /*argc*/, char** argv) {
   bellows::Program<Globals> program({.extent = {96, 16}});
   const auto u = program.field<double>("u", {.outside = 100.0});
   const auto work = program.phase("work").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
-    if (tile.globals().iteration >= turns_at) has_turned = true;
-    const double share = has_turned ? 0.2499 : 0.25;
+    const bool turns = tile.globals().iteration >= turns_at;
+    if (turns && getpid() == node) has_turned = true;  // A probe's copy of the process may not.
+    const double share = turns || has_turned ? 0.2499 : 0.25;
     const auto in = tile.read(u);
     const auto out = tile.write(u);
     tile.for_each([&](auto i, auto j, auto) {

@@ -38,11 +38,12 @@ bool is_spill_file(int descriptor) {
   return path.parent_path().filename() == "spill";
 }
 
+const char* const rate = std::getenv("TOIL_DISK_MB_S");
+std::mutex& disk = *new std::mutex;
+
 }  // namespace
 
 extern "C" ssize_t write(int descriptor, const void* bytes, std::size_t size) {
-  static const char* const rate = std::getenv("TOIL_DISK_MB_S");
-  static std::mutex disk;
   if (rate != nullptr && is_spill_file(descriptor)) {
     const std::lock_guard lock(disk);
     sleep_for(static_cast<double>(size) / 1e6 / std::stod(rate));

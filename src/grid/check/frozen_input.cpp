@@ -47,18 +47,6 @@ void for_each_field(const Definition& definition, const PhaseSpec& phase, Kernel
   }
 }
 
-Bytes freeze(const Definition& definition, const PhaseSpec& phase, KernelContext& real) {
-  Bytes bytes;
-  bytes.reserve(FrozenInput::size_of(definition, phase, real));
-  const auto append = [&](const auto& head, const void* rest) {
-    bytes.append(reinterpret_cast<const char*>(&head), sizeof head);
-    if (head.bytes > 0) bytes.append(static_cast<const char*>(rest), head.bytes);
-  };
-  append(Head{real.box, real.tile, real.step, real.globals.size()}, real.globals.data());
-  for_each_field(definition, phase, real, append);
-  return bytes;
-}
-
 /// Takes a head, and what follows it, off the front of `rest`.
 template <class AnyHead>
 std::pair<AnyHead, std::span<std::byte>> take(std::span<std::byte>& rest) {
@@ -72,6 +60,18 @@ std::pair<AnyHead, std::span<std::byte>> take(std::span<std::byte>& rest) {
 }
 
 }  // namespace
+
+Bytes freeze(const Definition& definition, const PhaseSpec& phase, KernelContext& real) {
+  Bytes bytes;
+  bytes.reserve(FrozenInput::size_of(definition, phase, real));
+  const auto append = [&](const auto& head, const void* rest) {
+    bytes.append(reinterpret_cast<const char*>(&head), sizeof head);
+    if (head.bytes > 0) bytes.append(static_cast<const char*>(rest), head.bytes);
+  };
+  append(Head{real.box, real.tile, real.step, real.globals.size()}, real.globals.data());
+  for_each_field(definition, phase, real, append);
+  return bytes;
+}
 
 FrozenInput::FrozenInput(const Definition& definition, const PhaseSpec& phase, KernelContext& real)
     : FrozenInput(freeze(definition, phase, real)) {}

@@ -41,4 +41,7 @@ class FrozenInput final : public KernelContext {
   std::map<std::uint32_t, AlignedBytes> lists_;
 };
 
+/// The bytes() of a FrozenInput.
+Bytes freeze(const Definition& definition, const PhaseSpec& phase, KernelContext& real);
+
 }  // namespace bellows::grid

@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -46,6 +47,8 @@ constexpr std::array kAskingCalls{SYS_newfstatat, SYS_faccessat, SYS_faccessat2,
                                   SYS_access
 #endif
 };
+
+constexpr int kWritingFlags = O_WRONLY | O_RDWR | O_CREAT | O_TRUNC;
 
 constexpr int kCrashed = 128 + SIGSEGV;
 
@@ -91,47 +94,99 @@ bool protect_shared_memory(const void* except) {
 }
 
 /// So that nothing is written, and no file can be mapped afresh.
-bool lead_descriptors_nowhere() {
+bool lead_descriptors_nowhere(int except = -1) {
   std::vector<int> descriptors;
   for (const std::filesystem::path& name : std::filesystem::directory_iterator("/proc/self/fd"))
     descriptors.push_back(std::stoi(name.filename()));
+  std::erase(descriptors, except);
   const int nowhere = open("/dev/null", O_WRONLY);
   return nowhere >= 0 &&
          std::ranges::all_of(descriptors, [&](int one) { return dup2(nowhere, one) == one; });
 }
 
-bool forbid_system_calls(Sandbox::Rules given) {
-  std::vector<sock_filter> rules{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
-  const auto answer = [&](std::uint32_t call, std::uint32_t verdict) {
-    rules.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1));
-    rules.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
-  };
-  for (const int call : kHarmlessCalls) answer(call, SECCOMP_RET_ALLOW);
-  for (const int call : kPrintingCalls) answer(call, SECCOMP_RET_ALLOW);
-  if (given == Sandbox::Rules::kAsInANode) {
-    for (const int call : kAskingCalls) answer(call, SECCOMP_RET_ALLOW);
-    answer(SYS_clock_nanosleep,
-           SECCOMP_RET_ERRNO);  // An error of zero, so it seems to have worked.
+/// A call that no rule answers ends the process.
+class Filter {
+ public:
+  /// An error of zero, so the call seems to have worked, and gives zero.
+  static constexpr std::uint32_t kFake = SECCOMP_RET_ERRNO;
+
+  Filter() {
+    for (const int call : kHarmlessCalls) answer(call, SECCOMP_RET_ALLOW);
+    for (const int call : kPrintingCalls) answer(call, SECCOMP_RET_ALLOW);
+    // Fibers need both. The second only seems to work, or it could shut out the timers.
+    answer(SYS_prlimit64, SECCOMP_RET_ALLOW);
+    answer(SYS_rt_sigprocmask, kFake);
+    // The copy has no other thread, so to wait for one is to be stuck.
+    answer_if(SYS_futex, 1, BPF_JEQ, FUTEX_WAKE_PRIVATE, SECCOMP_RET_ALLOW);
   }
-  // Fibers need both. The second only seems to work, or it could shut out the timers.
-  answer(SYS_prlimit64, SECCOMP_RET_ALLOW);
-  answer(SYS_rt_sigprocmask, SECCOMP_RET_ERRNO);
-  // The copy has no other thread, so to wait for one is to be stuck.
-  rules.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_futex, 0, 3));
-  rules.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])));
-  answer(FUTEX_WAKE_PRIVATE, SECCOMP_RET_ALLOW);
-  rules.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP));
-  const sock_fprog filter{static_cast<std::uint16_t>(rules.size()), rules.data()};
-  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+
+  void answer(std::uint32_t call, std::uint32_t verdict) {
+    answer_if(call, 0, BPF_JGE, 0, verdict);
+  }
+
+  /// It goes before all earlier rules.
+  void answer_if(std::uint32_t call, std::uint32_t argument, std::uint16_t test,
+                 std::uint32_t value, std::uint32_t verdict) {
+    const std::uint32_t place = offsetof(seccomp_data, args) + argument * sizeof(std::uint64_t);
+    rules_.insert(
+        rules_.begin(),
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 3), BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place),
+         BPF_JUMP(BPF_JMP | test | BPF_K, value, 0, 1), BPF_STMT(BPF_RET | BPF_K, verdict)});
+  }
+
+  bool install() {
+    rules_.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP));
+    const sock_fprog filter{static_cast<std::uint16_t>(rules_.size()), rules_.data()};
+    return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+           prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+  }
+
+ private:
+  std::vector<sock_filter> rules_;
+};
+
+/// What is opened for writing leads nowhere. After that, a missing file may be one of those.
+long open_or_end(greg_t folder, greg_t path, greg_t flags) {
+  static bool has_faked = false;
+  if ((flags & kWritingFlags) != 0) {
+    has_faked = true;
+    return syscall(SYS_dup, STDERR_FILENO);
+  }
+  if (static_cast<int>(folder) != AT_FDCWD) end_copy();
+  const long descriptor = syscall(SYS_open, path, flags | O_NONBLOCK);
+  if (descriptor < 0 && (has_faked || errno != ENOENT)) end_copy();
+  return descriptor < 0 ? -ENOENT : descriptor;
 }
 
-void confine(Seconds limit, Sandbox::Rules rules, const void* answer) try {
+/// What the copy has inherited leads nowhere, and would give it other bytes than the original gets.
+long read_or_end(greg_t descriptor, std::array<greg_t, 2> room, greg_t offset) {
+  struct stat file{};
+  if (syscall(SYS_fstat, descriptor, &file) != 0 || !S_ISREG(file.st_mode)) end_copy();
+  const long bytes = syscall(SYS_preadv2, descriptor, &room, 1, offset, 0, 0);
+  if (bytes < 0) end_copy();
+  return bytes;
+}
+
+/// It makes calls that the C library never does, and that are allowed for that reason.
+void answer_trapped_call(int /*signal*/, siginfo_t* info, void* context) {
+  greg_t* const all = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  const int call = info->si_syscall;
+  if (call == SYS_openat) {
+    all[REG_RAX] = open_or_end(all[REG_RDI], all[REG_RSI], all[REG_RDX]);
+  } else if (call == SYS_read || call == SYS_pread64) {
+    all[REG_RAX] = read_or_end(all[REG_RDI], {all[REG_RSI], all[REG_RDX]},
+                               call == SYS_read ? -1 : all[REG_R10]);
+  } else {
+    end_copy();
+  }
+}
+
+void confine(Seconds limit, const void* answer) try {
   leave_on_signals();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  set_timer(ITIMER_PROF, limit);
-  set_timer(ITIMER_REAL, kPatience * limit);
-  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer) || !forbid_system_calls(rules))
+  limit_time(limit);
+  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer) || !Filter().install())
     end_copy();
 } catch (...) {
   end_copy();
@@ -139,19 +194,52 @@ void confine(Seconds limit, Sandbox::Rules rules, const void* answer) try {
 
 }  // namespace
 
+void shut_off_files(int socket) {
+  if (!lead_descriptors_nowhere(socket) || !protect_shared_memory(nullptr)) end_copy();
+}
+
+void fake_output(bool may_read_processor_time) {
+  leave_on_signals();
+  struct sigaction action{};
+  action.sa_sigaction = answer_trapped_call;
+  action.sa_flags = SA_SIGINFO;
+  sigaction(SIGSYS, &action, nullptr);
+  Filter filter;
+  for (const int call : kAskingCalls) filter.answer(call, SECCOMP_RET_ALLOW);
+  for (const int call :
+       {SYS_rt_sigreturn, SYS_sigaltstack, SYS_pipe2, SYS_sendto, SYS_recvfrom, SYS_setitimer,
+        SYS_mincore, SYS_lseek, SYS_fstat, SYS_dup, SYS_fcntl, SYS_ioctl, SYS_pwrite64,
+        SYS_getrandom, SYS_sched_yield, SYS_open, SYS_preadv2, SYS_close, SYS_readlink})
+    filter.answer(call, SECCOMP_RET_ALLOW);
+  for (const int call : {SYS_clock_nanosleep, SYS_ftruncate, SYS_fsync, SYS_fdatasync, SYS_flock,
+                         SYS_mkdir, SYS_rename, SYS_unlink})
+    filter.answer(call, Filter::kFake);
+  filter.answer_if(SYS_open, 1, BPF_JSET, kWritingFlags, SECCOMP_RET_TRAP);
+  const std::uint32_t for_clocks = may_read_processor_time ? SECCOMP_RET_ALLOW : SECCOMP_RET_TRAP;
+  for (const int call : {SYS_getrusage, SYS_times}) filter.answer(call, for_clocks);
+  for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID})
+    filter.answer_if(SYS_clock_gettime, 0, BPF_JEQ, clock, for_clocks);
+  if (!filter.install()) end_copy();
+}
+
+void limit_time(Seconds limit) {
+  set_timer(ITIMER_PROF, limit);
+  set_timer(ITIMER_REAL, kPatience * limit);
+}
+
 struct Sandbox::Answer {
   std::array<std::uint64_t, kMaxWords> words{};
   std::size_t count = 0;
   std::atomic<bool> is_whole = false;
 };
 
-Sandbox::Sandbox(Seconds limit, Rules rules) {
+Sandbox::Sandbox(Seconds limit) {
   void* const pages =
       mmap(nullptr, sizeof(Answer), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (pages == MAP_FAILED) return;
   answer_ = new (pages) Answer;
   child_ = fork();
-  if (is_inside()) confine(limit, rules, answer_);
+  if (is_inside()) confine(limit, answer_);
 }
 
 Sandbox::~Sandbox() {
@@ -184,7 +272,7 @@ std::optional<Words> Sandbox::wait(Seconds patience) {
 
 std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit,
                                     const std::optional<Words>& if_it_fails) {
-  Sandbox sandbox(limit, Sandbox::Rules::kComputesOnly);
+  Sandbox sandbox(limit);
   try {
     if (sandbox.is_inside()) sandbox.leave(code());
   } catch (...) {

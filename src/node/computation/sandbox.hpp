@@ -18,10 +18,7 @@ inline constexpr std::size_t kMaxWords = 4096;
 /// no trace. It ends when it has computed for `limit`, and with this object on either side.
 class Sandbox {
  public:
-  /// With the second it may also ask whether a file exists, and sleeps end at once.
-  enum class Rules : std::uint8_t { kComputesOnly, kAsInANode };
-
-  Sandbox(Seconds limit, Rules rules);
+  explicit Sandbox(Seconds limit);
   Sandbox(const Sandbox&) = delete;
   Sandbox& operator=(const Sandbox&) = delete;
   ~Sandbox();
@@ -49,5 +46,16 @@ class Sandbox {
 /// for several times that; or if this system has no means to confine it.
 std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit,
                                     const std::optional<Words>& if_it_fails = {});
+
+// For a copy of this process that makes many calls. Each ends the process if it fails.
+
+/// Leads all descriptors but one nowhere, and makes shared memory read-only.
+void shut_off_files(int socket);
+/// After that. The process ends if it does more than compute, talk on that socket, read plain files
+/// that it has opened for nothing else, or write files. It only seems to write, and sleeps end at
+/// once.
+void fake_output(bool may_read_processor_time);
+/// The process ends when it has computed for so much longer. Zero lifts the limit.
+void limit_time(Seconds limit);
 
 }  // namespace bellows::node

@@ -1,0 +1,57 @@
+#include "node/state/byte_trace.hpp"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+#include <utility>
+
+namespace bellows::node {
+namespace {
+
+/// The first call may set something up, and the second find it set up.
+constexpr int kCalls = 4;
+
+bool is_in_address(const Piece& byte) {
+  // It may point just past the end of something.
+  const std::uintptr_t target = word_at(byte.address()) - 1;
+  unsigned char is_resident = 0;
+  return mincore(reinterpret_cast<void*>(target - target % getpagesize()), 1, &is_resident) == 0;
+}
+
+/// An object begins with the address of its class's virtual table.
+template <class Stream>
+bool is_in(const Piece& byte) {
+  const Stream sample;
+  for (std::size_t back = 0; back <= byte.offset && back < sizeof sample; back += sizeof(void*)) {
+    if (word_at(byte.address() - back) == word_at(&sample)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<ByteTrace> trace_calls(const std::vector<Piece>& bytes,
+                                   const std::function<void()>& call) {
+  std::vector<ByteTrace> traces;
+  for (const Piece& byte : bytes) {
+    const bool is_in_stream =
+        is_in<std::ofstream>(byte) || is_in<std::fstream>(byte) || is_in<std::ostringstream>(byte);
+    traces.push_back({.value = byte.read()[0], .counts = true, .is_opaque = is_in_stream});
+  }
+  const std::vector<ByteTrace> first = traces;
+  for (int calls = 0; calls < (bytes.empty() ? 1 : kCalls); ++calls) {
+    call();
+    for (std::size_t nth = 0; nth < bytes.size(); ++nth) {
+      ByteTrace& trace = traces[nth];
+      const char value = bytes[nth].read()[0];
+      trace.counts &= std::exchange(trace.value, value) != value;
+      trace.is_written = trace.counts || value != first[nth].value;
+      trace.is_opaque |= is_in_address(bytes[nth]);
+    }
+  }
+  return traces;
+}
+
+}  // namespace bellows::node

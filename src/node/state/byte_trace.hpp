@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "node/state/memory_watch.hpp"
+
+namespace bellows::node {
+
+/// What one call did to one byte, when it was made several times over in a process with no other
+/// thread. So a lock shows no change, and nor does what other threads or signal handlers write.
+struct ByteTrace {
+  char value = 0;           ///< At the end.
+  bool is_written = false;  ///< That is not the value at the start.
+  bool counts = false;      ///< Every call changed it again.
+  /// It is part of an address or of an output stream, whose values tell nothing.
+  bool is_opaque = false;
+};
+
+/// Makes `call` once if there are no `bytes`.
+std::vector<ByteTrace> trace_calls(const std::vector<Piece>& bytes,
+                                   const std::function<void()>& call);
+
+}  // namespace bellows::node

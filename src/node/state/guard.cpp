@@ -1,0 +1,246 @@
+#include "node/state/guard.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+#include <string>
+#include <utility>
+
+#include "base/clock.hpp"
+
+namespace bellows::node {
+namespace {
+
+/// What is left of one superstep, and the whole of the next.
+constexpr int kStepsAfterAChange = 2;
+/// After so long, the other tiles of a superstep go uncompared, so that it does not stall.
+constexpr Seconds kMostInAStep = 0.5;
+/// How long a copy may take to build the tables that this process has.
+constexpr Seconds kToSetUp = 5;
+constexpr Seconds kToSetUpForASample = 0.25;
+/// A copy makes a call several times over when it traces suspects.
+constexpr double kRunsInACopy = 8;
+/// After so many, a function is taken to emit timings, and its lines are compared no more.
+constexpr int kMostFalseAlarms = 3;
+constexpr double kShareForSamples = 0.002;
+constexpr double kShareForUnanswered = 0.02;
+
+constexpr const char* kCure = "keep that in the globals or in a field";
+
+}  // namespace
+
+StateGuard::StateGuard(std::shared_ptr<const grid::Definition> definition, const void* frame)
+    : changes_(frame),
+      reference_(std::move(definition), [this] { return changes_.look_in_copy(); }),
+      functions_(reference_.loop() + 1) {}
+
+// A call that saw a change may have read what another thread had just written. Its input may be
+// gone, but any input serves to show a difference.
+void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
+  if (changes_.lacks_values_of_main()) return compare_real(kernel, real, run);
+  const std::uint64_t changes = changes_.count();
+  if (changes != functions_[kernel].settled &&
+      compare_if_due(kernel, real.step, [&] { compare_real(kernel, real, run); }))
+    return;
+  run(real);
+  changes_.look(real.step);
+  if (changes_.count() != changes)
+    compare_if_due(kernel, real.step, [&] { compare_rehearsal(kernel, real, kToSetUp); });
+}
+
+// The last decision is always compared, which finds a count of iterations on the heap too.
+void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision) {
+  has_run_loop_ = true;
+  const std::uint64_t changes = changes_.count();
+  changes_.look(input.step);
+  const bool saw_change = changes_.count() != changes;
+  if (saw_change) loop_saw_change_ = true;
+  if (decision.phase && !changes_.has_shared() && !(loop_saw_change_ && changes_.has_any())) return;
+  const Seconds began = steady_seconds();
+  compare({.function = reference_.loop(),
+           .input = Reference::input_of(input),
+           .results = Reference::results_of(decision),
+           .limit = kToSetUp,
+           .saw_change = saw_change,
+           .wants_new_copy = !decision.phase});
+  if (saw_change) changes_.charge(steady_seconds() - began);
+}
+
+void StateGuard::sample(FunctionId kernel, grid::KernelContext& real) {
+  if (!has_run_loop_ && !changes_.has_any() && !has_main_set_thread_locals()) return;
+  Seconds& next = functions_[kernel].next_sample;
+  const Seconds began = steady_seconds();
+  std::unique_lock lock(mutex_);
+  if (began < next) return;
+  next = std::numeric_limits<Seconds>::infinity();
+  lock.unlock();
+  compare_rehearsal(kernel, real, kToSetUpForASample);
+  lock.lock();
+  next = began + (steady_seconds() - began) / kShareForSamples;
+}
+
+void StateGuard::explain(FunctionId kernel, grid::KernelContext& real) {
+  changes_.look(real.step);
+  if (changes_.has_any()) compare_rehearsal(kernel, real, kToSetUp);
+}
+
+bool StateGuard::is_due(FunctionId kernel, Step step) {
+  const std::lock_guard lock(mutex_);
+  Function& function = functions_[kernel];
+  const std::uint64_t changes = changes_.count();
+  if (std::exchange(function.changes, changes) != changes) {
+    function.steps_left = kStepsAfterAChange - (step <= function.step ? 1 : 0);
+    function.calls = 0;
+  }
+  if (step > function.step) {
+    function.step = step;
+    function.spent_in_step = 0;
+    --function.steps_left;
+  }
+  if (function.steps_left >= 0 && changes_.has_any())
+    return function.spent_in_step < kMostInAStep && steady_seconds() >= function.rests_until;
+  function.settled = changes;
+  idle_for_kernels_.clear();
+  return false;
+}
+
+bool StateGuard::compare_if_due(FunctionId kernel, Step step,
+                                const std::function<void()>& compare) {
+  if (!is_due(kernel, step)) return false;
+  free_copies_.acquire();
+  const std::shared_ptr<void> release(nullptr, [this](void*) { free_copies_.release(); });
+  if (!is_due(kernel, step)) return false;
+  const Seconds began = steady_seconds();
+  compare();
+  const Seconds took = steady_seconds() - began;
+  changes_.charge(took);
+  const std::lock_guard lock(mutex_);
+  functions_[kernel].spent_in_step += took;
+  return true;
+}
+
+void StateGuard::compare_real(FunctionId kernel, grid::KernelContext& real,
+                              const grid::Kernel& run) {
+  Call call{kernel, real.tile, reference_.input_of(kernel, real)};
+  const std::uint64_t changes = changes_.count();
+  const Seconds began = steady_seconds();
+  call.results = reference_.record(kernel, real, run);
+  call.limit = kToSetUp + kRunsInACopy * (steady_seconds() - began);
+  changes_.look(real.step);
+  call.saw_change = changes_.count() != changes;
+  compare(call);
+}
+
+void StateGuard::compare_rehearsal(FunctionId kernel, grid::KernelContext& real,
+                                   Seconds to_set_up) {
+  Call call{kernel, real.tile, reference_.input_of(kernel, real)};
+  const Seconds began = steady_seconds();
+  call.results = reference_.repeat_here(kernel, call.input);
+  call.limit = to_set_up + kRunsInACopy * (steady_seconds() - began);
+  call.wants_new_copy = true;
+  if (call.results != Results{}) compare(call);
+}
+
+void StateGuard::compare(const Call& call) {
+  const std::optional<Results> results = ask(call);
+  if (!results || *results == call.results) return;
+  std::atomic<int>& false_alarms = functions_[call.function].false_alarms;
+  if (results->values == call.results.values && false_alarms >= kMostFalseAlarms) return;
+  if (differs_for_good(call)) throw accusation();
+  ++false_alarms;
+}
+
+// A copy that has built a table is used again, but is replaced ever less often, since what it has
+// set up may be just as stale as what this process has.
+std::optional<Results> StateGuard::ask(const Call& call) {
+  const bool is_loop = call.function == reference_.loop();
+  std::vector<IdleCopy>& idle = is_loop ? idle_for_loop_ : idle_for_kernels_;
+  Function& function = functions_[call.function];
+  const std::vector<Piece> suspects = changes_.suspects();
+  const std::pair purpose(call.function, changes_.count());
+  const Seconds began = steady_seconds();
+  std::unique_lock lock(mutex_);
+  if (began < function.rests_until && !call.wants_new_copy) return std::nullopt;
+  IdleCopy copy;
+  if (!idle.empty() && !call.wants_new_copy) {
+    copy = std::move(idle.back());
+    idle.pop_back();
+  }
+  // Calls that are always compared need be traced only once after each change.
+  const bool is_always = is_loop || changes_.lacks_values_of_main();
+  if (is_always && std::exchange(function.changes, purpose.second) != purpose.second)
+    function.calls = 0;
+  const bool traces = !suspects.empty() && (!is_always || call.saw_change || function.calls == 0);
+  const bool must_be_unwritten = std::has_single_bit(++function.calls) || traces;
+  lock.unlock();
+  if (!copy.copy || (copy.bound_to && (must_be_unwritten || copy.bound_to != purpose)))
+    copy = {reference_.make_copy()};
+  const std::vector<Piece> traced = traces ? suspects : std::vector<Piece>();
+  const auto answer = Reference::ask(copy.copy, {call.function, call.limit}, call.input, traced);
+  lock.lock();
+  if (std::exchange(function.was_unanswered, !answer) && !answer)
+    function.rests_until = began + (steady_seconds() - began) / kShareForUnanswered;
+  if (!answer) return std::nullopt;
+  if (answer->has_written) copy.bound_to = purpose;
+  if (!call.wants_new_copy && answer->results.values == call.results.values)
+    idle.push_back(std::move(copy));
+  lock.unlock();
+  if (const Variable* state =
+          changes_.find_state(traced, answer->traces, {call.function, call.tile})) {
+    throw grid::slip(fmt::format(
+        "it is impure: it keeps changing {}, which no other node sees: {}, or make it local",
+        state->name, kCure));
+  }
+  return answer->results;
+}
+
+// Two new copies must agree, with a run here between them. A timing in a line of output would not.
+bool StateGuard::differs_for_good(const Call& call) const {
+  const auto ask_new_copy = [&](bool may_read_processor_time) {
+    const auto answer = Reference::ask(
+        reference_.make_copy(), {call.function, call.limit, may_read_processor_time}, call.input);
+    return answer ? std::optional(answer->results) : std::nullopt;
+  };
+  const std::optional<Results> theirs = ask_new_copy(true);
+  if (!theirs || *theirs == call.results) return false;
+  const auto recurs = [&] {
+    for (int runs = 0; runs < 2; ++runs) {
+      const Results again = reference_.repeat_here(call.function, call.input);
+      if (again == Results{} || again == *theirs) return false;
+    }
+    return true;
+  };
+  const bool is_in_values = theirs->values != call.results.values;
+  const bool may_not_recur = is_in_values && call.saw_change && *theirs != Results{};
+  return (may_not_recur || recurs()) && ask_new_copy(is_in_values) == theirs;
+}
+
+grid::ProgramError StateGuard::accusation() {
+  constexpr std::size_t kMostNames = 4;
+  constexpr const char* kSign = "it gives other results in a process that has run only main()";
+  const std::vector<const Variable*> variables = changes_.changed_variables();
+  if (variables.empty()) {
+    return grid::impurity(
+        fmt::format("{}, so it depends on what an earlier call has left: {}", kSign, kCure));
+  }
+  std::vector<std::string> names;
+  for (const Variable* const variable : variables) {
+    if (names.size() < kMostNames && std::ranges::count(names, variable->name) == 0)
+      names.push_back(variable->name);
+  }
+  const std::string list = fmt::format("{}", fmt::join(names, " or "));
+  if (changes_.lacks_values_of_main()) {
+    return grid::slip(
+        fmt::format("it depends on what main() has put in {}, which is thread-local or "
+                    "threadprivate: make that "
+                    "an ordinary variable, or let each kernel set it",
+                    list));
+  }
+  return grid::slip(
+      fmt::format("it is impure: {}, so it depends on what an earlier call has left in {}: {}",
+                  kSign, list, kCure));
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,201 @@
+#include "node/state/reference.hpp"
+
+#include <new>
+#include <span>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "bellows/detail/bytes.hpp"
+#include "grid/check/frozen_input.hpp"
+#include "grid/check/rehearsal.hpp"
+#include "grid/loop/cell_reading.hpp"
+#include "grid/tile/blueprint.hpp"
+#include "grid/tile/edges.hpp"
+#include "grid/user_code.hpp"
+#include "node/computation/sandbox.hpp"
+
+namespace bellows::node {
+namespace {
+
+/// Hashes the lines that a kernel emits on their way to its tile.
+class LineHasher final : public grid::KernelContext {
+ public:
+  explicit LineHasher(KernelContext& real) : KernelContext(real), real_(real) {}
+
+  grid::RawView read(std::uint32_t field) override { return real_.read(field); }
+  grid::RawView write(std::uint32_t field) override { return real_.write(field); }
+  const grid::AlignedBytes& read_list(std::uint32_t field) override {
+    return real_.read_list(field);
+  }
+  grid::AlignedBytes& write_list(std::uint32_t field) override { return real_.write_list(field); }
+  std::byte* partial(std::uint32_t reduction) override { return real_.partial(reduction); }
+  void emit(std::string_view line) override {
+    hash = hash_bytes(line, hash);
+    real_.emit(line);
+  }
+
+  std::uint64_t hash = 0;
+
+ private:
+  KernelContext& real_;
+};
+
+std::uint64_t hash_values(const grid::Definition& definition, const grid::PhaseSpec& phase,
+                          grid::KernelContext& tile) {
+  std::uint64_t hash = 1;
+  const auto add = [&](const std::byte* values, std::size_t bytes) {
+    hash = hash_bytes({reinterpret_cast<const char*>(values), bytes}, hash);
+  };
+  for (const std::uint32_t reduction : phase.reductions)
+    add(tile.partial(reduction), definition.reductions[reduction].size * sizeof(double));
+  const std::vector<grid::Access> access = grid::access_of(definition, phase);
+  for (std::uint32_t field = 0; field < access.size(); ++field) {
+    if (access[field] <= grid::Access::kRead) continue;
+    const grid::FieldSpec& spec = definition.fields[field];
+    const auto add_values = [&](std::byte* values, std::size_t bytes) {
+      if (spec.clear_padding != nullptr) spec.clear_padding(values, bytes / spec.value_bytes());
+      add(values, bytes);
+    };
+    if (spec.per_tile) {
+      add_values(tile.write_list(field).data(), tile.write_list(field).size());
+      continue;
+    }
+    const grid::RawView view = tile.write(field);
+    const grid::ArrayShape shape(spec, view.box, view.bounds);
+    shape.for_each_row(shape.own(), [&](Index row) {
+      add_values(shape.array_of(view) + row, shape.row_bytes(shape.own()));
+    });
+  }
+  return hash;
+}
+
+std::vector<grid::PhaseSpec> kernels_of(const grid::Definition& definition) {
+  std::vector<grid::PhaseSpec> kernels = definition.phases;
+  for (const grid::Kernel& start : definition.starts)
+    kernels.push_back(grid::as_phase(definition, start));
+  return kernels;
+}
+
+// Between a process and its own copies, a value travels as its bytes.
+template <class Value>
+void put(Bytes& bytes, const Value& value) {
+  bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+template <class Value>
+Value take(std::string_view& rest) {
+  return detail::from_bytes<Value>(std::exchange(rest, rest.substr(sizeof(Value))));
+}
+
+template <class Value>
+std::vector<Value> take_all(std::string_view rest) {
+  std::vector<Value> values;
+  while (!rest.empty()) values.push_back(take<Value>(rest));
+  return values;
+}
+
+grid::Decision decide(const grid::TimeLoop& loop, std::string_view rest) {
+  const auto take_text = [&] {
+    const auto size = take<std::size_t>(rest);
+    return std::exchange(rest, rest.substr(size)).substr(0, size);
+  };
+  const auto step = take<Step>(rest);
+  const auto phase = take<std::uint32_t>(rest);
+  const std::string_view globals = take_text();
+  const std::string_view trail = take_text();
+  const grid::Partial total = grid::Partial::decode(rest).value();
+  return step == 0 ? loop.begin(total) : loop.decide(step, phase, globals, trail, total);
+}
+
+}  // namespace
+
+Reference::Reference(std::shared_ptr<const grid::Definition> definition,
+                     std::function<bool()> has_written)
+    : definition_(std::move(definition)),
+      kernels_(kernels_of(*definition_)),
+      loops_definition_(grid::with_cell_reading(definition_)),
+      has_written_(std::move(has_written)),
+      server_(shut_off_files, std::bind_front(&Reference::answer, this)) {}
+
+Bytes Reference::input_of(FunctionId kernel, grid::KernelContext& tile) const {
+  return grid::freeze(*definition_, kernels_[kernel], tile);
+}
+
+Bytes Reference::input_of(const grid::LoopInput& input) {
+  Bytes bytes;
+  put(bytes, input.step);
+  put(bytes, input.phase);
+  for (const std::string_view text : {input.globals, input.trail}) {
+    put(bytes, text.size());
+    bytes += text;
+  }
+  return bytes + input.total.encode();
+}
+
+Results Reference::record(FunctionId kernel, grid::KernelContext& tile,
+                          const grid::Kernel& run) const {
+  LineHasher lines(tile);
+  run(lines);
+  return {hash_values(*definition_, kernels_[kernel], tile), lines.hash};
+}
+
+Results Reference::results_of(const grid::Decision& decision) {
+  Results results{hash_bytes(decision.globals, decision.phase.value_or(~0U))};
+  for (const wire::Snapshot& snapshot : decision.snapshots)
+    results.values = hash_bytes(snapshot.SerializeAsString(), results.values);
+  for (const std::string& line : decision.output) results.lines = hash_bytes(line, results.lines);
+  return results;
+}
+
+Results Reference::repeat(FunctionId function, const Bytes& input, const grid::TimeLoop& loop) const
+    try {
+  if (function == kernels_.size()) return results_of(decide(loop, input));
+  const grid::PhaseSpec& phase = kernels_[function];
+  grid::FrozenInput frozen(input);
+  grid::Rehearsal tile(*definition_, phase, frozen, {}, {.guard_cells = 0});
+  const grid::InCall in_call({"phase", phase.name.c_str(), tile.tile, tile.step});
+  const grid::TraplessGuard float_mode;
+  grid::fill_edges(*definition_, grid::halos_of(*definition_, {&phase, 1}), tile);
+  return record(function, tile, phase.kernel);
+} catch (const std::bad_alloc&) {
+  throw;
+} catch (...) {
+  return {};
+}
+
+Results Reference::repeat_here(FunctionId function, const Bytes& input) const try {
+  return repeat(function, input, grid::TimeLoop(*loops_definition_));
+} catch (const std::bad_alloc&) {
+  return {};
+}
+
+std::optional<Reference::Answer> Reference::ask(const Copy& copy, const Question& question,
+                                                const Bytes& input,
+                                                const std::vector<Piece>& bytes) {
+  Bytes head;
+  put(head, question);
+  for (const Piece& byte : bytes) put(head, byte);
+  const std::optional<Bytes> answer = copy->ask(head, input);
+  if (!answer) return std::nullopt;
+  std::string_view rest = *answer;
+  return Answer{take<Results>(rest), take<bool>(rest), take_all<ByteTrace>(rest)};
+}
+
+Bytes Reference::answer(std::string_view head, const Bytes& input) {
+  const auto question = take<Question>(head);
+  if (!std::exchange(is_confined_, true)) fake_output(question.may_read_processor_time);
+  limit_time(question.limit);
+  std::optional<Results> results;
+  const std::vector<ByteTrace> traces = trace_calls(take_all<Piece>(head), [&] {
+    results = results.value_or(repeat(question.function, input, copys_loop_));
+  });
+  limit_time(0);
+  Bytes answer;
+  put(answer, *results);
+  put(answer, has_written_());
+  for (const ByteTrace& trace : traces) put(answer, trace);
+  return answer;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "grid/loop/time_loop.hpp"
+#include "grid/program.hpp"
+#include "node/state/byte_trace.hpp"
+#include "node/state/fork_server.hpp"
+
+namespace bellows::node {
+
+/// Numbers a program's functions: its phases, then its start kernels, then its loop.
+using FunctionId = std::uint32_t;
+
+/// Hashes of what one call gave. Both are zero if it threw.
+struct Results {
+  std::uint64_t values = 0;
+  std::uint64_t lines = 0;
+
+  bool operator==(const Results&) const = default;
+};
+
+/// Repeats calls of a program's functions in copies of the process as main() left it. A copy leaves
+/// no trace: what it writes goes nowhere, and it ends if it starts a thread, say.
+/// Thread-safe.
+class Reference {
+ public:
+  using Copy = std::unique_ptr<ForkServer::Copy>;
+
+  struct Question {
+    FunctionId function = 0;
+    Seconds limit = 0;  ///< Of processor time.
+    /// Two copies may have used just as much processor time. This holds for a copy's whole life.
+    bool may_read_processor_time = true;
+  };
+
+  struct Answer {
+    Results results;
+    bool has_written = false;       ///< The copy's variables are no longer as main() left them.
+    std::vector<ByteTrace> traces;  ///< One for each byte that was asked about.
+  };
+
+  /// Call it on the thread of main(), before any of the program's functions has run. `has_written`
+  /// is asked in a copy. Throws Error.
+  Reference(std::shared_ptr<const grid::Definition> definition, std::function<bool()> has_written);
+
+  FunctionId loop() const { return kernels_.size(); }
+
+  /// All that a call may depend on.
+  Bytes input_of(FunctionId kernel, grid::KernelContext& tile) const;
+  static Bytes input_of(const grid::LoopInput& input);
+
+  /// Has `run` call the kernel on `tile`.
+  Results record(FunctionId kernel, grid::KernelContext& tile, const grid::Kernel& run) const;
+  static Results results_of(const grid::Decision& decision);
+
+  /// In this process, on a copy of the tile.
+  Results repeat_here(FunctionId function, const Bytes& input) const;
+
+  Copy make_copy() const { return server_.make_copy(); }
+  /// Gives nothing if the copy has ended. `bytes` are pieces of one byte each.
+  static std::optional<Answer> ask(const Copy& copy, const Question& question, const Bytes& input,
+                                   const std::vector<Piece>& bytes = {});
+
+ private:
+  Results repeat(FunctionId function, const Bytes& input, const grid::TimeLoop& loop) const;
+  Bytes answer(std::string_view head, const Bytes& input);
+
+  const std::shared_ptr<const grid::Definition> definition_;
+  const std::vector<grid::PhaseSpec> kernels_;
+  const std::shared_ptr<const grid::Definition> loops_definition_;
+  const std::function<bool()> has_written_;
+  const grid::TimeLoop copys_loop_{*loops_definition_};
+  bool is_confined_ = false;
+  const ForkServer server_;
+};
+
+}  // namespace bellows::node

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace bellows::node {
+
+/// Memory, other than the heap, in which one call of the program could leave something for another.
+struct Variable {
+  std::string name;  ///< Fit for a message.
+  /// Its address, or if it is thread-local, its offset among those of its module.
+  std::uintptr_t place = 0;
+  std::size_t bytes = 0;
+  std::size_t tls_module = 0;
+  /// No symbol says where one variable ends in it and the next begins.
+  bool is_several = false;
+  /// It is private to a shared library that knows nothing of Bellows, and may be anybody's.
+  bool is_librarys = false;
+
+  bool is_thread_local() const { return tls_module != 0; }
+  /// On the calling thread.
+  const std::byte* address() const;
+};
+
+/// The static and thread-local variables of the program and its shared libraries, and the stack
+/// above `frame`, which holds those of main(). Left out are the runtime's own, and those of the
+/// system's libraries, of preloaded ones and of the languages' runtimes. Throws Error.
+std::vector<Variable> find_variables(const void* frame);
+
+}  // namespace bellows::node

@@ -1,0 +1,275 @@
+// Uses static and thread-local variables, and those of main(), in the way that its first argument
+// names. The second is the number of supersteps. Each kernel call adds what that way gives to a
+// cell.
+
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <bellows/bellows.hpp>
+#include <chrono>
+#include <cstdio>
+#include <cstdlib>
+#include <fstream>
+#include <functional>
+#include <iomanip>
+#include <iostream>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <numeric>
+#include <random>
+#include <shared_mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+extern "C" {
+extern double library_rate;
+double rate_of_library();
+double from_table(long nth);
+long count_call();
+void set_gain(double value);
+double gain_of_library();
+}
+
+namespace {
+
+using Tile = bellows::Tile<bellows::NoGlobals>;
+using Loop = bellows::Loop<bellows::NoGlobals>;
+
+/// No spot check looks at this superstep.
+constexpr std::uint64_t kRareStep = 107;
+
+struct OfMain {
+  double number = 0;
+  std::atomic<int> count = 0;
+  std::mutex mutex;
+  std::vector<double> history;
+  std::ofstream log{"/dev/null"};
+  std::unique_ptr<int> on_heap = std::make_unique<int>();
+};
+
+struct Way {
+  std::function<double(Tile&)> kernel = [](Tile&) { return 1; };
+  /// Runs after each superstep, with the sum of the cells. It may end the job early.
+  std::function<void(Loop&, double sum, bool& goes_on)> loop = [](Loop&, double, bool&) {};
+};
+using Ways = std::map<std::string, Way>;
+
+double shared = 0;
+thread_local double constant = 1;
+
+bool is_last(const Tile& tile) {
+  return tile.box().contains(31, 31, 0);
+}
+
+double place_of(const Tile& tile) {
+  return tile.box().lower[0] + 32 * tile.box().lower[1];
+}
+
+std::vector<double> make_table() {
+  std::vector<double> table(1000);
+  std::iota(table.begin(), table.end(), 0.5);
+  return table;
+}
+
+double read_number(const std::string& file) {
+  double number = 0;
+  std::ifstream(file) >> number;
+  return number;
+}
+
+double sum_through(std::span<double> scratch, const Tile& tile) {
+  std::iota(scratch.begin(), scratch.end(), tile.step() + place_of(tile));
+  return std::accumulate(scratch.begin(), scratch.end(), 0.0);
+}
+
+void add_tables(Ways& ways) {
+  ways["plain"] = {};
+  ways["static-table"].kernel = [](Tile& tile) {
+    static const std::vector<double> table = make_table();
+    return table[tile.step() % 1000];
+  };
+  ways["late-table"].kernel = [table = ways["static-table"].kernel](Tile& tile) {
+    return tile.step() >= kRareStep && is_last(tile) ? table(tile) : 0;
+  };
+  ways["call-once"].kernel = [](Tile& tile) {
+    static std::once_flag once;
+    static std::array<double, 16> weights;
+    std::call_once(once, [] {
+      for (int pass = 0; pass < 20; ++pass) {
+        for (double& weight : weights) weight += 0.1;
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    });
+    return weights[tile.step() % 16];
+  };
+  ways["if-first"].kernel = [](Tile& tile) { return from_table(tile.step() % 1000); };
+  ways["table-by-entry"].kernel = [](Tile& tile) {
+    static std::array<std::atomic<char>, 64> known;
+    std::atomic<char>& entry = known[tile.step() % 64];
+    if (entry == 0) entry = 1 + tile.step() % 64;
+    return entry.load();
+  };
+  ways["table-by-tile"].kernel = [](Tile& tile) {
+    static std::shared_mutex mutex;
+    static std::map<double, double> plans;
+    if (const std::shared_lock lock(mutex); plans.contains(place_of(tile)))
+      return plans.at(place_of(tile));
+    const std::lock_guard lock(mutex);
+    return plans[place_of(tile)] = place_of(tile) / 3;
+  };
+  ways["table-in-loop"].loop = [](Loop& loop, double, bool&) {
+    static std::vector<double> table;
+    if (table.empty()) table = make_table();
+    loop.emit(std::to_string(table[loop.step() % 1000]));
+  };
+}
+
+void add_scratch_and_locks(Ways& ways, OfMain& of_main) {
+  ways["mutex"].kernel = [&](Tile&) {
+    static std::mutex mutex;
+    const std::scoped_lock lock(mutex, of_main.mutex);
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+    return 1;
+  };
+  ways["scratch-vector"].kernel = [](Tile& tile) {
+    thread_local std::vector<double> scratch;
+    scratch.resize(1 + tile.step() * 7 % 100);
+    return sum_through(scratch, tile);
+  };
+  ways["scratch-arrays"].kernel = [](Tile& tile) {
+    thread_local std::array<double, 8> small;
+    thread_local std::array<double, 2000> large;
+    return sum_through(small, tile) + sum_through(large, tile);
+  };
+  ways["library-statistics"].kernel = [](Tile&) { return count_call() > 0; };
+}
+
+void add_output(Ways& ways, OfMain& of_main) {
+  ways["streams"].loop = [&](Loop& loop, double sum, bool&) {
+    const auto digits = std::setprecision(static_cast<int>(loop.step() % 9));
+    of_main.log << digits << sum << '\n';
+    std::clog << digits << sum << '\n';
+  };
+  ways["table-from-file"].kernel = [](Tile&) {
+    static const double rate = read_number("deck");
+    return rate;
+  };
+  ways["scratch-file"].kernel = [table = ways["static-table"].kernel](Tile& tile) {
+    const std::string name = "scratch" + std::to_string(gettid());
+    std::ofstream(name) << table(tile);
+    const double number = read_number(name);
+    std::remove(name.c_str());
+    return number;
+  };
+  ways["timings"] = {ways["static-table"].kernel, [](Loop& loop, double, bool&) {
+                       loop.emit(std::clock() > CLOCKS_PER_SEC / 100 ? "long" : "short");
+                     }};
+}
+
+void add_state_of_kernels(Ways& ways, OfMain& of_main) {
+  static std::atomic<int> calls;
+  ways["count"].kernel = [](Tile&) { return ++calls; };
+  ways["rare-count"].kernel = [](Tile& tile) { return tile.step() == kRareStep ? ++calls : 0; };
+  ways["rare-count-and-file"].kernel = [&](Tile& tile) {
+    return ways.at("table-from-file").kernel(tile) + ways.at("rare-count").kernel(tile);
+  };
+  ways["count-that-matters-late"].kernel = [](Tile&) { return ++calls == 1'000'000; };
+  ways["rare-count-of-main"].kernel = [&](Tile& tile) {
+    return tile.step() == kRareStep && is_last(tile) ? ++of_main.count : 0;
+  };
+  ways["first-call"].kernel = [](Tile& tile) {
+    static std::atomic<bool> has_fired;
+    return tile.step() >= kRareStep && !has_fired.exchange(true);
+  };
+  ways["first-input"].kernel = [](Tile& tile) {
+    static const double first_step = tile.step();
+    return first_step;
+  };
+  ways["last-cells"].kernel = [](Tile& tile) {
+    static std::array<std::atomic<double>, 100'000> before;
+    return tile.step() < kRareStep ? 0 : before[90 * place_of(tile)].exchange(tile.step());
+  };
+  ways["gauge"] = {[](Tile& tile) { return is_last(tile) ? shared = tile.step() : 0; },
+                   [](Loop& loop, double, bool&) { loop.emit(std::to_string(shared)); }};
+  ways["library-count"].kernel = [](Tile&) { return count_call() == 100; };
+}
+
+void add_state_of_threads(Ways& ways) {
+  ways["own-generator"].kernel = [](Tile& tile) {
+    thread_local std::mt19937 generator(1);
+    return tile.step() >= kRareStep ? generator() : 0;
+  };
+  ways["own-count"].kernel = [](Tile&) {
+    thread_local int turns = 0;
+    return ++turns == 1'000'000;
+  };
+  ways["own-last-value"].kernel = [](Tile& tile) {
+    thread_local double previous = 0;
+    return tile.step() == kRareStep ? std::exchange(previous, 1 + place_of(tile)) : 0;
+  };
+  ways["constant-of-main"].kernel = [](Tile& tile) {
+    return tile.step() == kRareStep && is_last(tile) ? constant : 0;
+  };
+}
+
+void add_state_of_loop(Ways& ways, OfMain& of_main) {
+  ways["time"].loop = [&](Loop&, double, bool& goes_on) { goes_on &= ++of_main.number < 1e6; };
+  ways["logged-time"].loop = [time = ways["time"].loop](Loop& loop, double sum, bool& goes_on) {
+    std::ofstream("/dev/null", std::ios::app) << sum;
+    time(loop, sum, goes_on);
+  };
+  ways["first-sum"].loop = [&](Loop& loop, double sum, bool& goes_on) {
+    if (loop.iteration() == 0) of_main.number = 1 / sum;
+    goes_on &= sum * of_main.number < kRareStep;
+  };
+  ways["history"].loop = [&](Loop& loop, double sum, bool&) {
+    of_main.history.push_back(sum);
+    if (loop.step() == kRareStep) loop.emit(std::to_string(of_main.history.front()));
+  };
+  ways["time-on-heap"].loop = [&](Loop&, double, bool& goes_on) {
+    goes_on &= ++*of_main.on_heap < 100;
+  };
+  ways["set-once"] = {[](Tile&) { return shared; },
+                      [](Loop& loop, double, bool&) { shared = loop.step() >= kRareStep; }};
+  ways["late-source"] = {[](Tile& tile) { return is_last(tile) && shared > 1e6; },
+                         [](Loop& loop, double, bool&) { shared = 0.1 * loop.step(); }};
+  ways["library-variable"] = {[](Tile&) { return rate_of_library() > 1e6; },
+                              [](Loop& loop, double, bool&) { library_rate = loop.step(); }};
+  ways["library-setting"] = {[](Tile&) { return gain_of_library(); },
+                             [](Loop& loop, double, bool&) { set_gain(loop.step() < kRareStep); }};
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  if (argc != 3) return EXIT_FAILURE;
+  OfMain of_main;
+  Ways ways;
+  add_tables(ways);
+  add_scratch_and_locks(ways, of_main);
+  add_output(ways, of_main);
+  add_state_of_kernels(ways, of_main);
+  add_state_of_threads(ways);
+  add_state_of_loop(ways, of_main);
+  if (argv[1] == std::string("constant-of-main")) constant = 2;
+  read_number("deck");  // So that it is an input.
+  const Way way = ways.at(argv[1]);
+  const std::uint64_t steps = std::strtoull(argv[2], nullptr, 10);
+
+  bellows::Program program({.extent = {32, 32}});
+  const auto u = program.field<double>("u");
+  const auto sum = program.sum<double>();
+  const auto add = program.phase("add").updates(u).reduces(sum).kernel([=](Tile& tile) {
+    double& cell = tile.write(u)(tile.box().lower[0], tile.box().lower[1]);
+    tile.reduce(sum, cell += way.kernel(tile));
+  });
+  program.loop([=](Loop& loop) {
+    bool goes_on = loop.run(add).step() < steps;
+    way.loop(loop, loop.result(sum), goes_on);
+    return goes_on;
+  });
+  return program.run();
+}

@@ -1,0 +1,98 @@
+! As keeper.cpp, with Fortran's SAVE, COMMON, module and threadprivate variables.
+module saving
+  use bellows
+  implicit none
+  type(bellows_field) :: u
+  type(bellows_phase) :: add
+  character(32) :: way
+  real(8) :: time = 0, gain = 1, work(8)
+  real(8), allocatable :: scratch(:)
+  !$omp threadprivate(gain, work, scratch)
+contains
+  real(8) function from_table(nth)
+    integer, intent(in) :: nth
+    logical :: first = .true.
+    real(8), allocatable, save :: table(:)
+    real(8) :: weights(4000)
+    common /tables/ weights
+    integer :: at
+    !$omp critical (set_up)
+    if (first) then
+      table = [(1d0/at, at=1, 100)]
+      weights = [(sqrt(1d0*at), at=1, 4000)]
+      weights = weights/sum(weights)
+      first = .false.
+    end if
+    !$omp end critical (set_up)
+    from_table = table(1 + mod(nth, 100)) + weights(1 + mod(nth, 4000))
+  end function
+
+  real(8) function amount(step)
+    integer, intent(in) :: step
+    integer :: calls = 0
+    real(8) :: total
+    common /budget/ total
+    character(16) :: text
+    amount = 0
+    select case (way)
+    case ('if-first')
+      amount = from_table(step)
+    case ('scratch')
+      if (.not. allocated(scratch)) allocate (scratch(100))
+      scratch = step
+      work = scratch(:8)/3
+      amount = sum(work)
+    case ('output')
+      write (text, *) step
+      write (0, *) text
+      read (text, *) amount
+    case ('saved')
+      if (step == 107) calls = calls + 1
+      if (step == 107) write (0, *) calls
+      amount = calls
+    case ('common')
+      total = total + 1
+      if (total > 1d6) amount = 1
+    case ('module')
+      if (time > 1d6) amount = 1
+    case ('threadprivate')
+      if (step == 107) amount = gain
+    end select
+  end function
+
+  subroutine sweep(t)
+    type(bellows_tile), intent(in) :: t
+    real(8), pointer :: cells(:, :)
+    call t%write(u, cells)
+    cells(t%lo(1), t%lo(2)) = cells(t%lo(1), t%lo(2)) + amount(int(t%step))
+  end subroutine
+
+  logical function iterate(loop)
+    type(bellows_loop), intent(in) :: loop
+    integer :: log
+    call loop%run(add)
+    open (newunit=log, file='/dev/null', position='append', action='write')
+    if (way == 'if-first') write (log, *) from_table(1)
+    write (log, *) loop%step()
+    close (log)
+    if (way == 'module') time = 0.1d0*loop%step()
+    iterate = .true.
+  end function
+end module
+
+program main
+  use saving
+  implicit none
+  type(bellows_program) :: p
+  character(32) :: text
+  integer :: steps
+  call get_command_argument(1, way)
+  call get_command_argument(2, text)
+  read (text, *) steps
+  if (way == 'threadprivate') gain = 2
+  p = bellows_program([32, 32])
+  u = p%field('u', 0d0)
+  add = p%phase('add', sweep, updates=[u])
+  call p%stop_after(steps)
+  call p%run(iterate)
+end program
