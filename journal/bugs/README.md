@@ -17,9 +17,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [`amend` can mix up two reductions of one kind](amend-swapped-reductions.md), if the new program both changes them and swaps their order.
 - [`amend` can miss that a finished job's time step has changed](amend-rewrote-the-clock.md), so that the job's clock no longer matches its cells.
 - [A finished job can take one step too many](amend-skipped-the-rest-of-an-iteration.md), if `amend` gives it a shorter time step and the same end.
-- [A kernel that keeps state in a static variable is not always caught](an-impure-kernel-finished.md).
-- [A time loop that keeps a counter outside the globals is not always caught](the-loop-kept-its-own-time.md).
-- [Kernels do not see a thread-local variable that `main()` has set](thread-local-variables-were-lost.md), and that is not always caught.
 
 ### Work or records can be lost
 
@@ -303,6 +300,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Kestrel computed on a SEG-Y model whose traces were out of order](kestrel-took-a-scrambled-model.md)
 - [Kestrel ignored what SEG-Y headers said](kestrel-ignored-what-segy-headers-said.md)
 - [A SEG-Y file that was cut between two traces passed as a smaller one](a-cut-segy-file-passed.md)
+- [A kernel that kept state in a static variable was not always caught](an-impure-kernel-finished.md)
 - [Kestrel died of a thick sponge, and accepted nan](kestrel-took-odd-options-badly.md)
 - [A large input that was edited while nodes had it mapped gave a wrong answer](large-input-edited-in-place.md)
 - [The last audit could be left out, and a wrong node's results then stood](last-audit-could-be-left-out.md)
@@ -396,7 +394,9 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [During an audit, the coordinator's traffic grew with the number of nodes](the-audits-cost-grew-with-the-job.md)
 - [The job's end was written only once](the-end-was-written-only-once.md)
 - [A `scancel` of the core was undone if the leader was just looking at the queue](the-leader-replaced-a-cancelled-core.md)
+- [A time loop that kept a counter outside the globals was not always caught](the-loop-kept-its-own-time.md)
 - [The save was given up though its holder was back, or about to be](the-save-was-given-up-though-its-holder-was-near.md)
+- [Kernels did not see a thread-local variable that `main()` had set](thread-local-variables-were-lost.md)
 - [Three fault tests raced the job on a busy machine](three-fault-tests-raced-the-job.md)
 - [A resume stumbled over a moved folder, missing logs, or a mirror's leftovers](three-ways-a-resume-went-wrong.md)
 - [A newcomer whose kernel threw held up releases, and had the job suspended](throwing-newcomer-held-up-releases.md)

@@ -9,12 +9,12 @@ In a shadow the finding is held against that node, as any difference is: a fault
 
 Calls of `rand()`, `random()` and `drand48()` are counted, and a kernel that makes one is checked in that very superstep. So is a Fortran kernel that has moved the generator of `RANDOM_NUMBER` on.
 
-**Still open.** A kernel that is impure in another way, by a static variable say, and only in supersteps that no check samples, is missed. A static variable is read with no call that could be counted.
+**What that missed.** A kernel that was impure in another way, by a static variable say, and only in supersteps that no check sampled. A static variable is read with no call that could be counted.
 One result says nothing of another, so every tile would have to be computed twice, and the two compared. That was tried on a 7-point stencil of 128³ cells, whose second run finds its tile in the cache: it took 35 to 65% longer.
 A kernel that is bound by arithmetic takes twice its time. Check mode does it on request.
-Not tried: to compare the program's static memory after each kernel, and check the kernel when a word first changes. That memory is 25 kB in our examples, but holds the runtime's own variables too, and a Fortran program's arrays.
-It would catch a counter that only the rare superstep moves, and still miss one that always moves, or lies on the heap.
 
-**Test.** `SpotChecks.CatchAnImpureKernel...`, and `random`, `rare-random` and `rare-noise` in `tests/e2e/test_slips.py`. `test_a_fortran_kernel_that_seldom_draws...` is there too. `rare-static` is expected to fail.
+**Second fix.** [The variables are looked at after every call](../hidden-state.md), and a change has calls repeated in a copy of the process. Clocks, the heap and [a few other cases](../../docs/variables.md#what-can-be-missed) stay under the contract.
+
+**Test.** `SpotChecks.CatchAnImpureKernel...`, and `random`, `rare-random` and `rare-noise` in `tests/e2e/test_slips.py`. `test_a_fortran_kernel_that_seldom_draws...` is there too. For variables, `rare-static` there, and `tests/e2e/test_hidden_state.py`.
 
 **Cost.** Two looks at that generator for each Fortran kernel. A working node whose processor errs again and again within one check now stops the job, with its results in doubt.

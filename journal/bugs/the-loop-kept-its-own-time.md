@@ -4,17 +4,17 @@
 
 **Cause.** A successor replays only the iteration under way, which such a variable seldom changes. Check mode ran the loop twice on the one variable, and saw it only if the end fell on the second run.
 
-**Fix.** Once a process has taken over or rolled back, it runs each iteration of the loop's own code a second time, which catches a private counter when it first matters.
+**First fix.** Once a process has taken over or rolled back, it runs each iteration of the loop's own code a second time, which catches a private counter when it first matters.
 It also runs the first iteration that it saw again: after 1, 2, 4, 8... iterations, and always before the job may end. By then the variable has moved on, the course differs, and the job stops.
 A process that makes every decision once replays nothing: its answer is right, and a replay would itself move the variable.
 Last, before the job may end, it makes up for the iterations that other processes ran: it repeats that first one so many more times, which takes a counter through every value that it should have had.
 That is done in a confined copy of the process, so that what the loop prints by itself is not repeated.
 
-**Still open.** That copy gets one second, which is some 60,000 short iterations, and proves nothing if the loop uses a file. It repeats one iteration, since the others' reductions are not kept, so a counter that matters only along with those is missed.
+**What that missed.** That copy gets one second, which is some 60,000 short iterations, and proves nothing if the loop uses a file. It repeats one iteration, since the others' reductions are not kept, so a counter that matters only along with those is missed.
 The one whole cure is to keep every iteration's reductions, and have each successor run them all again. That is a second history, and a takeover that grows with the job's age, so it was not built.
-Emitted lines are not compared: a count in one cannot be told from a timing, which correct loops report. Check mode finds all these. `CountingLoop.IsStillMissed...`, which runs with no such copy, is expected to fail.
+Emitted lines are not compared: a count in one cannot be told from a timing, which correct loops report. Check mode finds all these.
 
-**Test.** `TimeLoop.ABodyThatKeepsItsOwnTime...` and `CountingLoop.IsCaught...`; `own-count` and `own-rare-count` in `tests/e2e/test_slips.py`.
+**Second fix.** All of that is gone. [Once a variable has changed](../hidden-state.md), every decision is repeated in a copy of the process as `main()` left it, and a count stops the job in its first iterations, with no takeover.
+The last decision is always repeated, which finds a time on the heap too. Other state on the heap stays under the contract.
 
-**Cost.** After a resume, a rollback or a change of coordinator, the loop's own code takes twice its time, and about 16 µs more for each iteration. What it prints or logs by itself then appears twice; what it emits does not. Such a job ends up to a second of processor time later, after a `fork`.
-A loop that ends by a clock or a stop file, which was never allowed, then stops the job in doubt.
+**Test.** `own-count` and `own-rare-count` in `tests/e2e/test_slips.py`, and `tests/e2e/test_hidden_state.py`.

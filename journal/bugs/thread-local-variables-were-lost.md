@@ -4,7 +4,7 @@
 
 **Cause.** One process runs kernels and the loop on the thread of `main()`. A node runs them on other threads, whose variables had their first values. All were wrong alike, so no comparison could tell.
 
-**Fix.** `create` and check mode run [the probe](door-never-compared-a-result.md), on a middle tile and in a corner, on a new thread too. They refuse a program that gives other results there, or crashes, and name the cure.
+**First fix.** `create` and check mode run [the probe](door-never-compared-a-result.md), on a middle tile and in a corner, on a new thread too. They refuse a program that gives other results there, or crashes, and name the cure.
 A node's threads also get room for large thread-local arrays, which used to crash it.
 
 That let a program through if the variable first counted in a tile or a superstep that the probe does not reach, as with sources that begin late.
@@ -18,10 +18,12 @@ So a node now looks whether `main()` has changed any thread-local variable of th
 We had tried to give each thread a copy of what `main()` had set. A tester showed that this made correct programs race and give wrong answers, since a number may be a descriptor or a slot that must not be shared. So it was undone.
 To refuse every program whose `main()` touches such a variable would stop correct ones, which only use their scratch there.
 
-**Still open.** It is a sample, so a variable that counts only in a few runs of a kernel, or in a long one, can be missed. To compare every run would put all of a node's work through one thread.
+**What that missed.** It is a sample, so a variable that counts only in a few runs of a kernel, or in a long one, can be missed. To compare every run would put all of a node's work through one thread.
 Values that are set with `pthread_setspecific`, or by a library of the system's, are left to the probe.
 
-**Test.** The last seven in `tests/e2e/test_like_one_process.py`. The case `brief` is expected to fail.
+**Second fix.** The samples are gone. While `main()` has set a thread-local variable of the program that no other thread has, every call is repeated in [a copy of the process](../hidden-state.md), which has the thread of `main()`.
+Each thread has a copy of its own, so the work does not go through one. The probe stays, and so does the loop's place.
 
-**Cost.** `create` and check mode run the probe once more. With the probe of the loop, `create` took about 0.15 s longer for Kestrel on a busy machine.
-A program whose `main()` has changed such a variable pays up to a second on each node, and then a hundredth of its time, and two wakings of a thread for each decision of its loop. Others pay nothing.
+**Test.** The last seven in `tests/e2e/test_like_one_process.py`, and `tests/e2e/test_hidden_state.py`.
+
+**Cost.** Such a job is several times slower, until a kernel sets that variable too. Others pay nothing.
