@@ -53,7 +53,8 @@ def make_job(work: Path, name: str, command: str, suspend_at: int | None) -> Non
     nodes = [subprocess.Popen(line("node", options.format(node)), cwd=work) for node in "ab"]
     try:
         if suspend_at is not None:
-            wait_until(lambda: json.loads(run("status", "--json"))["step"] >= suspend_at)
+            step = suspend_at
+            wait_until(lambda: int(json.loads(run("status", "--json"))["step"]) >= step)
             run("suspend")
         if any(node.wait() for node in nodes):
             raise RuntimeError(f"a node of {name} has failed")
