@@ -1,12 +1,52 @@
 # How long the tests take, and on what
 
-The tests took 20 minutes on 32 cores, and should take 15 without testing less. We had blamed the compiler, but most cores
-sat idle while one long test ran. Starting the long tests first, and running the linter and fuzzers on the idle cores, was
-enough. This still stands.
+Twice the tests outgrew 15 minutes on 32 cores, and twice the main cause was idle cores. The first time, they waited for one long
+test. The second time, they were held for real jobs that mostly sleep. Now a real job runs for each core, and builds, the linter and the
+simulator use what those leave. No test's limits, workload or seed changed.
 
-**The problem.** `./run test` took about 20 minutes on 32 cores, and should take 15, without testing less.
+## The second time: 22 to 31 minutes
 
-## Where the time went
+We measured each test's processor time at 7a1920bd, on five cores that other work shared.
+
+| Work | Seconds of waiting for it, summed | Core-seconds |
+|---|--:|--:|
+| A release build from cold | | 2,600 |
+| `e2e`, 811 tests | 5,160 | 1,330 |
+| `faults`, 320 tests | 4,140 | 1,580 |
+| Campaigns (from a sample of their seeds), scripts, scale and estimates, the model | | 860, 700, 730, 60 |
+| Campaigns and scripts under ASan, which makes a seed 9.5 times as slow | | about 8,600, estimated |
+
+Processes that detach are missing from the two counts for real jobs. Still, such a job keeps about a third of a core busy, and `e2e` gave
+it four. So that stage could not take less than 11 minutes, on a machine that was nearly idle.
+
+| Change | What it gains by itself |
+|---|---|
+| An `e2e` test for each core | By the sums above, 645 s become 160 s. With two tests for each core, all 811 still passed |
+| Each stage starts once its build is ready. Simulations and the linter run as `SCHED_IDLE`, so a job that wakes gets a core at once | The simulator's six minutes pass beside the real jobs, and not before and after them |
+| clang-tidy 22 for 19. It does not search system headers | 12.7 s become 4.6 s for one file, and 16.2 s become 6.5 s for another. The tree takes 800 core-seconds. Both found the same ten planted mistakes |
+| TSan builds no simulator, and neither sanitizer builds 19 programs that it never runs | about 900 core-seconds, estimated from the release build's times |
+| The 29 longest scripts start first | Not measured. The longest takes 47 s, and one of its kind took 3.6 times as long under ASan |
+
+Two things still take turns. Suites of real jobs hold a lock, so that never more than one job runs for each core. And `faults` waits
+for the last build, since linking writes gigabytes, and etcd waits for the same disk.
+
+`./run test quick` leaves out the sanitizers, the fuzzers, the campaign of 10,000 seeds, what is labelled `slow`, and most real jobs.
+
+| Tried, and not taken | Why |
+|---|---|
+| `-g0` | 1 to 3% off compiling four sample files. Most of the time is parsing: even `-O0` takes only 16% off a file of the protocol |
+| A precompiled header of the standard library, fmt and protobuf | 3 to 23% off the same files |
+| `-O1` for tests | 21 to 41% off three of them, but it would change the timing of the programs under test |
+| ASan with stacks of two frames | 15% off a campaign, and reports that no longer say who freed the memory |
+| ASan with a smaller quarantine | Nothing |
+
+A wrong guess: we looked for needless waits in fixtures. Setting up and tearing down are 3.5% of `e2e`, and nothing in `faults`.
+
+Running two fault tests for each core found one that had always failed now and then. In `test_a_short_notice_does_not_end_that_wait`, a
+checkpoint races a drain. If the checkpoint wins, the leaver goes on time and the job goes back to the save. That was meant, but neither
+the checker nor the promises knew of it.
+
+## The first time: 20 minutes
 
 We expected the compiler: there are four builds. But a release build from cold is 1,400 core-seconds, under a minute
 on 32 cores. The log of one run showed that most cores were idle for most of it, waiting for one test.
@@ -22,16 +62,16 @@ on 32 cores. The log of one run showed that most cores were idle for most of it,
 The tests then grew, to 17 minutes. Two more waits were taken out: the fuzzers now run beside the linter and not before it, as one of
 them keeps a single core for a minute and a half, and `asan` runs beside `tsan`.
 
-`faults` shares the machine with no other stage, as before. Below 16 cores nothing overlaps, since no core is idle.
+`faults` then shared the machine with no other stage. Below 16 cores nothing overlaps, then or now.
 
-## What we did not do
+### What we did not do
 
 - **Precompiled headers.** One of the standard library and the messages took 21 to 32% off compiling one file
   of the protocol, and nothing in a third try, on a busy machine. That would be some 15 s a build. It would hide missing
   includes, and ccache and clang-tidy would need settings of their own.
 - **Cutting the fuzzer's 50,000 inputs into batches.** Each would start from a smaller corpus, which tests less.
 
-## What has been run
+### What was run
 
 All on a machine whose cores other work was using too, so the times are upper bounds.
 
