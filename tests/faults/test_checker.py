@@ -242,6 +242,12 @@ def take_a_second_copy(story):
     story.shrunk.update(saved_step=0, holders=[["a"], *story.shrunk["holders"][1:]])
 
 
+def take_a_second_copy_after_a_loss(story):
+    story.layout(37.9, 3, "aaee", 31, ["ace"] * 4)
+    story.event(38, "lost", node="e")
+    take_a_second_copy(story)
+
+
 def lose_a_node_after_a_deadline(story, step):
     story.release["args"][-1], story.leaver["deadline_in_s"] = "8", 5
     take_a_second_copy(story)
@@ -407,7 +413,7 @@ BREACHES = {
         take_a_second_copy,
         lambda s: (take_a_second_copy(s), s.event(38, "checkpoint", step=30)),
         lambda s: (take_a_second_copy(s), s.event(39, "checkpoint", step=31)),
-        lambda s: (take_a_second_copy(s), s.event(38, "lost", node="e")),
+        take_a_second_copy_after_a_loss,
     ],
     "released_node_is_not_needed": [
         lambda s: s.shrunk.update(owners=[*"acee"]),

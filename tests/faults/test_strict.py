@@ -3,7 +3,13 @@
 import pytest
 import strict
 from scenes.programs import Plain
-from test_checker import Story, delay, take_a_second_copy, warn_and_go_at
+from test_checker import (
+    Story,
+    delay,
+    take_a_second_copy,
+    take_a_second_copy_after_a_loss,
+    warn_and_go_at,
+)
 
 
 def breaches_of(story):
@@ -76,6 +82,12 @@ def exit_long_after_a_failure(story):
     story.note(100, "node_exit", node="f", code=1)
 
 
+def leave_unaided_with_a_second_copy(story):
+    story.history.remove(story.released)
+    story.exit.update(code=1, err="this node was not released by its deadline, and left")
+    story.layout(38.2, 3, "aaee", 31, ["ac", "ae", "ae", "ae"])
+
+
 SPOILERS = [
     ("B1", lambda story: story.finished.update(digest="bad")),
     ("B1", lambda story: story.event(2.1, "output", step=2, text="hello")),
@@ -127,8 +139,9 @@ SPOILERS = [
     ("D54", lambda story: story.command(25, "report", [], "").update(code=1, err="no\n")),
     ("D55", lambda story: story.note(25, "trial", promise="D55", held=False, what="anything")),
     ("D62", take_a_second_copy),
+    ("D62", leave_unaided_with_a_second_copy),
     ("D62", lambda story: (take_a_second_copy(story), story.event(39, "checkpoint", step=31))),
-    ("D62", lambda story: (take_a_second_copy(story), story.event(38, "lost", node="e"))),
+    ("D62", take_a_second_copy_after_a_loss),
     ("HANG", lambda story: story.note(50, "gave_up", what="a superstep")),
     ("CRASH", lambda story: story.note(50, "crash", log="a.log", line="broken invariant")),
 ]

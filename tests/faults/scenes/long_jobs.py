@@ -9,10 +9,10 @@ from .scene import Scene
 SKEWED_KESTREL = Program("kestrel --state-mib 12 --noise 7 --skew --steps {steps}")
 
 
-def _awaiting(client, kind, count=1):
-    """Gives a function that waits for so many more events. It counts, as job time can lag."""
-    last = len(client.events(kind)) + count - 1
-    return lambda: client.wait_until(lambda: client.events(kind)[last:], kind, every=0.005)[0]
+def _awaiting(client, kind):
+    """Gives a function that waits for the next such event. It counts, as job time can lag."""
+    seen = len(client.events(kind))
+    return lambda: client.wait_until(lambda: client.events(kind)[seen:], kind, every=0.005)[0]
 
 
 class Aftermath(Scene):
@@ -43,11 +43,12 @@ class Aftermath(Scene):
         self.end()
 
     def _reclaim_and_kill(self, leavers, survivor):
-        """At the first release or the last, at once or after clients have seen the holders."""
+        """As the first leaver or the last goes, at once or after clients have seen the holders."""
         count, delay = self._draw.choice([1, len(leavers)]), self._draw.choice([0, 2])
-        await_releases = _awaiting(self._client, "released", count)
         self.reclaim(leavers)
-        await_releases()
+        self._client.wait_until(
+            lambda: len({*leavers} - {*self._job.alive()}) >= count, "leavers to go", every=0.005
+        )
         time.sleep(delay)
         await_loss = _awaiting(self._client, "lost")
         self._faults.kill(survivor)

@@ -38,12 +38,26 @@ def release_keeps_the_save_safe(r):
             or r.events("lost", "set_aside", *ENDS, after=t, before=later[0] + SLACK)
         ):
             continue
-        earlier = [held for _, end, held in shown if end < t and held][-1:]
+        earlier = [held for began, end, held in shown if save["t"] < began and end < t and held][
+            -1:
+        ]
         was_whole = not r.events("lost", "set_aside", after=save["t"], before=t)
         for tile, names in enumerate(later[1]):
             if len({*names} - {node}) < 2 and (was_whole or any(node in h[tile] for h in earlier)):
                 left = f"tile {tile} of save {save['step']} on {names} alone, and not on disk,"
                 yield "D62", f"{node} was released with {left} {r.at(t)}"
+                break
+
+
+def unaided_exit_keeps_the_save_safe(r):
+    """The same rule binds a leaver that goes at its deadline, with nobody to release it."""
+    shown = [poll for poll in r.polls("layout") if poll["answer"]["holders"]]
+    for node, _, t, _, err in r.lives:
+        save = "not released by its deadline" in (err or "") and save_only_in_memory(r, t, t)
+        near = [p["answer"]["holders"] for p in shown if abs(p["t"] - t) < SLACK] if save else []
+        for tile, seen in enumerate(zip(*near)):
+            if node in seen[0] and all(len({*names} - {node}) < 2 for names in seen):
+                yield "D62", f"{node} left with tile {tile} of save {save['step']} {r.at(t)}"
                 break
 
 
@@ -123,6 +137,7 @@ def _names(warning, node):
 RULES = (
     released_node_is_not_needed,
     release_keeps_the_save_safe,
+    unaided_exit_keeps_the_save_safe,
     release_costs_no_rollback,
     leavers_go_in_time,
     deadline_is_kept_to,
