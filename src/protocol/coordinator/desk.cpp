@@ -83,7 +83,9 @@ void Desk::admit(const wire::Peer& from) {
   }
   if (!is_name_free(from, name)) return;
   office_.unfit.erase(name);
-  office_.changes.admit(applicant.info, office_.context.now() - applicant.started_by);
+  const Seconds now = office_.context.now();
+  const Seconds transit = std::min(tuning::kTransit, now - parts_.contacts.asked_at(from.id));
+  office_.changes.admit(applicant.info, now - applicant.started_by + transit);
   parts_.planning.nodes_changed();
 }
 

@@ -215,7 +215,7 @@ inline constexpr Seconds kWriteGapForEach = 1e-4;
 inline constexpr Seconds kAuditInterval = 2;
 /// Numbers that are stepped over when a ledger has gone back: more than it can have forgotten.
 inline constexpr std::uint64_t kLeap = 1000;
-/// A join's time on its way, by which the process is older than it says.
+/// A process is older than it says by its join's time on the way: a round trip, and at most this.
 inline constexpr Seconds kTransit = 0.05;
 /// A job that may start on fewer nodes than it asked for does so when none has come for this long.
 inline constexpr Seconds kArrivalsSettle = 3;

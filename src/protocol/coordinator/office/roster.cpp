@@ -63,8 +63,8 @@ bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Secon
     for (int i = 0; i < receipt.ids_size(); ++i) {
       if (receipt.ids(i) == node.id()) return true;
       // One from the future was timed by an earlier coordinator's clock.
-      const bool was_running = receipt.names(i) == node.name() && receipt.at() <= now &&
-                               now - age_s < receipt.at() + tuning::kTransit;
+      const bool was_running =
+          receipt.names(i) == node.name() && receipt.at() <= now && now - age_s < receipt.at();
       if (was_running && why_departed(record, receipt.ids(i)) == wire::Departure::RECLAIMED)
         return true;
     }
