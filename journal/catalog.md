@@ -11,11 +11,12 @@ The bug pages show where that led: a holder was counted on after it fell silent,
 
 Both ways were built. The figures are from the simulator: 27 tiles a node, and a save every fourth superstep, which is ten times as often as Kestrel's. They are bytes of control traffic in a superstep, at the busiest node.
 
-| Nodes | No catalog, 7a1920bd | Every node lists every save, @LOSER@ | The tally speaks at rest |
+| Nodes | No catalog, 7a1920bd | Every node lists every save, 89422593 | The tally speaks at rest |
 |--:|--:|--:|--:|
 | 27 | 12,800 | 13,400 | 12,600 |
 | 256 | 16,700 | 28,400 | 16,700 |
 | 1,000 | 22,000 | 65,000 | 21,700 |
+| 2,400, with 6 TB in all | 73,000 | not run | 72,700 |
 
 We chose the middle one first, since it has one source and no merging, and reckoned its traffic trivial: a few hundred bytes a node for each save. In bytes it is. But it grows in step with the job, which `tests/scale` forbids,
 and on 1,000 nodes the coordinator's busiest second went from 5% of a core to 25%. With the tally it is 4%. Those times are from one run each on a busy machine.
@@ -30,6 +31,7 @@ One simulated run each, in the brief's proportions.
 |---|--:|--:|--:|--:|
 | 64 to 14 | 73.6 s | 73.7 s | 0.86 MB | 1.78 MB |
 | 128 to 78 | 16.5 s | 16.7 s | 0.71 MB | 0.99 MB |
+| 2,400 to 1,400 | 14.3 s | 14.4 s | 13.3 MB | 13.7 MB |
 
 A keeper used to tell each leaver which tiles it had, and the leaver then said that it was free. Now the keeper tells the catalog. Each node's inventories are spaced so that the coordinator hears 5,000 a second at most, whatever the job's size.
 
