@@ -53,15 +53,15 @@ bool have_leavers_time_to_spare(const Office& office) {
   });
 }
 
-/// Who is to write each tile of the kept save: its owner, or another holder if that has gone.
+/// Who is to write each tile of the kept save: its owner, or else another holder.
 std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::Layout& owners) {
   wire::Layout writers;
   std::map<NodeId, std::uint32_t> places;
   const auto all_holders = office.catalog.holders(kept_cut(office));
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     NodeId writer = owner_of(owners, tile);
-    if (!works(office, writer)) {
-      const auto& holders = all_holders[tile];
+    const auto& holders = all_holders[tile];
+    if (!works(office, writer) || std::ranges::count(holders, writer) == 0) {
       const auto other =
           std::ranges::find_if(holders, [&](NodeId it) { return works(office, it); });
       if (other == holders.end()) return std::nullopt;
@@ -213,7 +213,8 @@ void Checkpointer::write_kept(Seconds within) {
       !office_.context.every(tuning::kProbeInterval, next_kept_at_))
     return;
   auto order = writing_of(kept, within);
-  if (!std::ranges::all_of(layout->nodes(), [&](NodeId node) { return works(office_, node); })) {
+  if (office_.catalog.cover(cut_of(kept)) < Cover::kTwo ||
+      !std::ranges::all_of(layout->nodes(), [&](NodeId node) { return works(office_, node); })) {
     auto writers = writers_of_kept(office_, *layout);
     if (!writers) return;
     *order.mutable_owners() = std::move(*writers);
