@@ -1,23 +1,21 @@
 #include "grid/slip.hpp"
 
-#include "wire/record_codec.hpp"
-
 namespace bellows::grid {
 namespace {
 
 /// Well under the length at which run_user_code() cuts a message, and with it the ending.
 constexpr std::size_t kMaxWhatBytes = 768;
+constexpr const char* kInDoubt = "the program is at fault, and its results so far are in doubt";
 
 }  // namespace
 
 ProgramError slip(std::string_view what) {
-  return {wire::Fault::SLIP,
-          fmt::format("{}; {}", what.substr(0, kMaxWhatBytes), wire::kProgramInDoubt)};
+  return {wire::Fault::SLIP, fmt::format("{}; {}", what.substr(0, kMaxWhatBytes), kInDoubt)};
 }
 
 ProgramError impurity(std::string_view what) {
   return {wire::Fault::IMPURITY, fmt::format("it is impure: {}; unless its node is faulty, {}",
-                                             what.substr(0, kMaxWhatBytes), wire::kProgramInDoubt)};
+                                             what.substr(0, kMaxWhatBytes), kInDoubt)};
 }
 
 ProgramError breach(std::string_view what) {

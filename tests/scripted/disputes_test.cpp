@@ -107,7 +107,7 @@ class Dispute : public Script {
   std::string run_until_in_doubt() {
     should_finish_ = false;
     const std::string outcome = run_until_stopped();
-    EXPECT_THAT(outcome, EndsWith(wire::kInDoubt));
+    EXPECT_THAT(outcome, EndsWith("all results since that node began to work are in doubt"));
     return outcome;
   }
 
@@ -227,7 +227,7 @@ class Dispute : public Script {
     settings.set_amended_step(status.checkpoint_step());
     settings.set_bygone_term(status.term());
     status.set_state(wire::SUSPENDED);
-    status.set_outcome(wire::kSuspendedOnRequest);
+    set_end(status, wire::requested_suspension());
     const std::shared_ptr<store::Disk> disk(&cluster().job_disk(), [](auto*) {});
     store::open_history(disk, store::read_head(*disk).value())->write_final_status(status);
   }
@@ -631,7 +631,8 @@ TEST_P(Dispute, AJobWhoseKernelsThrowStopsAndSaysWhyThoughTheFirstToThrowWasAWro
   run_until_event("saved");
   throws_ = true;
   EXPECT_THAT(run_until_stopped(),
-              ::testing::AnyOf(HasSubstr("the flow has blown up"), EndsWith(wire::kInDoubt)));
+              ::testing::AnyOf(HasSubstr("the flow has blown up"),
+                               EndsWith("all results since that node began to work are in doubt")));
 }
 
 TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtBeforeItIsPutOutForOneKernelThatThrows) {
@@ -668,7 +669,8 @@ TEST_P(Dispute, ANodeThatHasTurnedWrongIsCaughtByAHaltNearADeadline) {
 TEST_P(Dispute, ASoundJobThatAFaultHaltsIsNotInDoubt) {
   begin_with_a_fault_to_come();
   throws_ = true;
-  EXPECT_FALSE(wire::is_in_doubt(run_until_stopped()));
+  run_until_stopped();
+  EXPECT_NE(cluster().record().cause(), wire::IN_DOUBT);
   EXPECT_THAT(deposits(), IsEmpty());
   should_finish_ = false;
 }
@@ -1015,7 +1017,8 @@ class MissedErrors : public Dispute {
     for (const wire::Event& event : cluster().whole_history()) {
       if (event.event() == "finished") return event.digest();
     }
-    EXPECT_THAT(cluster().record().outcome(), EndsWith(wire::kInDoubt));
+    EXPECT_THAT(cluster().record().outcome(),
+                EndsWith("all results since that node began to work are in doubt"));
     return std::nullopt;
   }
 

@@ -67,7 +67,7 @@ TEST_P(Joiners, ANodeDoesNotUndoASuspensionThatTheJobHadBegunByItself) {
   }
   run_until([&] { return cluster().record().suspending(); });
   suspend();
-  EXPECT_NE(cluster().record().outcome(), wire::kSuspendedOnRequest);
+  EXPECT_NE(cluster().record().cause(), wire::REQUESTED);
   run_for(60);
   EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
   EXPECT_THAT(cluster().alive(), SizeIs(0));

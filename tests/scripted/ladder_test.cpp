@@ -162,7 +162,7 @@ TEST_P(Ladder, ASuspensionThatMeetsNoBoundaryWritesTheSaveInTime) {
   EXPECT_THAT(events("released"), SizeIs(nodes));
   EXPECT_THAT(events("checkpoint"), SizeIs(1));
   EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
-  EXPECT_FALSE(cluster().record().needs_mending());
+  EXPECT_FALSE(needs_mending(cluster().record()));
   scale_kernels(0.001);
   start(0);
 }

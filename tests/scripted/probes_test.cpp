@@ -58,7 +58,9 @@ class Probes : public Script {
     should_finish_ = false;
     cluster().scenario().workload.end_soon();
     run_until([&] { return cluster().alive().empty(); });
-    EXPECT_THAT(cluster().record().outcome(), AllOf(HasSubstr("n2"), EndsWith(wire::kInDoubt)));
+    EXPECT_THAT(
+        cluster().record().outcome(),
+        AllOf(HasSubstr("n2"), EndsWith("all results since that node began to work are in doubt")));
   }
 
   void expect_the_newcomer_to_be_retired() {

@@ -21,8 +21,7 @@ constexpr const char* kCancelledMark = "cancelled";
 wire::JobStatus status_when_cancelled(store::Disk& disk) {
   const store::Summary history = store::summarise(disk);
   wire::JobStatus status;
-  status.set_state(wire::FAILED);
-  status.set_outcome(wire::kCancelled);
+  set_end(status, wire::cancellation());
   status.set_step(history.last_step.value_or(0));
   status.set_checkpoint_step(history.checkpoint);
   return status;
@@ -66,10 +65,8 @@ std::optional<wire::JobStatus> Job::final_status() const {
   if ((!last || !is_over(*last)) && disk->size(kCancelledMark)) return status_when_cancelled(*disk);
   if (!last || is_cancelled(*last) || !has_untold_amendment()) return last;
   // An amended job that had finished or failed is like one that a user has suspended.
-  last->set_state(wire::SUSPENDED);
-  last->set_outcome(wire::kSuspendedOnRequest);
+  set_end(*last, wire::requested_suspension());
   last->set_checkpoint_step(settings.amended_step());
-  last->clear_needs_mending();
   return last;
 }
 
@@ -112,7 +109,7 @@ std::string Job::explain_end(const wire::JobStatus& status) const {
       return fmt::format("the job is suspended at step {} ({}); resume it with {}",
                          status.checkpoint_step(), status.outcome(), resume_command());
     default:
-      if (wire::is_in_doubt(status.outcome())) {
+      if (status.cause() == wire::IN_DOUBT) {
         return fmt::format(
             "the job failed: {}; start a new one, or if you trust its checkpoint all the same, "
             "reopen it with `bellows amend {} -- PROGRAM ARGS...`",
@@ -147,7 +144,7 @@ std::uint64_t Job::tile_count() const {
 }
 
 bool is_cancelled(const wire::JobStatus& status) {
-  return status.state() == wire::FAILED && status.outcome() == wire::kCancelled;
+  return status.state() == wire::FAILED && status.cause() == wire::CANCELLED;
 }
 
 bool has_ended(const wire::JobStatus& status) {

@@ -208,7 +208,7 @@ std::optional<std::string> specimen_to_hand_on(const protocol::Deposits& deposit
 /// specimen that is still to be judged by another machine, if there is one.
 std::optional<std::string> settle_debts(const Job& job, const JobOptions& options) {
   const auto last = job.final_status();
-  if (last && wire::is_in_doubt(last->outcome())) return std::nullopt;
+  if (last && last->cause() == wire::IN_DOUBT) return std::nullopt;
   const auto list = [&] { return protocol::list_deposits(*job.disk, job.settings.amendments()); };
   const auto refusal = [&] {
     return Error(

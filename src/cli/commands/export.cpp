@@ -138,7 +138,7 @@ void add_doubts(const std::optional<wire::JobStatus>& end, const wire::Manifest&
   if (!end) return;
   if (end->state() == wire::FINISHED && !exported.cursor().finished())
     warnings.emplace_back("this is not the final state, which is not on disk");
-  if (wire::is_in_doubt(end->outcome())) warnings.push_back(end->outcome());
+  if (end->cause() == wire::IN_DOUBT) warnings.push_back(end->outcome());
   if (!end->disputes().empty())
     warnings.emplace_back("two nodes have computed different results, and that is not settled");
 }

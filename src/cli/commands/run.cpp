@@ -228,7 +228,7 @@ wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Opt
 void report_end(const Job& job, const wire::JobStatus& last) {
   if (last.state() == wire::FINISHED) {
     print_line(fmt::format("finished at step {} with digest {}", last.step(), last.outcome()));
-  } else if (last.state() == wire::SUSPENDED && last.outcome() == wire::kSuspendedOnRequest) {
+  } else if (last.state() == wire::SUSPENDED && last.cause() == wire::REQUESTED) {
     print_line(job.explain_end(last));
   } else {
     throw Error("{}", job.explain_end(last));

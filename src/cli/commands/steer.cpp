@@ -103,7 +103,7 @@ void wait_for_leavers(const Job& job, CoordinatorClient& coordinator, store::His
     }
   });
   // A job that finishes or suspends lets go of all its nodes.
-  if (!leavers.empty() && (last->state() == wire::FAILED || last->needs_mending()))
+  if (!leavers.empty() && (last->state() == wire::FAILED || needs_mending(*last)))
     throw Error("{}", job.explain_end(*last));
   if (!lost.empty()) {
     throw Error("lost before the release: {}; the job recovers by itself", fmt::join(lost, ","));
@@ -120,7 +120,7 @@ wire::JobStatus suspend_and_wait(const Job& job) {
     throw Error("the job could not be suspended, and goes on; `bellows events {}` says why",
                 job.name);
   });
-  if (last.state() != wire::SUSPENDED || last.needs_mending())
+  if (last.state() != wire::SUSPENDED || needs_mending(last))
     throw Error("{}", job.explain_end(last));
   return last;
 }
@@ -162,9 +162,7 @@ bool cancel_in_history(const Job& job, wire::JobStatus status, const wire::Recor
   status.set_step(std::max(status.step(), sealed.last_step.value_or(0)));
   status.set_saved_step(std::max(status.saved_step(), sealed.saved.value_or(0)));
   status.set_checkpoint_step(std::max(status.checkpoint_step(), sealed.checkpoint));
-  status.set_state(wire::FAILED);
-  status.set_outcome(wire::kCancelled);
-  status.clear_needs_mending();
+  set_end(status, wire::cancellation());
   // What the last coordinator could not write is in the ledger alone, and no successor will come.
   auto events = protocol::not_yet_logged({record.events().begin(), record.events().end()},
                                          history->inherited());
@@ -251,8 +249,7 @@ void checkpoint_job(const Job& job) {
     return;
   }
   const wire::JobStatus last = wait_for_end(job, coordinator);
-  if (last.state() == wire::FAILED || last.needs_mending())
-    throw Error("{}", job.explain_end(last));
+  if (last.state() == wire::FAILED || needs_mending(last)) throw Error("{}", job.explain_end(last));
   // A job that stops in a recovery is left with the checkpoint that it had before.
   bool is_new = false;
   history.read_new_events(
@@ -282,8 +279,7 @@ void suspend_running_job(const Job& job) {
 void cancel_job(const Job& job) {
   slurm::withdraw(job);
   const wire::JobStatus last = cancel_even_on_a_full_disk(job);
-  if (last.outcome() != wire::kCancelled)
-    throw Error("nothing to cancel: {}", job.explain_end(last));
+  if (last.cause() != wire::CANCELLED) throw Error("nothing to cancel: {}", job.explain_end(last));
   print_line(fmt::format("{} (at step {})", last.outcome(), last.step()));
 }
 

@@ -43,8 +43,8 @@ bool is_worth_renewing(const Submission& submission) {
 }
 
 bool can_go_on(const wire::JobStatus& last, bool was_asked_by_leader) {
-  if (last.state() != wire::SUSPENDED || last.needs_mending()) return false;
-  return was_asked_by_leader || last.outcome() != wire::kSuspendedOnRequest;
+  if (last.state() != wire::SUSPENDED || needs_mending(last)) return false;
+  return was_asked_by_leader || last.cause() != wire::REQUESTED;
 }
 
 }  // namespace bellows::cli::slurm

@@ -117,10 +117,10 @@ void Desk::receive(const wire::Peer& from, const wire::Request& request, bool ma
     reply_when_published(from, id, parts_.demands.request(id, request.release()));
   } else if (request.has_suspend()) {
     office_.changes.hold();
-    office_.suspend(wire::kSuspendedOnRequest);
+    office_.suspend(wire::requested_suspension());
     reply_when_published(from, id, {});
   } else if (request.has_cancel()) {
-    office_.end_job(wire::FAILED, wire::kCancelled);
+    office_.end_job(wire::cancellation());
     reply(from, id, {});  // This node is gone by the time that it has been published.
   } else if (request.has_unfit()) {
     note_unfit(request.unfit());

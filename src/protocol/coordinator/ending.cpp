@@ -41,11 +41,11 @@ void Ending::end_if_audited() {
   written_at_ = place();
   const auto [is_given, owed] = disputes_.ask_leave_to_end();
   if (!is_given) return;
-  if (!office_.order().cursor().finished())
-    return office_.end_job(wire::SUSPENDED, office_.draft().outcome());
-  if (!owed.empty()) return office_.end_job(wire::SUSPENDED, owed);
-  office_.end_job(wire::FINISHED, grid::digest_text(saver_.final_digest().value(),
-                                                    office_.order().cursor().globals()));
+  if (!office_.order().cursor().finished()) return office_.end_job(suspension_of(office_.draft()));
+  if (!owed.empty()) return office_.end_job(wire::suspension(owed));
+  const auto digest =
+      grid::digest_text(saver_.final_digest().value(), office_.order().cursor().globals());
+  office_.end_job(make_stop(wire::FINISHED, wire::ORDINARY, digest));
 }
 
 /// The nodes have the only copies of the result, so this has no time limit.
@@ -63,7 +63,7 @@ void Ending::suspended(const std::string& error) {
   if (++failures_ < tuning::kTrials) return;
   failures_ = 0;
   office_.chronicle.warn("the job cannot be suspended without a checkpoint, so it goes on");
-  office_.changes.set_suspending("");
+  office_.changes.clear_suspending();
 }
 
 }  // namespace bellows::protocol

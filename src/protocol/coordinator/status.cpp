@@ -124,7 +124,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
     *status.mutable_bottleneck() = *found;
   if (!has_ended(record)) status.mutable_late()->Assign(office.late.begin(), office.late.end());
   status.set_is_held(record.is_held());
-  status.set_needs_mending(record.needs_mending());
+  status.set_cause(record.cause());
   status.set_outcome(record.outcome());
   for (const auto& resize : record.resizes()) {
     *status.add_resizes() = describe(office, survey, resize);

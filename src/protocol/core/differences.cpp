@@ -72,8 +72,9 @@ std::string summary(const wire::Dispute& dispute) {
                      dispute.comparison().step());
 }
 
-std::string doubt_for(const std::string& what) {
-  return fmt::format("{}; {}", what, wire::kInDoubt);
+wire::Stop doubt_for(const std::string& what) {
+  return make_stop(wire::FAILED, wire::IN_DOUBT,
+                   what + "; all results since that node began to work are in doubt");
 }
 
 std::string describe(const wire::Comparison& difference) {

@@ -40,7 +40,7 @@ bool are_of_same_superstep(const wire::Comparison& one, const wire::Comparison& 
 
 std::string summary(const wire::Dispute& dispute);
 /// The outcome of a job that stops in doubt for this reason.
-std::string doubt_for(const std::string& what);
+wire::Stop doubt_for(const std::string& what);
 std::string describe(const wire::Comparison& difference);
 std::string mismatch_on(const std::string& node, const std::string& what);
 

@@ -12,6 +12,7 @@
 #include "protocol/core/tuning.hpp"
 #include "wire/message.pb.h"
 #include "wire/peer.hpp"
+#include "wire/stop.hpp"
 
 namespace bellows::protocol {
 

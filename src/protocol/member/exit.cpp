@@ -100,7 +100,7 @@ void Exit::leave(const wire::Record& record) {
   if (why == wire::Departure::RELEASED || is_retired || !has_ended(record))
     return obey(dismissal_of(record, context_.self()));
   if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
-  if (record.needs_mending())
+  if (needs_mending(record))
     return context_.stop(Kind::kFailed, "the job is suspended: " + record.outcome());
   context_.stop(Kind::kDone,
                 record.state() == wire::FINISHED ? "the job has finished" : "the job is suspended");

@@ -26,9 +26,8 @@ void drop_disputes_of_other_programs(wire::Record& record) {
   erase_if(*record.mutable_disputes(), [](const auto& it) { return !it.has_comparison(); });
   const auto* open = first_dispute(record);
   if (open != nullptr && open->amendments() != record.amendments()) {
-    record.mutable_halt()->set_state(wire::FAILED);
-    record.mutable_halt()->set_why(
-        doubt_for(summary(*open) + ", and the job was amended before that was settled"));
+    *record.mutable_halt() =
+        doubt_for(summary(*open) + ", and the job was amended before that was settled");
   }
   erase_if(*record.mutable_disputes(),
            [&](const auto& it) { return it.amendments() != record.amendments(); });
@@ -78,7 +77,7 @@ void Hearsay::learn_end(const wire::JobStatus& final_status) {
   record_.set_state(final_status.state());
   record_.set_outcome(final_status.outcome());
   record_.set_is_held(final_status.is_held());
-  record_.set_needs_mending(final_status.needs_mending());
+  record_.set_cause(final_status.cause());
 }
 
 /// Only if the ledger is behind, since a status that was pieced together from the history has none.
@@ -110,10 +109,11 @@ wire::Record Hearsay::claim() const {
   // A stop that all members died in has nothing left to write, and this node came to compute.
   const bool is_stopping = record.suspending() || record.has_halt();
   if (is_amended ||
-      (is_stopping && !context_.has_view() && !wire::is_in_doubt(record.halt().why()))) {
+      (is_stopping && !context_.has_view() && record.halt().cause() != wire::IN_DOUBT)) {
     record.clear_suspending();
     record.clear_is_held();
     record.clear_outcome();
+    record.clear_cause();
     record.clear_halt();
   }
   if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
@@ -121,7 +121,7 @@ wire::Record Hearsay::claim() const {
     for (auto& departure : *record.mutable_departures()) departure.clear_reserve();
     record.set_state(wire::STARTING);
     record.clear_outcome();
-    record.clear_needs_mending();
+    record.clear_cause();
     record.clear_is_held();
     // Whoever resumes the job has had the chance to mend its nodes.
     record.clear_retirements();

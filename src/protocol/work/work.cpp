@@ -383,7 +383,7 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
 /// The save goes to disk first, since a kernel may crash.
 bool Work::is_ready_to_halt() const {
   const auto& record = context_.record();
-  if (!record.has_halt() || record.has_restore() || wire::is_in_doubt(record.halt().why()))
+  if (!record.has_halt() || record.has_restore() || record.halt().cause() == wire::IN_DOUBT)
     return false;
   return context_.order().checkpoint_step() >=
          std::max(context_.order().saved_step(), copies_.inventory().kept_step());

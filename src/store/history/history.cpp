@@ -213,13 +213,16 @@ std::optional<wire::JobStatus> end_in_history(Disk& job) {
       status.emplace().set_state(state);
       status->set_outcome(outcome);
       status->set_step(event.step());
-      status->set_needs_mending(state == wire::FAILED && !wire::is_over(*status));
+      status->set_cause(wire::cause_named(event.cause()));
+      wire::migrate_cause(*status);
     };
     if (kind == "step" || kind == "rollback") status.reset();
     if (kind == "finished") end(wire::FINISHED, event.digest());
     if (kind == "failed") end(wire::FAILED, event.why());
     if (kind == "suspended") end(wire::SUSPENDED, event.why());
-    if (kind == "amended" && status) end(wire::SUSPENDED, wire::kSuspendedOnRequest);
+    if (kind != "amended" || !status) return;
+    wire::set_end(*status, wire::requested_suspension());
+    status->set_step(event.step());
   });
   const Summary summary = summarise(job);
   if (status) status->set_checkpoint_step(summary.checkpoint);
@@ -359,6 +362,7 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   }
   // It is written ahead of the events that end the job, so that both take effect at one moment.
   if (status.closing_version() > summarise(job).version) return std::nullopt;
+  wire::migrate_cause(status);
   return status;
 }
 

@@ -199,7 +199,8 @@ LooseEnds loose_ends(Disk& job) {
     if (event->is_settled()) ends.disputes.erase(event->node());
     if (event->has_is_settled() && !event->is_settled())
       ends.disputes.emplace(event->node(), event->text());
-    if (name == "failed" && wire::is_in_doubt(event->why())) ends.disputes.clear();
+    if (name == "failed" && wire::cause_named(event->cause()) == wire::IN_DOUBT)
+      ends.disputes.clear();
   });
   ends.workers = last_known_workers(job);
   return ends;

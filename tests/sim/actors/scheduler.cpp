@@ -46,7 +46,7 @@ void Scheduler::keep_job_alive() {
     const bool recovering = alive > 0 && cluster_.record().state() == wire::RECOVERING;
     if (!recovering || cluster_.now() > cluster_.scenario().busy_s) grant(wanted - alive, 1);
   }
-  if (cluster_.record().outcome().starts_with(wire::kNoCheckpointVerifies)) let_it_start_again();
+  if (cluster_.record().cause() == wire::NO_CHECKPOINT_LEFT) let_it_start_again();
   // With no second node, a hang cannot be told from a long kernel.
   if (alive == 1 && cluster_.alive().front()->is_sick()) grant(1, 1);
   cluster_.timeline().after(4, [this] { keep_job_alive(); });

@@ -43,8 +43,7 @@ class CheckpointCheck : public Watcher {
 
   /// Judged from the ledger, since a full disk can hold the history back for long.
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    if (written.outcome().starts_with(wire::kNoCheckpointVerifies) &&
-        (floor() > 0 || damaged_.empty()))
+    if (written.cause() == wire::NO_CHECKPOINT_LEFT && (floor() > 0 || damaged_.empty()))
       cluster_.fail("checkpoints: it stopped for want of a sound one, with step {} on disk",
                     floor());
     // Each choice is judged once. It shows again if a rival's claim is undone by a restore.

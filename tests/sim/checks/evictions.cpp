@@ -50,10 +50,10 @@ class EvictionCheck : public Watcher {
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
-    if (written.needs_mending() && !before.needs_mending() && written.state() == wire::SUSPENDED) {
+    if (needs_mending(written) && !needs_mending(before) && written.state() == wire::SUSPENDED) {
       // Whether all checkpoints were damaged is for their own check to judge.
-      has_halted_ = cluster_.now() <= may_halt_until_ ||
-                    written.outcome().starts_with(wire::kNoCheckpointVerifies);
+      has_halted_ =
+          cluster_.now() <= may_halt_until_ || written.cause() == wire::NO_CHECKPOINT_LEFT;
     }
     // Not all have a departure: a ledger that went back may have forgotten them.
     for (const wire::Member& member : before.members()) {

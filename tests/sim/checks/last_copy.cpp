@@ -264,7 +264,7 @@ class LastCopyCheck : public Watcher {
   }
 
   void on_ending(const Processes& had, const wire::Record& written) {
-    if (written.state() == wire::FINISHED || written.outcome() == wire::kCancelled) {
+    if (written.state() == wire::FINISHED || written.cause() == wire::CANCELLED) {
       saved_ = 0;
       return;
     }

@@ -43,12 +43,12 @@ TEST(Renewal, ACoreWithAPeriodicCheckpointHasNotRunInVain) {
 TEST(Renewal, OnlyASuspensionThatNobodyMustSeeToGoesOnByItself) {
   wire::JobStatus last;
   last.set_state(wire::SUSPENDED);
-  last.set_outcome("it does not fit on the nodes that remain");
+  last.set_cause(wire::ORDINARY);
   EXPECT_TRUE(can_go_on(last, false));
-  last.set_outcome(wire::kSuspendedOnRequest);
+  last.set_cause(wire::REQUESTED);
   EXPECT_FALSE(can_go_on(last, false));
   EXPECT_TRUE(can_go_on(last, true));
-  last.set_needs_mending(true);
+  last.set_cause(wire::FAULT);
   EXPECT_FALSE(can_go_on(last, true));
 }
 

@@ -135,8 +135,8 @@ void Disputes::note(NodeId challenger, const std::string& name, wire::Comparison
 /// Nothing is reviewed in a halt, and the user would take its save for a good one.
 void Disputes::doubt_the_halt() {
   const auto& record = office_.draft();
-  if (record.has_halt() && !wire::is_in_doubt(record.halt().why()) && is_answer_in_doubt(record))
-    office_.changes.set_halt(wire::FAILED, doubt_for(find_fault(record)));
+  if (record.has_halt() && record.halt().cause() != wire::IN_DOUBT && is_answer_in_doubt(record))
+    office_.changes.set_halt(doubt_for(find_fault(record)));
 }
 
 bool Disputes::holds_the_end() const {
@@ -153,7 +153,7 @@ Auditor::Leave Disputes::ask_leave_to_end() {
 
 bool Disputes::ask_leave_to_halt(Seconds by) {
   doubt_the_halt();
-  if (wire::is_in_doubt(office_.draft().halt().why()) || auditor_.ask_leave_to_halt(by))
+  if (office_.draft().halt().cause() == wire::IN_DOUBT || auditor_.ask_leave_to_halt(by))
     return true;
   debts_.review();
   return false;
@@ -166,7 +166,7 @@ void Disputes::hear(const wire::Finding& finding) {
   if (!finding.has_slip()) return note(finding.node(), finding.name(), finding.difference());
   const auto& slip = finding.slip();
   office_.changes.announce("fault", finding.name(), slip.what()).set_step(slip.step());
-  recovery_.stop(wire::FAILED, slip.what());
+  recovery_.stop(make_stop(wire::FAILED, wire::IN_DOUBT, slip.what()));
 }
 
 void Disputes::review() {
@@ -204,7 +204,7 @@ void Disputes::pursue(const wire::Dispute& dispute) {
 void Disputes::stop_for_suspension(const wire::Dispute& dispute) {
   const bool is_past = horizon_of(office_.order()) >= dispute.comparison().step();
   if (is_past && office_.order().has_kept() && can_go_back())
-    recovery_.stop(wire::SUSPENDED, office_.draft().outcome());
+    recovery_.stop(suspension_of(office_.draft()));
 }
 
 /// The challengers, and if the owner works alone, a few others.
@@ -252,10 +252,10 @@ void Disputes::weigh(const wire::Dispute& dispute, const Auditor::Opinions& opin
     return recovery_.begin(summary(dispute));
   }
   recovery_.stop(
-      wire::SUSPENDED,
-      fmt::format("{}, and no third node could check that; resumed on two nodes or more, "
-                  "the job goes back to before that superstep to settle it",
-                  summary(dispute)));
+      make_stop(wire::SUSPENDED, wire::FAULT,
+                fmt::format("{}, and no third node could check that; resumed on two nodes or more, "
+                            "the job goes back to before that superstep to settle it",
+                            summary(dispute))));
 }
 
 /// Those that differ once more, from an owner with whom a third node agrees. Returns whether there
@@ -299,7 +299,7 @@ bool Disputes::can_go_back() const {
 }
 
 void Disputes::stop_in_doubt(const std::string& what) {
-  recovery_.stop(wire::FAILED, doubt_for(what));
+  recovery_.stop(doubt_for(what));
 }
 
 }  // namespace bellows::protocol

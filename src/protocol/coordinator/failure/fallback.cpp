@@ -12,6 +12,10 @@
 namespace bellows::protocol {
 namespace {
 
+wire::Stop objection(std::string why, wire::Cause cause = wire::FAULT) {
+  return make_stop(wire::SUSPENDED, cause, std::move(why));
+}
+
 using google::protobuf::util::MessageDifferencer;
 using Finding = DiskTrial::Finding;
 
@@ -119,10 +123,10 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     if (is_passed_over(manifest.name())) continue;
     if (manifest.cursor().step() >= first_step_to_repeat(office_.draft())) continue;
     if (!MessageDifferencer::Equals(manifest.schema(), settings.schema())) {
-      return Choice{.objection =
+      return Choice{.objection = objection(
                         fmt::format("its checkpoint of step {} has another grid, tiling or "
                                     "fields than settings.json; undo the change to that file",
-                                    manifest.cursor().step())};
+                                    manifest.cursor().step()))};
     }
     wire::Restore restore;
     restore.set_source(wire::Restore::CHECKPOINT);
@@ -137,28 +141,33 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
 
 /// The disk may be mended, or a checkpoint come back from a backup. To start again would in time
 /// delete what is left of them.
-std::string Fallback::objection_to_start(const Listing& listing) const {
+std::optional<wire::Stop> Fallback::objection_to_start(const Listing& listing) const {
   if (!given_up_.empty() && !listing.may_start_again)
-    return "no node can read its checkpoints, so mend the disk: " + given_up_.rbegin()->second;
+    return objection("no node can read its checkpoints, so mend the disk: " +
+                     given_up_.rbegin()->second);
   if (listing.may_misread && !listing.may_start_again)
-    return "its checkpoints look damaged, but its coordinator cannot write a file to test its own "
-           "reading; make room or mend the disk, and resume it, on another machine if you can";
+    return objection(
+        "its checkpoints look damaged, but its coordinator cannot write a file to test its own "
+        "reading; make room or mend the disk, and resume it, on another machine if you can");
   if (office_.context.settings().amended_step() > 0)
-    return "the checkpoint that it was amended at is lost; amend it again to go on from an earlier "
-           "one";
+    return objection(
+        "the checkpoint that it was amended at is lost; amend it again to go on from an earlier "
+        "one");
   const bool has_had_one = office_.order().checkpoint_step() > 0 || listing.has_condemned ||
                            !listing.damage.empty() || !condemned_.empty() || !doubted_.empty();
-  if (!has_had_one || listing.may_start_again) return "";
+  if (!has_had_one || listing.may_start_again) return std::nullopt;
   if (const Step step = first_step_to_repeat(office_.draft()); step != kNoStep) {
-    return fmt::format(
+    return objection(fmt::format(
         "two nodes differed in superstep {}, and no checkpoint is from before that; to settle it, "
         "let the job start again from step 0 by making an empty file named `{}` in its folder",
-        step, store::kStartAgain);
+        step, store::kStartAgain));
   }
-  return fmt::format(
-      "{}, and none has been deleted; put one back from a backup, or let the job "
-      "start again from step 0 by making an empty file named `{}` in its folder",
-      wire::kNoCheckpointVerifies, store::kStartAgain);
+  return objection(
+      fmt::format("its checkpoints are all damaged or missing, and none has been deleted; put one "
+                  "back from a backup, or let the job "
+                  "start again from step 0 by making an empty file named `{}` in its folder",
+                  store::kStartAgain),
+      wire::NO_CHECKPOINT_LEFT);
 }
 
 bool Fallback::is_passed_over(const std::string& name) const {

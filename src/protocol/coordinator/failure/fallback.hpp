@@ -24,7 +24,7 @@ class Fallback {
  public:
   struct Choice {
     std::optional<wire::Restore> restore;  ///< None if no checkpoint is left.
-    std::string objection;                 ///< Why the job may not go back to its start either.
+    std::optional<wire::Stop> objection;   ///< Why the job may not go back to its start either.
     std::vector<std::uint32_t> list_units;
   };
   /// Suspends the job, once any save that is in memory has been written.
@@ -59,7 +59,7 @@ class Fallback {
   void confirm_look();
   std::optional<Choice> choose_among(const Listing& listing);
   wire::FirstRun furthest_first_run(const Listing& listing) const;
-  std::string objection_to_start(const Listing& listing) const;
+  std::optional<wire::Stop> objection_to_start(const Listing& listing) const;
   std::optional<std::string> judge_reading(const DiskTrial::Verdict& verdict);
   bool has_often_failed_alone(NodeId node);
   void retire_reader(NodeId node, const std::string& evidence);

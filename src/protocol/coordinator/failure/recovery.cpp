@@ -65,16 +65,16 @@ void Recovery::learn_saved_step(bool inherits_order) {
                            : history.saved.value_or(history.last_step ? 0 : office_.saved_step);
 }
 
-void Recovery::stop(wire::JobState state, const std::string& why) {
+void Recovery::stop(const wire::Stop& how) {
   if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
-  office_.changes.set_halt(state, why);
-  begin(why);
+  office_.changes.set_halt(how);
+  begin(how.why());
 }
 
 void Recovery::stop_for_disk(const std::string& why) {
-  if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
-  office_.changes.set_halt(wire::SUSPENDED, why, true);
-  begin(why);
+  auto how = make_stop(wire::SUSPENDED, wire::FAULT, why);
+  how.set_is_for_disk(true);
+  stop(how);
 }
 
 void Recovery::begin(const std::string& why) {
@@ -116,7 +116,7 @@ void Recovery::count_setback() {
       "killed, for want of memory say",
       now.count(), now.first_step());
   if (now.count() >= tuning::kSetbacksToStop) {
-    office_.changes.set_halt(wire::FAILED, why);
+    office_.changes.set_halt(make_stop(wire::FAILED, wire::FAULT, why));
     now.Clear();
   } else if (now.count() >= tuning::kTrials) {
     office_.chronicle.warn(why);
@@ -372,9 +372,10 @@ bool Recovery::is_on_disk(const wire::Cursor& cursor) const {
 }
 
 void Recovery::halt() {
-  const auto halt = office_.draft().halt();
+  auto halt = office_.draft().halt();
   const bool was_wanted = office_.draft().suspending() && halt.state() == wire::SUSPENDED;
-  office_.end_job(halt.state(), halt.why(), !was_wanted);
+  if (was_wanted && needs_mending(halt)) halt.set_cause(wire::ORDINARY);
+  office_.end_job(halt);
 }
 
 void Recovery::start_when_enough_have_joined() {
@@ -391,8 +392,8 @@ void Recovery::start_when_enough_have_joined() {
   if (staying == 0 || record.suspending()) take_back_reserves();
   if (has_working_members(record) || (staying > 0 && record.suspending() && waits_for_absentees()))
     return;
-  if (staying == 0) return office_.end_job(wire::SUSPENDED, kAllReleased);
-  if (record.suspending()) return office_.end_job(wire::SUSPENDED, std::string(record.outcome()));
+  if (staying == 0) return office_.end_job(wire::suspension(kAllReleased));
+  if (record.suspending()) return office_.end_job(suspension_of(record));
   const auto may_work = [&](const wire::Member& member) {
     return !member.has_deadline() && !is_distrusted(record, member);
   };
@@ -400,10 +401,10 @@ void Recovery::start_when_enough_have_joined() {
     if (office_.context.job_time() < last_arrival + office_.context.failure_timeout()) return;
     // Other nodes would only come to the same end.
     if (is_answer_in_doubt(record))
-      return office_.end_job(wire::FAILED, doubt_for(summary(*first_dispute(record))));
-    return office_.end_job(wire::SUSPENDED,
-                           "its only nodes have computed differently from others; resume it on "
-                           "another machine, or once they are mended, under other names");
+      return office_.end_job(doubt_for(summary(*first_dispute(record))));
+    return office_.end_job(
+        wire::suspension("its only nodes have computed differently from others; resume it on "
+                         "another machine, or once they are mended, under other names"));
   }
   // A job that has run before resumes on any number of nodes that can hold it. So does one for
   // which all have come, if some of them were refused.
@@ -596,11 +597,11 @@ void Recovery::restore_from_disk(Step in_memory) {
   if (restore.cursor().step() < in_memory) {
     office_.edit_order().set_checkpoint_step(restore.cursor().step());
     office_.needs_review = true;
-  } else if (choice->objection.empty()) {
+  } else if (!choice->objection) {
     survey_.assume_lists(choice->list_units);
     lay_out_afresh(restore);
   } else {
-    office_.halt(wire::SUSPENDED, choice->objection);
+    office_.end_job(*choice->objection);
   }
 }
 
@@ -615,10 +616,9 @@ void Recovery::lay_out_afresh(wire::Restore restore) {
 
 void Recovery::cannot_fit() {
   if (std::ranges::all_of(office_.draft().members(), &wire::Member::has_deadline))
-    return office_.end_job(wire::SUSPENDED, kAllReleased);
-  office_.end_job(
-      wire::SUSPENDED,
-      "it does not fit in the memory of its nodes; start it on more, or raise --memory");
+    return office_.end_job(wire::suspension(kAllReleased));
+  office_.end_job(wire::suspension(
+      "it does not fit in the memory of its nodes; start it on more, or raise --memory"));
 }
 
 void Recovery::check_restore() {

@@ -24,7 +24,7 @@ class Recovery {
         fallback_(office,
                   [this](const std::string& why) {
                     has_read_failed_ = true;
-                    stop(wire::SUSPENDED, why);
+                    stop(make_stop(wire::SUSPENDED, wire::FAULT, why));
                   }),
         salvage_(office, checkpointer),
         tasks_(office.context.world()) {}
@@ -38,7 +38,7 @@ class Recovery {
 
   /// Ends the job as SUSPENDED or FAILED, once the last save has been written as a checkpoint. No
   /// tile has to compute for that, so it works when kernels hang or crash.
-  void stop(wire::JobState state, const std::string& why);
+  void stop(const wire::Stop& how);
   /// The same, as SUSPENDED. But if the save has to wait until the disk is mended, the job goes on.
   void stop_for_disk(const std::string& why);
 

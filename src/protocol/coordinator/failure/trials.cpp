@@ -177,17 +177,17 @@ void Trials::stop_for(const std::string& why) {
   for (const auto& retirement : retirements) {
     if (retirement.has_on_trial()) acquit(office_, retirement.id());
   }
-  recovery_.stop(wire::FAILED, why);
+  recovery_.stop(make_stop(wire::FAILED, wire::FAULT, why));
 }
 
 /// It outranks any other reason to halt, after which the job could be resumed as it is.
 void Trials::hear_slip(const Suspect& suspect) {
   const auto& record = office_.draft();
-  if (has_ended(record) || wire::is_in_doubt(record.halt().why())) return;
+  if (has_ended(record) || record.halt().cause() == wire::IN_DOUBT) return;
   const std::string& what = suspect.fault.what();
   office_.changes.announce("fault", suspect.node.name(), what).set_step(suspect.fault.step());
-  if (record.has_halt()) return office_.changes.set_halt(wire::FAILED, what);
-  recovery_.stop(wire::FAILED, what);
+  const auto stop = make_stop(wire::FAILED, wire::IN_DOUBT, what);
+  record.has_halt() ? office_.changes.set_halt(stop) : recovery_.stop(stop);
 }
 
 void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
@@ -209,8 +209,7 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
     const int earlier = hear_second_opinion(suspect);
     if (suspect.fault.running_s() <= timeout(suspect)) continue;
     // A suspension cannot wait for that boundary, and has no use for a second opinion.
-    if (record.suspending() && suspect.is_working)
-      return recovery_.stop(wire::SUSPENDED, record.outcome());
+    if (record.suspending() && suspect.is_working) return recovery_.stop(suspension_of(record));
     // Two nodes may both be sick, so a third is asked too, but each is given twice as long.
     const bool is_overdue = suspect.fault.running_s() > std::ldexp(timeout(suspect), earlier);
     const bool is_known_long =

@@ -316,35 +316,41 @@ void Draft::commit_restore(wire::Restore restore, wire::Layout layout) {
   *record_.mutable_restore() = std::move(restore);
 }
 
-void Draft::set_halt(wire::JobState state, const std::string& why, bool is_for_disk) {
-  BELLOWS_CHECK(state == wire::SUSPENDED || state == wire::FAILED);
-  edit().mutable_halt()->set_state(state);
-  record_.mutable_halt()->set_why(why);
-  record_.mutable_halt()->set_is_for_disk(is_for_disk);
+void Draft::set_halt(const wire::Stop& stop) {
+  BELLOWS_CHECK(stop.state() == wire::SUSPENDED || stop.state() == wire::FAILED);
+  *edit().mutable_halt() = stop;
 }
 
-void Draft::set_suspending(const std::string& why) {
-  edit().set_suspending(!why.empty());
-  record_.set_outcome(why);
-  if (why.empty()) record_.clear_is_held();
+void Draft::set_suspending(const wire::Stop& stop) {
+  BELLOWS_CHECK(stop.state() == wire::SUSPENDED && !needs_mending(stop));
+  edit().set_suspending(true);
+  record_.set_cause(stop.cause());
+  record_.set_outcome(stop.why());
 }
 
-void Draft::end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending) {
+void Draft::clear_suspending() {
+  edit().clear_suspending();
+  record_.clear_cause();
+  record_.clear_outcome();
+  record_.clear_is_held();
+}
+
+void Draft::end(const wire::Stop& stop, Step step) {
+  const wire::JobState state = stop.state();
+  BELLOWS_CHECK(stop.cause() != wire::NO_CAUSE);
   await_nobody();
   if (has_ended(record_)) return;
   BELLOWS_CHECK(state != wire::FINISHED || !has_open_dispute(record_));
   abort_resizes("the job has ended");
-  edit().set_state(state);
+  set_end(edit(), stop);
   BELLOWS_CHECK(has_ended(record_));
-  record_.set_outcome(outcome);
-  record_.set_needs_mending(needs_mending);
   record_.clear_suspending();
   record_.clear_halt();
   // Only the user's word reopens such a job, and that answers for what was in dispute.
-  if (wire::is_in_doubt(outcome)) record_.clear_disputes();
+  if (stop.cause() == wire::IN_DOUBT) record_.clear_disputes();
   for (const auto& member : record_.members()) {
     // What the nodes hold may be newer than the checkpoint, if a fault has stopped the job.
-    if (state == wire::FAILED || needs_mending) break;
+    if (state == wire::FAILED || needs_mending(stop)) break;
     // A sick node that nobody asked for must not exit as if all were well.
     const auto* retirement = retirement_of(record_, member.info().id());
     const bool is_sick = retirement && !retirement->has_on_trial() && !retirement->is_wanted_back();
@@ -357,7 +363,9 @@ void Draft::end(wire::JobState state, const std::string& outcome, Step step, boo
                          : state == wire::FAILED ? "failed"
                                                  : "suspended");
   event.set_step(step);
-  state == wire::FINISHED ? event.set_digest(outcome) : event.set_why(outcome);
+  if (state == wire::FINISHED) return event.set_digest(stop.why());
+  event.set_why(stop.why());
+  event.set_cause(name_of(stop.cause()));
 }
 
 void Draft::catch_up(const wire::Record& inherited, const store::Summary& history,
@@ -397,12 +405,12 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
 /// The history tells that there was one, but not the results that it would take to settle it.
 void Draft::doubt_forgotten_disputes(const store::LooseEnds& ends) {
   for (const auto& [challenger, what] : ends.disputes) {
-    if (has_ended(record_) || wire::is_in_doubt(record_.halt().why())) return;
+    if (has_ended(record_) || record_.halt().cause() == wire::IN_DOUBT) return;
     const auto is_it = [&name = challenger](const wire::Dispute& dispute) {
       return !dispute.is_settled() && dispute.challenger() == name;
     };
     if (std::ranges::none_of(record_.disputes(), is_it))
-      set_halt(wire::FAILED, doubt_for(what + ", and the ledger was lost before that was settled"));
+      set_halt(doubt_for(what + ", and the ledger was lost before that was settled"));
   }
 }
 

@@ -73,12 +73,13 @@ class Draft {
   void begin_era(const std::string& why);
   void commit_restore(wire::Restore restore, wire::Layout layout);
   void set_running() { edit().set_state(wire::RUNNING); }
-  void set_halt(wire::JobState state, const std::string& why, bool is_for_disk = false);
+  void set_halt(const wire::Stop& stop);
   void clear_halt() { edit().clear_halt(); }
   void hold() { edit().set_is_held(true); }
-  /// With no reason, the job goes on after all.
-  void set_suspending(const std::string& why);
-  void end(wire::JobState state, const std::string& outcome, Step step, bool needs_mending);
+  void set_suspending(const wire::Stop& stop);
+  /// The job goes on after all.
+  void clear_suspending();
+  void end(const wire::Stop& stop, Step step);
 
   /// For a ledger that was restored from an old copy: steps over the numbers that it has forgotten,
   /// and closes what the history leaves open.

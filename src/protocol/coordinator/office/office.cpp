@@ -206,20 +206,19 @@ void Office::warn_of_unwritten(const std::string& what, const std::string& error
                                what, error));
 }
 
-void Office::suspend(const std::string& why) {
+void Office::suspend(const wire::Stop& stop) {
   // A ledger that was wiped has no layout either, though nodes may still hold a save.
-  if (!draft().has_layout() && is_save_on_disk()) return end_job(wire::SUSPENDED, why);
-  if (!draft().suspending()) changes.set_suspending(why);
+  if (!draft().has_layout() && is_save_on_disk()) return end_job(stop);
+  if (!draft().suspending()) changes.set_suspending(stop);
 }
 
-void Office::end_job(wire::JobState state, const std::string& outcome, bool needs_mending) {
+void Office::end_job(const wire::Stop& stop) {
   if (has_ended(draft())) return;
-  const bool is_worthless = outcome == wire::kCancelled || wire::is_in_doubt(outcome);
+  const bool is_worthless = stop.cause() == wire::CANCELLED || stop.cause() == wire::IN_DOUBT;
   BELLOWS_CHECK(is_worthless || !draft().has_layout() ||
                 step_in_memory() <= order_.checkpoint_step());
-  const bool is_on_disk = state == wire::SUSPENDED || !order_.has_cursor();
-  changes.end(state, outcome, is_on_disk ? order_.checkpoint_step() : order_.cursor().step(),
-              needs_mending);
+  const bool is_on_disk = stop.state() == wire::SUSPENDED || !order_.has_cursor();
+  changes.end(stop, is_on_disk ? order_.checkpoint_step() : order_.cursor().step());
 }
 
 }  // namespace bellows::protocol

@@ -146,13 +146,10 @@ class Office {
   /// Says why the nodes of a job that is ending stay.
   void warn_of_unwritten(const std::string& what, const std::string& error);
 
-  void suspend(const std::string& why);
-  /// Ends the job at once, as SUSPENDED or FAILED, for a fault that the user must mend. Its nodes
-  /// exit with an error, and it can be resumed. Recovery::stop() first writes the save.
-  void halt(wire::JobState state, const std::string& why) { end_job(state, why, true); }
+  void suspend(const wire::Stop& stop);
   /// Every ending passes through here. Unless the job is cancelled, or its results are in doubt,
   /// the disk must have come as far as step_in_memory().
-  void end_job(wire::JobState state, const std::string& outcome, bool needs_mending = false);
+  void end_job(const wire::Stop& stop);
 
  private:
   const wire::Report& report_in(std::uint64_t era, NodeId node) const;

@@ -171,7 +171,7 @@ void Releaser::stop_without_a_boundary() {
   office_.changes.announce("warning").set_why(
       "a deadline is near and the superstep has not ended, so the job is suspended as of its last "
       "save");
-  recovery_.stop(wire::SUSPENDED, std::string(office_.draft().outcome()));
+  recovery_.stop(suspension_of(office_.draft()));
 }
 
 /// The last resort, which needs no superstep. A leaver that is about to be killed with its tiles is

@@ -64,7 +64,7 @@ void Resizer::try_again_later() {
   planning_.pause(std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
   // Leavers cannot wait for ever, and a checkpoint needs no replay.
   if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles())
-    office_.suspend("its tiles cannot be moved, as the kernel is impure");
+    office_.suspend(wire::suspension("its tiles cannot be moved, as the kernel is impure"));
 }
 
 /// A receiver whose saved copies cannot make way takes no more seeds. If its disk alone fails, it
@@ -85,7 +85,8 @@ void Resizer::review_memory() {
   const bool is_drain = has_tiles_on_leavers(office_.context.view(), office_.draft().layout());
   office_.changes.abort_resizes(lack);
   planning_.replace_resizes_for(std::nullopt);
-  if (is_drain) return office_.suspend("it does not fit on the nodes that remain; " + lack);
+  if (is_drain)
+    return office_.suspend(wire::suspension("it does not fit on the nodes that remain; " + lack));
   office_.chronicle.warn("a resize was aborted: " + lack);
   planning_.pause(tuning::kAsideAtMost);
 }
