@@ -18,15 +18,7 @@ class Absentees : public Script {
   void begin_and_work(int nodes) {
     begin(nodes);
     run_for(130 + 0.13 * GetParam());
-    const auto& layout = cluster().record().layout();
-    TileId tile = 0;
-    const auto holds = [&](int number) {
-      return protocol::owner_of(layout, tile) == node(number).id() ||
-             protocol::keeper_of(layout, tile) == node(number).id();
-    };
-    while (holds(0)) ++tile;
-    for (int number = 0; number < nodes; ++number)
-      (holds(number) ? pair_ : others_).push_back(number);
+    std::tie(pair_, others_) = holders_and_others(nodes);
   }
 
   std::vector<int> pair_;
@@ -51,8 +43,8 @@ TEST_P(Absentees, TheWaitDoesNotRunOutWhileTheLedgerKeepsThemOut) {
   cut(others_, pair_, 40);
   run_for(20);
   take_ledger_away(110 + 60 * GetParam());
-  run_until([&] { return cluster().record().has_restore(); });
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  run_until([&] { return !is_taking_stock(); });
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
 }
 
 TEST_P(Absentees, LeaversGoOnTimeMeanwhile) {
@@ -73,9 +65,9 @@ TEST_P(Absentees, AShortNoticeDoesNotEndTheWait) {
   for (const int number : pair_) node(number).pause(50);
   run_for(2 * GetParam());
   for (const int number : {others_[0], others_[1]}) node(number).demand_release(3);
-  run_until([&] { return !cluster().record().has_restore(); });
-  run_until([&] { return cluster().record().has_restore(); });
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  run_until([&] { return is_taking_stock(); });
+  run_until([&] { return !is_taking_stock(); });
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
   run_until([&] { return cluster().alive().size() == 3; });
 }
 
@@ -97,7 +89,7 @@ TEST_P(Absentees, ALeaverStaysForASuccessorThatHasGoneDeaf) {
   run_for(0.8);
   node(0).demand_release(3);
   run_until_event("rollback");
-  EXPECT_GE(cluster().record().restore().cursor().step(), saved);
+  EXPECT_GE(restored_step(), saved);
   run_until([&] { return cluster().alive().size() == 2; });
 }
 
@@ -126,10 +118,8 @@ TEST_P(Absentees, OneThatWasLostBeforeTheLastSaveIsNotAwaitedByASuccessor) {
   run_until_event("rollback");
   run_until_event("saved");
   run_for(3);
-  const auto& layout = cluster().record().layout();
-  TileId tile = 0;
-  while (protocol::owner_of(layout, tile) != node(0).id()) ++tile;
-  cluster().process(protocol::keeper_of(layout, tile)).crash();
+  const TileId tile = first_tile_of(0);
+  second_holder_of(tile).crash();
   node(0).crash();
   const Seconds lost_at = cluster().now();
   run_until_event("rollback");
@@ -147,7 +137,7 @@ TEST_P(Absentees, OldCopiesThatComeBackDoNotUndoALaterCheckpoint) {
   run_until_event("checkpoint");
   node(0).crash();
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
 }
 
 // In a drain, a checkpoint brings no save with it.
@@ -166,7 +156,7 @@ TEST_P(Absentees, NorDoesASaveThatIsMinutesBehindIt) {
   run_until_event("checkpoint");
   node(GetParam() % 3).crash();
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
 }
 
 // The layout names a second holder, but the repair has not got so far.
@@ -174,16 +164,14 @@ TEST_P(Absentees, ANewCoordinatorWaitsForALeaverThatHasTheOnlyCopies) {
   adjust_ = [](Scenario& scenario) { scenario.fabric.chunk_scale *= 80; };
   begin(5);
   run_for(0.13 * GetParam());
-  const auto& layout = cluster().record().layout();
-  TileId tile = 0;
-  while (protocol::owner_of(layout, tile) != node(0).id()) ++tile;
-  cluster().process(protocol::keeper_of(layout, tile)).crash();
+  const TileId tile = first_tile_of(0);
+  second_holder_of(tile).crash();
   run_until_event("rollback");
   node(0).demand_release(120);
   run_until_event("release_requested");
   cut({0}, {1, 2, 3, 4}, 3 * kTimeout);
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
 }
 
 // The job may make another save of that step, and the node could not tell the two apart.

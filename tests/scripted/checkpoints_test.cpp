@@ -104,7 +104,7 @@ TEST_P(Checkpoints, ABadReaderIsRetiredAndCostsNoCheckpoint) {
   sicken(victim(), bad_reading());
   restart(4);
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().cursor().step(), written.at(0));
+  EXPECT_EQ(restored_step(), written.at(0));
   EXPECT_THAT(events("sick"), ElementsAre(victims_name()));
   EXPECT_EQ(on_disk(), written);
 }
@@ -162,7 +162,7 @@ TEST_P(Checkpoints, ALoneBadReaderNeverStartsTheJobAgain) {
   EXPECT_THAT(cluster().record().outcome(), HasSubstr("no node can read its checkpoints"));
   start(1);
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().cursor().step(), written.at(0));
+  EXPECT_EQ(restored_step(), written.at(0));
 }
 
 TEST_P(Checkpoints, ALoneNodeThatMisreadsOnAFullDiskDoesNotAdviseAFreshStart) {
@@ -177,7 +177,7 @@ TEST_P(Checkpoints, ALoneNodeThatMisreadsOnAFullDiskDoesNotAdviseAFreshStart) {
   run_for(100);
   start(1);
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
 }
 
 TEST_P(Checkpoints, NorDoSeveral) {
@@ -316,7 +316,7 @@ struct LastCheckpoint : Checkpoints {
 
   Process& victim_of(int loss) {
     const auto alive = cluster().alive();
-    Process& coordinator = cluster().process(cluster().record().coordinator());
+    Process& coordinator = Script::coordinator();
     if (!loses_coordinators()) return *alive.back();
     if (GetParam() < 4) return loss % 2 == 0 ? coordinator : *alive.back();
     return loss < 2 ? coordinator : *alive[alive.size() / 2];
@@ -364,7 +364,7 @@ TEST_P(LastCheckpoint, SoDoesThatOfAJobThatIsStoppedForAFault) {
     machine.poison = [step = node(0).gauges().step + 3](TileId tile, Step at) {
       return at == step && tile == 20 ? std::optional(Ailment::kCrash) : std::nullopt;
     };
-  run_until([&] { return cluster().record().restore().packed(); });
+  run_until([&] { return is_only_writing(); });
   lose_nodes_until(wire::FAILED);
   for (Machine& machine : cluster().machines()) machine.poison = nullptr;
   resume();
@@ -404,8 +404,7 @@ TEST_P(Checkpoints, TheyEndWhateverNodesAreLost) {
     if (cluster().now() < next_loss) continue;
     next_loss = cluster().now() + 9 + GetParam();
     auto alive = cluster().alive();
-    Process* victim = GetParam() % 2 == 0 ? &cluster().process(cluster().record().coordinator())
-                                          : cluster().random().pick(alive);
+    Process* victim = GetParam() % 2 == 0 ? &coordinator() : cluster().random().pick(alive);
     victim->crash();
     run_for(1);
     for (int number = 0; number < 6; ++number) start(number);
@@ -528,8 +527,8 @@ TEST_P(Checkpoints, OneLossDoesNotGoBackBehindOne) {
   run_until_event("checkpoint");
   node(GetParam() % 3).crash();
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
-  EXPECT_GE(cluster().record().restore().cursor().step(), before);
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
+  EXPECT_GE(restored_step(), before);
 }
 
 TEST_P(Checkpoints, OneIsNotHeldForLongByASaveThatCrawls) {
@@ -568,7 +567,7 @@ TEST_P(Checkpoints, OnlyTheFirstWaitsForASaveThatCrawls) {
   cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
   node(GetParam() % 3).crash();
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
 }
 
 TEST_P(Checkpoints, APowerCutDoesNotTakeOneOutOfTheHistory) {

@@ -29,7 +29,7 @@ class UnreadableCopy : public Script {
 
   void expect_rollback_from_memory() {
     run_until_event("rollback");
-    EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+    EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
     run_for(10);
     EXPECT_THAT(events("lost"), ElementsAre("n3"));
     EXPECT_THAT(events("sick"), IsEmpty());
@@ -77,7 +77,7 @@ TEST_P(UnreadableCopy, AJobThatMustStopWritesItsSaveFromTheOtherHolders) {
     start(number);
   }
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
 }
 
 TEST_P(UnreadableCopy, TheOnlyOneIsWaitedFor) {
@@ -434,7 +434,7 @@ TEST_P(NoScratch, AShrinkThatWouldOverrunMemorySuspendsTheJob) {
   EXPECT_THAT(cluster().record().outcome(), HasSubstr("no room for more tiles"));
   for (int number = 0; number < 8; ++number) start(number);
   run_until_event("rollback");
-  EXPECT_GE(cluster().record().restore().cursor().step(), step);
+  EXPECT_GE(restored_step(), step);
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ struct FailingDisk : Script {
     for (int number = 0; number < 4; ++number) start(number);
     run_until_event("rollback");
     EXPECT_FALSE(events("warning").empty()) << "the recovery never met the failing disk";
-    return cluster().record().restore().cursor().step();
+    return restored_step();
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FailingDisk, ::testing::Range(1, 4));

@@ -22,28 +22,11 @@ class Exits : public Script {
 
   bool is_gone(int number) { return machine(number).process == nullptr; }
 
-  /// The two holders of some tile, neither of which coordinates.
-  std::pair<std::vector<int>, std::vector<int>> holders_and_others(int nodes) {
-    const auto& layout = cluster().record().layout();
-    TileId tile = 0;
-    const auto holds = [&](int number) {
-      return protocol::owner_of(layout, tile) == node(number).id() ||
-             protocol::keeper_of(layout, tile) == node(number).id();
-    };
-    while (holds(0)) ++tile;
-    std::pair<std::vector<int>, std::vector<int>> sides;
-    for (int number = 0; number < nodes; ++number)
-      (holds(number) ? sides.first : sides.second).push_back(number);
-    return sides;
-  }
-
   /// Any two of them have both copies of some tile. None coordinates.
   std::vector<int> three_that_share_tiles(int nodes) {
-    const auto& layout = cluster().record().layout();
     const auto share = [&](int a, int b) {
-      for (TileId tile = 0; std::cmp_less(tile, layout.owners_size()); ++tile) {
-        const std::set holders{protocol::owner_of(layout, tile), protocol::keeper_of(layout, tile)};
-        if (holders == std::set{node(a).id(), node(b).id()}) return true;
+      for (TileId tile = 0; tile < cluster().scenario().kernel_s.size(); ++tile) {
+        if (holds(a, tile) && holds(b, tile)) return true;
       }
       return false;
     };
@@ -92,9 +75,9 @@ class Exits : public Script {
     const int leaver = begin_with_the_last_copy_cut_off(kWithin + 10);
     for (int turn = 1; turn <= cuts; ++turn) {
       const auto record = [this]() -> const wire::Record& { return cluster().record(); };
-      run_until([&] { return !record().has_restore(); });
-      run_until([&] { return record().has_restore(); });
-      require(record().restore().source() == wire::Restore::MEMORY, "the save was lost");
+      run_until([&] { return is_taking_stock(); });
+      run_until([&] { return !is_taking_stock(); });
+      require(restored_from() == wire::Restore::MEMORY, "the save was lost");
       if (turn < cuts && !is_gone(leaver)) cut_off_and_reclaim({leaver}, 5, kWithin);
     }
   }
@@ -115,8 +98,8 @@ class Exits : public Script {
   }
 
   void expect_restore_from_memory() {
-    run_until([&] { return cluster().record().has_restore(); });
-    EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+    run_until([&] { return !is_taking_stock(); });
+    EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
   }
 
   Step last_step_of(const std::string& kind) {
@@ -395,9 +378,9 @@ TEST_P(Exits, AKnownLeaverThatIsCutOffWithTheLastCopyIsWaitedFor) {
   run_until([&] { return std::ranges::any_of(record().members(), &wire::Member::has_deadline); });
   cut_off_and_reclaim({pair[0]}, 5, kWithin + 15);
   node(pair[1]).crash();
-  run_until([&] { return !record().has_restore(); });
-  run_until([&] { return record().has_restore(); });
-  require(record().restore().source() == wire::Restore::MEMORY, "the save was lost");
+  run_until([&] { return is_taking_stock(); });
+  run_until([&] { return !is_taking_stock(); });
+  require(restored_from() == wire::Restore::MEMORY, "the save was lost");
 }
 
 // The other holder dies in the repair, after the history has told that the job goes on.
@@ -412,7 +395,7 @@ TEST_P(Exits, ALeaverThatIsCutOffStaysIfTheJobHasStoppedAgain) {
   cut_off_and_reclaim({pair[0]}, 5, kWithin + 10);
   run_until_event("rollback");
   node(pair[1]).cut_power();
-  run_until([&] { return !cluster().record().has_restore(); });
+  run_until([&] { return is_taking_stock(); });
   expect_restore_from_memory();
   run_until([&] { return is_gone(pair[0]); });
 }
@@ -445,7 +428,7 @@ TEST_P(Exits, LeaversThatNeverHeardThatTheyWereAskedForBringTheirCopiesBack) {
   }
   cut(pair, others, 2 * kWithin);
   client().ask(request);
-  run_until([&] { return !cluster().record().has_restore(); });
+  run_until([&] { return is_taking_stock(); });
   expect_restore_from_memory();
   run_until([&, both = pair] { return is_gone(both[0]) && is_gone(both[1]); });
 }

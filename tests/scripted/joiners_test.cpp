@@ -31,7 +31,7 @@ TEST_P(Joiners, ANodeThatIsLostInASuspensionDoesNotResumeTheJob) {
     run_until_event("saved");
     run_for(0.1 * attempt);
     if (!cluster().failure().empty()) return;
-    const Port leader = cluster().process(cluster().record().coordinator()).machine().port;
+    const Port leader = coordinator().machine().port;
     const Port victim = machine(leader == machine(3).port ? 2 : 3).port;
     cluster().network().cut(victim, leader);
     suspend();

@@ -147,7 +147,7 @@ TEST_P(Ladder, AJobWithoutSavesGoesByTheDiskIfItsTilesCannotCross) {
   reclaim(2, 4);
   EXPECT_LT(time_until_gone(2, 4), 120);
   run_until_event("rollback");
-  EXPECT_GT(cluster().record().restore().cursor().step(), steps);
+  EXPECT_GT(restored_step(), steps);
 }
 
 // They would be killed with the only copies of the save.

@@ -55,17 +55,8 @@ class LastCopy : public Script {
 
   /// On the far side are the owner and the keeper of a tile, neither of which coordinates.
   std::pair<std::vector<int>, std::vector<int>> sides_with_partners_apart() {
-    const auto& layout = cluster().record().layout();
-    TileId tile = 0;
-    const auto holds = [&](int number) {
-      return protocol::owner_of(layout, tile) == node(number).id() ||
-             protocol::keeper_of(layout, tile) == node(number).id();
-    };
-    while (holds(0)) ++tile;
-    std::pair<std::vector<int>, std::vector<int>> sides;
-    for (int number = 0; number < layout.nodes_size(); ++number)
-      (holds(number) ? sides.second : sides.first).push_back(number);
-    return sides;
+    const auto [holders, others] = holders_and_others(cluster().record().layout().nodes_size());
+    return {others, holders};
   }
 
   /// Returns once a drain's save has been reported, while leavers still stand in for its keepers.
@@ -268,7 +259,7 @@ TEST_P(LastCopy, AndSoDoesASuspensionThatItIsAskedFor) {
   run_until([&] { return cluster().alive().empty(); });
   for (int number = 0; number < 4; ++number) start(number);
   run_until([&] { return cluster().record().state() == wire::RUNNING; });
-  EXPECT_GE(cluster().record().restore().cursor().step(), saved);
+  EXPECT_GE(restored_step(), saved);
 }
 
 // On a full disk, the history does not even name the last coordinator.
@@ -280,7 +271,7 @@ TEST_P(LastCopy, ANewcomerThatFindsNoTraceOfTheMembersLetsThemGoFirst) {
   run_for(10 + 0.13 * GetParam());
   start(5);
   const NodeId newcomer = node(5).id();
-  cluster().process(cluster().record().coordinator()).cut_power();
+  coordinator().cut_power();
   cluster().ledger().wipe();
   for (Process* process : cluster().alive()) {
     if (process->id() != newcomer) process->pause(kTimeout);
@@ -303,12 +294,11 @@ TEST_P(LastCopy, AForgottenSaveDoesNotHideTheOneThatIsKept) {
   run_for(1 + 0.13 * GetParam());
   const Step saved = kept();
   require(saved < forgotten, "the job has come as far again");
-  const int coordinator =
-      cluster().process(cluster().record().coordinator()).machine().name[1] - '0';
+  const int coordinator = Script::coordinator().machine().name[1] - '0';
   node(coordinator).crash();
-  run_until([&] { return !cluster().record().has_restore(); });
-  run_until([&] { return cluster().record().has_restore(); });
-  EXPECT_GE(cluster().record().restore().cursor().step(), saved);
+  run_until([&] { return is_taking_stock(); });
+  run_until([&] { return !is_taking_stock(); });
+  EXPECT_GE(restored_step(), saved);
 }
 
 // The third node was on the new coordinator's side when the case began.
@@ -371,10 +361,8 @@ TEST_P(LastCopy, NodesThatAreRestartedWhereTheyWereAreNotWaitedFor) {
 TEST_P(LastCopy, NodesThatHangTogetherHandOverTheSaveBeforeTheyGo) {
   begin(6);
   const Step saved = saved_step();
-  const auto& layout = cluster().record().layout();
-  for (const NodeId holder :
-       {protocol::owner_of(layout, 9 * GetParam()), protocol::keeper_of(layout, 9 * GetParam())})
-    cluster().process(holder).ail(Ailment::kHang);
+  for (Process* holder : {&owner_of(9 * GetParam()), &second_holder_of(9 * GetParam())})
+    holder->ail(Ailment::kHang);
   run_until([&] { return events("sick").size() == 2; });
   expect_no_rollback_behind(saved);
 }
@@ -383,10 +371,8 @@ TEST_P(LastCopy, ANodeThatHangsIsNotKeptForARepairWithoutEnd) {
   begin(4, 1);
   const double scale = cluster().scenario().fabric.chunk_scale;
   const int victim = 1 + GetParam() % 3;
-  const auto& layout = cluster().record().layout();
-  TileId tile = 0;
-  while (protocol::owner_of(layout, tile) != node(victim).id()) ++tile;
-  Process& keeper = cluster().process(protocol::keeper_of(layout, tile));
+  const TileId tile = first_tile_of(victim);
+  Process& keeper = second_holder_of(tile);
   cluster().network().set_chunk_scale(scale * 20'000);
   node(victim).crash();
   run_until_event("rollback");
@@ -400,9 +386,8 @@ TEST_P(LastCopy, ANodeThatHangsStaysIfTheOtherHolderHasJustDiedUnnoticed) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_kernel_timeout_s(20); };
   begin(4);
   const Step saved = saved_step();
-  const auto& layout = cluster().record().layout();
-  Process& owner = cluster().process(protocol::owner_of(layout, 20 + GetParam()));
-  Process& keeper = cluster().process(protocol::keeper_of(layout, 20 + GetParam()));
+  Process& owner = owner_of(20 + GetParam());
+  Process& keeper = second_holder_of(20 + GetParam());
   owner.ail(Ailment::kHang);
   run_for(19);
   keeper.cut_power();
@@ -618,7 +603,7 @@ TEST_P(StoppedOnAFullDisk, SoDoesOneThatIsStoppedForAFault) {
     machine.poison = [step = node(0).gauges().step + 3](TileId tile, Step at) {
       return at == step && tile == 20 ? std::optional(Ailment::kCrash) : std::nullopt;
     };
-  run_until([&] { return cluster().record().has_halt() && cluster().record().restore().packed(); });
+  run_until([&] { return cluster().record().has_halt() && is_only_writing(); });
   run_for(5);
   lose_nodes_one_by_one();
   for (Machine& machine : cluster().machines()) machine.poison = nullptr;

@@ -37,7 +37,7 @@ TEST_P(OpenBugs, NoRollbackGoesBehindACheckpointThatWasMadeInADrain) {
   run_until_event("checkpoint");
   node(1).crash();
   run_until_event("rollback");
-  require(cluster().record().restore().cursor().step() > 20, "it went behind a checkpoint");
+  require(restored_step() > 20, "it went behind a checkpoint");
 }
 
 // ---- Releases.

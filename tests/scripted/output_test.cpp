@@ -161,8 +161,6 @@ struct Arrears : MuchOutput {
     run_for(12 + 0.27 * GetParam());
   }
 
-  Process& coordinator() { return cluster().process(cluster().record().coordinator()); }
-
   void lose_coordinator() {
     shown.push_back(coordinator().gauges().saved_step);
     EXPECT_GT(shown.back(), before + 16);

@@ -347,7 +347,7 @@ TEST_P(Releases, AJobWithoutSavesThatHasComputedNothingLetsALeaverGo) {
   run_for(200);
   const auto usual = cluster().scenario().kernel_s;
   node(1).crash();
-  run_until([&] { return !cluster().record().has_restore(); });
+  run_until([&] { return is_taking_stock(); });
   std::ranges::fill(cluster().scenario().kernel_s, 3);
   node(2).demand_release(20);
   run_until([&] { return is_gone(2); });

@@ -16,13 +16,10 @@ class Reserves : public Script {
     begin(5);
     run_for(0.13 * GetParam());
     fill_disk(kFullFor);
-    const auto& layout = cluster().record().layout();
     for (TileId tile = 0; pair_.size() < 2; ++tile) {
       pair_.clear();
       for (int number = 1; number < 5; ++number) {
-        const NodeId id = node(number).id();
-        if (protocol::owner_of(layout, tile) == id || protocol::keeper_of(layout, tile) == id)
-          pair_.push_back(number);
+        if (holds(number, tile)) pair_.push_back(number);
       }
     }
   }
@@ -42,7 +39,7 @@ class Reserves : public Script {
       const auto& record = cluster().record();
       return record.era() > era && record.has_restore() && cluster().member(dead) == nullptr;
     });
-    EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+    EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
   }
 
   bool is_gone(int number) { return machine(number).process == nullptr; }

@@ -123,7 +123,7 @@ TEST_P(FullScratch, WhenAllAreFullTheJobCanStillBeSuspended) {
   run_until([&] { return cluster().alive().empty(); });
   start(0);
   run_until_event("rollback");
-  EXPECT_GE(cluster().record().restore().cursor().step(), step);
+  EXPECT_GE(restored_step(), step);
 }
 
 TEST_P(FullScratch, WhenAllAreFullNobodyIsBlamedAndALeaverGoesOnTime) {
@@ -164,7 +164,7 @@ TEST_P(NoRoom, TheSaveIsWrittenOutAndTheJobSuspended) {
   EXPECT_THAT(events("rollback"), IsEmpty());
   for (int number = 0; number < 4; ++number) start(number);
   run_until_event("rollback");
-  EXPECT_GT(cluster().record().restore().cursor().step(), 1);
+  EXPECT_GT(restored_step(), 1);
 }
 
 TEST_P(NoRoom, AFullDiskIsWaitedFor) {
@@ -176,7 +176,7 @@ TEST_P(NoRoom, AFullDiskIsWaitedFor) {
   start(4);
   cluster().job_volume()->set_failing(std::nullopt);
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
   EXPECT_THAT(events("suspended"), IsEmpty());
 }
 

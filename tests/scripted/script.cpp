@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -105,6 +106,39 @@ void Script::run_until_event(const std::string& kind) {
 
 bool Script::works(int number) {
   return machine(number).process != nullptr && node(number).gauges().tiles > 0;
+}
+
+Process& Script::owner_of(TileId tile) {
+  return cluster_->process(protocol::owner_of(cluster_->record().layout(), tile));
+}
+
+TileId Script::first_tile_of(int number) {
+  TileId tile = 0;
+  while (&owner_of(tile) != &node(number)) ++tile;
+  return tile;
+}
+
+bool Script::holds(int number, TileId tile) {
+  if (machine(number).process == nullptr) return false;
+  const protocol::Copies& copies = node(number).copies();
+  const auto has_it = [&](const auto& save) { return copies.find(save.step(), tile) != nullptr; };
+  return std::ranges::any_of(copies.inventory().saves(), has_it);
+}
+
+Process& Script::second_holder_of(TileId tile) {
+  int number = 0;
+  while (!holds(number, tile) || &node(number) == &owner_of(tile)) ++number;
+  return node(number);
+}
+
+std::pair<std::vector<int>, std::vector<int>> Script::holders_and_others(int nodes) {
+  TileId tile = 0;
+  while (holds(0, tile)) ++tile;
+  std::pair<std::vector<int>, std::vector<int>> sides;
+  for (int number = 0; number < nodes; ++number)
+    (holds(number, tile) ? sides.first : sides.second).push_back(number);
+  BELLOWS_CHECK(sides.first.size() == 2);
+  return sides;
 }
 
 void Script::cut(const std::vector<int>& near, const std::vector<int>& far, Seconds lasts) {

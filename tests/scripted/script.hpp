@@ -51,6 +51,24 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
   void start(int number) { cluster_->start(machine(number)); }
   bool works(int number);
 
+  // What a story needs to know of the job, however the protocol keeps it.
+  Process& coordinator() { return cluster_->process(cluster_->record().coordinator()); }
+  Process& owner_of(TileId tile);
+  TileId first_tile_of(int number);
+  /// Whether that machine's node really has a saved copy of the tile.
+  bool holds(int number, TileId tile);
+  /// The node that has one besides the owner.
+  Process& second_holder_of(TileId tile);
+  /// The machines that hold some tile which the first machine does not, and the rest of the
+  /// `nodes`.
+  std::pair<std::vector<int>, std::vector<int>> holders_and_others(int nodes);
+  /// The job has stopped for a recovery, and has yet to choose what to go on from.
+  bool is_taking_stock() const { return !cluster_->record().has_restore(); }
+  /// It computes nothing, and only writes its save.
+  bool is_only_writing() const { return cluster_->record().restore().packed(); }
+  wire::Restore::Source restored_from() const { return cluster_->record().restore().source(); }
+  Step restored_step() const { return cluster_->record().restore().cursor().step(); }
+
   /// Both ways, between every machine of one list and every one of the other.
   void cut(const std::vector<int>& near, const std::vector<int>& far, Seconds lasts);
   void refuse(int number, Ways ways, Seconds lasts) {

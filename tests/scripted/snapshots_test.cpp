@@ -86,7 +86,7 @@ TEST_P(Snapshots, AHandoverAmongDrainedLeaversRepeatsNoSuperstep) {
   };
   begin(12);
   for (int first = 0; first < 9; first += 3) {
-    const Machine& leader = cluster().process(cluster().record().coordinator()).machine();
+    const Machine& leader = coordinator().machine();
     std::vector<Process*> leavers{leader.process};
     for (Process* other : cluster().alive()) {
       if (other != leader.process && leavers.size() < 3) leavers.push_back(other);

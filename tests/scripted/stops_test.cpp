@@ -134,7 +134,7 @@ TEST_P(Stops, OneThatEveryNodeDiedInDoesNotEndTheNextRun) {
   checkpoint();
   cluster().job_volume()->set_failing("checkpoints");
   poison_a_tile();
-  run_until([&] { return cluster().record().restore().packed(); });
+  run_until([&] { return is_only_writing(); });
   for (Process* process : cluster().alive()) process->crash();
   cluster().job_volume()->set_failing(std::nullopt);
   resume();
@@ -204,7 +204,7 @@ TEST_P(Stops, OneDoesNotTrustACheckpointThatWasCondemnedInAnEarlierTerm) {
   damage(on_disk().at(0));
   resume();
   run_until_event("saved");
-  cluster().process(cluster().record().coordinator()).crash();
+  coordinator().crash();
   run_until_event("rollback");
   start_all();
   run_for(20);

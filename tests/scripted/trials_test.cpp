@@ -92,7 +92,7 @@ TEST_P(Trial, TwoLossesInOneSuperstepCostNoSave) {
   run_until([&] { return latest_step() >= deadly; });
   kill_owner();
   run_until([&] { return events("rollback").size() == 2; });
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::MEMORY);
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
 }
 
 TEST_P(Trial, ACrashOnOneNodeRetiresThatNode) {

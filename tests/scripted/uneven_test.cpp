@@ -36,7 +36,7 @@ TEST_P(Uneven, AFallBackWithoutTheCoordinatorIsPlannedByCost) {
   begin_balanced();
   for (const int number : {0, 1, 2, 3}) node(number).crash();
   run_until_event("rollback");
-  EXPECT_EQ(cluster().record().restore().source(), wire::Restore::CHECKPOINT);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
   EXPECT_LT(overload(), 1.2);
 }
 
