@@ -71,7 +71,10 @@ void Desk::call(const wire::Peer& from, const Applicant& applicant) {
 }
 
 void Desk::hear_answer(const wire::Peer& from) {
-  if (applicants_.contains(from.id)) admit(from);
+  if (!applicants_.contains(from.id)) return;
+  Seconds& transit = applicants_.at(from.id).transit;
+  transit = std::min(transit, office_.context.now() - parts_.contacts.asked_at(from.id));
+  admit(from);
 }
 
 void Desk::admit(const wire::Peer& from) {
@@ -83,9 +86,8 @@ void Desk::admit(const wire::Peer& from) {
   }
   if (!is_name_free(from, name)) return;
   office_.unfit.erase(name);
-  const Seconds now = office_.context.now();
-  const Seconds transit = std::min(tuning::kTransit, now - parts_.contacts.asked_at(from.id));
-  office_.changes.admit(applicant.info, now - applicant.started_by + transit);
+  office_.changes.admit(applicant.info,
+                        office_.context.now() - applicant.started_by + applicant.transit);
   parts_.planning.nodes_changed();
 }
 

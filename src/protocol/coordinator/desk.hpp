@@ -40,6 +40,7 @@ class Desk {
     Seconds first_asked = 0;
     Seconds started_by = 0;  ///< Its process was running by then.
     wire::NodeInfo info;
+    Seconds transit = tuning::kTransit;  ///< Its quickest round trip.
   };
 
   void refuse(const wire::Peer& from, std::string why);
