@@ -19,6 +19,8 @@ A save now waits only until its predecessor is written, or while there is no tim
 
 Leavers that stay also exposed a wait that the deadline used to end. After a drain onto one node, its save waited for the disk, and kept the one slot for saves though five newcomers had begun to work: no save came for 119 s. Such a save is now given up as soon as the job has a second node.
 
+Our first rule for a leaver that goes by itself took a "whole" save to be on two other nodes. After a rollback onto one node it is whole on one, and two leavers went with the second copies of 43 tiles. The simulator now judges such exits too.
+
 **Cost.** Such a release is late, and a warning says so. Of 12,750 seeds, 9,000 with ordinary faults failed as before (one), and 3,750 with several lasting faults had 8 late leavers, where they had 5.
 With the ledger away and a store that needs over 90 s for a checkpoint, the next save overtakes each checkpoint, so the leaver waits for the ledger.
 

@@ -57,6 +57,20 @@ TEST_P(SecondCopy, ANewcomerFreesLeaversThatWereWaitingForTheDisk) {
   cluster().scenario().part_s = 1;
 }
 
+TEST_P(SecondCopy, LeaversStayAfterARollbackOntoOneNode) {
+  begin_with_a_slow_store(0.35);
+  reclaim(2, 6, kNotice);
+  run_until_event("switch");
+  run_until_event("saved");
+  lose_a_survivor();
+  run_for(20);
+  for (TileId tile = 0; tile < 64; ++tile) {
+    const auto has_it = [&](int number) { return holds(number, tile); };
+    EXPECT_GE(std::ranges::count_if(std::array{0, 2, 3, 4, 5}, has_it), 2);
+  }
+  cluster().scenario().part_s = 1;
+}
+
 TEST_P(SecondCopy, ALeaverThatNobodyCanReleaseWaitsForTheDisk) {
   begin_with_a_slow_store(0.05, 30);
   take_ledger_away(200);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/core/view.hpp"
+#include "protocol/member/exit.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -33,8 +34,15 @@ class CatalogCheck : public Watcher {
       const bool is_let_go =
           now != nullptr ? !now->working()
                          : protocol::why_departed(written, node) == wire::Departure::RELEASED;
-      if (member.working() && is_let_go) check_release(cluster_.process(node), written);
+      if (member.working() && is_let_go && cluster_.process(node).alive())
+        check_release(cluster_.process(node), written);
     }
+  }
+
+  void on_exit(const Process& process, const protocol::Outcome& outcome) override {
+    const wire::Member* member = cluster_.member(process.id());
+    if (outcome.why == protocol::kLeftUnreleased && member != nullptr && member->working())
+      check_release(process, cluster_.record());
   }
 
  private:
@@ -59,14 +67,14 @@ class CatalogCheck : public Watcher {
 
   void check_release(const Process& leaver, const wire::Record& record) {
     const Step step = order_.kept().step();
-    if (order_.checkpoint_step() >= order_.saved_step() || !leaver.alive()) return;
+    if (order_.checkpoint_step() >= order_.saved_step()) return;
     // The coordinator may have kept the next save since its last order.
     std::map<Step, std::vector<int>> copies;
     const auto tiles = static_cast<TileId>(cluster_.scenario().kernel_s.size());
     for (const Step each : {step, order_.save().step()}) copies[each].assign(tiles, 0);
     for (const wire::Member& member : record.members()) {
       const Process& process = cluster_.process(member.info().id());
-      if (!member.working()) continue;
+      if (!member.working() || &process == &leaver) continue;
       if (!is_sound(process, step)) return;
       for (auto& [each, counts] : copies) {
         for (TileId tile = 0; tile < tiles; ++tile)
