@@ -74,7 +74,6 @@ class Exits : public Script {
   void require_save_to_outlive_cuts(int cuts) {
     const int leaver = begin_with_the_last_copy_cut_off(kWithin + 10);
     for (int turn = 1; turn <= cuts; ++turn) {
-      const auto record = [this]() -> const wire::Record& { return cluster().record(); };
       run_until([&] { return is_taking_stock(); });
       run_until([&] { return !is_taking_stock(); });
       require(restored_from() == wire::Restore::MEMORY, "the save was lost");

@@ -201,10 +201,14 @@ void Releaser::go_on_without_the_late() {
           ? order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step())
           : order.cursor().step() <= order.checkpoint_step() ||
                 has_fresh_checkpoint(order, office_.context.job_time());
-  if (!is_anyone_late || !is_bounded || !office_.is_save_on_disk() ||
-      last_copy_.judge(due) != LastCopy::Verdict::kMayGo)
-    return;
-  if (office_.saved_step > 0) saver_.report_exposed(office_.saved_step);
+  if (!is_anyone_late || !is_bounded) return;
+  const auto stays = [&, works = working_members(office_.draft())](NodeId node) {
+    return works(node) && std::ranges::count(due, node) == 0;
+  };
+  const bool is_covered = office_.catalog.cover(kept_cut(office_), stays) == Cover::kTwo;
+  if (!is_covered && !office_.is_save_on_disk()) return;
+  if (last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
+  if (office_.saved_step > 0 && !is_covered) saver_.report_exposed(office_.saved_step);
   if (office_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");
   office_.changes.announce("warning").set_why(
       "a deadline has come before the leavers' tiles could be moved, so the job lets them go, and "
