@@ -35,4 +35,4 @@ Each package was installed in a fresh minimal Debian 12 root. An ordinary user t
 All gave the same digests. The archive ran Kestrel before anything else was installed there.
 
 The tests do what is cheap. `package` makes both packages in 25 core-seconds, and checks that nothing in the archive resolves to the machine's libraries.
-`fetch` reads the commands of a project that includes Bellows, in 3 s, and does not run them. Nothing builds the conda recipe regularly.
+`fetch` reads the commands of a project that includes Bellows, in 3 s, and does not run them. No such project has been compiled to its end. Nothing builds the conda recipe regularly.
