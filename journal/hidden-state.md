@@ -42,7 +42,8 @@ A copy then makes the call four times over, with no other thread. A byte is stat
 
 **"A new copy for every comparison."** A loop with a table would then build it at every decision. A copy is kept while it has written nothing, and otherwise replaced after 1, 2, 4... calls, and for the last decision.
 
-**"Lines of output must match."** A loop may report processor time, which is nearly zero in any copy. A difference in lines alone now needs two copies that agree, of which the second may not ask for that time.
+**"Lines of output must match."** A loop may report processor time, which is nearly zero in any copy. A difference in lines alone now needs two copies that agree, of which the second may not ask for that time, or for its place in a file.
+A call that throws only in a copy proves nothing either: a loop that checked its report was stopped so, at its last decision.
 
 **"A failed decision stops the job."** One that is made ahead of its time is dropped and made again, and by then the variable no longer changes. A Fortran loop finished so, in five runs of five. The verdict is now kept.
 
@@ -56,8 +57,8 @@ A copy then makes the call four times over, with no other thread. A byte is stat
 The look grows with the small variables, up to 8 KiB. It is needed once for a tile's superstep, not for each box of it. A look once a superstep would be free, but would not know which tile's call to repeat.
 
 A program with a table also pays a round trip to a copy for each decision: about 0.1 ms alone. In jobs of 4,000 supersteps of 0.2 ms on a crowded machine, tables and scratch were lost in the noise
-(0.85 to 1.2 s, against 0.97 s). A library with a private count of calls took 6.7 s, all of the excess in the first half. With a thread-local variable that only `main()` sets, a superstep took about three times as long.
-None of this has been measured with large tiles or many threads.
+(0.85 to 1.2 s, against 0.97 s). A library with a private count of calls took 6.7 s, all of the excess in the first half. With a thread-local variable that only `main()` sets, a superstep took about three times as long, and 8 to 17 times for `heat` on tiles of 512².
+None of this has been measured with many threads, or on a quiet machine.
 
 ## What it misses
 

@@ -26,4 +26,4 @@ Each thread has a copy of its own, so the work does not go through one. The prob
 
 **Test.** The last seven in `tests/e2e/test_like_one_process.py`, and `tests/e2e/test_hidden_state.py`.
 
-**Cost.** Such a job is several times slower, until a kernel sets that variable too. Others pay nothing.
+**Cost.** Such a job is about ten times slower, until a kernel sets that variable too. Others pay nothing.

@@ -20,6 +20,7 @@
 #include <numeric>
 #include <random>
 #include <shared_mutex>
+#include <stdexcept>
 #include <string>
 #include <thread>
 #include <vector>
@@ -164,6 +165,16 @@ void add_output(Ways& ways, OfMain& of_main) {
     std::remove(name.c_str());
     return number;
   };
+  ways["last-report"].loop = [](Loop& loop, double, bool& goes_on) {
+    if (goes_on) return;
+    std::ofstream report("report");
+    loop.emit(std::to_string((report << "done" << std::flush).tellp()));
+  };
+  ways["checked-report"] = {ways["static-table"].kernel, [](Loop&, double, bool&) {
+                              std::ofstream report("report");
+                              if ((report << "done" << std::flush).tellp() != 4)
+                                throw std::runtime_error("no report");
+                            }};
   ways["timings"] = {ways["static-table"].kernel, [](Loop& loop, double, bool&) {
                        loop.emit(std::clock() > CLOCKS_PER_SEC / 100 ? "long" : "short");
                      }};

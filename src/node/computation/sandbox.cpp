@@ -160,9 +160,11 @@ long open_or_end(greg_t folder, greg_t path, greg_t flags) {
 }
 
 /// What the copy has inherited leads nowhere, and would give it other bytes than the original gets.
+/// So would the files in /proc, which have no size.
 long read_or_end(greg_t descriptor, std::array<greg_t, 2> room, greg_t offset) {
   struct stat file{};
-  if (syscall(SYS_fstat, descriptor, &file) != 0 || !S_ISREG(file.st_mode)) end_copy();
+  if (syscall(SYS_fstat, descriptor, &file) != 0 || !S_ISREG(file.st_mode) || file.st_size == 0)
+    end_copy();
   const long bytes = syscall(SYS_preadv2, descriptor, &room, 1, offset, 0, 0);
   if (bytes < 0) end_copy();
   return bytes;
@@ -198,7 +200,7 @@ void shut_off_files(int socket) {
   if (!lead_descriptors_nowhere(socket) || !protect_shared_memory(nullptr)) end_copy();
 }
 
-void fake_output(bool may_read_processor_time) {
+void fake_output(bool may_measure) {
   leave_on_signals();
   struct sigaction action{};
   action.sa_sigaction = answer_trapped_call;
@@ -208,17 +210,17 @@ void fake_output(bool may_read_processor_time) {
   for (const int call : kAskingCalls) filter.answer(call, SECCOMP_RET_ALLOW);
   for (const int call :
        {SYS_rt_sigreturn, SYS_sigaltstack, SYS_pipe2, SYS_sendto, SYS_recvfrom, SYS_setitimer,
-        SYS_mincore, SYS_lseek, SYS_fstat, SYS_dup, SYS_fcntl, SYS_ioctl, SYS_pwrite64,
-        SYS_getrandom, SYS_sched_yield, SYS_open, SYS_preadv2, SYS_close, SYS_readlink})
+        SYS_mincore, SYS_fstat, SYS_dup, SYS_fcntl, SYS_ioctl, SYS_pwrite64, SYS_getrandom,
+        SYS_sched_yield, SYS_open, SYS_preadv2, SYS_close, SYS_readlink})
     filter.answer(call, SECCOMP_RET_ALLOW);
   for (const int call : {SYS_clock_nanosleep, SYS_ftruncate, SYS_fsync, SYS_fdatasync, SYS_flock,
                          SYS_mkdir, SYS_rename, SYS_unlink})
     filter.answer(call, Filter::kFake);
   filter.answer_if(SYS_open, 1, BPF_JSET, kWritingFlags, SECCOMP_RET_TRAP);
-  const std::uint32_t for_clocks = may_read_processor_time ? SECCOMP_RET_ALLOW : SECCOMP_RET_TRAP;
-  for (const int call : {SYS_getrusage, SYS_times}) filter.answer(call, for_clocks);
+  const std::uint32_t for_measures = may_measure ? SECCOMP_RET_ALLOW : SECCOMP_RET_TRAP;
+  for (const int call : {SYS_getrusage, SYS_times, SYS_lseek}) filter.answer(call, for_measures);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID})
-    filter.answer_if(SYS_clock_gettime, 0, BPF_JEQ, clock, for_clocks);
+    filter.answer_if(SYS_clock_gettime, 0, BPF_JEQ, clock, for_measures);
   if (!filter.install()) end_copy();
 }
 

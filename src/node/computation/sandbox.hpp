@@ -54,7 +54,8 @@ void shut_off_files(int socket);
 /// After that. The process ends if it does more than compute, talk on that socket, read plain files
 /// that it has opened for nothing else, or write files. It only seems to write, and sleeps end at
 /// once.
-void fake_output(bool may_read_processor_time);
+/// Unless it `may_measure`, it also ends if it asks for its processor time or its place in a file.
+void fake_output(bool may_measure);
 /// The process ends when it has computed for so much longer. Zero lifts the limit.
 void limit_time(Seconds limit);
 

@@ -14,6 +14,7 @@ namespace {
 constexpr int kCalls = 4;
 
 bool is_in_address(const Piece& byte) {
+  if (byte.variable->bytes < sizeof(void*)) return false;
   // It may point just past the end of something.
   const std::uintptr_t target = word_at(byte.address()) - 1;
   unsigned char is_resident = 0;

@@ -24,10 +24,22 @@ constexpr Seconds kToSetUpForASample = 0.25;
 constexpr double kRunsInACopy = 8;
 /// After so many, a function is taken to emit timings, and its lines are compared no more.
 constexpr int kMostFalseAlarms = 3;
+/// By then kernels have set whatever is only scratch.
+constexpr std::uint64_t kCallsBeforeWarning = 500;
 constexpr double kShareForSamples = 0.002;
 constexpr double kShareForUnanswered = 0.02;
 
 constexpr const char* kCure = "keep that in the globals or in a field";
+
+std::string names_of(const std::vector<const Variable*>& variables) {
+  constexpr std::size_t kMostNames = 4;
+  std::vector<std::string> names;
+  for (const Variable* const variable : variables) {
+    if (names.size() < kMostNames && std::ranges::count(names, variable->name) == 0)
+      names.push_back(variable->name);
+  }
+  return fmt::format("{}", fmt::join(names, " or "));
+}
 
 }  // namespace
 
@@ -39,7 +51,16 @@ StateGuard::StateGuard(std::shared_ptr<const grid::Definition> definition, const
 // A call that saw a change may have read what another thread had just written. Its input may be
 // gone, but any input serves to show a difference.
 void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
-  if (changes_.lacks_values_of_main()) return compare_real(kernel, real, run);
+  if (changes_.lacks_values_of_main()) {
+    if (++calls_without_mains_values_ == kCallsBeforeWarning) {
+      fmt::print(stderr,
+                 "bellows: warning: main() has set {}, which is thread-local, so every kernel call "
+                 "is checked, at many times its cost: make it an ordinary variable, or if no "
+                 "kernel reads it, give `--unchecked {}`\n",
+                 names_of(changes_.changed_variables()), kUncheckedWord);
+    }
+    return compare_real(kernel, real, run);
+  }
   const std::uint64_t changes = changes_.count();
   if (changes != functions_[kernel].settled &&
       compare_if_due(kernel, real.step, [&] { compare_real(kernel, real, run); }))
@@ -143,11 +164,14 @@ void StateGuard::compare_rehearsal(FunctionId kernel, grid::KernelContext& real,
   if (call.results != Results{}) compare(call);
 }
 
+// A call may throw in a copy only because its files are not real. And a line may tell of the
+// process, which is no reason to stop a program whose variables are as they were.
 void StateGuard::compare(const Call& call) {
   const std::optional<Results> results = ask(call);
-  if (!results || *results == call.results) return;
+  if (!results || *results == call.results || *results == Results{}) return;
   std::atomic<int>& false_alarms = functions_[call.function].false_alarms;
-  if (results->values == call.results.values && false_alarms >= kMostFalseAlarms) return;
+  const bool heeds_lines = false_alarms < kMostFalseAlarms && !changes_.changed_variables().empty();
+  if (results->values == call.results.values && !heeds_lines) return;
   if (differs_for_good(call)) throw accusation();
   ++false_alarms;
 }
@@ -198,13 +222,13 @@ std::optional<Results> StateGuard::ask(const Call& call) {
 
 // Two new copies must agree, with a run here between them. A timing in a line of output would not.
 bool StateGuard::differs_for_good(const Call& call) const {
-  const auto ask_new_copy = [&](bool may_read_processor_time) {
-    const auto answer = Reference::ask(
-        reference_.make_copy(), {call.function, call.limit, may_read_processor_time}, call.input);
+  const auto ask_new_copy = [&](bool may_measure) {
+    const auto answer = Reference::ask(reference_.make_copy(),
+                                       {call.function, call.limit, may_measure}, call.input);
     return answer ? std::optional(answer->results) : std::nullopt;
   };
   const std::optional<Results> theirs = ask_new_copy(true);
-  if (!theirs || *theirs == call.results) return false;
+  if (!theirs || *theirs == call.results || *theirs == Results{}) return false;
   const auto recurs = [&] {
     for (int runs = 0; runs < 2; ++runs) {
       const Results again = reference_.repeat_here(call.function, call.input);
@@ -213,24 +237,18 @@ bool StateGuard::differs_for_good(const Call& call) const {
     return true;
   };
   const bool is_in_values = theirs->values != call.results.values;
-  const bool may_not_recur = is_in_values && call.saw_change && *theirs != Results{};
+  const bool may_not_recur = is_in_values && call.saw_change;
   return (may_not_recur || recurs()) && ask_new_copy(is_in_values) == theirs;
 }
 
 grid::ProgramError StateGuard::accusation() {
-  constexpr std::size_t kMostNames = 4;
   constexpr const char* kSign = "it gives other results in a process that has run only main()";
   const std::vector<const Variable*> variables = changes_.changed_variables();
   if (variables.empty()) {
     return grid::impurity(
         fmt::format("{}, so it depends on what an earlier call has left: {}", kSign, kCure));
   }
-  std::vector<std::string> names;
-  for (const Variable* const variable : variables) {
-    if (names.size() < kMostNames && std::ranges::count(names, variable->name) == 0)
-      names.push_back(variable->name);
-  }
-  const std::string list = fmt::format("{}", fmt::join(names, " or "));
+  const std::string list = names_of(variables);
   if (changes_.lacks_values_of_main()) {
     return grid::slip(
         fmt::format("it depends on what main() has put in {}, which is thread-local or "

@@ -100,6 +100,7 @@ class StateGuard {
   std::counting_semaphore<kMostCopies> free_copies_{kMostCopies};
   std::atomic<bool> has_run_loop_ = false;
   std::atomic<bool> loop_saw_change_ = false;
+  std::atomic<std::uint64_t> calls_without_mains_values_ = 0;
   std::mutex mutex_;
   std::vector<Function> functions_;
   std::vector<IdleCopy> idle_for_kernels_;

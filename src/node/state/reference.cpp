@@ -184,7 +184,7 @@ std::optional<Reference::Answer> Reference::ask(const Copy& copy, const Question
 
 Bytes Reference::answer(std::string_view head, const Bytes& input) {
   const auto question = take<Question>(head);
-  if (!std::exchange(is_confined_, true)) fake_output(question.may_read_processor_time);
+  if (!std::exchange(is_confined_, true)) fake_output(question.may_measure);
   limit_time(question.limit);
   std::optional<Results> results;
   const std::vector<ByteTrace> traces = trace_calls(take_all<Piece>(head), [&] {

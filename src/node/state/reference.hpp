@@ -34,8 +34,8 @@ class Reference {
   struct Question {
     FunctionId function = 0;
     Seconds limit = 0;  ///< Of processor time.
-    /// Two copies may have used just as much processor time. This holds for a copy's whole life.
-    bool may_read_processor_time = true;
+    /// See fake_output(): all copies would measure alike. It holds for a copy's whole life.
+    bool may_measure = true;
   };
 
   struct Answer {

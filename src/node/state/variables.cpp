@@ -72,8 +72,8 @@ std::vector<Module> watched_modules() {
   std::erase_if(modules, [&](const Module& module) {
     if (module.path.empty()) return false;
     const std::filesystem::path path = std::filesystem::absolute(module.path);
-    return !libraries.contains(path) || matches_any(kSystemFolders, path) ||
-           matches_any(kRuntimeLibraries, path.filename()) ||
+    return !libraries.contains(path) || !std::filesystem::exists(path) ||
+           matches_any(kSystemFolders, path) || matches_any(kRuntimeLibraries, path.filename()) ||
            preloaded.find(path.filename()) != std::string::npos;
   });
   modules.front().path = "/proc/self/exe";
