@@ -65,6 +65,17 @@ def test_a_loop_with_a_count_of_its_own_stops_an_undisturbed_job(job, slip, step
     expect_stop(job, "the loop", "a variable of main()")
 
 
+def test_a_count_that_nothing_watches_stops_the_job_once_another_node_runs_the_loop(job):
+    start(job, "own-count", 1500, unchecked="statics")
+    job.events.wait("step")
+    job.release(job.status()["coordinator"], wait=False)
+    end = ending(job)
+    if end["event"] == "finished":  # The job may have outrun the release.
+        assert end["step"] == 1500
+    else:
+        assert "the loop" in end["why"] and "in doubt" in end["why"]
+
+
 @pytest.mark.parametrize("slip", ["rate", "rate-set-once", "own-count"])
 def test_check_mode_finds_state_that_the_loop_keeps(slip):
     environment = {**os.environ, "BELLOWS_CHECK": "1", "BELLOWS_TILE": "32,32"}
