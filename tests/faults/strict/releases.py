@@ -54,7 +54,9 @@ def unaided_exit_keeps_the_save_safe(r):
     shown = [poll for poll in r.polls("layout") if poll["answer"]["holders"]]
     for node, _, t, _, err in r.lives:
         save = "not released by its deadline" in (err or "") and save_only_in_memory(r, t, t)
-        near = [p["answer"]["holders"] for p in shown if abs(p["t"] - t) < SLACK] if save else []
+        if not save or r.events("released", node=node, after=t - SLACK, before=t):
+            continue
+        near = [p["answer"]["holders"] for p in shown if abs(p["t"] - t) < SLACK]
         for tile, seen in enumerate(zip(*near)):
             if node in seen[0] and all(len({*names} - {node}) < 2 for names in seen):
                 yield "D62", f"{node} left with tile {tile} of save {save['step']} {r.at(t)}"
