@@ -82,7 +82,7 @@ Index Load::extra_cells(const Box& box) const {
 Load::Charge::Charge(Load& load, const Box& box) {
   const Index extra = load.extra_cells(box);
   if (load.seconds_per_cell_ > 0) {
-    processor_ = &load.processor_;
+    processor_ = load.processor_.get();
     due_s_ = processor_->begin(load.seconds_per_cell_ * static_cast<double>(box.cells() + extra));
   } else {
     burn(extra);

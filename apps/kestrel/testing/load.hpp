@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <memory>
 #include <mutex>
 #include <vector>
 
@@ -62,7 +63,8 @@ class Load {
 
   std::vector<Region> regions_;
   double seconds_per_cell_;
-  SharedProcessor processor_;
+  /// On the heap, since kernels may not keep changing a variable of main().
+  std::unique_ptr<SharedProcessor> processor_ = std::make_unique<SharedProcessor>();
 };
 
 }  // namespace kestrel
