@@ -5,8 +5,6 @@
 #include <optional>
 #include <utility>
 
-#include "base/check.hpp"
-
 namespace bellows::grid {
 namespace {
 
@@ -46,7 +44,11 @@ class Handover {
   Run of_finished_job() const {
     Run run = replay(trail_, jobs_place());
     Differences differences = run->differences();
-    if (const auto report = start_of_report(trail_); report && differences.in_phases) {
+    const std::optional<Place> report = start_of_report(trail_);
+    // An iteration that has changed neither a field nor a global has left nothing to contradict.
+    if (report && report->step() == trail_.first_step() && !trail_.has_globals())
+      differences.in_last_globals = false;
+    if (report && differences.in_phases) {
       run = replay_without(*report);
       differences = run->differences();
       // The report's supersteps stay counted, so this iteration can have no others in their place.
@@ -97,20 +99,20 @@ class Handover {
   Run next_iteration(const Differences& differences) const {
     const bool is_alike = differences.are_supersteps_alike();
     if (is_alike && differences.next_phase) {
-      throw Error(
+      throw TakeoverRefused(
           "it comes to other globals than the job ended with, and then runs more phases in that "
           "iteration; if they suit the cells as they are, pass `--unchecked new-globals`");
     }
     if (!has_chosen(Takeover::Globals::kOld)) {
       refuse_ambiguity(differences);
       if (is_alike) {
-        throw Error(
+        throw TakeoverRefused(
             "it leaves other globals after the job's last iteration than the job has; pass "
             "`--unchecked old-globals` to begin the next with the job's, as for a clock that a new "
             "time step would rewrite, or `--unchecked new-globals`, as for a next time step that "
             "the old end had cut short");
       }
-      throw Error(
+      throw TakeoverRefused(
           "it runs the job's last iteration with other {}, so nothing tells whether it wants "
           "another; to leave that one as it was and begin the next, pass `--unchecked old-globals`",
           differences.in_phases ? "phases or reductions" : "globals");
@@ -126,7 +128,7 @@ class Handover {
   /// The job's globals were made ready for one phase, so they can be given to no other.
   Run with_old_globals(const Differences& differences) const {
     const auto refusal = [&](const char* why, const char* or_else) {
-      return Error(
+      return TakeoverRefused(
           "the job stopped {} supersteps into an iteration, {}; resume the job and stop it "
           "elsewhere, or {}",
           step_ - trail_.first_step(), why, or_else);
@@ -158,7 +160,7 @@ class Handover {
 
   static void refuse_ambiguity(const Differences& differences) {
     if (differences.ambiguous_kernel.empty()) return;
-    throw Error(
+    throw TakeoverRefused(
         "the job has results of {} without names, and nothing else tells those reductions apart; "
         "if this program lists them in the same order, pass `--unchecked reductions`, and give "
         "them names so as not to be asked again",
@@ -170,7 +172,7 @@ class Handover {
     const auto next = run.decision().phase;
     if (trail_.planned().empty() || !next || definition_.phases[*next].name == trail_.planned())
       return;
-    throw Error(
+    throw TakeoverRefused(
         "the job was to run phase '{}' next, and this program runs '{}'; have it choose "
         "that one when loop.step() is {}",
         trail_.planned(), definition_.phases[*next].name, step_);

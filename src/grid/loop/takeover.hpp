@@ -3,6 +3,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/check.hpp"
 #include "grid/loop/loop_run.hpp"
 #include "wire/job.pb.h"
 
@@ -18,11 +19,16 @@
 // user says whose globals go with the cells. See journal/amend-guesses-nothing.md.
 namespace bellows::grid {
 
+/// Says what the user can do instead.
+struct TakeoverRefused : Error {
+  using Error::Error;
+};
+
 /// What the user said to `amend`, as the job's settings keep it.
 Takeover takeover_of(const wire::Computation& computation);
 
 /// Gives a run that has made the first decision after superstep `step`. `globals` and `trail` are
-/// those of the earlier program's cursor. Throws Error, with what the user can do instead.
+/// those of the earlier program's cursor. Throws TakeoverRefused, or what the body throws.
 std::unique_ptr<LoopRun> take_over_loop(const Definition& definition, Step step,
                                         std::string_view globals, wire::Trail trail);
 

@@ -98,8 +98,17 @@ void TimeLoop::give_up() const {
 }
 
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view trail) const {
-  return run_loop_code(
-      call(step), [&] { return keep(take_over_loop(definition_, step, globals, parse(trail))); });
+  std::string refusal;  // It is no failure of the program's code.
+  Decision decision = run_loop_code(call(step), [&] {
+    try {
+      return keep(take_over_loop(definition_, step, globals, parse(trail)));
+    } catch (const TakeoverRefused& refused) {
+      refusal = refused.what();
+      return Decision();
+    }
+  });
+  if (!refusal.empty()) throw Error("this program cannot take over at step {}: {}", step, refusal);
+  return decision;
 }
 
 }  // namespace bellows::grid

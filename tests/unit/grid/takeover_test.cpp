@@ -316,7 +316,8 @@ TEST_F(Amending, AnotherClosingReportAddsNoIteration) {
   Job job(engine([this](Loop<Globals>& loop) { return loop.run(add).run(measure), false; }));
   job.finish();
   const auto silent = engine([this](Loop<Globals>& loop) { return loop.run(add), false; });
-  EXPECT_THAT([&] { job.amend(silent); }, throws_error("with other phases"));
+  EXPECT_THAT([&] { job.amend(silent); },
+              throws_error("cannot take over at step 2", "with other phases"));
 }
 
 TEST_F(Amending, NorIfEachProgramChangesAnotherHalfOfANumber) {
@@ -358,6 +359,23 @@ TEST_F(Amending, AClockIsNotRewrittenInsideAnIteration) {
     job.finish();
     EXPECT_EQ(job.globals().rounds, whose == kOld ? 101 : 2);
   }
+}
+
+TEST_F(Amending, AClosingReportMayUseThePhaseThatAnIterationBeginsWith) {
+  const auto lasting = [this](std::uint64_t end) {
+    return engine([=, this](Loop<Globals>& loop) {
+      if (loop.iteration() >= end) return loop.run(measure), false;
+      loop.globals().gain = loop.run(measure).result(total);
+      return loop.run(add), true;
+    });
+  };
+  Job whole(lasting(4));
+  whole.finish();
+  Job job(lasting(2));
+  job.finish();
+  job.amend(lasting(4));
+  job.finish();
+  EXPECT_EQ(job.decision.globals, whole.decision.globals);
 }
 
 struct Pair {
