@@ -51,3 +51,15 @@ bellows run JOB --nodes 4 -- kestrel --state-mib 4096 --steps 400
 ./run bench swing --move-by shadows
 ./run bench swing --move-by shadows --scale 0.25 --set node_mib=2048 --set link_mbit=2300 --set threads=2 --set steps=36
 ```
+
+## The guards on files and variables, and the catalog
+
+On a quiet AMD EPYC machine of 32 cores, in turn, three runs each after one to warm up. Each figure is milliseconds a superstep, over the last four fifths of a `bellows run` with default options. The digests were equal in all runs.
+
+| Job | `7a1920bd` | `cffbaecd` |
+|---|---|---|
+| `kestrel --state-mib 2048 --noise 3 --steps 200`, one node | 43.9, 42.7, 39.7 | 42.6, 39.2, 41.4 |
+| The same on four nodes | 47.1, 45.4, 44.1 | 46.8, 42.3, 43.8 |
+| `heat 512 10000`, four nodes | 0.559, 0.539, 0.526 | 0.569, 0.518, 0.530 |
+
+No difference is beyond the drift between runs. Neither program changes a variable, so this leaves out [what comparisons cost](hidden-state.md#cost).

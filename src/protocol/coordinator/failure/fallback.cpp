@@ -151,8 +151,8 @@ std::optional<wire::Stop> Fallback::objection_to_start(const Listing& listing) c
         "reading; make room or mend the disk, and resume it, on another machine if you can");
   if (office_.context.settings().amended_step() > 0)
     return objection(
-        "the checkpoint that it was amended at is lost; amend it again to go on from an earlier "
-        "one");
+        "the checkpoint that it was amended at is lost; amend it again, with `--unchecked "
+        "checkpoint`, to go on from an earlier one");
   const bool has_had_one = office_.order().checkpoint_step() > 0 || listing.has_condemned ||
                            !listing.damage.empty() || !condemned_.empty() || !doubted_.empty();
   if (!has_had_one || listing.may_start_again) return std::nullopt;
