@@ -38,7 +38,7 @@ The porting guide always said to remove such statics, the message names the vari
 It does not apply to the private variables of a library that knows nothing of Bellows, since nobody can remove those.
 
 **"Count the changes in the node."** A lock, a signal handler's flag, a map with a plan for each tile and a table that is filled entry by entry all change often. So the node only picks suspects: bytes that have changed twice.
-A copy then makes the call four times over, with no other thread. A byte is state if every call changes it, or if two calls on one tile leave different values. Addresses and the insides of output streams are exempt.
+A copy then makes the call four times over, with no other thread. A byte is state if every call changes it, or if two calls on one tile leave different values. Addresses, the insides of output streams and lines of text are exempt.
 
 **"A new copy for every comparison."** A loop with a table would then build it at every decision. A copy is kept while it has written nothing, and otherwise replaced after 1, 2, 4... calls, and for the last decision.
 
@@ -62,5 +62,6 @@ None of this has been measured with many threads, or on a quiet machine.
 
 ## What it misses
 
-[docs/limits.md](../docs/limits.md) lists it. The main gap is a variable that is set once and first matters much later, or only on another node's tiles. To close it, every call of a program with a table would have to run twice.
+[The manual](../docs/variables.md#what-can-be-missed) lists it. The main gap is a variable that is set once and first matters much later, or only on another node's tiles. To close it, every call of a program with a table would have to run twice.
 The spot checks now use a copy too, in place of their kept input, and sample for that and for state on the heap.
+At their own pace that was too slow: a kernel that kept its first time step had two sound newcomers retired first. So once a variable has changed, one call is repeated in each superstep that they look at, within 0.2% of the time.

@@ -10,6 +10,7 @@ The most harmful come first. Nearly each has a test that is expected to fail.
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
+- [A value that the loop keeps in a variable can be lost](a-value-that-the-loop-set-once-was-lost.md), if it is set only once, and matters only on another node.
 - [A file that a kernel keeps looking for can come or go unnoticed](opened-only-inside-a-kernel.md), if that kernel also waits or opens other files.
 - [A folder that `main()` looks for can come or go unnoticed](main-only-asked-for-a-file.md), if it matters only later in the job.
 - [An input can be edited unnoticed](a-deck-was-taken-for-an-output.md), if the program also writes to it.

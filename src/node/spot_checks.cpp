@@ -54,13 +54,14 @@ class SpotChecker {
         suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
       check(real);
     if (!sampler_.looks_at(real.step) && !real.is_debut) return run_for_real(real);
-    if (const auto reserved = sampler_.reserve(real.tile, real.step,
-                                               real.is_debut && is_middle(real.box), clock_())) {
+    const auto reserved =
+        sampler_.reserve(real.tile, real.step, real.is_debut && is_middle(real.box), clock_());
+    if (reserved) {
       const Seconds began = clock_();
       check(real);
       sampler_.checked(clock_() - began, *reserved);
-      if (guard_ != nullptr && !real.is_debut) guard_->sample(id_, real);
     }
+    if (guard_ != nullptr && !real.is_debut) guard_->sample(id_, real, reserved.has_value());
     const Seconds began = clock_();
     run_for_real(real);
     sampler_.ran(clock_() - began);

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import program
+from harness.known import still_open
 
 STEPS = 130
 TILE = "8,16"
@@ -19,6 +20,8 @@ CORRECT = (
     + [("saver", way) for way in ("if-first", "scratch", "output")]
 )
 
+CORRECT_UNLESS_STRIPPED = [("saver", "message")]
+
 MAINS = "a variable of main()"
 WRONG = [
     ("keeper", "count", "'calls'"),
@@ -28,6 +31,8 @@ WRONG = [
     ("keeper", "rare-count-of-main", MAINS),
     ("keeper", "first-call", "'has_fired'"),
     ("keeper", "first-input", "'first_step'"),
+    ("keeper", "stale-coefficient", "'coefficient'"),
+    ("keeper", "first-sum-reported", MAINS),
     ("keeper", "last-cells", "'before'"),
     ("keeper", "gauge", "'shared'"),
     ("keeper", "library-count", "'calls'"),
@@ -81,7 +86,7 @@ def stripped(tmp_path_factory):
     return folder
 
 
-@pytest.mark.parametrize("name, way", CORRECT)
+@pytest.mark.parametrize("name, way", CORRECT + CORRECT_UNLESS_STRIPPED)
 def test_a_correct_program_is_left_alone(job, deck, name, way):
     command = program(name, way, STEPS)
     expected = digest_alone(command)
@@ -141,3 +146,14 @@ def test_a_count_that_no_result_depends_on_may_be_excused(job):
     assert (
         alone(program("keeper", "rare-count", STEPS), BELLOWS_UNCHECKED="statics").returncode == 1
     )
+
+
+@still_open("a-value-that-the-loop-set-once-was-lost.md")
+def test_a_value_that_the_loop_set_once_is_missed_after_a_resume(job):
+    job.run(1, program("keeper", "first-sum-reported", 50), tile=TILE)
+    assert job.runner.wait() == 0
+    job.command("amend", "--", *program("keeper", "first-sum-reported", STEPS))
+    job.run(1)
+    if job.runner.wait() == 0:
+        pytest.fail("it finished, and reported a first sum of zero")
+    assert MAINS in job.events.wait("failed")["why"]

@@ -199,6 +199,10 @@ void add_state_of_kernels(Ways& ways, OfMain& of_main) {
     static const double first_step = tile.step();
     return first_step;
   };
+  ways["stale-coefficient"].kernel = [](Tile& tile) {
+    static const double coefficient = tile.step() < 10;
+    return coefficient;
+  };
   ways["last-cells"].kernel = [](Tile& tile) {
     static std::array<std::atomic<double>, 100'000> before;
     return tile.step() < kRareStep ? 0 : before[90 * place_of(tile)].exchange(tile.step());
@@ -235,6 +239,10 @@ void add_state_of_loop(Ways& ways, OfMain& of_main) {
   ways["first-sum"].loop = [&](Loop& loop, double sum, bool& goes_on) {
     if (loop.iteration() == 0) of_main.number = 1 / sum;
     goes_on &= sum * of_main.number < kRareStep;
+  };
+  ways["first-sum-reported"].loop = [&](Loop& loop, double sum, bool&) {
+    if (loop.iteration() == 0) of_main.number = sum;
+    if (loop.step() == kRareStep) loop.emit(std::to_string(of_main.number));
   };
   ways["history"].loop = [&](Loop& loop, double sum, bool&) {
     of_main.history.push_back(sum);

@@ -4,7 +4,7 @@ module saving
   implicit none
   type(bellows_field) :: u
   type(bellows_phase) :: add
-  character(32) :: way
+  character(32) :: way, message
   real(8) :: time = 0, gain = 1, work(8)
   real(8), allocatable :: scratch(:)
   !$omp threadprivate(gain, work, scratch)
@@ -75,6 +75,8 @@ contains
     if (way == 'if-first') write (log, *) from_table(1)
     write (log, *) loop%step()
     close (log)
+    if (way == 'message') write (message, *) 'step', loop%step()
+    if (way == 'message') call loop%emit(trim(message))
     if (way == 'module') time = 0.1d0*loop%step()
     iterate = .true.
   end function

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <utility>
@@ -19,6 +20,19 @@ bool is_in_address(const Piece& byte) {
   const std::uintptr_t target = word_at(byte.address()) - 1;
   unsigned char is_resident = 0;
   return mincore(reinterpret_cast<void*>(target - target % getpagesize()), 1, &is_resident) == 0;
+}
+
+/// Such as the line that a Fortran loop formats before it emits it.
+bool is_in_text(const Piece& byte) {
+  constexpr std::size_t kLeastBytes = 16;
+  constexpr std::size_t kMostBytes = 4096;
+  constexpr std::size_t kLeastCharacters = 4;
+  const Variable& variable = *byte.variable;
+  if (variable.bytes < kLeastBytes || variable.bytes > kMostBytes) return false;
+  const Bytes text = Piece{&variable, 0, variable.bytes}.read();
+  return text.find('\0') >= kLeastCharacters && std::ranges::all_of(text, [](char one) {
+           return one == '\0' || one == '\n' || (one >= ' ' && one <= '~');
+         });
 }
 
 /// An object begins with the address of its class's virtual table.
@@ -49,7 +63,7 @@ std::vector<ByteTrace> trace_calls(const std::vector<Piece>& bytes,
       const char value = bytes[nth].read()[0];
       trace.counts &= std::exchange(trace.value, value) != value;
       trace.is_written = trace.counts || value != first[nth].value;
-      trace.is_opaque |= is_in_address(bytes[nth]);
+      trace.is_opaque |= is_in_address(bytes[nth]) || is_in_text(bytes[nth]);
     }
   }
   return traces;

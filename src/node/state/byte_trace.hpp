@@ -13,7 +13,7 @@ struct ByteTrace {
   char value = 0;           ///< At the end.
   bool is_written = false;  ///< That is not the value at the start.
   bool counts = false;      ///< Every call changed it again.
-  /// It is part of an address or of an output stream, whose values tell nothing.
+  /// It is part of an address, a line of text or an output stream, whose values tell nothing.
   bool is_opaque = false;
 };
 

@@ -27,6 +27,7 @@ constexpr int kMostFalseAlarms = 3;
 /// By then kernels have set whatever is only scratch.
 constexpr std::uint64_t kCallsBeforeWarning = 500;
 constexpr double kShareForSamples = 0.002;
+constexpr Seconds kOverdraftForSamples = 0.2;
 constexpr double kShareForUnanswered = 0.02;
 
 constexpr const char* kCure = "keep that in the globals or in a field";
@@ -89,17 +90,20 @@ void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decisi
   if (saw_change) changes_.charge(steady_seconds() - began);
 }
 
-void StateGuard::sample(FunctionId kernel, grid::KernelContext& real) {
-  if (!has_run_loop_ && !changes_.has_any() && !has_main_set_thread_locals()) return;
-  Seconds& next = functions_[kernel].next_sample;
+void StateGuard::sample(FunctionId kernel, grid::KernelContext& real, bool is_spot_check) {
+  if (!changes_.has_any() && !(is_spot_check && (has_run_loop_ || has_main_set_thread_locals())))
+    return;
+  Function& function = functions_[kernel];
   const Seconds began = steady_seconds();
+  const Seconds advance = changes_.has_any() ? kOverdraftForSamples / kShareForSamples : 0;
   std::unique_lock lock(mutex_);
-  if (began < next) return;
-  next = std::numeric_limits<Seconds>::infinity();
+  if (began + advance < function.next_sample || (!is_spot_check && function.is_long)) return;
+  if (std::exchange(function.sampled_step, real.step) == real.step) return;
+  const Seconds due = std::exchange(function.next_sample, std::numeric_limits<Seconds>::infinity());
   lock.unlock();
   compare_rehearsal(kernel, real, kToSetUpForASample);
   lock.lock();
-  next = began + (steady_seconds() - began) / kShareForSamples;
+  function.next_sample = std::max(due, began) + (steady_seconds() - began) / kShareForSamples;
 }
 
 void StateGuard::explain(FunctionId kernel, grid::KernelContext& real) {
@@ -139,6 +143,7 @@ bool StateGuard::compare_if_due(FunctionId kernel, Step step,
   changes_.charge(took);
   const std::lock_guard lock(mutex_);
   functions_[kernel].spent_in_step += took;
+  functions_[kernel].is_long = took > kMostInAStep;
   return true;
 }
 
@@ -213,9 +218,10 @@ std::optional<Results> StateGuard::ask(const Call& call) {
   lock.unlock();
   if (const Variable* state =
           changes_.find_state(traced, answer->traces, {call.function, call.tile})) {
-    throw grid::slip(fmt::format(
-        "it is impure: it keeps changing {}, which no other node sees: {}, or make it local",
-        state->name, kCure));
+    throw grid::slip(
+        fmt::format("it is impure: it keeps changing {}, which no other node sees: {}, make it "
+                    "local, or if no result depends on it, give `--unchecked {}`",
+                    state->name, kCure, kUncheckedWord));
   }
   return answer->results;
 }

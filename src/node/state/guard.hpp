@@ -46,8 +46,10 @@ class StateGuard {
   /// Call it on the thread that ran the loop.
   void check_decision(const grid::LoopInput& input, const grid::Decision& decision);
 
-  /// For a spot check, which can so find state on the heap. It keeps to a small share of the time.
-  void sample(FunctionId kernel, grid::KernelContext& real);
+  /// For a superstep that spot checks look at. Within a small share of the time, it finds a
+  /// variable that was set once and has come to matter since, and after a spot check, state on the
+  /// heap.
+  void sample(FunctionId kernel, grid::KernelContext& real, bool is_spot_check);
   /// For a kernel that has given two results for one input, so that the variable is named.
   void explain(FunctionId kernel, grid::KernelContext& real);
 
@@ -75,6 +77,8 @@ class StateGuard {
     bool was_unanswered = false;
     Seconds rests_until = 0;  ///< Copies cannot repeat it, so they are seldom asked.
     Seconds next_sample = 0;
+    Step sampled_step = 0;
+    bool is_long = false;  ///< One comparison would stall a superstep.
   };
 
   struct IdleCopy {

@@ -23,6 +23,8 @@
 #include "base/environment.hpp"
 #include "node/computation/inputs.hpp"
 #include "node/computation/libraries.hpp"
+#include "node/computation/linkage.hpp"
+#include "node/computation/mapped_file.hpp"
 
 extern "C" {
 void* __tls_get_addr(std::size_t* module_and_offset);
@@ -37,7 +39,7 @@ constexpr std::array kSystemFolders{"/lib*", "/usr/lib*"};
 constexpr std::array kRuntimeLibraries{
     "ld-*",        "libc.so*",       "libm.so*", "libstdc++*",   "libc++*",      "libgcc_s*",
     "lib*san.so*", "libgomp*",       "libomp*",  "libiomp*",     "libgfortran*", "libifcore*",
-    "libpython*",  "libbellows.so*", "libmkl*",  "libopenblas*", "libhdf5*"};
+    "libpython*",  "libbellows.so*", "libmkl*",  "libopenblas*", "libhdf5*",     "libfmt.so*"};
 
 /// Bellows, and what its headers or the compiler put into a program; as mangled names spell them.
 constexpr std::array kRuntimeNamespaces{"7bellows*",  "St*",      "4asio*",
@@ -69,12 +71,19 @@ std::vector<Module> watched_modules() {
   dl_iterate_phdr(add, &modules);
   const std::set<std::string> libraries = library_paths({});
   const std::string preloaded = variable("LD_PRELOAD");
+  // A library comes after one that needs it, and is left out if that one is.
+  std::set<std::string> left_out;
   std::erase_if(modules, [&](const Module& module) {
     if (module.path.empty()) return false;
     const std::filesystem::path path = std::filesystem::absolute(module.path);
-    return !libraries.contains(path) || !std::filesystem::exists(path) ||
-           matches_any(kSystemFolders, path) || matches_any(kRuntimeLibraries, path.filename()) ||
-           preloaded.find(path.filename()) != std::string::npos;
+    const std::string name = path.filename();
+    if (matches_any(kSystemFolders, path) || !std::filesystem::exists(path)) return true;
+    if (libraries.contains(path) && !matches_any(kRuntimeLibraries, name) &&
+        !left_out.contains(name) && preloaded.find(name) == std::string::npos)
+      return false;
+    const Linkage linkage = read_linkage(MappedFile(path).bytes());
+    left_out.insert(linkage.needed.begin(), linkage.needed.end());
+    return true;
   });
   modules.front().path = "/proc/self/exe";
   return modules;
