@@ -18,6 +18,7 @@ There is one reader of arrays, `LabelledArray`, behind `load()` in all three lan
 | The precision of unpacking | That of `scale_factor`, as CF says | The bits are then netCDF4's, which a test compares |
 | Coordinates that fall | Reverse the axis | Otherwise two files of the same data give mirrored answers |
 | Axes that are only partly named | The file's order if the names allow it, or the only order that they allow, or refuse | (a, b, depth) does not say which is x |
+| Which labels name an axis | Those of CF, and of MOM, MITgcm, NEMO, Ferret, GrADS and netCDF-Java. `long_name` counts last | With CF's alone, MOM's `(xt, yt, zt)` was loaded on its side. To refuse every unknown name would refuse xarray's `dim_0` |
 | Units in `load()` | Convert only if the program names its own | A program may well compute in km/s |
 | A spacing from rounded coordinates | The number with the fewest digits within the rounding | 12.5 m in whole metres over nine steps reads as 12.44, and would change the time step and the digest |
 | A model without any labels | 10 m and m/s, as before | Exports have none, and start the next job |

@@ -20,9 +20,14 @@ using Role = InputAxis::Role;
 
 /// What dimensions and their coordinates are called, for each Role in its order.
 constexpr std::array<std::string_view, 4> kNames{
-    " x nx xc lon long longitude rlon east easting xline crossline ",
-    " y ny yc lat latitude rlat north northing iline inline ",
-    " z nz zc depth lev level plev height altitude elevation ", " t time times twt "};
+    " x nx xc xf xg xh xi xm xq xt xu xv xp1 xaxis xcoord xdim geox east easting xline crossline"
+    " lon lons long longitude longitudes lonh lonq nlon rlon degreee degreese ",
+    " y ny yc yf yg yh yi ym yq yt yu yv yp1 yaxis ycoord ydim geoy north northing iline inline"
+    " lat lats latitude latitudes lath latq nlat rlat degreen degreesn ",
+    " z nz zc zf zh zi zl zm zt zu zw zp1 zaxis zcoord zdim geoz depth depths deptht depthu depthv"
+    " depthw lev levs level levels ilev nlev plev zlev isobaric height alt altitude"
+    " elev elevation ",
+    " t time times twt "};
 
 /// Whether a word of a label such as "projection_x_coordinate" or "depth (m)" is in the list.
 bool has_word_in(const std::string& label, std::string_view list) {
@@ -41,8 +46,14 @@ Role role_of(const std::string& name, const Variable& coordinates) {
   const std::string implied = coordinates.attributes.contains("positive")  ? "z"
                               : units.find(" since ") != std::string::npos ? "t"
                                                                            : units;
+  std::string joined_units = units;  // "degrees_E" is also spelt "degreesE".
+  std::erase(joined_units, '_');
+  // The first five are one attribute, as CF, Ferret, MOM, netCDF-Java and GrADS call it.
   for (const std::string& label :
-       {coordinates.text("axis"), coordinates.text("standard_name"), name, implied}) {
+       {coordinates.text("axis"), coordinates.text("AXIS"), coordinates.text("cartesian_axis"),
+        coordinates.text("_CoordinateAxisType"), coordinates.text("grads_dim"),
+        coordinates.text("standard_name"), name, implied, joined_units,
+        coordinates.text("long_name")}) {
     const auto is_named = [&](std::string_view names) { return has_word_in(label, names); };
     if (std::ranges::count_if(kNames, is_named) == 1)
       return static_cast<Role>(std::ranges::find_if(kNames, is_named) - kNames.begin());
@@ -53,8 +64,8 @@ Role role_of(const std::string& name, const Variable& coordinates) {
 std::optional<bool> points_up(const std::string& name, const Variable& coordinates) {
   for (const std::string& label : {coordinates.text("positive"), coordinates.text("standard_name"),
                                    name, coordinates.text("long_name")}) {
-    if (has_word_in(label, " down depth ")) return false;
-    if (has_word_in(label, " up height altitude elevation ")) return true;
+    if (has_word_in(label, " down depth depths deptht depthu depthv depthw ")) return false;
+    if (has_word_in(label, " up height alt altitude elev elevation ")) return true;
   }
   return std::nullopt;
 }

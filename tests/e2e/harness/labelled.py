@@ -19,6 +19,14 @@ def along(name, places, data=None, **attrs):
     return (array() if data is None else data).assign_coords({name: (name, places, attrs)})
 
 
+def x_first(attribute, *values):
+    """Only that attribute of their coordinates tells x, y and z apart."""
+    data = array(names="c b a").T
+    for name, value in zip("abc", values):
+        data = along(name, METRES, data, **{attribute: value})
+    return data
+
+
 def by_xarray(data, encoding=None, **options):
     return lambda path: data.to_netcdf(path, encoding={"velocity": encoding or {}}, **options)
 
@@ -102,6 +110,13 @@ SAME = {
     "bare names": by_netcdf4(CUBE.T, names="nx ny nz"),
     "labels": by_h5py(CUBE.transpose(1, 2, 0), "inline crossline Depth"),
     "axis attribute": by_xarray(along("a", METRES, array(names="a y x"), axis="Z").T),
+    **{name: by_xarray(x_first(name, *"XYZ")) for name in ("AXIS", "cartesian_axis", "grads_dim")},
+    "netCDF-Java": by_xarray(x_first("_CoordinateAxisType", "GeoX", "GeoY", "GeoZ")),
+    "long names": by_xarray(x_first("long_name", "Distance east", "Distance north", "Depth")),
+    **{
+        names: by_netcdf4(CUBE.T, names=names)
+        for names in ("xt yt zt", "xh yh zl", "XG YG k", "xu_ocean yu_ocean k", "nlon nlat z_t")
+    },
     "falling y": by_xarray(array().isel(y=BACKWARDS)),
     "all falling, x first": by_xarray(DEPTHS[::-1, ::-1, ::-1].T),
     "listed coordinates": by_xarray(DEPTHS[::-1].T.swap_dims(x="a", y="b", z="c")),
