@@ -7,6 +7,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <exception>
 #include <optional>
 #include <string>
 #include <utility>
@@ -53,6 +54,25 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_bindi
 }
 
 [[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
+
+std::terminate_handler usual_terminate = nullptr;
+
+void report_uncaught_error() {
+  try {
+    if (const auto thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const Error& error) {
+    std::fflush(stdout);
+    fmt::print(stderr, "bellows: {}\n", message_for(error));
+    std::_Exit(EXIT_FAILURE);
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the usual handler says what it was.
+  }
+  usual_terminate();
+}
+
+/// Until main() calls run(), an Error that it does not catch ends the program as one in run() does.
+[[gnu::constructor(101)]] void report_uncaught_errors_of_main() {
+  usual_terminate = std::set_terminate(report_uncaught_error);
+}
 
 std::size_t thread_local_bytes() {
   const auto add = [](dl_phdr_info* module, std::size_t, void* sum) {
@@ -161,6 +181,7 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
 // The argument lies among the caller's variables, which are watched, so it is not moved from.
 int run_program(std::shared_ptr<const grid::Definition> definition) try {
   const void* const frame = __builtin_frame_address(0);
+  if (std::get_terminate() == report_uncaught_error) std::set_terminate(usual_terminate);
   grid::set_traps_aside();
   give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();

@@ -18,6 +18,7 @@ from harness.labelled import (
     by_netcdf4,
     by_xarray,
     with_cell,
+    x_first,
 )
 from harness.programs import program
 from harness.seismic import output_of, refusal_of, write_uniform_shots
@@ -94,6 +95,18 @@ def test_a_field_of_integers_takes_only_integers_and_keeps_all_their_bits(save):
 def test_a_plane_is_turned_and_loses_its_single_time(save):
     plane = array(names="z lat lon")[0, ::-1, :7].T.expand_dims("time")
     assert load(save(by_xarray(plane))) == load(save(by_h5py(CUBE[0, :, :7])))
+
+
+@pytest.mark.parametrize("prefix", ["degrees_", "degree_", "degrees", "degree"])
+def test_each_spelling_of_degrees_turns_a_map(save, prefix):
+    turned = save(by_xarray(x_first("units", prefix + "E", prefix + "N")))
+    assert load(turned) == load(save(by_h5py()))
+
+
+def test_a_main_that_catches_nothing_ends_in_one_line(save):
+    density = save(by_h5py(units="kg m-3"))
+    assert "cannot be converted" in refusal_of("loader", density, "velocity", "f32", "m/s")
+    assert "absent.h5" in refusal_of("loader", "absent.h5", "velocity", "f32")
 
 
 def placed(scale, first=(0, 0, 0), units="m"):

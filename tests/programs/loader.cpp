@@ -4,9 +4,7 @@
 #include <bellows/bellows.hpp>
 #include <bellows/hdf5.hpp>
 
-#include <iostream>
-
-int main(int argc, char** argv) try {
+int main(int argc, char** argv) {
   bellows::Hdf5Dataset dataset{argv[1], argv[2]};
   const std::string type = argv[3];
   if (argc > 4) dataset.units = argv[4];
@@ -19,7 +17,4 @@ int main(int argc, char** argv) try {
   const auto rest = program.phase("rest").kernel([](auto&) {});
   program.loop([=](auto& loop) { return loop.run(rest).step() < 1; });
   return program.run();
-} catch (const std::exception& error) {
-  std::cerr << error.what() << '\n';
-  return 1;
 }
