@@ -81,6 +81,7 @@ def from_array(path):
 
 
 ONE_MORE_HEADER = {(3507, "I"): 1}
+TO_AND_FRO = [(NX - 1 - x if y % 2 else x, y) for x, y in BY_INLINE]
 IN_FEET = spaced(25, binary={"mfeet": 2})
 
 # A writer, Kestrel's options, and the spacing that it should come to.
@@ -133,6 +134,8 @@ REFUSED = {
     "no cubes": (spaced(25, binary={"hdt": 4000}), (), "25 m in x, 25 m in y, 4 m in depth"),
     "other spacing": (spaced(25), ("--spacing", 10), "but --spacing is 10"),
     "rotated": (placed(lambda x, y: (8 * x - 6 * y, 6 * x + 8 * y)), (), "rotated by 36.9"),
+    "to and fro": (spaced(10, order=TO_AND_FRO), (), "sorted by inline or crossline"),
+    "to and fro, even": (spaced(10, order=TO_AND_FRO[: 8 * NX]), (), "sorted by inline"),
     "uneven": (placed(lambda x, y: (10 * x + 6 * (x == 4), 10 * y)), (), "not evenly spaced"),
     "degrees": (by_segyio(lambda x, y: dict(cdpx=10 * x, cdpy=10 * y, counit=3)), (), "degrees"),
     "feet": (IN_FEET, (), "--velocity-unit ft/s"),

@@ -54,10 +54,14 @@ void SegyModel::find_sides() {
   while (line < traces && file_.header(line).lines[slow] == first_.lines[slow]) ++line;
   if (line == traces || line == 1) refuse("is a single 2-D line, and a model has 3 dimensions");
   sides_ = {side_of(line, 1), side_of((traces + line - 1) / line, line)};
+  sides_[1].lines[1 - slow] = 0;  // Each line begins where the first does.
   if (traces % line != 0) {
     for (Index trace = 0; trace < traces; ++trace) header_at({trace % line, trace / line});
     refuse("is truncated: its last line is shorter than the others");
   }
+  // The sides were measured to these traces, so they mean nothing unless those are the corners.
+  header_at({sides_[0].size - 1, 0});
+  header_at({0, sides_[1].size - 1});
   if (slow == 0) std::swap(sides_[0], sides_[1]);
 }
 
