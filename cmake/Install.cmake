@@ -10,7 +10,10 @@ install(TARGETS bellows_program ${libraries} EXPORT Bellows
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/bellows TYPE INCLUDE)
 install(TARGETS bellows)
-install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/bellows RENAME copyright)
+set(doc_dir ${CMAKE_INSTALL_DATADIR}/doc/bellows)
+install(FILES LICENSE DESTINATION ${doc_dir} RENAME copyright)
+install(FILES README.md CHANGELOG.md DESTINATION ${doc_dir})
+install(DIRECTORY docs examples journal DESTINATION ${doc_dir} PATTERN CMakeLists.txt EXCLUDE)
 add_custom_target(installed) # All that has to be built first.
 add_dependencies(installed bellows ${libraries})
 if(TARGET kestrel)

@@ -16,7 +16,8 @@ tar -C prefix --strip-components=1 -xf ./*.tar.gz
 
 read -ra flags <<<"$(pkg-config --cflags --libs "$work/prefix/lib/pkgconfig/bellows.pc")"
 for flag in "${flags[@]}"; do [[ $flag != -l:* || -e prefix/lib/bellows/${flag#-l:} ]]; done
-cc "$root/examples/heat.c" "${flags[@]}" -o heat
+ls prefix/share/doc/bellows/{README.md,docs/tutorial.md}
+cc prefix/share/doc/bellows/examples/heat.c "${flags[@]}" -o heat
 [[ $(./heat 128 20) == "$("$build/bin/heat-c" 128 20)" ]]
 if ldd heat prefix/bin/* | grep '=>' | grep -vE "$work/prefix/|lib(c|m|resolv|stdc\+\+|gcc_s)\.so"; then
   exit 1
