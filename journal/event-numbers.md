@@ -46,7 +46,9 @@ Nodes already read every share back to compare it with the parts, so they comput
 | GB/s | 0.65 | 2.5 | 3.7 |
 
 32 bits miss one damaged file in four billion, and are no defence against a forger. A resume compares only sizes, which is instant. `bellows verify` reads the bytes.
-A file that a user has compressed or annotated has another size, and is refused like one that was cut short, until the user says so. Nothing tells the two apart.
+A file that a user has compressed or annotated has another size, and is refused like one that was cut short, until the user says so.
+`accept-losses` then tells the two apart, since HDF5 will not open a file that is cut short. It renames such a file and takes it out of the movie.
+To do so with every changed file would spoil the movie of a user who has compressed them. One that was moved away keeps its frame too, since it may come back.
 
 ## The user's word
 
@@ -57,6 +59,9 @@ A restore is recognised by the times of the history's files, which a new event c
 
 A recovery already left a mark in such a checkpoint. `export` and the search for room did not, and `status` did not look. Now all do.
 One reader may have a bad mount, so its mark deletes nothing, a resume still tries the checkpoint, and a full read that succeeds lifts the mark.
+
+`amend` used to promise to go on from a part that a copy had cut short. Now it and `status` read each part's last bytes, which give the length of its index.
+To read it all would take one thread over half an hour for 6 TB at 25 Gbit/s. So damage to the cells is left to the resume, which suspends and loses nothing.
 
 The job itself still remembers the damaged checkpoint's step. That keeps it from starting again unasked, and makes `amend` ask before it goes back.
 So `status` corrects only what it prints. For a running job only a mark counts, since checkpoints are pruned as it looks. It waits for the disk for a second at most.

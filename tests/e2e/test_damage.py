@@ -4,6 +4,7 @@ import json
 import shutil
 import zlib
 
+import h5py
 import pytest
 from harness import GAUNTLET, KESTREL, program
 
@@ -84,6 +85,18 @@ def test_a_checkpoint_that_has_been_put_back_and_verified_counts_again(stopped):
     assert f"from step {newest} " in job.command("amend", *SAME)
 
 
+def test_status_and_amend_see_for_themselves_that_a_part_is_cut_short(stopped):
+    job, older, newest = stopped
+    whole = (part := newest_part(job)).read_bytes()
+    for size in 0, len(whole) // 2, len(whole) - 1:
+        part.write_bytes(whole[:size])
+        assert job.status()["checkpoint_step"] == older
+        result = job.attempt("amend", *SAME)
+        assert result.returncode == 1 and f"checkpoint of step {newest}" in result.stderr
+    part.write_bytes(whole)
+    assert f"from step {newest} " in job.command("amend", *SAME)
+
+
 def test_status_names_no_checkpoint_that_is_gone(stopped):
     job, older, newest = stopped
     shutil.rmtree(newest_part(job).parent)
@@ -113,6 +126,23 @@ def test_a_snapshot_that_several_nodes_wrote_is_reported_with_its_size_and_crc(j
     (event,) = snapshots_of(job)
     content = (job.path / event["file"]).read_bytes()
     assert (event["bytes"], event["crc32"]) == (len(content), f"{zlib.crc32(content):08x}")
+
+
+def test_a_cut_snapshot_that_is_given_up_is_set_aside_and_an_edited_one_stays(job):
+    job.run(1, (*KESTREL.command(8), "--snapshot-every", "2"))
+    job.digest()
+    empty, short, edited, sound = files = sorted(job.path.glob("snapshots/*.h5"))
+    empty.write_bytes(b"")
+    short.write_bytes(rest := short.read_bytes()[:-1])
+    with h5py.File(edited, "a") as file:
+        file["notes"] = range(1000)
+    assert "renamed 2 snapshots" in job.command("accept-losses")
+    assert sorted(job.path.glob("snapshots/*.h5")) == [edited, sound]
+    assert short.with_suffix(".h5.damaged").read_bytes() == rest
+    movie = (job.path / "snapshots/movie.xdmf").read_text()
+    assert [file for file in files if file.name in movie] == [edited, sound]
+    result = job.attempt("verify")
+    assert result.returncode == 0 and "did not check 3 snapshots" in result.stderr
 
 
 def test_verify_names_each_snapshot_that_is_not_as_it_was_written(job):

@@ -20,7 +20,7 @@ Step usable_checkpoint(const Job& job, Step reported, bool is_running) {
   if (!listing.failures.empty()) return reported;
   for (const wire::Manifest& manifest : listing.manifests) {
     const Step step = manifest.cursor().step();
-    if (step <= reported && !job.has_disowned(manifest) && checkpoints.is_whole(manifest.name()))
+    if (step <= reported && !job.has_disowned(manifest) && checkpoints.looks_usable(manifest))
       return step;
   }
   return 0;

@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/show/text.hpp"
+#include "hdf5/array_file.hpp"
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
@@ -18,6 +19,7 @@ struct Results {
   std::map<std::string, wire::Event> snapshots;  ///< By file.
   std::map<std::string, Step> unfinished;        ///< Snapshots that were never reported.
   std::vector<store::HistoryDamage> damage;
+  std::set<std::string> given_up;  ///< Snapshots that were reported, and later lost.
 };
 
 /// The snapshots that were being made at the newest checkpoint, and whose parts are not there. If
@@ -48,8 +50,12 @@ Results apply_history(const Job& job, Results results) {
     node::watchdog::note_sign_of_life();
     if (line.find(R"("event":"step")") != line.npos) return;  // Most lines, and slow to parse.
     const wire::Event event = store::parse_event(line).value_or(wire::Event());
-    if (event.event() == "snapshot") results.snapshots[event.file()] = event;
-    if (event.event() == "snapshot_lost") results.snapshots.erase(event.file());
+    if (event.event() == "snapshot") {
+      results.snapshots[event.file()] = event;
+      results.given_up.erase(event.file());
+    }
+    if (event.event() == "snapshot_lost" && results.snapshots.erase(event.file()) > 0)
+      results.given_up.insert(event.file());
     if (event.event().starts_with("snapshot")) results.unfinished.erase(event.file());
     if (event.event() == "amended") amend(event.step());
     if (event.event() == "events_lost")
@@ -89,10 +95,24 @@ std::string describe(const Results& missing) {
   return fmt::format("{}", fmt::join(parts, ", and "));
 }
 
+/// A snapshot that the user has compressed or annotated still opens. One that is cut short does
+/// not.
+bool is_damaged(const Job& job, const std::string& file) {
+  if (!job.disk->size(file)) return false;
+  job.disk->read(file, 0, 1);  // Throws if it is the disk that fails.
+  try {
+    hdf5::open_hdf5(job.folder.way() / file);
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 }  // namespace
 
-std::map<std::string, wire::Event> reported_snapshots(const Job& job) {
-  return apply_history(job, {}).snapshots;
+ReportedSnapshots reported_snapshots(const Job& job) {
+  Results results = apply_history(job, {});
+  return {std::move(results.snapshots), std::move(results.given_up)};
 }
 
 // Formats before 3 reported no size. But a copy that runs out of room leaves empty files.
@@ -130,7 +150,11 @@ std::string give_up_missing_results(const Job& job) {
   };
   auto steps = missing.unfinished;
   for (const auto& [file, snapshot] : missing.snapshots) steps[file] = snapshot.step();
+  std::string sentence = describe(missing);
+  std::vector<std::string> set_aside;
   for (const auto& [file, step] : steps) {
+    if (is_damaged(job, file))
+      set_aside.push_back(store::Snapshots(job.disk).set_aside_damaged(file, step));
     add("snapshot_lost", file,
         "it is no longer in JOB as it was written, and the user accepts that")
         .set_step(step);
@@ -138,7 +162,9 @@ std::string give_up_missing_results(const Job& job) {
   for (const auto& damage : missing.damage)
     add("events_lost", damage.path, damage.sentence()).set_bytes(damage.offset);
   if (!events.empty()) job.open_history()->append(events, true);
-  return describe(missing);
+  if (set_aside.empty()) return sentence;
+  return fmt::format("{}; renamed {} that cannot be opened, up to {}", sentence,
+                     counted(set_aside.size(), "snapshot"), set_aside.back());
 }
 
 }  // namespace bellows::cli

@@ -130,7 +130,7 @@ std::optional<wire::Manifest> choose_checkpoint(const Job& job, std::shared_ptr<
   for (const wire::Manifest& manifest : manifests) {
     if (job.has_disowned(manifest)) continue;
     hold = checkpoints.hold(manifest.name());
-    if (checkpoints.is_whole(manifest.name())) return manifest;
+    if (checkpoints.looks_usable(manifest)) return manifest;
     complain(fmt::format("warning: passed over the checkpoint {}, which is damaged or incomplete",
                          manifest.name()));
   }

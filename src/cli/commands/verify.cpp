@@ -50,7 +50,7 @@ class Verifier {
 
   /// Gives how many there should be.
   std::size_t verify_snapshots() {
-    const auto snapshots = reported_snapshots(job_);
+    const auto [snapshots, given_up] = reported_snapshots(job_);
     std::size_t without_checksum = 0;
     for (const auto& [file, event] : snapshots) {
       if (!event.has_crc32()) ++without_checksum;
@@ -63,6 +63,10 @@ class Verifier {
     if (without_checksum > 0) {
       complain(fmt::format("warning: an older Bellows reported no checksum for {}",
                            counted(without_checksum, "snapshot")));
+    }
+    if (!given_up.empty()) {
+      complain(fmt::format("warning: did not check {} whose loss was accepted, up to {}",
+                           counted(given_up.size(), "snapshot"), *given_up.rbegin()));
     }
     return snapshots.size();
   }

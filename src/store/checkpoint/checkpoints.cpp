@@ -55,12 +55,18 @@ bool is_published(Disk& job, const std::string& name) {
   return job.size(file_of(name, kManifest)).has_value();
 }
 
+std::vector<std::string> part_names(const wire::Manifest& manifest) {
+  std::vector<std::string> names;
+  const auto& indices = manifest.writer_of_tile();
+  for (const std::uint32_t index : std::set(indices.begin(), indices.end()))
+    names.push_back(PartSet::part_name(manifest.writers(static_cast<int>(index))));
+  return names;
+}
+
 /// Says why a checkpoint is not whole, going by the names of its files.
 std::optional<std::string> find_gap(Disk& job, const wire::Manifest& manifest) {
   const auto files = job.list(folder_of(manifest.name()));
-  const auto& indices = manifest.writer_of_tile();
-  for (const std::uint32_t index : std::set(indices.begin(), indices.end())) {
-    const std::string part = PartSet::part_name(manifest.writers(static_cast<int>(index)));
+  for (const std::string& part : part_names(manifest)) {
     if (!std::ranges::binary_search(files, part)) {
       return file_of(manifest.name(), part) + " is missing";
     }
@@ -117,6 +123,15 @@ bool Checkpoints::is_whole(const std::string& name) const {
   } catch (const Damage&) {
     return false;
   }
+}
+
+bool Checkpoints::looks_usable(const wire::Manifest& manifest) const try {
+  if (!is_whole(manifest.name())) return false;
+  for (const std::string& part : part_names(manifest))
+    find_index(*job_, file_of(manifest.name(), part));
+  return true;
+} catch (const Damage&) {
+  return false;
 }
 
 std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest, NodeId publisher) const {

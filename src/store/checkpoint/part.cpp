@@ -97,17 +97,22 @@ void PartWriter::write_cells(std::uint64_t most, const std::function<void()>& on
   }
 }
 
-PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(path)) {
-  const auto size = job.size(path_);
-  if (!size) throw Damage("{} is missing", path_);
+IndexPlace find_index(Disk& job, const std::string& path) {
+  const auto size = job.size(path);
+  if (!size) throw Damage("{} is missing", path);
   const std::uint64_t index_end = *size - std::min(*size, kLengthDigits);
-  const auto length = numbers_in(job.read(path_, index_end, kLengthDigits));
+  const auto length = numbers_in(job.read(path, index_end, kLengthDigits));
   if (length.size() != 1 || length[0] > std::min(index_end, kMaxIndexBytes)) {
-    throw Damage("{} is truncated or damaged", path_);
+    throw Damage("{} is truncated or damaged", path);
   }
-  data_bytes_ = index_end - length[0];
+  return {index_end - length[0], length[0]};
+}
+
+PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(path)) {
+  const auto [offset, bytes] = find_index(job, path_);
+  data_bytes_ = offset;
   wire::PartIndex index;
-  if (!index.ParseFromString(without_checksum(job.read(path_, data_bytes_, length[0]), path_))) {
+  if (!index.ParseFromString(without_checksum(job.read(path_, offset, bytes), path_))) {
     throw Damage("{} is damaged", path_);
   }
   for (auto& tile : *index.mutable_tiles()) tiles_[tile.tile()].Swap(&tile);

@@ -176,6 +176,16 @@ int Snapshots::set_aside(const std::string& folder, Step first, const std::strin
   return static_cast<int>(files.size());
 }
 
+std::string Snapshots::set_aside_damaged(const std::string& file, Step step) const {
+  const std::string folder = file.substr(0, file.rfind('/'));
+  edit_movie(*disk_, folder, 0, [&](std::string_view movie) { return xdmf_without(movie, step); });
+  std::string to = file + ".damaged";
+  while (disk_->size(to)) to += ".damaged";
+  disk_->rename(file, to);
+  disk_->sync_folder(folder);
+  return to;
+}
+
 void Snapshots::write(const wire::Manifest& manifest, const Format& format,
                       const Cells& cells) const {
   const std::string file = draft(manifest.name(), 0, 0);

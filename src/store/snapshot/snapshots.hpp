@@ -55,6 +55,9 @@ class Snapshots {
   int set_aside_superseded(std::uint32_t amendments) const;
   std::string superseded_folder(std::uint32_t amendments) const;
 
+  /// Takes a snapshot out of its movie, and adds ".damaged" to its name. Gives the new path.
+  std::string set_aside_damaged(const std::string& file, Step step) const;
+
   /// All in one go, on one thread.
   void write(const wire::Manifest& manifest, const Format& format, const Cells& cells) const;
 

@@ -175,4 +175,11 @@ std::string xdmf_before(std::string_view movie, Step step) {
   return movie_of(frames);
 }
 
+std::string xdmf_without(std::string_view movie, Step step) {
+  if (movie.empty()) return "";
+  Frames frames = frames_of(movie);
+  frames.erase(frame_start(step));
+  return movie_of(frames);
+}
+
 }  // namespace bellows::store

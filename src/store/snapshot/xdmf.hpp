@@ -19,4 +19,7 @@ std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manife
 /// The movie with only the frames of earlier supersteps.
 std::string xdmf_before(std::string_view movie, Step step);
 
+/// The movie without the frame of that superstep.
+std::string xdmf_without(std::string_view movie, Step step);
+
 }  // namespace bellows::store
