@@ -68,4 +68,14 @@ void MemoryGovernor::check() {
   }
 }
 
+std::optional<std::uint64_t> MemoryReports::take_due(Seconds now) {
+  constexpr Seconds kLongestGap = 5;
+  if (now < due_at_) return std::nullopt;
+  due_at_ = now + std::exchange(gap_, std::min(2 * gap_, kLongestGap));
+  const std::uint64_t bytes = resident_bytes();
+  const auto [less, more] = std::minmax(bytes, told_bytes_);
+  if (more - less <= more / 32) return std::nullopt;
+  return told_bytes_ = bytes;
+}
+
 }  // namespace bellows::node

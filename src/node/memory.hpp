@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/types.hpp"
 
@@ -28,6 +29,17 @@ class MemoryGovernor {
   const std::uint64_t memory_bytes_;
   bool tight_;
   Seconds trimmed_at_ = 0;
+};
+
+/// Says when the job's status is to be told of the process's size: rarely, and only of a change.
+class MemoryReports {
+ public:
+  std::optional<std::uint64_t> take_due(Seconds now);
+
+ private:
+  Seconds gap_ = 0.1;  ///< It doubles at first, since a node grows fastest just after it joins.
+  Seconds due_at_ = 0;
+  std::uint64_t told_bytes_ = 0;
 };
 
 }  // namespace bellows::node

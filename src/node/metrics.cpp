@@ -11,6 +11,7 @@
 
 #include "base/check.hpp"
 #include "node/fresh_file.hpp"
+#include "node/machine.hpp"
 #include "node/options.hpp"
 
 namespace bellows::node {
@@ -100,6 +101,7 @@ void Metrics::update(const protocol::NodeGauges& gauges, const store::Shelf& she
       gauge("coordinating", "One if this node is the coordinator.", gauges.coordinating ? 1 : 0),
       gauge("saved_memory_bytes", "Saved copies held in memory.", shelf.bytes_in_memory()),
       gauge("saved_disk_bytes", "Saved copies spilled to disk.", shelf.bytes_on_disk()),
+      gauge("memory_bytes", "This node's resident memory.", resident_bytes()),
       sent_bytes(gauges.sent),
   });
 }

@@ -213,6 +213,7 @@ class Process {
   Outcome drive(ProcessWorld& world, protocol::Node& node) try {
     Metrics* const metrics = housekeeper_.metrics();
     Seconds metrics_due = 0;
+    MemoryReports memory;
     bool demanded = false;
     while (!world.outcome()) {
       folder_.check_not_replaced();
@@ -222,6 +223,7 @@ class Process {
             std::max(Seconds{0}, *at + wire::release_within(settings_) - world.now()));
         continue;
       }
+      if (const auto bytes = memory.take_due(world.now())) node.report_memory(*bytes);
       const Seconds deadline = node.advance();
       if (metrics != nullptr && (world.now() >= metrics_due || world.outcome())) {
         metrics->update(node.gauges(), *shelf_);

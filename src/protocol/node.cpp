@@ -35,6 +35,7 @@ class Node::Parts {
   }
   void demand_release(Seconds within) { exit_.demand_release(within); }
   Seconds advance();
+  void report_memory(std::uint64_t bytes) { context_.edit_report().set_memory_bytes(bytes); }
   NodeGauges gauges();
   const Copies& copies() const { return copies_; }
   const Catalog* catalog() const { return coordinator_ ? &coordinator_->catalog() : nullptr; }
@@ -285,6 +286,10 @@ void Node::demand_release(Seconds within) {
 
 Seconds Node::advance() {
   return parts_->advance();
+}
+
+void Node::report_memory(std::uint64_t resident_bytes) {
+  parts_->report_memory(resident_bytes);
 }
 
 NodeGauges Node::gauges() const {

@@ -31,6 +31,9 @@ class Node {
   /// Acts on all that has happened. Returns the time by which it must be called again.
   Seconds advance();
 
+  /// For the job's status. Each call costs a report to the coordinator.
+  void report_memory(std::uint64_t resident_bytes);
+
   NodeGauges gauges() const;
   const Copies& copies() const;
   /// Null unless this node coordinates.

@@ -7,6 +7,7 @@
 #include "cli/report/layouts.hpp"
 #include "cli/report/page.hpp"
 #include "cli/report/timeline.hpp"
+#include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "store/history/history_reader.hpp"
 
@@ -49,12 +50,14 @@ Json balance_json(const Balance& balance) {
 Json job_json(const Job& job) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
+  const Json status = status_json(sighting.status);
   return {{"name", job.path.filename()},
           {"command", job.settings.command()},
           {"extent", job.settings.schema().extent()},
           {"tiles", job.settings.schema().tiles()},
           {"state", state_name(sighting.status.state())},
           {"step", sighting.status.step()},
+          {"nodes", status["nodes"]},
           {"outcome", sighting.note.empty() ? sighting.status.outcome() : sighting.note}};
 }
 

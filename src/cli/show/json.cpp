@@ -28,6 +28,7 @@ Json node_json(const wire::NodeStatus& node, Seconds now) {
           {"address", node.info().address()},
           {"threads", node.info().threads()},
           {"busy_s", node.busy_s()},
+          {"memory_bytes", node.memory_bytes()},
           {"deadline_in_s", node.has_deadline() ? Json(node.deadline() - now) : Json()}};
 }
 

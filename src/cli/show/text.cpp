@@ -78,13 +78,14 @@ std::string node_table(const wire::JobStatus& status, std::size_t max_nodes) {
   std::size_t width = 4;
   for (const auto& node : nodes) width = std::max(width, node.info().name().size());
 
-  constexpr std::string_view kRow = "{:<{}}  {:<8} {:>6} {:>8} {:>9} {:>8}  {}\n";
-  std::string table =
-      fmt::format(kRow, "NODE", width, "STATE", "TILES", "BUSY", "DEADLINE", "PID", "HOST");
+  constexpr std::string_view kRow = "{:<{}}  {:<8} {:>6} {:>8} {:>10} {:>9} {:>8}  {}\n";
+  std::string table = fmt::format(kRow, "NODE", width, "STATE", "TILES", "BUSY", "MEMORY",
+                                  "DEADLINE", "PID", "HOST");
   for (const wire::NodeStatus& node : nodes) {
     const Seconds left = std::max(0.0, node.deadline() - status.now());
     table += fmt::format(kRow, node.info().name(), width, node.state(), node.tiles(),
                          node.busy_s() > 0 ? duration_text(node.busy_s()) : "-",
+                         node.memory_bytes() > 0 ? bytes_text(node.memory_bytes()) : "-",
                          node.has_deadline() ? duration_text(left) : "-", node.info().pid(),
                          node.info().host());
   }

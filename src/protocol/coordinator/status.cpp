@@ -29,7 +29,8 @@ wire::ResizeStatus describe(const Office& office, const Survey& survey,
   return status;
 }
 
-void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& status) {
+void describe_nodes(const Office& office, const Survey& survey, const View& view,
+                    wire::JobStatus& status) {
   const auto& layout = view.record().layout();
   std::unordered_map<NodeId, std::uint32_t> tiles;
   std::vector<std::uint32_t> counts(layout.nodes().size());
@@ -45,6 +46,7 @@ void describe_nodes(const Survey& survey, const View& view, wire::JobStatus& sta
     *node.mutable_info() = member.info();
     node.set_tiles(tiles[id]);
     node.set_busy_s(survey.busy_s(id) / std::max(1U, member.info().threads()));
+    node.set_memory_bytes(office.report_of(id).memory_bytes());
     if (member.has_deadline()) node.set_deadline(member.deadline());
     node.set_state(retirement_of(view.record(), id) != nullptr ? "sick"
                    : member.has_deadline()                     ? "leaving"
@@ -129,7 +131,7 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   for (const auto& resize : record.resizes()) {
     *status.add_resizes() = describe(office, survey, resize);
   }
-  describe_nodes(survey, view, status);
+  describe_nodes(office, survey, view, status);
   const bool is_newest = record.has_layout() && status.layout() == record.layout().number();
   if (with_layout && is_newest && has_whole_layout(view)) {
     for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {

@@ -11,6 +11,7 @@ const CHARTS = [
   {
     title: "Superstep time",
     height: 210,
+    hasSpikes: true,
     label: durationText,
     layers: [["longest", "#b5d3ec", (at) => at.longest], ["mean", "#2b7bba", (at) => at.mean]],
   },
@@ -19,11 +20,12 @@ const CHARTS = [
     height: 140,
     label: count,
     leastGap: 1,
-    layers: [["held", "#c9d1d9", (at) => at.held], ["computing", "#52677d", (at) => at.nodes]],
+    layers: [["held", "#c9d1d9", (at) => at.held], ["with tiles", "#52677d", (at) => at.nodes]],
   },
   {
-    title: "Bytes by lane",
+    title: "Data sent",
     height: 160,
+    hasSpikes: true,
     label: (rate) => `${bytesText(rate)}/s`,
     leastGap: 1,
     layers: LANES.map(([name, colour], lane) => [name, colour, (at) => sum(at.rates.slice(0, lane + 1))])
@@ -40,6 +42,13 @@ function kindOf(resize) {
 function roundGap(gap) {
   const power = 10 ** Math.floor(Math.log10(gap));
   return [1, 2, 5, 10].map((factor) => factor * power).find((round) => round >= gap);
+}
+
+/** The top of an axis. It leaves out a few values that are far above the rest. */
+function ceilingFor(values) {
+  const sorted = [...values].sort((a, b) => a - b);
+  const usual = sorted[Math.floor(0.9 * (sorted.length - 1))];
+  return (usual > 0 && sorted.at(-1) > 4 * usual ? 2 * usual : sorted.at(-1)) || 1;
 }
 
 function timeGap(gap) {
@@ -127,10 +136,14 @@ class Charts {
   drawChart(chart, canvas, columns, bands) {
     const context = freshContext(canvas, LEFT + this.width + RIGHT, chart.height);
     const floor = chart.height - BOTTOM;
-    const highest = most(columns.flatMap((at) => (at ? chart.layers.map((layer) => layer[2](at)) : []))) || 1;
+    const topOf = (at) => (at ? most(chart.layers.map((layer) => layer[2](at))) : 0);
+    // A long superstep fills many columns, and counts once.
+    const tops = columns.filter((at, x) => at && (at.step !== columns[x - 1]?.step || topOf(at) > topOf(columns[x - 1])))
+      .map(topOf);
+    const highest = chart.hasSpikes ? ceilingFor(tops) : most(tops) || 1;
     const gap = Math.max(chart.leastGap ?? 0, roundGap(highest / 4));
     const lines = Math.ceil(highest / gap);
-    const yAt = (value) => floor - (value / (lines * gap)) * (floor - TOP);
+    const yAt = (value) => floor - Math.min(1, value / (lines * gap)) * (floor - TOP);
 
     context.textAlign = "right";
     for (let line = 0; line <= lines; ++line) {
@@ -148,7 +161,20 @@ class Charts {
       this.fillBand(context, band, TOP, floor - TOP);
     }
     context.globalAlpha = 1;
+    this.markSpikes(context, columns.map(topOf), lines * gap, chart.label);
     this.drawTimeAxis(context, floor);
+  }
+
+  /** Caps each column that is cut off, and gives the value of the highest. */
+  markSpikes(context, values, ceiling, label) {
+    const peak = most(values);
+    if (peak <= ceiling) return;
+    context.fillStyle = "#1f2933";
+    values.forEach((value, x) => value > ceiling && context.fillRect(LEFT + x - 1, TOP - 3, 3, 3));
+    const isOnLeft = values.indexOf(peak) + values.lastIndexOf(peak) < this.width;
+    context.textAlign = isOnLeft ? "left" : "right";
+    const x = isOnLeft ? values.lastIndexOf(peak) + 6 : values.indexOf(peak) - 6;
+    context.fillText(`off the scale: ${label(peak)}`, LEFT + x, TOP + 12);
   }
 
   drawTimeAxis(context, floor) {

@@ -27,6 +27,12 @@ function showHeader() {
   ]);
 }
 
+function share(colour, percent) {
+  const bar = element("div");
+  Object.assign(bar.style, { width: `${percent}%`, background: colour });
+  return bar;
+}
+
 function showBalance() {
   const { balance } = data;
   const hours = (seconds) => (seconds < 0.01 ? "0" : brief(seconds / 3600));
@@ -38,18 +44,29 @@ function showBalance() {
     ["Lost to faults", hours(balance.lostToFaults)],
   ]);
   const shares = [
-    ["computing", "#2b7bba", balance.computing],
+    ["supersteps", "#2b7bba", balance.computing],
     ["resizes", MARKS.shrink, balance.lostToResizes],
     ["faults", MARKS.loss, balance.lostToFaults],
     ["starting and ending", "#c9d1d9", balance.overhead],
   ];
   for (const [name, colour, seconds] of shares) {
     const percent = (100 * seconds) / balance.held || 0;
-    const bar = element("div");
-    Object.assign(bar.style, { width: `${percent}%`, background: colour });
-    byId("shares").append(bar);
+    byId("shares").append(share(colour, percent));
     byId("shares-legend").append(swatch(colour, `${name} ${percent.toFixed(1)}%`));
   }
+}
+
+function rowOf(tag, cells) {
+  return element("tr", ...cells.map((cell) => element(tag, cell)));
+}
+
+function showNodes() {
+  const nodes = [...data.job.nodes].sort((a, b) => b.memory_bytes - a.memory_bytes);
+  byId("nodes-section").hidden = nodes.length === 0;
+  byId("nodes").append(
+    rowOf("th", ["Node", "Tiles", "Threads", "Memory", "Host"]),
+    ...nodes.map((node) => rowOf("td",
+      [node.name, count(node.tiles), count(node.threads), node.memory_bytes ? bytesText(node.memory_bytes) : "", node.host])));
 }
 
 function showReadout(from, to) {
@@ -68,11 +85,11 @@ function showTable(id, headings, items, cellsOf, choose) {
   byId(`${id}-count`).textContent = cut ? "the latest" : items.length > 0 ? count(items.length) : "none";
   if (items.length === 0) return;
   const rows = items.slice(-MAX_ROWS).map((item) => {
-    const row = element("tr", ...cellsOf(item).map((cell) => element("td", cell)));
+    const row = rowOf("td", cellsOf(item));
     const onkeydown = (event) => event.key === "Enter" && choose(item);
     return Object.assign(row, { tabIndex: 0, onclick: () => choose(item), onkeydown });
   });
-  byId(id).append(element("tr", ...headings.map((heading) => element("th", heading))), ...rows);
+  byId(id).append(rowOf("th", headings), ...rows);
 }
 
 function resizeCells(resize) {
@@ -93,6 +110,7 @@ function resizeCells(resize) {
 function showPage() {
   showHeader();
   showBalance();
+  showNodes();
   showReadout();
   byId("layouts").hidden = data.layouts.shown.length === 0;
   byId("output").textContent = data.output.map((line) => line.text).join("\n") || "None.";
