@@ -1,9 +1,8 @@
 #include "node/computation/sandbox.hpp"
 
 #include <fcntl.h>
-#include <linux/filter.h>
 #include <linux/futex.h>
-#include <linux/seccomp.h>
+#include <seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -22,6 +21,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <memory>
 #include <new>
 #include <sstream>
 #include <string>
@@ -36,8 +36,8 @@ namespace {
 constexpr double kPatience = 8;
 
 constexpr std::array kHarmlessCalls{
-    SYS_brk,        SYS_mmap,   SYS_munmap, SYS_mremap,        SYS_mprotect,         SYS_madvise,
-    SYS_exit_group, SYS_gettid, SYS_getpid, SYS_clock_gettime, SYS_sched_getaffinity};
+    SYS_brk,     SYS_mmap,       SYS_munmap, SYS_mremap, SYS_mprotect,
+    SYS_madvise, SYS_exit_group, SYS_gettid, SYS_getpid, SYS_sched_getaffinity};
 /// These must succeed, or a program that checks its log would take another course.
 constexpr std::array kPrintingCalls{SYS_write, SYS_writev};
 
@@ -108,42 +108,33 @@ bool lead_descriptors_nowhere(int except = -1) {
 class Filter {
  public:
   /// An error of zero, so the call seems to have worked, and gives zero.
-  static constexpr std::uint32_t kFake = SECCOMP_RET_ERRNO;
+  static constexpr std::uint32_t kFake = SCMP_ACT_ERRNO(0);
 
   Filter() {
-    for (const int call : kHarmlessCalls) answer(call, SECCOMP_RET_ALLOW);
-    for (const int call : kPrintingCalls) answer(call, SECCOMP_RET_ALLOW);
+    for (const int call : kHarmlessCalls) answer(call, SCMP_ACT_ALLOW);
+    for (const int call : kPrintingCalls) answer(call, SCMP_ACT_ALLOW);
     // Fibers need both. The second only seems to work, or it could shut out the timers.
-    answer(SYS_prlimit64, SECCOMP_RET_ALLOW);
+    answer(SYS_prlimit64, SCMP_ACT_ALLOW);
     answer(SYS_rt_sigprocmask, kFake);
     // The copy has no other thread, so to wait for one is to be stuck.
-    answer_if(SYS_futex, 1, BPF_JEQ, FUTEX_WAKE_PRIVATE, SECCOMP_RET_ALLOW);
+    allow_if(SYS_futex, {1, SCMP_CMP_MASKED_EQ, UINT32_MAX, FUTEX_WAKE_PRIVATE});
   }
 
-  void answer(std::uint32_t call, std::uint32_t verdict) {
-    answer_if(call, 0, BPF_JGE, 0, verdict);
+  void answer(int call, std::uint32_t verdict) {
+    is_whole_ = is_whole_ && seccomp_rule_add(rules_.get(), verdict, call, 0) == 0;
   }
 
-  /// It goes before all earlier rules.
-  void answer_if(std::uint32_t call, std::uint32_t argument, std::uint16_t test,
-                 std::uint32_t value, std::uint32_t verdict) {
-    const std::uint32_t place = offsetof(seccomp_data, args) + argument * sizeof(std::uint64_t);
-    rules_.insert(
-        rules_.begin(),
-        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 3), BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place),
-         BPF_JUMP(BPF_JMP | test | BPF_K, value, 0, 1), BPF_STMT(BPF_RET | BPF_K, verdict)});
+  void allow_if(int call, const scmp_arg_cmp& test) {
+    is_whole_ =
+        is_whole_ && seccomp_rule_add_array(rules_.get(), SCMP_ACT_ALLOW, call, 1, &test) == 0;
   }
 
-  bool install() {
-    rules_.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP));
-    const sock_fprog filter{static_cast<std::uint16_t>(rules_.size()), rules_.data()};
-    return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-           prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
-  }
+  bool install() { return is_whole_ && seccomp_load(rules_.get()) == 0; }
 
  private:
-  std::vector<sock_filter> rules_;
+  std::unique_ptr<void, decltype(&seccomp_release)> rules_{seccomp_init(SCMP_ACT_TRAP),
+                                                           seccomp_release};
+  bool is_whole_ = rules_ != nullptr;
 };
 
 /// What is opened for writing leads nowhere. After that, a missing file may be one of those.
@@ -188,7 +179,9 @@ void confine(Seconds limit, const void* answer) try {
   leave_on_signals();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   limit_time(limit);
-  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer) || !Filter().install())
+  Filter filter;
+  filter.answer(SYS_clock_gettime, SCMP_ACT_ALLOW);
+  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer) || !filter.install())
     end_copy();
 } catch (...) {
   end_copy();
@@ -207,20 +200,24 @@ void fake_output(bool may_measure) {
   action.sa_flags = SA_SIGINFO;
   sigaction(SIGSYS, &action, nullptr);
   Filter filter;
-  for (const int call : kAskingCalls) filter.answer(call, SECCOMP_RET_ALLOW);
+  for (const int call : kAskingCalls) filter.answer(call, SCMP_ACT_ALLOW);
   for (const int call :
        {SYS_rt_sigreturn, SYS_sigaltstack, SYS_pipe2, SYS_sendto, SYS_recvfrom, SYS_setitimer,
         SYS_mincore, SYS_fstat, SYS_dup, SYS_fcntl, SYS_ioctl, SYS_pwrite64, SYS_getrandom,
-        SYS_sched_yield, SYS_open, SYS_preadv2, SYS_close, SYS_readlink})
-    filter.answer(call, SECCOMP_RET_ALLOW);
+        SYS_sched_yield, SYS_preadv2, SYS_close, SYS_readlink})
+    filter.answer(call, SCMP_ACT_ALLOW);
   for (const int call : {SYS_clock_nanosleep, SYS_ftruncate, SYS_fsync, SYS_fdatasync, SYS_flock,
                          SYS_mkdir, SYS_rename, SYS_unlink})
     filter.answer(call, Filter::kFake);
-  filter.answer_if(SYS_open, 1, BPF_JSET, kWritingFlags, SECCOMP_RET_TRAP);
-  const std::uint32_t for_measures = may_measure ? SECCOMP_RET_ALLOW : SECCOMP_RET_TRAP;
-  for (const int call : {SYS_getrusage, SYS_times, SYS_lseek}) filter.answer(call, for_measures);
-  for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID})
-    filter.answer_if(SYS_clock_gettime, 0, BPF_JEQ, clock, for_measures);
+  filter.allow_if(SYS_open, {1, SCMP_CMP_MASKED_EQ, kWritingFlags, 0});
+  if (may_measure) {
+    for (const int call : {SYS_getrusage, SYS_times, SYS_lseek, SYS_clock_gettime})
+      filter.answer(call, SCMP_ACT_ALLOW);
+  } else {
+    static_assert(CLOCK_PROCESS_CPUTIME_ID + 1 == CLOCK_THREAD_CPUTIME_ID);
+    filter.allow_if(SYS_clock_gettime, {0, SCMP_CMP_LT, CLOCK_PROCESS_CPUTIME_ID, 0});
+    filter.allow_if(SYS_clock_gettime, {0, SCMP_CMP_GT, CLOCK_THREAD_CPUTIME_ID, 0});
+  }
   if (!filter.install()) end_copy();
 }
 
