@@ -45,7 +45,7 @@ They are looked at before each call that resets them, and at each verdict.
 
 ## Trap or notify
 
-Stand-ins for the C library's calls are still needed, to lead the program to the job's copies. A seccomp filter catches what passes by them. Both kinds were built, as a small program, and run three times on four busy cores:
+Stand-ins for the C library's calls are still needed, to lead the program to the job's copies. A seccomp filter catches what passes by them. Both kinds were built, as `journal/filters.cpp` in ce09beef, and run three times on four busy cores:
 
 | Filter | `open` and `close` | Another call | `system("cat /dev/null")` | With signals blocked |
 |---|--:|--:|---|---|
@@ -64,10 +64,12 @@ A loop that makes bare system calls seemed much rarer than either. The protocol'
 - That a thread's scratch file could be judged like a kernel's. Another kernel's verdict came between its reading and its removal. What a thread has made afresh is now scratch from the start.
 - That a folder is made by `mkdir`. Fortran has only `execute_command_line`, so a folder that is missed before `system()` and there after it counts as an output.
 - That any change excuses a question. `if (exists("STOP")) remove("STOP")` then steered the job unseen.
+- That weak stand-ins always win. A sanitizer that is linked statically has weak ones too, which come first. So `create` saw no `fopen`, and the filter then stopped a kernel that read a true input. `fopen` and `fclose` are now strong.
 - That the code would shrink. Twins, cues and first answers went, but the filter, the index and the streams take more. What is gone is the guessing.
 
 ## What remains
 
 - A library that is loaded late from the system's folders, or from beside one of the job's, is held to the first version that any node met. MKL and HDF5 load parts of themselves so. The same goes for files in `/usr/lib` and `/usr/share`.
 - The loader's search is not judged, so a `dlopen` that fails on every node goes unnoticed.
+- Beside such a sanitizer the other stand-ins are still lost, such as `stat`, `read` and `pthread_create`. And a Bellows that is itself built with one does not see `mmap`.
 - An interpreter that writes a cache of its modules at `create`, and reads it on a node, is refused. It must be told not to, or the cache declared.

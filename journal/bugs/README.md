@@ -23,7 +23,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [Lines written to a log that was opened with `"r+"` go to the job's copy of it](a-log-spoilt-the-jobs-copy.md), which `amend` deletes.
 - [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
 - [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
