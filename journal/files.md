@@ -17,7 +17,7 @@ The old check came only at the end of an iteration, by when supersteps that rest
 
 | Option | Verdict |
 |---|---|
-| Refuse every question about an undeclared name | It stops `create_directories`, a header that is written if the log is new, and every Fortran `OPEN`, which begins with `stat` |
+| Refuse every question about an undeclared name | It stops `create_directories`, and a header that is written if the log is new |
 | Allow it while the answer is "absent" | All nodes agree, but on the wrong thing if a table is on the login node's disk alone, or a mount hides it from all |
 | **Allow it while the answer is what it was at `create`** | Chosen |
 
@@ -65,6 +65,8 @@ A loop that makes bare system calls seemed much rarer than either. The protocol'
 - That a folder is made by `mkdir`. Fortran has only `execute_command_line`, so a folder that is missed before `system()` and there after it counts as an output.
 - That any change excuses a question. `if (exists("STOP")) remove("STOP")` then steered the job unseen.
 - That weak stand-ins always win. A sanitizer that is linked statically has weak ones too, which come first. So `create` saw no `fopen`, and the filter then stopped a kernel that read a true input. `fopen` and `fclose` are now strong.
+- That a log which `main()` has written has changed by `run()`. Its first line may still be in a buffer, so `create` looks again once the program has ended.
+- That Fortran's `OPEN` always asks with `stat` first. With `status='old'` the opening is the only question, and a stop file came unnoticed.
 - That the code would shrink. Twins, cues and first answers went, but the filter, the index and the streams take more. What is gone is the guessing.
 
 ## What remains

@@ -137,7 +137,8 @@ def test_a_bare_call_may_read_an_input_only_while_it_is_unchanged(new_job, file)
     "where, way, change",
     [(where, "ask", change) for where in LATE for change in ("comes", "goes")]
     + [("kernel", "bare-ask", "comes"), ("thread", "bare-ask", "goes")]
-    + [("kernel", "size", "grows"), ("loop", "consume", "comes")],
+    + [("kernel", "size", "grows"), ("loop", "consume", "comes")]
+    + [("loop", "ask-by-opening", change) for change in ("comes", "goes")],
 )
 def test_a_question_must_get_the_answer_that_it_would_have_at_create(job, file, where, way, change):
     def put(text):
@@ -178,6 +179,24 @@ def test_a_node_is_refused_if_main_gets_another_answer(job, file, way, change):
     assert f"{file} has come or gone" in job.refused("run", nodes=1)
     flip()
     assert finish(job) == alone(command)
+
+
+@pytest.mark.parametrize("change", ["comes", "goes"])
+def test_to_open_a_file_both_ways_is_a_question_of_main_too(job, file, change):
+    if change == "comes":
+        file.unlink()
+    job.create(1, clerk("main", "ask-by-opening"))
+    file.touch() if change == "comes" else file.unlink()
+    assert f"{file} has come or gone" in job.refused("run", nodes=1)
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_log_may_have_a_line_of_main_that_is_still_in_a_buffer(job, file, is_new):
+    if is_new:
+        file.unlink()
+    job.create(2, program("logbook", 30, "heading", file))
+    finish(job)
+    assert {"heading", "30"} <= set(file.read_text().split())
 
 
 @pytest.mark.parametrize("way", ["read-and-add", "read-and-remove"])

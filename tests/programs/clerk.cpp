@@ -133,6 +133,7 @@ Way way_named(const std::string& name) {
       {"ask", [](Path path) { return access(path.c_str(), F_OK); }},
       {"bare-ask",
        [](Path path) -> int { return syscall(SYS_faccessat, AT_FDCWD, path.c_str(), F_OK); }},
+      {"ask-by-opening", [](Path path) { return close(open(path.c_str(), O_RDWR)); }},
       {"size", [](Path path) -> int { return fs::file_size(path); }},
       {"consume", [](Path path) { return fs::exists(path) && fs::remove(path) ? 1 : 0; }},
       {"list", count_matches},

@@ -3,6 +3,7 @@
 !   append: the loop opens the file, adds a line and closes it;
 !   keep:   the loop opens it once, and adds lines;
 !   early:  the main program opens it, and the loop adds lines;
+!   heading: the same, after a line of the main program's;
 !   greeting: the main program opens and closes it, and the loop does as for append;
 !   latest: the main program opens it, and the loop puts a line in place of the last;
 !   deck:   the kernel reads a number from it, if it has one;
@@ -78,7 +79,8 @@ program main
   read (way, *) steps
   call get_command_argument(2, way)
   call get_command_argument(3, path)
-  if (way == 'early' .or. way == 'greeting') open (log, file=path, position='append')
+  if (any(way == ['early   ', 'greeting', 'heading '])) open (log, file=path, position='append')
+  if (way == 'heading') write (log, '(a)') 'heading'
   if (way == 'latest' .or. way == 'opened-deck') open (log, file=path)
   if (way == 'greeting' .or. way == 'opened-deck') close (log)
   p = bellows_program([64])

@@ -43,6 +43,17 @@ constexpr const char* kTunables = "GLIBC_TUNABLES";
 constexpr const char* kLibraryPath = "LD_LIBRARY_PATH";
 constexpr std::int64_t kMaxLibraryBytes = std::int64_t{256} << 20;
 
+/// The program may name a file as both input and output. It has ended by now, and emptied its
+/// buffers, so the file is an output only if it has changed.
+bool settle_as_output(const Ingredient& file, wire::Computation& computation) {
+  auto& outputs = *computation.mutable_outputs();
+  const auto output = std::find(outputs.begin(), outputs.end(), file.name());
+  if (output == outputs.end()) return false;
+  if (!node::version_of(file.name()).looks_like({file.size(), file.modified_ns()})) return true;
+  outputs.erase(output);
+  return false;
+}
+
 /// One that the user may build again. The system's are the same on every node, or refused.
 bool is_users_own(const std::string& library) {
   struct stat file{};
@@ -276,7 +287,8 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   *computation.mutable_arguments() = settings.command();
   computation.clear_ingredients();
   for (const Ingredient& ingredient : answer.computation().ingredients()) {
-    if (node::is_exempt(ingredient, settings)) continue;
+    if (node::is_exempt(ingredient, settings) || settle_as_output(ingredient, computation))
+      continue;
     if (ingredient.writable()) throw Error("{}", node::explain_mixed_use(ingredient.name()));
     *computation.add_ingredients() = ingredient;
   }

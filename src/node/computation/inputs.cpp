@@ -142,6 +142,8 @@ bool Inputs::opened(const Opened& file) {
 void Inputs::note_both_ways(const std::string& name, const Opened& file,
                             const struct stat& status) {
   if (kept_.has(name)) kept_.opened_private(file.descriptor, name, file.shows_writes);
+  // Even if it is never read, such an opening has told the program that the file is there.
+  if (!kept_.has(name) && (file.flags & O_CREAT) == 0) asked(file.folder, file.path, true);
   std::optional<std::uint64_t> hash;
   try {
     if (is_plain_) hash = hash_of_file(name);

@@ -60,14 +60,16 @@ void describe_new_files(Inputs& inputs, const FileUses& uses, wire::Computation&
       const bool is_kept = now.size <= std::min(room, kMaxKeptFileBytes);
       if (is_kept) room -= now.size;
       *found.add_ingredients() = describe_input(inputs, name, use, is_kept);
+      if (!use.read) found.add_outputs(name);
     } else if (use.read && use.is_removed && !use.is_made &&
                use.read->modified_ns < inputs.began_ns()) {
       // It was no scratch file, and no node would find it.
       (*found.add_ingredients() = input_named(name)).set_writable(true);
-    } else if (use.is_written || use.is_removed || use.opened_both_ways) {
+    } else if (use.is_made || use.is_written || use.is_removed) {
       found.add_outputs(name);
-    } else if (!use.answers.empty()) {
-      found.add_asked(name);
+    } else {
+      if (use.opened_both_ways) found.add_outputs(name);
+      if (!use.answers.empty()) found.add_asked(name);
     }
   }
 }

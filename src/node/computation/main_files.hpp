@@ -16,7 +16,9 @@ namespace bellows::node {
 const wire::Ingredient* find_input(const std::string& name, const wire::Computation& job);
 
 /// Adds to `found` the files that main() has written, asked for or read, and those that are inputs
-/// of `job`. That is null while the job is being created. Throws Error.
+/// of `job`. That is null while the job is being created. A file that has only been opened both
+/// ways may be given as an input and as an output, since a buffer may yet be written to it. Throws
+/// Error.
 void describe_files(Inputs& inputs, const wire::Computation* job, wire::Computation& found);
 
 /// The files that main() has so far read or found, and may not do without. What its other threads
