@@ -141,6 +141,11 @@ class Filter {
 long open_or_end(greg_t folder, greg_t path, greg_t flags) {
   static bool has_faked = false;
   if ((flags & kWritingFlags) != 0) {
+    // Such an opening may be how the program asks whether the file exists.
+    if ((flags & O_CREAT) == 0 && syscall(SYS_faccessat, folder, path, F_OK) != 0) {
+      if (has_faked || errno != ENOENT) end_copy();
+      return -ENOENT;
+    }
     has_faked = true;
     return syscall(SYS_dup, STDERR_FILENO);
   }
