@@ -43,9 +43,15 @@ is unsound, since libgfortran has by then taken the original's size. So it stays
 Two entries in glibc's tables of stream functions used to be patched, to see errors inside `fread`. A stream's error flag, its position and `__fwriting` tell as much, and also whether it was read.
 They are looked at before each call that resets them, and at each verdict.
 
+### A file's position
+
+A loop that reads the next record of a file that `main()` left open gets the first record again when another node takes over. Such a job finished with a wrong answer.
+So to read on in such a file stops the job, unless the program has moved to a place of its own choice in it since `run()`. gfortran serves `READ` and `REWIND` from a buffer, and skips a seek that it does not need, so those two statements have stand-ins.
+To demand a seek in every iteration would be stricter, and was not tried. So a program that seeks once, and then reads on, is missed. With a static libgfortran, direct access to such a file can be stopped though it is correct.
+
 ## Trap or notify
 
-Stand-ins for the C library's calls are still needed, to lead the program to the job's copies. A seccomp filter catches what passes by them. Both kinds were built, as `journal/filters.cpp` in ce09beef, and run three times on four busy cores:
+Stand-ins for the C library's calls are still needed, to lead the program to the job's copies. A seccomp filter catches what passes by them. Both kinds were built, in ce09beef, and run three times on four busy cores:
 
 | Filter | `open` and `close` | Another call | `system("cat /dev/null")` | With signals blocked |
 |---|--:|--:|---|---|

@@ -123,6 +123,20 @@ def test_a_deck_that_fortran_only_opens_in_main_is_held_fixed(job, file):
     assert finish(job) == expected != alone(command)
 
 
+@pytest.mark.parametrize("way", ["next-of-stream", "next-of-descriptor", "next"])
+def test_the_loop_may_not_read_on_in_a_file_that_main_left_open(job, file, way):
+    command = program("logbook", 30, way, file) if way == "next" else clerk("loop", way, "hold")
+    job.create(2, command)
+    assert f"reads {file} from where it left off" in breach(job)
+
+
+@pytest.mark.parametrize("way", ["seek-and-read", "rewound", "record", "position"])
+def test_it_may_read_such_a_file_at_a_place_that_it_names(job, file, way):
+    command = clerk("loop", way, "hold") if "seek" in way else program("logbook", 30, way, file)
+    job.create(2, command)
+    assert finish(job) == alone(command)
+
+
 def test_a_bare_call_may_read_an_input_only_while_it_is_unchanged(new_job, file):
     command = clerk("kernel", "bare-read", "read")
     jobs = [new_job(), new_job()]
@@ -213,7 +227,7 @@ def test_the_loop_may_not_read_and_change_an_input(job, file, way):
 
 
 @pytest.mark.parametrize("where", ["main", "kernel", "loop"])
-@pytest.mark.parametrize("way", ["log", "log-r+", "log-a+", "log-both-ways"])
+@pytest.mark.parametrize("way", ["log", "log-r+", "log-a+", "log-both-ways", "log-after-opening"])
 def test_a_log_needs_no_declaring(job, file, where, way):
     job.create(2, clerk(where, way))
     digest = finish(job)

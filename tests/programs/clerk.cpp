@@ -81,6 +81,33 @@ int log_in_commands_folder(Path path) {
   return status + write_log(path + "/a/log");
 }
 
+int log_after_opening(Path path) {
+  const bool is_new = !std::ifstream(path).good();
+  std::ofstream(path, std::ios::app) << (is_new ? "header\nline\n" : "line\n");
+  return 0;
+}
+
+// main() leaves these open.
+FILE* held_stream = nullptr;
+int held_descriptor = -1;
+
+int hold(Path path) {
+  held_stream = std::fopen(path.c_str(), "r");
+  held_descriptor = open(path.c_str(), O_RDONLY);
+  return std::fgetc(held_stream);
+}
+
+int read_held_descriptor(Path /*path*/) {
+  char byte = 0;
+  return read(held_descriptor, &byte, 1) == 1 ? byte : 0;
+}
+
+int seek_and_read_held(Path path) {
+  std::fseek(held_stream, 1, SEEK_SET);
+  lseek(held_descriptor, 1, SEEK_SET);
+  return std::fgetc(held_stream) + read_held_descriptor(path);
+}
+
 int use_scratch(Path path) {
   std::string name = path + "XXXXXX";
   close(mkstemp(name.data()));
@@ -153,6 +180,11 @@ Way way_named(const std::string& name) {
          return fs::remove(path) ? byte : 0;
        }},
       {"log-in-commands-folder", log_in_commands_folder},
+      {"log-after-opening", log_after_opening},
+      {"hold", hold},
+      {"next-of-stream", [](Path) { return std::fgetc(held_stream); }},
+      {"next-of-descriptor", read_held_descriptor},
+      {"seek-and-read", seek_and_read_held},
       {"scratch", use_scratch},
       {"machine", use_machine},
       {"commands", run_commands},

@@ -8,6 +8,7 @@
 !   latest: the main program opens it, and the loop puts a line in place of the last;
 !   deck:   the kernel reads a number from it, if it has one;
 !   opened-deck: the same, after the main program has opened and closed it;
+!   next, rewound, record, position: the main program opens it, and the loop reads from there;
 !   switch: the kernel inquires once whether it exists, which bears on the last superstep.
 module logbook
   use, intrinsic :: iso_c_binding, only: c_int
@@ -59,9 +60,15 @@ contains
   logical function iterate(loop)
     type(bellows_loop), intent(in) :: loop
     logical :: is_open
+    character :: digit
     call loop%run(diffuse)
     iterate = loop%step() < steps
     if (index(way, 'deck') > 0 .or. way == 'switch') return
+    if (way == 'rewound') rewind (log)
+    if (way == 'next' .or. way == 'rewound') read (log, *) digit
+    if (way == 'record') read (log, rec=1) digit
+    if (way == 'position') read (log, pos=1) digit
+    if (any(way == ['next    ', 'rewound ', 'record  ', 'position'])) return
     inquire (log, opened=is_open)
     if (.not. is_open) open (log, file=path, position='append')
     if (way == 'latest') rewind (log)
@@ -83,6 +90,9 @@ program main
   if (way == 'heading') write (log, '(a)') 'heading'
   if (way == 'latest' .or. way == 'opened-deck') open (log, file=path)
   if (way == 'greeting' .or. way == 'opened-deck') close (log)
+  if (way == 'next' .or. way == 'rewound') open (log, file=path)
+  if (way == 'record') open (log, file=path, access='direct', recl=1)
+  if (way == 'position') open (log, file=path, access='stream')
   p = bellows_program([64])
   u = p%field('u', 0d0, margin=bellows_halo(1))
   call p%tiles(least=[32])

@@ -45,6 +45,11 @@ void before_reading(int descriptor) {
   inputs->reading(descriptor);
 }
 
+void before_reading_on(int descriptor) {
+  before_reading(descriptor);
+  if (Inputs* const inputs = programs_inputs()) inputs->reading_on(descriptor);
+}
+
 /// On any thread, since a library empties its buffers as the process ends.
 void before_writing(int descriptor) {
   Inputs* const inputs = Inputs::of_process();
@@ -58,6 +63,7 @@ off_t seek_watched(int descriptor, int whence, Seek seek) {
   if (Inputs* const inputs = Inputs::of_process()) {
     inputs->streams().bypassed(descriptor);
     if (whence == SEEK_SET) inputs->kept().seeking(descriptor);
+    if (whence != SEEK_CUR) inputs->placing(descriptor);
   }
   // A search for a hole, or for data, has errors of its own.
   return whence <= SEEK_END ? read_watched(descriptor, seek) : seek();
@@ -356,12 +362,11 @@ BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
   return make_watched(AT_FDCWD, path, [&] { return next_mkdir()(path, mode); });
 }
 
-#define BELLOWS_MAPS(name)                                                                 \
-  BELLOWS_STANDS_IN(name, void*, void* at, std::size_t bytes, int rights, int flags,       \
-                    int descriptor, off_t from) {                                          \
-    if (Inputs* const inputs = (flags & MAP_ANONYMOUS) != 0 ? nullptr : programs_inputs()) \
-      inputs->reading(descriptor);                                                         \
-    return next_##name()(at, bytes, rights, flags, descriptor, from);                      \
+#define BELLOWS_MAPS(name)                                                           \
+  BELLOWS_STANDS_IN(name, void*, void* at, std::size_t bytes, int rights, int flags, \
+                    int descriptor, off_t from) {                                    \
+    if ((flags & MAP_ANONYMOUS) == 0) before_reading(descriptor);                    \
+    return next_##name()(at, bytes, rights, flags, descriptor, from);                \
   }
 BELLOWS_MAPS(mmap)
 BELLOWS_MAPS(mmap64)
@@ -409,7 +414,7 @@ BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
 }
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
-  before_reading(descriptor);
+  before_reading_on(descriptor);
   return read_watched(descriptor, [&] { return next_read()(descriptor, to, bytes); });
 }
 
@@ -420,7 +425,7 @@ BELLOWS_STANDS_IN(__read_chk, ssize_t, int descriptor, void* to, std::size_t byt
 }
 
 BELLOWS_STANDS_IN(readv, ssize_t, int descriptor, const void* parts, int count) {
-  before_reading(descriptor);
+  before_reading_on(descriptor);
   return read_watched(descriptor, [&] { return next_readv()(descriptor, parts, count); });
 }
 

@@ -19,6 +19,9 @@ struct FileUse {
   std::optional<Version> read;  ///< As it first was. To open a file for reading only is to read it.
   bool has_read_original = false;  ///< And not only the job's copy.
   bool is_listed = false;
+  bool is_read_on = false;  ///< From where earlier code had left it. See LeftOpen.
+  /// The openings for reading only, less those that are known to have been closed unread.
+  int readers = 0;
 
   /// As it was when it was opened for both reading and writing, which does not tell a deck from a
   /// log. Fortran opens every file so, unless it is told otherwise.

@@ -121,6 +121,12 @@ void InputWatch::judge_input(const Ingredient& input, const FileUse& use) {
   const bool may_read = use.read || !input.kept();
   if (use.has_spoilt_copy || (may_read && (use.is_written || inputs_.outputs().has(name))))
     fail_for_breach(explain_mixed_use(name));
+  if (use.is_read_on) {
+    fail_for_breach(fmt::format(
+        "the program reads {0} from where it left off, which differs between nodes; seek, rewind "
+        "or open it again before reading, or pass `--unchecked {0}` if no result depends on it",
+        name));
+  }
   const auto is_as_then = [&](Answer answer) { return agrees(answer, input.size()); };
   if (!std::ranges::all_of(use.answers, is_as_then)) fail(input, kChangedSinceCreate);
   if (!use.has_read_original) return;

@@ -47,6 +47,17 @@ std::int64_t file_time_ns() {
 void note_read(FileUse& use, const Version& version, bool is_copy) {
   if (!use.read || (!is_copy && !use.has_read_original)) use.read = version;
   use.has_read_original |= !is_copy;
+  ++use.readers;
+}
+
+/// To open a log and close it unread, before writing to it, is only to ask whether it exists.
+FileUses without_idle_reads(FileUses uses) {
+  for (auto& [name, use] : uses) {
+    if (use.readers != 0 || !use.is_mixed) continue;
+    use.read.reset();
+    use.has_read_original = use.is_mixed = false;
+  }
+  return uses;
 }
 
 }  // namespace
@@ -127,6 +138,8 @@ bool Inputs::opened(const Opened& file) {
     return true;
   }
   const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
+  if (is_in_main_) left_open_.add(file.descriptor, *name, status.st_ino);
+  placing(file.descriptor);
   if (is_writable) note_both_ways(*name, file, status);
   if (file.stream != nullptr) streams_.add({file.stream, *name, is_writable});
   const Version version = version_of(status);
@@ -196,6 +209,22 @@ void Inputs::reading(int descriptor) {
     note_read(use, version_of(status), file.is_copy);
     use.is_mixed |= file.is_written;
   });
+}
+
+void Inputs::reading_on(int descriptor) {
+  if (!is_in_main_ && grid::own_call()) left_open_.reading_on(descriptor);
+}
+
+void Inputs::placing(int descriptor) {
+  if (!is_in_main_) left_open_.remove(descriptor);
+}
+
+void Inputs::closing(FILE* stream) {
+  const Reporting reporting;
+  const std::optional<Streams::Stream> closed = streams_.take(stream);
+  if (closed && !closed->is_writable && !closed->has_been_reset && feof(stream) == 0 &&
+      ftello(stream) == 0)
+    note(closed->name, [](FileUse& use) { --use.readers; });
 }
 
 void Inputs::writing(int descriptor) {
@@ -350,6 +379,7 @@ void Inputs::closing_library(const char* path) {
 void Inputs::end_main() {
   if (!is_in_main_) return;
   streams_.report_all();
+  streams_.take_moved();
   call_filter::take_threads();  // main()'s own bare calls are not seen either.
   const std::lock_guard lock(mutex_);
   is_in_main_ = false;
@@ -359,7 +389,7 @@ void Inputs::end_main() {
 FileUses Inputs::uses_by_main() {
   if (is_in_main_) streams_.report_all();
   const std::lock_guard lock(mutex_);
-  return uses_by_main_;
+  return without_idle_reads(uses_by_main_);
 }
 
 std::set<std::string> Inputs::followed_by_main() {
@@ -386,7 +416,12 @@ std::optional<Version> Inputs::find_not_kept(const std::string& name) {
 FileUses Inputs::take_uses_by_call() {
   streams_.report_all();
   for (const call_filter::Call& call : call_filter::take_own()) note_caught(call, uses_by_call);
-  return std::exchange(uses_by_call, {});
+  // A look at a stream's position takes a system call, so kernels are spared that.
+  if (!grid::own_call()->tile) {
+    for (const int descriptor : streams_.take_moved()) left_open_.reading_on(descriptor);
+  }
+  for (const std::string& name : left_open_.take_read_on()) uses_by_call[name].is_read_on = true;
+  return without_idle_reads(std::exchange(uses_by_call, {}));
 }
 
 FileUses Inputs::take_uses_by_threads() {

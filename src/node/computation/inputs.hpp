@@ -15,6 +15,7 @@
 #include "node/computation/caller.hpp"
 #include "node/computation/file_use.hpp"
 #include "node/computation/kept_inputs.hpp"
+#include "node/computation/left_open.hpp"
 #include "node/computation/outputs.hpp"
 #include "node/computation/streams.hpp"
 
@@ -56,6 +57,11 @@ class Inputs {
   void wrapped(FILE* stream);
   void reading(int descriptor);
   void writing(int descriptor);
+  /// The read is from wherever the file stands.
+  void reading_on(int descriptor);
+  /// The program moves to a position that does not depend on that.
+  void placing(int descriptor);
+  void closing(FILE* stream);
 
   void asked(int folder, const char* path, bool is_found, bool sees_size = false);
   /// A question that one of the job's copies has answered, as it always will.
@@ -130,6 +136,7 @@ class Inputs {
   KeptInputs kept_;
   Outputs outputs_;
   Streams streams_;
+  LeftOpen left_open_;
   std::atomic<bool> is_in_main_ = true;
 
   // For a look with no lock.

@@ -12,14 +12,16 @@ namespace bellows::node {
 namespace {
 
 template <class Call>
-int reset_watched(FILE* file, Call call) {
+int reset_watched(FILE* file, bool places, Call call) {
   Inputs* const inputs = Inputs::of_process();
-  const auto stream = inputs == nullptr ? std::nullopt : inputs->streams().take(file);
+  auto stream = inputs == nullptr ? std::nullopt : inputs->streams().take(file);
+  if (stream && places) inputs->placing(fileno(file));
   const int outcome = call();
   if (!stream) return outcome;
   const int error = errno;
   if (outcome != 0 && !may_be_true(error, {fileno(file), nullptr, "", stream->is_writable}))
     inputs->could_not_read(AT_FDCWD, stream->name.c_str(), error);
+  stream->has_been_reset = true;
   inputs->streams().add(*stream);
   errno = error;
   return outcome;
@@ -27,17 +29,18 @@ int reset_watched(FILE* file, Call call) {
 
 }  // namespace
 
-#define BELLOWS_SEEKS(name)                                                          \
-  BELLOWS_STANDS_IN(name, int, FILE* file, off_t offset, int whence) {               \
-    return reset_watched(file, [&] { return next_##name()(file, offset, whence); }); \
+#define BELLOWS_SEEKS(name)                                                    \
+  BELLOWS_STANDS_IN(name, int, FILE* file, off_t offset, int whence) {         \
+    return reset_watched(file, whence != SEEK_CUR,                             \
+                         [&] { return next_##name()(file, offset, whence); }); \
   }
-#define BELLOWS_PLACES(name)                                                   \
-  BELLOWS_STANDS_IN(name, int, FILE* file, const void* position) {             \
-    return reset_watched(file, [&] { return next_##name()(file, position); }); \
+#define BELLOWS_PLACES(name)                                                         \
+  BELLOWS_STANDS_IN(name, int, FILE* file, const void* position) {                   \
+    return reset_watched(file, true, [&] { return next_##name()(file, position); }); \
   }
-#define BELLOWS_CLEARS(name)                                     \
-  BELLOWS_STANDS_IN(name, void, FILE* file) {                    \
-    reset_watched(file, [&] { return next_##name()(file), 0; }); \
+#define BELLOWS_CLEARS(name, places)                                     \
+  BELLOWS_STANDS_IN(name, void, FILE* file) {                            \
+    reset_watched(file, places, [&] { return next_##name()(file), 0; }); \
   }
 
 BELLOWS_SEEKS(fseek)
@@ -45,11 +48,11 @@ BELLOWS_SEEKS(fseeko)
 BELLOWS_SEEKS(fseeko64)
 BELLOWS_PLACES(fsetpos)
 BELLOWS_PLACES(fsetpos64)
-BELLOWS_CLEARS(rewind)
-BELLOWS_CLEARS(clearerr)
+BELLOWS_CLEARS(rewind, true)
+BELLOWS_CLEARS(clearerr, false)
 
 BELLOWS_ALWAYS_STANDS_IN(fclose, int, FILE* file) {
-  if (Inputs* const inputs = Inputs::of_process()) inputs->streams().take(file);
+  if (Inputs* const inputs = Inputs::of_process()) inputs->closing(file);
   return next_fclose()(file);
 }
 

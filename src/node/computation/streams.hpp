@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "node/computation/descriptor_hint.hpp"
 
@@ -27,6 +28,8 @@ class Streams {
     bool is_writable;
     off_t position = 0;                  ///< When it was added.
     std::optional<Event> reported = {};  ///< The last since then.
+    off_t last_position = 0;             ///< As take_moved() saw it.
+    bool has_been_reset = false;
   };
   using Report = std::function<void(const Stream&, Event)>;
 
@@ -38,6 +41,8 @@ class Streams {
   /// The descriptor is used directly, as C++'s streams do, so its stream has nothing to tell.
   void bypassed(int descriptor);
   void report_all();
+  /// The descriptors of those whose position has changed since the last time.
+  std::vector<int> take_moved();
 
  private:
   void report(Stream& stream) const;
