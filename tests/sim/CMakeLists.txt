@@ -9,19 +9,22 @@ target_link_libraries(bellows-sim bellows_simulator CLI11::CLI11)
 target_compile_definitions(bellows-sim
                            PRIVATE BELLOWS_KNOWN_FAILURES="${CMAKE_CURRENT_SOURCE_DIR}/known-failures.txt")
 
+# Campaigns run side by side, and under ASan each worker takes hundreds of megabytes.
+set(sim bellows-sim --jobs 6)
+
 # A sanitizer makes each seed about ten times as slow.
 if(BELLOWS_SANITIZE)
   set(last_seed 500)
 else()
   set(last_seed 10000)
 endif()
-add_test(NAME sim COMMAND bellows-sim --seeds 1..${last_seed} --coverage --known mixed)
+add_test(NAME sim COMMAND ${sim} --seeds 1..${last_seed} --coverage --known mixed)
 add_test(NAME sim_regressions
-         COMMAND bellows-sim --known mixed --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
+         COMMAND ${sim} --known mixed --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions.txt)
 set_tests_properties(sim PROPERTIES TIMEOUT 3600)
 foreach(weather calm newcomers storm)
   add_test(NAME sim_regressions_${weather}
-           COMMAND bellows-sim --weather ${weather} --known ${weather}
+           COMMAND ${sim} --weather ${weather} --known ${weather}
                    --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-${weather}.txt)
 endforeach()
 set(other_mixes ${CMAKE_CURRENT_SOURCE_DIR}/regressions-other-mixes.txt)
@@ -34,36 +37,36 @@ foreach(line IN LISTS lines)
   string(MAKE_C_IDENTIFIER "${options}" mix)
   string(REGEX REPLACE "_+" "_" mix "${mix}")
   foreach(seed IN LISTS seeds)
-    add_test(NAME sim${mix}_${seed} COMMAND bellows-sim --seed ${seed} ${options})
+    add_test(NAME sim${mix}_${seed} COMMAND ${sim} --seed ${seed} ${options})
   endforeach()
 endforeach()
-add_test(NAME sim_failing_disk COMMAND bellows-sim --seeds 11000..11500 --weather storm --failing-disk)
+add_test(NAME sim_failing_disk COMMAND ${sim} --seeds 11000..11500 --weather storm --failing-disk)
 add_test(NAME sim_regressions_failing_disk
-         COMMAND bellows-sim --weather storm --followed --failing-disk
+         COMMAND ${sim} --weather storm --followed --failing-disk
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-failing-disk.txt)
-add_test(NAME sim_sick_nodes COMMAND bellows-sim --seeds 1..1000 --weather rough --sick-nodes)
-add_test(NAME sim_slow_store COMMAND bellows-sim --seeds 1001..2100 --weather storm --slow-store --nodes 6)
-add_test(NAME sim_wrong_node COMMAND bellows-sim --seeds 1..500 --wrong-node)
-add_test(NAME sim_short_steps COMMAND bellows-sim --seeds 1..300 --short-steps)
+add_test(NAME sim_sick_nodes COMMAND ${sim} --seeds 1..1000 --weather rough --sick-nodes)
+add_test(NAME sim_slow_store COMMAND ${sim} --seeds 1001..2100 --weather storm --slow-store --nodes 6)
+add_test(NAME sim_wrong_node COMMAND ${sim} --seeds 1..500 --wrong-node)
+add_test(NAME sim_short_steps COMMAND ${sim} --seeds 1..300 --short-steps)
 add_test(NAME sim_regressions_short_steps
-         COMMAND bellows-sim --short-steps
+         COMMAND ${sim} --short-steps
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-short-steps.txt)
-add_test(NAME sim_snapshots COMMAND bellows-sim --seeds 1..1000 --snapshots)
+add_test(NAME sim_snapshots COMMAND ${sim} --seeds 1..1000 --snapshots)
 # A snapshot is begun while the history cannot be read.
 add_test(NAME sim_snapshot_reported_once
-         COMMAND bellows-sim --seed 26038 --weather storm --snapshots --sick-nodes --failing-disk)
-add_test(NAME sim_followed COMMAND bellows-sim --seeds 1..500 --weather storm --followed)
+         COMMAND ${sim} --seed 26038 --weather storm --snapshots --sick-nodes --failing-disk)
+add_test(NAME sim_followed COMMAND ${sim} --seeds 1..500 --weather storm --followed)
 # Each of these hangs if a leaver goes before its last faces have arrived.
 foreach(seed 254 404 441)
   add_test(NAME sim_late_faces_${seed}
-           COMMAND bellows-sim --seed ${seed} --weather calm --nodes 9 --late-faces 0.05)
+           COMMAND ${sim} --seed ${seed} --weather calm --nodes 9 --late-faces 0.05)
 endforeach()
 add_test(NAME sim_last_copy
-         COMMAND bellows-sim --seeds 1..300 --weather rough --last-copy --refusals --lasting-full-disk)
-add_test(NAME sim_last_copy_sick COMMAND bellows-sim --seeds 1..100 --weather rough --last-copy --lasting-sickness)
+         COMMAND ${sim} --seeds 1..300 --weather rough --last-copy --refusals --lasting-full-disk)
+add_test(NAME sim_last_copy_sick COMMAND ${sim} --seeds 1..100 --weather rough --last-copy --lasting-sickness)
 # The first needs the copy of a node that hangs. In the second, a coordinator that nobody can succeed
 # has to publish a checkpoint once its mount has healed.
 foreach(seed 300301 300641)
   add_test(NAME sim_last_copy_${seed}
-           COMMAND bellows-sim --seed ${seed} --last-copy --weather storm --refusals --lasting-full-disk --sick-nodes)
+           COMMAND ${sim} --seed ${seed} --last-copy --weather storm --refusals --lasting-full-disk --sick-nodes)
 endforeach()
