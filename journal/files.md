@@ -21,7 +21,7 @@ The old check came only at the end of an iteration, by when supersteps that rest
 | Allow it while the answer is "absent" | All nodes agree, but on the wrong thing if a table is on the login node's disk alone, or a mount hides it from all |
 | **Allow it while the answer is what it was at `create`** | Chosen |
 
-For that, `create` lists the working folder, and those of the arguments, inputs and outputs: up to 5,000 names each, and about 20,000 in all. Elsewhere the only answer allowed is "a folder".
+For that, `create` lists the working folder, the home folder (where NetCDF looks for settings), and those of the arguments, inputs and outputs: up to 5,000 names each, and about 20,000 in all. Elsewhere the only answer allowed is "a folder".
 So each name has one allowed answer at most, and no two calls can go on from different ones. Outputs are the exception, since a correct program asks for its own log.
 A program that uses its own output as a switch makes the same calls, so that is a line in the manual.
 

@@ -167,6 +167,12 @@ def test_a_question_must_get_the_answer_that_it_would_have_at_create(job, file, 
     assert finish(job) == alone(clerk(where, way))
 
 
+def test_a_library_may_look_for_settings_in_the_home_folder(job, tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path_factory.mktemp("user")))
+    job.create(2, clerk("loop", "ask-at-home"))
+    assert finish(job) == alone(clerk("loop", "ask-at-home"))
+
+
 @pytest.mark.parametrize("exists", [False, True])
 def test_a_question_about_a_folder_that_create_has_not_seen_stops_the_job(job, file, exists):
     for number in range(5001):

@@ -161,6 +161,10 @@ Way way_named(const std::string& name) {
       {"bare-ask",
        [](Path path) -> int { return syscall(SYS_faccessat, AT_FDCWD, path.c_str(), F_OK); }},
       {"ask-by-opening", [](Path path) { return close(open(path.c_str(), O_RDWR)); }},
+      {"ask-at-home",
+       [](Path path) {
+         return access((std::getenv("HOME") + ("/.config/" + path)).c_str(), F_OK);
+       }},
       {"size", [](Path path) -> int { return fs::file_size(path); }},
       {"consume", [](Path path) { return fs::exists(path) && fs::remove(path) ? 1 : 0; }},
       {"list", count_matches},

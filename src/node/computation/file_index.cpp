@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "node/computation/file_names.hpp"
 #include "store/disk/files.hpp"
 
@@ -34,6 +35,9 @@ std::vector<fs::path> folders_of(const wire::Settings& settings) {
     if (input.kind() == wire::Ingredient::INPUT) add(input.name());
   }
   for (const std::string& output : settings.computation().outputs()) add(output);
+  // Libraries look there for settings, as NetCDF does at its first call.
+  if (const std::string home = variable("HOME"); !home.empty())
+    folders.emplace_back(name_of(AT_FDCWD, home.c_str()));
   return folders;
 }
 
