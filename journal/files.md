@@ -47,6 +47,7 @@ They are looked at before each call that resets them, and at each verdict.
 
 A loop that reads the next record of a file that `main()` left open gets the first record again when another node takes over. Such a job finished with a wrong answer.
 So to read on in such a file stops the job, unless the program has moved to a place of its own choice in it since `run()`. gfortran serves `READ` and `REWIND` from a buffer, and skips a seek that it does not need, so those two statements have stand-ins.
+To ask for the position counts as a move, since NetCDF does that and then skips a needless seek. The first form of this rule stopped it.
 To demand a seek in every iteration would be stricter, and was not tried. So a program that seeks once, and then reads on, is missed. With a static libgfortran, direct access to such a file can be stopped though it is correct.
 
 ## Trap or notify

@@ -104,7 +104,7 @@ int read_held_descriptor(Path /*path*/) {
 
 int seek_and_read_held(Path path) {
   std::fseek(held_stream, 1, SEEK_SET);
-  lseek(held_descriptor, 1, SEEK_SET);
+  if (lseek(held_descriptor, 0, SEEK_CUR) != 0) lseek(held_descriptor, 0, SEEK_SET);
   return std::fgetc(held_stream) + read_held_descriptor(path);
 }
 

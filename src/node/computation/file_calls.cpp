@@ -59,11 +59,12 @@ void before_writing(int descriptor) {
 }
 
 template <class Seek>
-off_t seek_watched(int descriptor, int whence, Seek seek) {
+off_t seek_watched(int descriptor, off_t offset, int whence, Seek seek) {
   if (Inputs* const inputs = Inputs::of_process()) {
     inputs->streams().bypassed(descriptor);
     if (whence == SEEK_SET) inputs->kept().seeking(descriptor);
-    if (whence != SEEK_CUR) inputs->placing(descriptor);
+    // One who asks for the position may skip a seek that is not needed, as NetCDF does.
+    if (whence != SEEK_CUR || offset == 0) inputs->placing(descriptor);
   }
   // A search for a hole, or for data, has errors of its own.
   return whence <= SEEK_END ? read_watched(descriptor, seek) : seek();
@@ -470,11 +471,12 @@ BELLOWS_STANDS_IN(ftruncate, int, int descriptor, off_t size) {
 }
 
 BELLOWS_STANDS_IN(lseek, off_t, int descriptor, off_t offset, int whence) {
-  return seek_watched(descriptor, whence, [&] { return next_lseek()(descriptor, offset, whence); });
+  return seek_watched(descriptor, offset, whence,
+                      [&] { return next_lseek()(descriptor, offset, whence); });
 }
 
 BELLOWS_STANDS_IN(lseek64, off_t, int descriptor, off_t offset, int whence) {
-  return seek_watched(descriptor, whence,
+  return seek_watched(descriptor, offset, whence,
                       [&] { return next_lseek64()(descriptor, offset, whence); });
 }
 
