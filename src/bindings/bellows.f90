@@ -1,6 +1,6 @@
 ! The Fortran interface, over the C one. See docs/c-and-fortran.md.
 module bellows
-  use bellows_c
+  use bellows_c, bellows_fail => fail
   use bellows_loops
   use bellows_tiles
   implicit none
@@ -78,11 +78,6 @@ contains
     halo%sides%corners = .false.
     if (present(corners)) halo%sides%corners = corners
   end function
-
-  subroutine bellows_fail(message)
-    character(*), intent(in) :: message
-    call c_fail(c_text(message))
-  end subroutine
 
   ! The first value of the globals, for c_f_pointer. It is all zeros. `mold` is of their type.
   type(c_ptr) function globals(program, mold)

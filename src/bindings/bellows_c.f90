@@ -285,6 +285,17 @@ contains
     c_text = trim(text)//c_null_char
   end function
 
+  ! It does not return, so its copy of the message is on the stack, where that needs no freeing.
+  subroutine fail(message)
+    character(*), intent(in) :: message
+    character(1025, kind=c_char) :: text  ! The runtime keeps no more than that.
+    integer :: last
+    text = message
+    last = min(len_trim(text) + 1, len(text))
+    text(last:last) = c_null_char
+    call c_fail(text)
+  end subroutine
+
   ! One element for each of three dimensions, with `rest` for those that are not given.
   function three(values, rest)
     integer, intent(in), optional :: values(:)

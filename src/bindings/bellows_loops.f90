@@ -69,7 +69,7 @@ contains
     type(c_snapshot_options) :: options
     type(c_box), target :: box
     character(256, kind=c_char), target :: folder
-    if (present(lo) .neqv. present(hi)) call c_fail(c_text('a snapshot needs both lo and hi'))
+    if (present(lo) .neqv. present(hi)) call fail('a snapshot needs both lo and hi')
     box = c_box(three(lo, 1) - 1, three(hi, 1))
     if (present(lo)) options%box = c_loc(box)
     if (present(series)) then

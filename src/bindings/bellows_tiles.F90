@@ -43,7 +43,7 @@ contains
     type(c_tile), pointer :: lent
     call c_f_pointer(handle, lent)
     if (any(lent%box%upper > huge(0) - 2048)) then
-      call c_fail(c_text('the grid is too long for default integers'))
+      call fail('the grid is too long for default integers')
     end if
     tile%lo = int(lent%box%lower) + 1
     tile%hi = int(lent%box%upper)
@@ -66,7 +66,7 @@ contains
     integer :: n, shift
     n = view%dimensions
     if (array_rank /= n + 1 .and. (array_rank /= n .or. view%width > 1)) then
-      call c_fail(c_text('an array''s rank is not the grid''s, plus one if the field has a width'))
+      call fail('an array''s rank is not the grid''s, plus one if the field has a width')
     end if
     shift = merge(1, 0, array_rank > n .and. .not. view%width_last)
     lo = 1
@@ -140,7 +140,7 @@ contains
     type is (integer(c_int64_t))
       call bellows_reduce_integer(tile%handle, reduction, at, number)
     class default
-      call c_fail(c_text('only reals and integers of 32 or 64 bits can be reduced'))
+      call fail('only reals and integers of 32 or 64 bits can be reduced')
     end select
   end subroutine
 

@@ -25,7 +25,10 @@ contains
   subroutine expect(holds, what)
     logical, intent(in) :: holds
     character(*), intent(in) :: what
-    if (.not. holds) call bellows_fail('wrong: '//what)
+    character(100) :: message  ! A temporary would be on the heap, and never be freed.
+    if (holds) return
+    message = 'wrong: '//what
+    call bellows_fail(message)
   end subroutine
 
   ! A loop that the compiler can vectorise must give what one call at a time does.
