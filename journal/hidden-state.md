@@ -49,6 +49,8 @@ A call that throws only in a copy proves nothing either: a loop that checked its
 
 **"The first kilobyte of `main()`'s frame holds its small variables."** One more `ifstream` moved a count out of it. And a ration of wall time for the large variables ran out whenever the thread lost its core.
 
+**"Any input serves to repeat a call."** After an update in place only the output is left, and a kernel that asserts what its input holds would crash the node on that. The copy now tries it first.
+
 **Keeping every copy from opening files** left no verdict on any loop with a log. A copy now seems to write, and may read.
 
 ## Cost

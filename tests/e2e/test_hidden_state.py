@@ -15,7 +15,7 @@ CORRECT = (
         ("keeper", way)
         for way in """plain static-table late-table call-once if-first table-by-entry table-by-tile
     table-in-loop mutex scratch-vector scratch-arrays library-statistics streams timings
-    table-from-file scratch-file last-report checked-report""".split()
+    table-from-file scratch-file last-report checked-report checked-input""".split()
     ]
     + [("saver", way) for way in ("if-first", "scratch", "output")]
 )

@@ -92,6 +92,7 @@ void add_tables(Ways& ways) {
     static const std::vector<double> table = make_table();
     return table[tile.step() % 1000];
   };
+  ways["checked-input"] = ways["static-table"];
   ways["late-table"].kernel = [table = ways["static-table"].kernel](Tile& tile) {
     return tile.step() >= kRareStep && is_last(tile) ? table(tile) : 0;
   };
@@ -276,6 +277,7 @@ int main(int argc, char** argv) {
   if (argv[1] == std::string("constant-of-main")) constant = 2;
   read_number("deck");  // So that it is an input.
   const Way way = ways.at(argv[1]);
+  const bool checks_input = argv[1] == std::string("checked-input");
   const std::uint64_t steps = std::strtoull(argv[2], nullptr, 10);
 
   bellows::Program program({.extent = {32, 32}});
@@ -283,6 +285,7 @@ int main(int argc, char** argv) {
   const auto sum = program.sum<double>();
   const auto add = program.phase("add").updates(u).reduces(sum).kernel([=](Tile& tile) {
     double& cell = tile.write(u)(tile.box().lower[0], tile.box().lower[1]);
+    if (checks_input && tile.step() == 1 && cell != 0) std::abort();
     tile.reduce(sum, cell += way.kernel(tile));
   });
   program.loop([=](Loop& loop) {

@@ -49,8 +49,7 @@ StateGuard::StateGuard(std::shared_ptr<const grid::Definition> definition, const
       reference_(std::move(definition), [this] { return changes_.look_in_copy(); }),
       functions_(reference_.loop() + 1) {}
 
-// A call that saw a change may have read what another thread had just written. Its input may be
-// gone, but any input serves to show a difference.
+// A call that saw a change may have read what another thread had just written.
 void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
   if (changes_.lacks_values_of_main()) {
     if (++calls_without_mains_values_ == kCallsBeforeWarning) {
@@ -69,7 +68,7 @@ void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const 
   run(real);
   changes_.look(real.step);
   if (changes_.count() != changes)
-    compare_if_due(kernel, real.step, [&] { compare_rehearsal(kernel, real, kToSetUp); });
+    compare_if_due(kernel, real.step, [&] { compare_afterwards(kernel, real); });
 }
 
 // The last decision is always compared, which finds a count of iterations on the heap too.
@@ -169,10 +168,23 @@ void StateGuard::compare_rehearsal(FunctionId kernel, grid::KernelContext& real,
   if (call.results != Results{}) compare(call);
 }
 
+// A field that is updated in place now holds the call's output, which a correct kernel need not
+// survive as its input. So the copy goes first.
+void StateGuard::compare_afterwards(FunctionId kernel, grid::KernelContext& real) {
+  Call call{.function = kernel,
+            .tile = real.tile,
+            .input = reference_.input_of(kernel, real),
+            .limit = kToSetUp,
+            .wants_new_copy = true};
+  const std::optional<Results> results = ask(call);
+  if (!results || *results == Results{}) return;
+  call.results = reference_.repeat_here(kernel, call.input);
+  if (call.results != Results{}) compare(call, results);
+}
+
 // A call may throw in a copy only because its files are not real. And a line may tell of the
 // process, which is no reason to stop a program whose variables are as they were.
-void StateGuard::compare(const Call& call) {
-  const std::optional<Results> results = ask(call);
+void StateGuard::compare(const Call& call, const std::optional<Results>& results) {
   if (!results || *results == call.results || *results == Results{}) return;
   std::atomic<int>& false_alarms = functions_[call.function].false_alarms;
   const bool heeds_lines = false_alarms < kMostFalseAlarms && !changes_.changed_variables().empty();

@@ -94,7 +94,9 @@ class StateGuard {
   void compare_real(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
   void compare_rehearsal(FunctionId kernel, grid::KernelContext& real, Seconds to_set_up);
   bool compare_if_due(FunctionId kernel, Step step, const std::function<void()>& compare);
-  void compare(const Call& call);
+  void compare_afterwards(FunctionId kernel, grid::KernelContext& real);
+  void compare(const Call& call) { compare(call, ask(call)); }
+  void compare(const Call& call, const std::optional<Results>& results);
   std::optional<Results> ask(const Call& call);
   bool differs_for_good(const Call& call) const;
   grid::ProgramError accusation();

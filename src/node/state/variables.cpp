@@ -46,8 +46,8 @@ constexpr std::array kRuntimeNamespaces{"7bellows*",  "St*",      "4asio*",
                                         "6spdlog*",   "3fmt*",    "6google*",
                                         "8nlohmann*", "[0-9]__*", "[0-9][0-9]__*"};
 constexpr std::array kRuntimeSymbols{
-    "_Z[GT]*", "*_2eproto*", ".*",      "DW.ref.*", "__bellows*",  "*_MOD___*", "__gcov*",
-    "__llvm*", "__prof*",    "__*san*", "__cpu_*",  "__tls_guard", "_gfortran*"};
+    "_Z[GT]*", "*_2eproto*", ".*",      "DW.ref.*",   "__bellows*", "*_MOD___*",   "__gcov*",
+    "__llvm*", "__prof*",    "__*san*", "*__ubsan_*", "__cpu_*",    "__tls_guard", "_gfortran*"};
 
 bool matches_any(std::span<const char* const> patterns, const std::string& text) {
   return std::ranges::any_of(
