@@ -31,6 +31,14 @@ Two things still take turns. Suites of real jobs hold a lock, so that never more
 for the last build, since linking writes gigabytes, and etcd waits for the same disk.
 
 `./run test quick` leaves out the sanitizers, the fuzzers, the campaign of 10,000 seeds, what is labelled `slow`, and most real jobs.
+With the build made beforehand, it took 187 s on 32 cores beside other work (955b5e4f), and 8 minutes on five.
+
+The whole took 16 min 4 s from a fresh clone of cffbaecd, with `e2e` grown to 1,199 tests, so **the 15 minutes were missed**. The compiler's
+cache held all of the release build, and about half of the others. `e2e` took 205 s and `faults` 134 s. The cores were full until the last
+minute, for 24,400 core-seconds in all, so only less work can gain much more. The largest share is the simulator under ASan.
+
+That run also took 100 GB of memory, since all campaigns ran at once under ASan, each with a worker for every core. They left the
+longest estimate, of 195 core-seconds, so small a share that it took 894 s. Each campaign now has six workers; that run does not show what this gains.
 
 | Tried, and not taken | Why |
 |---|---|
