@@ -94,7 +94,8 @@ int held_descriptor = -1;
 int hold(Path path) {
   held_stream = std::fopen(path.c_str(), "r");
   held_descriptor = open(path.c_str(), O_RDONLY);
-  return std::fgetc(held_stream);
+  const void* const bytes = mmap(nullptr, 1, PROT_READ, MAP_SHARED, fileno(held_stream), 0);
+  return std::fgetc(held_stream) + *static_cast<const char*>(bytes);
 }
 
 int read_held_descriptor(Path /*path*/) {

@@ -50,6 +50,13 @@ void before_reading_on(int descriptor) {
   if (Inputs* const inputs = programs_inputs()) inputs->reading_on(descriptor);
 }
 
+[[maybe_unused]] void before_mapping(int descriptor) {
+  Inputs* const inputs = programs_inputs();
+  if (inputs == nullptr) return;
+  inputs->streams().mapped(descriptor);
+  inputs->reading(descriptor);
+}
+
 /// On any thread, since a library empties its buffers as the process ends.
 void before_writing(int descriptor) {
   Inputs* const inputs = Inputs::of_process();
@@ -366,7 +373,7 @@ BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
 #define BELLOWS_MAPS(name)                                                           \
   BELLOWS_STANDS_IN(name, void*, void* at, std::size_t bytes, int rights, int flags, \
                     int descriptor, off_t from) {                                    \
-    if ((flags & MAP_ANONYMOUS) == 0) before_reading(descriptor);                    \
+    if ((flags & MAP_ANONYMOUS) == 0) before_mapping(descriptor);                    \
     return next_##name()(at, bytes, rights, flags, descriptor, from);                \
   }
 BELLOWS_MAPS(mmap)

@@ -222,7 +222,7 @@ void Inputs::placing(int descriptor) {
 void Inputs::closing(FILE* stream) {
   const Reporting reporting;
   const std::optional<Streams::Stream> closed = streams_.take(stream);
-  if (closed && !closed->is_writable && !closed->has_been_reset && feof(stream) == 0 &&
+  if (closed && !closed->is_writable && !closed->may_have_been_read && feof(stream) == 0 &&
       ftello(stream) == 0)
     note(closed->name, [](FileUse& use) { --use.readers; });
 }

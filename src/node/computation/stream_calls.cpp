@@ -21,7 +21,7 @@ int reset_watched(FILE* file, bool places, Call call) {
   const int error = errno;
   if (outcome != 0 && !may_be_true(error, {fileno(file), nullptr, "", stream->is_writable}))
     inputs->could_not_read(AT_FDCWD, stream->name.c_str(), error);
-  stream->has_been_reset = true;
+  stream->may_have_been_read = true;
   inputs->streams().add(*stream);
   errno = error;
   return outcome;

@@ -41,6 +41,12 @@ void Streams::bypassed(int descriptor) {
   if (std::optional<Stream> stream = extract(descriptor)) report(*stream);
 }
 
+void Streams::mapped(int descriptor) {
+  if (!hint_.may_contain(descriptor)) return;
+  const std::lock_guard lock(mutex_);
+  if (streams_.contains(descriptor)) streams_.at(descriptor).may_have_been_read = true;
+}
+
 void Streams::report_all() {
   if (is_empty_) return;
   const std::lock_guard lock(mutex_);

@@ -29,7 +29,7 @@ class Streams {
     off_t position = 0;                  ///< When it was added.
     std::optional<Event> reported = {};  ///< The last since then.
     off_t last_position = 0;             ///< As take_moved() saw it.
-    bool has_been_reset = false;
+    bool may_have_been_read = false;     ///< Whatever its position says.
   };
   using Report = std::function<void(const Stream&, Event)>;
 
@@ -40,6 +40,8 @@ class Streams {
   std::optional<Stream> take(FILE* file);
   /// The descriptor is used directly, as C++'s streams do, so its stream has nothing to tell.
   void bypassed(int descriptor);
+  /// Its file may be read through memory, though the stream does not move.
+  void mapped(int descriptor);
   void report_all();
   /// The descriptors of those whose position has changed since the last time.
   std::vector<int> take_moved();
