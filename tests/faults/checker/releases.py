@@ -94,7 +94,9 @@ def a_release_leaves_two_copies_or_a_checkpoint(record):
         holders = after["answer"]["holders"]
         short = [tile for tile, names in enumerate(holders) if len(set(names) - {node}) < 2]
         if record.events("lost", "set_aside", after=saved["t"], before=t):
-            since = (poll for poll in polls if saved["t"] < poll["began"] and poll["t"] < t)
+            deaths = [f.began for f in record.faults(*FATAL, before=t) if node in f.nodes]
+            first = max([saved["t"], *deaths])  # A new process has none of the old one's copies.
+            since = (poll for poll in polls if first < poll["began"] and poll["t"] < t)
             before = [poll["answer"]["holders"] for poll in since][-1:]
             short = [tile for tile in short if any(node in held[tile] for held in before)]
         if short:

@@ -38,9 +38,8 @@ def release_keeps_the_save_safe(r):
             or r.events("lost", "set_aside", *ENDS, after=t, before=later[0] + SLACK)
         ):
             continue
-        earlier = [held for began, end, held in shown if save["t"] < began and end < t and held][
-            -1:
-        ]
+        since = max(save["t"], life.began if (life := r.life(node, t)) else -inf)
+        earlier = [held for began, end, held in shown if since < began and end < t and held][-1:]
         was_whole = not r.events("lost", "set_aside", after=save["t"], before=t)
         for tile, names in enumerate(later[1]):
             if len({*names} - {node}) < 2 and (was_whole or any(node in h[tile] for h in earlier)):
