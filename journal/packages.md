@@ -32,7 +32,7 @@ Only what is needed to *build* is listed by hand, once for Debian and once for c
 ## What was run
 
 Each package was installed in a fresh minimal Debian 12 root. An ordinary user then ran Kestrel on two nodes, and built and ran the tutorial's program.
-All gave the same digests. The archive ran Kestrel before anything else was installed there.
+All gave the same digests. The archive ran Kestrel before anything else was installed there. In such a root, a fresh clone also ran `./run demo`.
 
 The tests do what is cheap. `package` makes both packages in 25 core-seconds, and checks that nothing in the archive resolves to the machine's libraries.
-`fetch` reads the commands of a project that includes Bellows, in 3 s, and does not run them. No such project has been compiled to its end. Nothing builds the conda recipe regularly.
+`fetch` reads the commands of a project that includes Bellows, in 3 s, and does not run them. By hand, the tutorial's program was built that way in 24 core-minutes, and gave its usual digest alone and on two nodes. Nothing builds the conda recipe regularly.
