@@ -753,3 +753,35 @@ In 127 trials, a kill right after a checkpoint of a job at rest never took the j
 Five rounds of the further scenes were the check's own mistake: it waited for nodes to leave whose `release` had been refused, since they were counted as lost.
 
 **Not exercised:** as in the ninth check, and neither `heavy` nor the campaigns were played, so D12, D25 and wrong clocks were not judged.
+
+## The thirteenth check
+
+Made as the rule of releases and the catalog came in, by someone who had written neither. **Versions after `f30b96e5` were not checked.**
+
+**The judges were blind to a deadline that took a second copy.** They asked `layout` which step was saved, and the job had stopped naming one. They now go by the last `saved` event, and hold each release to D62.
+The new scene `aftermath` kills a survivor as leavers go beside a slow store. On `7a1920bd` its seed 1400002 falls from save 21 to step 0, and both judges now name the release. `days` plays a long job's faults on three racks, with real and skewed costs.
+
+| Version | Scenes of `promise_check.py` | Seeds from | Rounds | No breach |
+|---|---|--:|--:|--:|
+| `c31bc26c`, the rule | `aftermath`, `days`, `deadlines` | 1400000 | 19 | 14 |
+| `5f63b853`, the catalog | Most | 1400005 | 50 | 38 |
+| `1507be98` | `aftermath` | 1400000 | 21 | 18 |
+| `955b5e4f` | `aftermath`, `days`, the programs; `hundred` | 1400025; 1401000 | 11 | 10 |
+| `f30b96e5` | 31 kinds; `hundred` | 1402000; 1403000 | 34 | 26 |
+
+The 135 rounds had 851 faults, 2,117 `released` events and 629 rollbacks and resumes. **125 jobs finished, and none with a wrong answer. No single loss went back past a save.** Both jobs of 112 nodes had no breach.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| D62 | `aftermath` 1400005, 1400025 | **New, and mended in `9330caff`.** After a rollback onto one node, overdue leavers exited by themselves with the second copies of a save that was not on disk. Only their exit code gave it away, so the judge now looks at such exits too |
+| B8 | `aftermath` 1400005 | **New, and mended in `365d4185`.** A save that was ordered on one node waited for a slow checkpoint. Six nodes made no save for 119 s, and leavers stayed 127 s |
+| B14 | `aftermath` 1400011 | **New, and mended in `14ab5af6`.** The guard of variables stopped Kestrel with `--pace` as impure |
+| B7 | 7 of `aftermath` and `deadlines` | The last resort rolled back for a notice of 5 to 15 s. The promises now state that, and `checker/` allows it at the end of the job's own notice |
+| D31, D35, D38 | `zombie` 1402011, `lone` 1402027, `twosick` 1402016 | [The wait for silent holders](bugs/a-minority-gave-up-the-save.md); saves 8 s apart while etcd was paused; a fenced node with a hung mount, neither named nor gone after 135 s. `7a1920bd` breaks each with the same seed |
+| B8, B10, B14, D14, D24, D49 | Most of the rest | As in the twelfth check: a full disk, stalls of up to 3.5 s on thin links, stops for wrong or crashing nodes, and exit codes. One node with no memory aborted as it set up libcurl |
+| B2 | `sicksmall` 1400031 | A hung mount held a `saved` event back for 23 s, and `layout` did not show that save meanwhile |
+
+Two rounds were given up by the new scenes' own mistake. Four kinds of false alarm in the judges were mended, and the counts are those of the mended ones.
+
+**Not exercised:** `heavy`, Slurm, strangers, wrong clocks and NFS. All ran on three cores of a machine whose load was mostly 50 to 150, so no stall is a clean measurement.
+The strict judge still allows [a rollback to a save that is older than a checkpoint](bugs/an-old-save-beat-a-newer-checkpoint.md).
