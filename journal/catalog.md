@@ -35,6 +35,9 @@ One simulated run each, in the brief's proportions.
 
 A keeper used to tell each leaver which tiles it had, and the leaver then said that it was free. Now the keeper tells the catalog. Each node's inventories are spaced so that the coordinator hears 5,000 a second at most, whatever the job's size.
 
+The coordinator pays more. Releasing 340 of 800 nodes, its busiest second took 0.81, 0.81 and 0.93 s of processor time, against 0.65, 0.70 and 0.75. Releasing 1,000 of 2,400, its longest call took 7.9 s against 4.9, in one run each on an overloaded machine.
+The simulator does not charge for that time, so the times above leave it out. We believe that it is the set of working members, which is built afresh for each leaver, but have not profiled it.
+
 ## Why a cut has an id
 
 Two attempts at one superstep have the same bits, so the step seemed name enough. It is not, because of what is *said* of them: an inventory of an attempt that was given up can arrive during the next, after its copies were dropped.
@@ -48,6 +51,8 @@ if one copy will do for a release, or if leavers vouch for each other. It has on
 - One mistake of ours: the tally was heard only for a save that was not yet kept. One that was kept with one copy, at a deadline, never got its second into the catalog, and held the slot for good. Seven of 7,500 seeds showed it, and no script.
 
 The simulator holds the catalog against the nodes' real stores at each new order, and each release against the copies that really remain.
+Of 24,000 fresh seeds with ordinary faults, none failed. Of 10,000 with several lasting faults at once, 37 did, 23 of them by a late leaver; before the catalog and the stricter rule for releases, 10 of 3,750 did.
+None of the 34,000 lost a save, gave a wrong answer or found the catalog wrong. The 13 planted bugs are all caught, two of them by this check alone.
 
 ## What still guesses
 
