@@ -208,6 +208,7 @@ void Node::Parts::wait_in_reserve() {
   election_.reset();
   if (work_) {
     work_.reset();
+    speed_test_.end();
     copies_.hold_in_reserve();
   }
   exit_.wait_in_reserve([this](auto record) { broadcast_.adopt(std::move(record)); });

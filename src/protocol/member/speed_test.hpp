@@ -28,6 +28,8 @@ class SpeedTest {
   void receive(const wire::Peer& from, wire::Echo echo);
   void receive(NodeId from, const wire::Timing& timing);
   void advance();
+  /// Also for a node that is out of the job: its samples are dropped, and would pass for slow ones.
+  void end();
 
   /// The ledger says that the coordinator, whose witness this node is, has retired for its link.
   bool has_coordinator_confessed() const;
@@ -58,7 +60,6 @@ class SpeedTest {
   void watch_ledger();
   void watch_faces();
   void begin();
-  void end();
   std::optional<std::array<Witness, 2>> choose_witnesses() const;
   void send_sample(Witness& witness);
   /// Returns the time by which it is known when it comes back.
