@@ -42,6 +42,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Threads take the tiles](threads-take-tiles.md): getting the protocol out of the compute path, and running ahead of the barrier.
 - [Catching up with MPI](catching-mpi.md): a checksum that slowed kernels, cores that must not sleep, and how far to run ahead.
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
+- [The time of each phase](phase-times.md): a first attempt, and the three tests that it upset.
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
