@@ -43,6 +43,7 @@ A copy then makes the call four times over, with no other thread. A byte is stat
 **"A new copy for every comparison."** A loop with a table would then build it at every decision. A copy is kept while it has written nothing, and otherwise replaced after 1, 2, 4... calls, and for the last decision.
 
 **"Lines of output must match."** A loop may report processor time, which is nearly zero in any copy. A difference in lines alone now needs two copies that agree, of which the second may not ask for that time, or for its place in a file.
+So a loop that appends to a log is not stopped for its lines alone.
 A call that throws only in a copy proves nothing either: a loop that checked its report was stopped so, at its last decision.
 
 **"A failed decision stops the job."** One that is made ahead of its time is dropped and made again, and by then the variable no longer changes. A Fortran loop finished so, in five runs of five. The verdict is now kept.
@@ -50,6 +51,8 @@ A call that throws only in a copy proves nothing either: a loop that checked its
 **"The first kilobyte of `main()`'s frame holds its small variables."** One more `ifstream` moved a count out of it. And a ration of wall time for the large variables ran out whenever the thread lost its core.
 
 **"Any input serves to repeat a call."** After an update in place only the output is left, and a kernel that asserts what its input holds would crash the node on that. The copy now tries it first.
+
+**"The guard replaces the loop's second run."** That run also caught a loop that called `drand48()`, whose state is the C library's. A decision that draws is now repeated in a new copy.
 
 **Keeping every copy from opening files** left no verdict on any loop with a log. A copy now seems to write, and may read.
 

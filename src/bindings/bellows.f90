@@ -333,7 +333,7 @@ contains
     if (any(after /= before)) call bellows_note_draw()
   end subroutine
 
-  ! A kernel that moves RANDOM_NUMBER's generator on is most likely impure, and is checked at once.
+  ! A call that moves RANDOM_NUMBER's generator on is most likely impure, and is checked at once.
   subroutine look_at_generator(state)
     integer, intent(out) :: state(seed_words)
     state = 0
@@ -352,8 +352,12 @@ contains
   logical(c_bool) function call_body(loop, data) bind(c, name='')
     type(c_ptr), value :: loop, data
     type(callback), pointer :: given
+    integer :: before(seed_words), after(seed_words)
     call c_f_pointer(data, given)
+    call look_at_generator(before)
     call_body = given%body(loop_of(loop))
+    call look_at_generator(after)
+    if (any(after /= before)) call bellows_note_draw()
   end function
 
 end module

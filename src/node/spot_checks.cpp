@@ -248,7 +248,8 @@ grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
     run_where_loop_runs([&] {
       const grid::InCall in_call({.function = "the loop", .step = input.step});
       try {
-        guard->check_decision(input, decision);
+        thread_local std::uint64_t draws = 0;
+        guard->check_decision(input, decision, std::exchange(draws, own_draws()) != own_draws());
       } catch (const Error& error) {
         proved->note(error);
         grid::rethrow_from(*grid::own_call(), "failed");

@@ -44,6 +44,8 @@ WRONG = [
     ("keeper", "first-sum", MAINS),
     ("keeper", "history", MAINS),
     ("keeper", "time-on-heap", "an earlier call"),
+    ("keeper", "random-course", "an earlier call"),
+    ("saver", "random-course", "impure"),
     ("keeper", "set-once", "'shared'"),
     ("keeper", "late-source", "'shared'"),
     ("keeper", "library-variable", "'library_rate'"),

@@ -252,6 +252,9 @@ void add_state_of_loop(Ways& ways, OfMain& of_main) {
   ways["time-on-heap"].loop = [&](Loop&, double, bool& goes_on) {
     goes_on &= ++*of_main.on_heap < 100;
   };
+  ways["random-course"].loop = [](Loop& loop, double, bool& goes_on) {
+    if (loop.step() % 10 == 3) goes_on &= drand48() > 1e-6 || loop.step() == 3;
+  };
   ways["set-once"] = {[](Tile&) { return shared; },
                       [](Loop& loop, double, bool&) { shared = loop.step() >= kRareStep; }};
   ways["late-source"] = {[](Tile& tile) { return is_last(tile) && shared > 1e6; },

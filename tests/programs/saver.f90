@@ -70,7 +70,16 @@ contains
   logical function iterate(loop)
     type(bellows_loop), intent(in) :: loop
     integer :: log
+    character(32) :: text
+    real(8) :: noise
     call loop%run(add)
+    iterate = .true.
+    if (way == 'random-course') then
+      call random_number(noise)
+      write (text, *) noise
+      call loop%emit(text)
+      return
+    end if
     open (newunit=log, file='/dev/null', position='append', action='write')
     if (way == 'if-first') write (log, *) from_table(1)
     write (log, *) loop%step()
@@ -78,7 +87,6 @@ contains
     if (way == 'message') write (message, *) 'step', loop%step()
     if (way == 'message') call loop%emit(trim(message))
     if (way == 'module') time = 0.1d0*loop%step()
-    iterate = .true.
   end function
 end module
 

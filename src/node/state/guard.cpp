@@ -72,20 +72,23 @@ void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const 
 }
 
 // The last decision is always compared, which finds a count of iterations on the heap too.
-void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision) {
+void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
+                                bool has_drawn) {
   has_run_loop_ = true;
   const std::uint64_t changes = changes_.count();
   changes_.look(input.step);
   const bool saw_change = changes_.count() != changes;
   if (saw_change) loop_saw_change_ = true;
-  if (decision.phase && !changes_.has_shared() && !(loop_saw_change_ && changes_.has_any())) return;
+  const bool is_suspect = has_drawn || !decision.phase;
+  if (!is_suspect && !changes_.has_shared() && !(loop_saw_change_ && changes_.has_any())) return;
   const Seconds began = steady_seconds();
   compare({.function = reference_.loop(),
            .input = Reference::input_of(input),
            .results = Reference::results_of(decision),
            .limit = kToSetUp,
            .saw_change = saw_change,
-           .wants_new_copy = !decision.phase});
+           .wants_new_copy = is_suspect,
+           .has_drawn = has_drawn});
   if (saw_change) changes_.charge(steady_seconds() - began);
 }
 
@@ -187,7 +190,8 @@ void StateGuard::compare_afterwards(FunctionId kernel, grid::KernelContext& real
 void StateGuard::compare(const Call& call, const std::optional<Results>& results) {
   if (!results || *results == call.results || *results == Results{}) return;
   std::atomic<int>& false_alarms = functions_[call.function].false_alarms;
-  const bool heeds_lines = false_alarms < kMostFalseAlarms && !changes_.changed_variables().empty();
+  const bool heeds_lines =
+      false_alarms < kMostFalseAlarms && (call.has_drawn || !changes_.changed_variables().empty());
   if (results->values == call.results.values && !heeds_lines) return;
   if (differs_for_good(call)) throw accusation();
   ++false_alarms;

@@ -43,8 +43,9 @@ class StateGuard {
 
   /// Has `run` call the kernel on `real`. This and the next three throw a slip.
   void run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
-  /// Call it on the thread that ran the loop.
-  void check_decision(const grid::LoopInput& input, const grid::Decision& decision);
+  /// Call it on the thread that ran the loop. If that `has_drawn` a random number, the generator's
+  /// state has changed, which is a library's.
+  void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn);
 
   /// For a superstep that spot checks look at. Within a small share of the time, it finds a
   /// variable that was set once and has come to matter since, and after a spot check, state on the
@@ -63,6 +64,7 @@ class StateGuard {
     Seconds limit = 0;        ///< For a copy to repeat it.
     bool saw_change = false;  ///< So a second run here need not give the same.
     bool wants_new_copy = false;
+    bool has_drawn = false;
   };
 
   struct Function {
