@@ -11,6 +11,8 @@ The most harmful come first. Nearly each has a test that is expected to fail.
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
 - [A value that the loop keeps in a variable can be lost](a-value-that-the-loop-set-once-was-lost.md), if it is set only once, and matters only on another node.
+- [A loop that seeks once in a file that `main()` left open, and then reads on, loses its place](a-loop-that-seeks-once-reads-on-unseen.md) when another node takes over.
+- [A result can depend on whether the program's own output exists](an-output-can-serve-as-a-switch.md).
 - [A file that a kernel keeps looking for can come or go unnoticed](opened-only-inside-a-kernel.md), if that kernel also waits or opens other files.
 - [A folder that `main()` looks for can come or go unnoticed](main-only-asked-for-a-file.md), if it matters only later in the job.
 - [An input can be edited unnoticed](a-deck-was-taken-for-an-output.md), if the program also writes to it.
@@ -23,6 +25,8 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
+- [Nodes that each open one log with `"w"` or `"r+"` overwrite each other's lines](nodes-overwrite-each-others-log.md). Append instead.
+- [A checkpoint with a cut part can count as one of the two that are kept](pruning-counts-a-cut-checkpoint.md).
 - [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
 - [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
@@ -48,6 +52,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 Nothing is lost.
 
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
+- [With `-static-libgfortran`, a correct program that leaves a deck open is stopped](a-static-libgfortran-stops-a-correct-program.md).
 - [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
 - [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
 - [Under Slurm, a job's only node is not replaced if it hangs](a-hung-core-of-one-suspended-the-job.md). Use `scancel`, and submit again.

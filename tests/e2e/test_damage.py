@@ -7,6 +7,7 @@ import zlib
 import h5py
 import pytest
 from harness import GAUNTLET, KESTREL, program
+from harness.known import still_open
 
 
 def flip_a_bit(file):
@@ -171,3 +172,18 @@ def test_the_status_of_a_copy_needs_no_keys(stopped, new_job):
     (job, _, newest), copy = stopped, new_job()
     shutil.copytree(job.path, copy.path, ignore=shutil.ignore_patterns("credentials", "ledger"))
     assert copy.status()["checkpoint_step"] == newest
+
+
+@still_open("pruning-counts-a-cut-checkpoint.md")
+def test_a_checkpoint_with_a_cut_part_does_not_push_out_a_sound_one(running):
+    job = running(2)
+    oldest = checkpoint(job)
+    cut = checkpoint(job)
+    part = newest_part(job)
+    part.write_bytes(part.read_bytes()[:5])
+    job.events.wait("step", step=cut + 2)
+    job.command("suspend")
+    job.runner.wait()
+    assert job.status()["checkpoint_step"] > cut > oldest
+    if not list(job.path.glob(f"checkpoints/{oldest:012}-*/manifest")):
+        pytest.fail("only one sound checkpoint is left")

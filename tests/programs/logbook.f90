@@ -9,6 +9,7 @@
 !   deck:   the kernel reads a number from it, if it has one;
 !   opened-deck: the same, after the main program has opened and closed it;
 !   next, rewound, record, position: the main program opens it, and the loop reads from there;
+!   kernel-record: the main program opens it, and the kernel reads its first record;
 !   switch: the kernel inquires once whether it exists, which bears on the last superstep.
 module logbook
   use, intrinsic :: iso_c_binding, only: c_int
@@ -39,6 +40,7 @@ contains
     real(8), pointer :: old(:), new(:)
     real(8) :: source
     integer :: deck, status
+    character :: digit
     logical, save :: has_inquired = .false., is_there = .false.
     source = 0
     if (way == 'switch' .and. .not. has_inquired) inquire (file=path, exist=is_there)
@@ -49,6 +51,7 @@ contains
       read (deck, *, iostat=status) source
       close (deck)
     end if
+    if (way == 'kernel-record') read (log, rec=1) digit
     call t%read(u, old)
     call t%write(u, new)
     associate (lo => t%lo(1), hi => t%hi(1))
@@ -63,7 +66,7 @@ contains
     character :: digit
     call loop%run(diffuse)
     iterate = loop%step() < steps
-    if (index(way, 'deck') > 0 .or. way == 'switch') return
+    if (index(way, 'deck') > 0 .or. way == 'switch' .or. way == 'kernel-record') return
     if (way == 'rewound') rewind (log)
     if (way == 'next' .or. way == 'rewound') read (log, *) digit
     if (way == 'record') read (log, rec=1) digit
@@ -91,7 +94,7 @@ program main
   if (way == 'latest' .or. way == 'opened-deck') open (log, file=path)
   if (way == 'greeting' .or. way == 'opened-deck') close (log)
   if (way == 'next' .or. way == 'rewound') open (log, file=path)
-  if (way == 'record') open (log, file=path, access='direct', recl=1)
+  if (index(way, 'record') > 0) open (log, file=path, access='direct', recl=1)
   if (way == 'position') open (log, file=path, access='stream')
   p = bellows_program([64])
   u = p%field('u', 0d0, margin=bellows_halo(1))
