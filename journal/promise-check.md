@@ -756,7 +756,7 @@ Five rounds of the further scenes were the check's own mistake: it waited for no
 
 ## The thirteenth check
 
-Made as the rule of releases and the catalog came in, by someone who had written neither. **Versions after `f30b96e5` were not checked.**
+Made as the rule of releases and the catalog came in, by someone who had written neither. **After `f30b96e5` there were only five more rounds,** on `94a5bb83` with seeds from 1404000. None had a breach.
 
 **The judges were blind to a deadline that took a second copy.** They asked `layout` which step was saved, and the job had stopped naming one. They now go by the last `saved` event, and hold each release to D62.
 The new scene `aftermath` kills a survivor as leavers go beside a slow store. On `7a1920bd` its seed 1400002 falls from save 21 to step 0, and both judges now name the release. `days` plays a long job's faults on three racks, with real and skewed costs.
