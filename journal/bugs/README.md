@@ -13,13 +13,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A value that the loop keeps in a variable can be lost](a-value-that-the-loop-set-once-was-lost.md), if it is set only once, and matters only on another node.
 - [A loop that seeks once in a file that `main()` left open, and then reads on, loses its place](a-loop-that-seeks-once-reads-on-unseen.md) when another node takes over.
 - [A result can depend on whether the program's own output exists](an-output-can-serve-as-a-switch.md).
-- [A file that a kernel keeps looking for can come or go unnoticed](opened-only-inside-a-kernel.md), if that kernel also waits or opens other files.
-- [A folder that `main()` looks for can come or go unnoticed](main-only-asked-for-a-file.md), if it matters only later in the job.
-- [An input can be edited unnoticed](a-deck-was-taken-for-an-output.md), if the program also writes to it.
-- [A faulty mount can tell every node that a file is missing](errors-of-the-disk-that-were-not-on-the-list.md), and a kernel then goes on with a default.
-- [`amend` can mix up two reductions of one kind](amend-swapped-reductions.md), if the new program both changes them and swaps their order.
-- [`amend` can miss that a finished job's time step has changed](amend-rewrote-the-clock.md), so that the job's clock no longer matches its cells.
-- [A finished job can take one step too many](amend-skipped-the-rest-of-an-iteration.md), if `amend` gives it a shorter time step and the same end.
 
 ### Work or records can be lost
 
@@ -27,8 +20,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [Nodes that each open one log with `"w"` or `"r+"` overwrite each other's lines](nodes-overwrite-each-others-log.md). Append instead.
 - [A checkpoint with a cut part can count as one of the two that are kept](pruning-counts-a-cut-checkpoint.md).
-- [A resume can overlook a snapshot that was cut short or lost](holes-in-the-check-of-a-resume.md).
-- [A checkpoint's event can be missing from the history](a-checkpoint-went-missing-from-the-history.md), after a resume under a slower clock and a full disk.
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 
