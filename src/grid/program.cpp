@@ -7,6 +7,7 @@
 #include "grid/loop/time_loop.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
+#include "grid/user_code.hpp"
 #include "grid/validate.hpp"
 
 namespace bellows::grid {
@@ -55,6 +56,10 @@ class ProgramEngine final : public Engine {
     auto tile = blank(id);
     tile->unpack(step, fields, rim);
     return tile;
+  }
+
+  std::string phase_name(std::uint32_t phase) const override {
+    return one_line(definition_.phases.at(phase).name);
   }
 
   bool has_reductions(std::uint32_t phase) const override {

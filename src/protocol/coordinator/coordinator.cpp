@@ -17,6 +17,7 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_term(order.term());
   next.set_serial(order.serial());
   next.set_step_s(order.step_s());
+  *next.mutable_phase_times() = order.phase_times();
   next.set_checkpoint_due(order.checkpoint_due());
   next.set_checkpointed_at(order.checkpointed_at());
   next.set_checkpoint_s(order.checkpoint_s());

@@ -44,6 +44,7 @@ class Stepper {
   };
   wire::Cursor cursor_of(grid::Decision decision, Step step, const wire::Cursor& before) const;
   void time_phases(const wire::StepTally& tally);
+  void count_supersteps(const wire::StepTally& tally);
   std::size_t most_steps(const wire::Cursor& cursor) const;
   void log_step(Step step, const wire::Traffic& traffic, Seconds ended_at);
   void log_output(Step step, const std::vector<std::string>& output);
@@ -54,7 +55,8 @@ class Stepper {
   std::optional<grid::Decision> decision_;
   std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.
   Lookahead lookahead_;
-  Seconds timed_ = 0;  ///< When the last superstep that was timed began.
+  Seconds timed_ = 0;                     ///< When the last superstep that was timed began.
+  std::optional<Seconds> counted_until_;  ///< In the order's phase_times.
 };
 
 }  // namespace bellows::protocol
