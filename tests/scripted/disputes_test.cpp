@@ -840,6 +840,16 @@ TEST_P(Dispute, AnOwnerThatErrsForAMomentOfAMoveStopsTheJob) {
   EXPECT_THAT(events("sick"), IsEmpty());
 }
 
+TEST_P(Dispute, AResizeIsAbortedForItsDifferenceThoughTheVerdictOvertakesTheLedger) {
+  errors_ = kAlways;
+  begin_with(3, 3, 1);
+  start(3);
+  run_until_event("resize_begin");
+  take_ledger_away(3);
+  run_until_event("resize_abort");
+  EXPECT_THAT(warnings(), Contains(StartsWith("a resize was aborted: on node n3, tile")));
+}
+
 TEST_P(Dispute, AWrongNewcomerCostsNoRollback) {
   errors_ = kAlways;
   begin_with(3, 3, 1, 2);

@@ -10,6 +10,16 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// An open one, or one that has cost the node its place: an audit may be quicker than the ledger.
+const wire::Dispute* dispute_of(const wire::Record& record, NodeId node) {
+  if (const auto* member = find_member(record, node)) return challenge_by(record, *member);
+  const auto found = std::ranges::find(record.disputes(), node, &wire::Dispute::challenger_id);
+  return found == record.disputes().end() ? nullptr : &*found;
+}
+
+}  // namespace
 
 Resizer::Resizer(Office& office, Survey& survey)
     : office_(office), survey_(survey), tasks_(office.context.world()) {}
@@ -39,9 +49,9 @@ bool Resizer::abort_on_mismatch() {
   for (const auto& resize : office_.context.record().resizes()) {
     for (const NodeId node : resize.nodes()) {
       const auto* member = find_member(record, node);
-      if (const auto* dispute = member != nullptr ? challenge_by(record, *member) : nullptr) {
+      if (const auto* dispute = dispute_of(record, node)) {
         abort_for(mismatch_on(dispute->challenger(), describe(dispute->comparison())));
-        if (member->working()) planning_.pause(tuning::kPause);
+        if (member != nullptr && member->working()) planning_.pause(tuning::kPause);
         return true;
       }
       const auto& mismatch = office_.seeding_of(resize, node).mismatch();
