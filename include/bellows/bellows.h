@@ -92,12 +92,13 @@ typedef struct {
   int64_t step;
   const void* globals;
   void* runtime;
+  bellows_box whole; /* The tile. `box` is all of it, unless the phase has bellows_any_box(). */
 } bellows_tile;
 
 typedef struct {
-  void* data;         /* The tile's first own cell. */
+  void* data;         /* The first cell of `box`. */
   void* array;        /* The first element of the whole array, which has no gaps. */
-  bellows_box box;    /* The tile's own cells of this field. */
+  bellows_box box;    /* The points of this field that the call computes. */
   bellows_box bounds; /* Of the whole array. */
   int64_t stride[4];  /* In values: along x, y and z, and between the values of a cell. */
   int64_t width;
@@ -166,6 +167,10 @@ void bellows_swaps(bellows_program* program, bellows_phase phase, bellows_field 
                    bellows_field second);
 void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_reduction reduction);
 
+/* Promises that the kernel may be called on any box of a tile. It can then only append to lists. */
+void bellows_any_box(bellows_program* program, bellows_phase phase);
+void bellows_appends(bellows_program* program, bellows_phase phase, bellows_field list);
+
 void bellows_expect_steps(bellows_program* program, int64_t steps);
 void bellows_stop_after(bellows_program* program, int64_t steps);
 
@@ -200,6 +205,9 @@ const void* bellows_read_list(const bellows_tile* tile, bellows_field list, int6
 
 /* Gives the list that many items, and returns the first. New ones are zeros. */
 void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t count);
+
+/* A superstep's items go to the list's end: by `order`, and where that is equal, by their bytes. */
+void bellows_append(const bellows_tile* tile, bellows_field list, const void* item, int64_t order);
 
 /* `element` is 0, unless the reduction is an array. */
 void bellows_reduce(const bellows_tile* tile, bellows_reduction reduction, int64_t element,

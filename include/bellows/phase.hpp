@@ -72,6 +72,22 @@ class [[nodiscard]] PhaseBuilder {
     return *this;
   }
 
+  /// Promises that the kernel may be called on any box of a tile, in any order, and that a cell
+  /// comes out the same in all. It then changes only its box, and reads only that and its halo. The
+  /// runtime can so take cells through several supersteps while they are in the cache. It is not
+  /// automatic, as it is untrue of many a kernel. See journal/any-box.md.
+  PhaseBuilder& any_box() {
+    spec().any_box = true;
+    return *this;
+  }
+
+  /// With any_box(), the only way to change a list: see Tile::append().
+  template <class... Items>
+  PhaseBuilder& appends(TileList<Items>... lists) {
+    (spec().appends.push_back(lists.id), ...);
+    return *this;
+  }
+
   /// `function` takes a Tile<Globals>&, and must be a pure function of it.
   template <class Function>
   Phase kernel(Function function) {

@@ -39,13 +39,16 @@ class Tile {
   explicit Tile(grid::KernelContext& context)
       : context_(context), globals_(detail::from_bytes<Globals>(context.globals)) {}
 
+  /// The cells to compute: all the tile's, unless the phase declares any_box().
   const Box& box() const { return context_.box; }
+  /// All the tile's in any case.
+  const Box& whole() const { return context_.whole; }
   const Globals& globals() const { return globals_; }
 
   /// The number of this superstep, counting from one. Zero in a start kernel.
   std::uint64_t step() const { return context_.step; }
 
-  /// Calls `visit(i, j, k)` for each of the tile's own cells, in memory order.
+  /// Calls `visit(i, j, k)` for each cell of box(), in memory order.
   template <class Visit>
   void for_each(Visit&& visit) const {
     box().for_each(visit);
@@ -83,6 +86,14 @@ class Tile {
   template <class T>
   ListView<T> write(TileList<T> list) {
     return ListView<T>(context_.write_list(list.id));
+  }
+
+  /// For a phase that declares any_box() and appends(). When the superstep is over, its items go to
+  /// the end of the tile's list: by `order`, and where that is equal, by their bytes.
+  template <class T>
+  void append(TileList<T> list, std::type_identity_t<T> item, std::int64_t order = 0) {
+    detail::clear_padding<T>(reinterpret_cast<std::byte*>(&item), 1);
+    context_.append(list.id, order, {reinterpret_cast<const char*>(&item), sizeof item});
   }
 
   /// Combines `value` into this tile's partial. Keep a local total in a loop, and call this once.

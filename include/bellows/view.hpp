@@ -48,7 +48,8 @@ class ViewBase {
  public:
   explicit ViewBase(const grid::RawView& raw) : raw_(raw) {}
 
-  /// The tile's own cells of this field. A staggered field has one more than the tile.
+  /// The points of this field that the call computes. A staggered field has one more than
+  /// Tile::box() has cells, wherever that reaches the tile's upper end.
   const Box& box() const { return raw_.box; }
 
   /// For C and Fortran: the cells of the whole array, margin included, and its first element. It
@@ -56,7 +57,7 @@ class ViewBase {
   const Box& bounds() const { return raw_.bounds; }
   T* array() const { return data() + raw_.offset(raw_.bounds.lower); }
 
-  /// The tile's first own cell.
+  /// The first cell of box().
   T* data() const { return reinterpret_cast<T*>(raw_.first); }
 
  protected:

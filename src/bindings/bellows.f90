@@ -238,13 +238,15 @@ contains
 
   ! `halo` is that of all the fields in `reads`. The method `reads` adds others.
   type(bellows_phase) function phase(program, name, kernel, reads, halo, updates, writes, &
-                                     overwrites, reduces)
+                                     overwrites, reduces, any_box, appends)
     class(bellows_program), intent(in) :: program
     character(*), intent(in) :: name
     procedure(kernel_type) :: kernel
     type(bellows_field), intent(in), optional :: reads(:), updates(:), writes(:), overwrites(:)
     type(bellows_halo), intent(in), optional :: halo
     type(bellows_reduction), intent(in), optional :: reduces(:)
+    logical, intent(in), optional :: any_box
+    type(bellows_field), intent(in), optional :: appends(:)
     integer :: n
     call add_callback()
     latest%kernel => kernel
@@ -253,6 +255,14 @@ contains
     if (present(updates)) call uses(program, phase, access_updates, updates)
     if (present(writes)) call uses(program, phase, access_writes, writes)
     if (present(overwrites)) call uses(program, phase, access_overwrites, overwrites)
+    if (present(any_box)) then
+      if (any_box) call bellows_any_box(program%handle, phase)
+    end if
+    if (present(appends)) then
+      do n = 1, size(appends)
+        call bellows_appends(program%handle, phase, appends(n))
+      end do
+    end if
     if (.not. present(reduces)) return
     do n = 1, size(reduces)
       call bellows_reduces(program%handle, phase, reduces(n))

@@ -38,6 +38,7 @@ module bellows_c
     type(c_box) :: box
     integer(c_int64_t) :: step
     type(c_ptr) :: globals, runtime
+    type(c_box) :: whole
   end type
   type, bind(c) :: c_view
     type(c_ptr) :: data, array
@@ -159,6 +160,17 @@ module bellows_c
       type(bellows_phase), value :: phase
       type(bellows_reduction), value :: reduction
     end subroutine
+    subroutine bellows_any_box(program, phase) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+    end subroutine
+    subroutine bellows_appends(program, phase, list) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_field), value :: list
+    end subroutine
     subroutine bellows_expect_steps(program, steps) bind(c)
       import
       type(c_ptr), value :: program
@@ -198,6 +210,13 @@ module bellows_c
       type(bellows_field), value :: list
       integer(c_int64_t), value :: count
     end function
+    subroutine bellows_append(tile, list, item, order) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: list
+      type(*), intent(in) :: item
+      integer(c_int64_t), value :: order
+    end subroutine
     subroutine bellows_reduce(tile, reduction, element, number) bind(c)
       import
       type(c_ptr), value :: tile

@@ -7,6 +7,10 @@ module bellows_tiles
 
   type :: bellows_tile
     integer :: lo(3), hi(3)  ! The first cell and the last, by global index from 1.
+    ! With any_box those are of a part of the tile, and these of all of it, which arrays are sized by.
+    integer :: whole_lo(3), whole_hi(3)
+    ! The last point to compute along a dimension in which a field is staggered.
+    integer :: staggered_hi(3)
     integer(c_int64_t) :: step
     type(c_ptr) :: globals
     type(c_ptr), private :: handle
@@ -23,7 +27,7 @@ module bellows_tiles
     ! The same memory in one dimension, to pass to a routine that declares the bounds itself.
     generic :: input => input_r4, input_r8, input_i4, input_i8
     generic :: output => output_r4, output_r8, output_i4, output_i8
-    procedure :: list_size, read_list, write_list, reduce, emit
+    procedure :: list_size, read_list, write_list, append, reduce, emit
     procedure, private :: read1d_r4, read2d_r4, read3d_r4, read4d_r4
     procedure, private :: read1d_r8, read2d_r8, read3d_r8, read4d_r8
     procedure, private :: read1d_i4, read2d_i4, read3d_i4, read4d_i4
@@ -42,11 +46,14 @@ contains
     type(c_ptr), intent(in) :: handle
     type(c_tile), pointer :: lent
     call c_f_pointer(handle, lent)
-    if (any(lent%box%upper > huge(0) - 2048)) then
+    if (any(lent%whole%upper > huge(0) - 2048)) then
       call fail('the grid is too long for default integers')
     end if
     tile%lo = int(lent%box%lower) + 1
     tile%hi = int(lent%box%upper)
+    tile%whole_lo = int(lent%whole%lower) + 1
+    tile%whole_hi = int(lent%whole%upper)
+    tile%staggered_hi = tile%hi + merge(1, 0, tile%hi == tile%whole_hi)
     tile%step = lent%step
     tile%globals = lent%globals
     tile%handle = handle
@@ -122,6 +129,15 @@ contains
     integer, intent(in) :: count
     write_list = bellows_write_list(tile%handle, list, int(count, c_int64_t))
   end function
+
+  ! `item` is one variable, of the list's type.
+  subroutine append(tile, list, item, order)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_field), intent(in) :: list
+    type(*), intent(in) :: item
+    integer, intent(in), optional :: order
+    call bellows_append(tile%handle, list, item, int(or_else(order, 0), c_int64_t))
+  end subroutine
 
   subroutine reduce(tile, reduction, number, element)
     class(bellows_tile), intent(in) :: tile

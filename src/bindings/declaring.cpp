@@ -232,6 +232,14 @@ void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_redu
   if (auto* spec = find(program, phase)) spec->reductions.push_back(reduction.id);
 }
 
+void bellows_any_box(bellows_program* program, bellows_phase phase) {
+  if (auto* spec = find(program, phase)) spec->any_box = true;
+}
+
+void bellows_appends(bellows_program* program, bellows_phase phase, bellows_field list) {
+  if (auto* spec = find(program, phase)) spec->appends.push_back(list.id);
+}
+
 void bellows_expect_steps(bellows_program* program, int64_t steps) {
   program->definition.expected_steps = static_cast<std::uint64_t>(steps);
 }

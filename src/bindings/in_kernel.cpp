@@ -20,7 +20,8 @@ KernelCall::KernelCall(const bellows_program& program, grid::KernelContext& lent
     : definition(program.definition),
       context(lent),
       globals(lent.globals),
-      tile{to_c(lent.box), static_cast<std::int64_t>(lent.step), globals.data(), this},
+      tile{to_c(lent.box), static_cast<std::int64_t>(lent.step), globals.data(), this,
+           to_c(lent.whole)},
       foreign(program.returns_on_failure) {}
 
 void check_reduction(const grid::Definition& definition, bellows_reduction reduction,
@@ -120,6 +121,16 @@ void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t c
     if (count < 0 || count > INT32_MAX) throw Error("it gave a list {} items", count);
     bytes.resize(count * call.definition.fields[list.id].element_bytes);
     return bytes.data();
+  });
+}
+
+void bellows_append(const bellows_tile* tile, bellows_field list, const void* item, int64_t order) {
+  call_of(tile).foreign.serve([&] {
+    const KernelCall& call = call_of(tile);
+    const std::vector<grid::FieldSpec>& fields = call.definition.fields;
+    if (list.id >= fields.size()) throw Error("it used a field that this program did not declare");
+    call.context.append(list.id, order,
+                        {static_cast<const char*>(item), fields[list.id].element_bytes});
   });
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -152,6 +153,55 @@ void validate_reductions(const Definition& definition, const PhaseSpec& phase) {
   }
 }
 
+void validate_appends(const Definition& definition, const PhaseSpec& phase) {
+  for (const std::uint32_t list : phase.appends) {
+    if (list >= definition.fields.size() || !definition.fields[list].per_tile)
+      throw Error("phase '{}' appends to something that is no list of this program", phase.name);
+    const std::string& name = definition.fields[list].name;
+    if (!phase.any_box) {
+      throw Error("phase '{}' appends to '{}' without any_box(): add that, or use updates()",
+                  phase.name, name);
+    }
+    for (const PhaseSpec& other : definition.phases) {
+      if (!other.any_box || std::ranges::count(other.uses, list, &FieldUse::field) == 0) continue;
+      throw Error(
+          "phase '{}' has any_box() and uses '{}', to which phase '{}' appends: use that list only "
+          "in phases without any_box()",
+          other.name, name, phase.name);
+    }
+  }
+}
+
+/// Refuses all that would let one box of a tile see whether another has been computed.
+void validate_any_box(const Definition& definition, const PhaseSpec& phase) {
+  const auto refusal = [&](std::string_view what, const std::string& name, std::string_view cure) {
+    return Error("phase '{}' has any_box(), but {} '{}': {}", phase.name, what, name, cure);
+  };
+  for (const FieldUse& use : phase.uses) {
+    const FieldSpec& field = definition.fields[use.field];
+    const auto is_swap = [&](const auto& swap) { return swap.first == use.field; };
+    if (field.per_tile && (use.access > Access::kRead || std::ranges::any_of(phase.swaps, is_swap)))
+      throw refusal("changes the list", field.name, "use appends(), or a phase of its own");
+    const auto is_halo = [&](const FieldUse& other) {
+      const auto reaches = [&](std::size_t side) {
+        return other.halo.reach(static_cast<int>(side / 2), side % 2 == 0 ? -1 : 1) > 0;
+      };
+      return other.field == use.field &&
+             std::ranges::any_of(std::views::iota(0UL, 2 * definition.grid.extent.size()), reaches);
+    };
+    if (use.access == Access::kUpdate && std::ranges::any_of(phase.uses, is_halo))
+      throw refusal("both updates and reads a halo of", field.name, "use writes()");
+  }
+  for (const std::uint32_t id : phase.reductions) {
+    const ReductionSpec& reduction = definition.reductions[id];
+    if (reduction.combine != Combine::kSum || reduction.integer) continue;
+    throw Error(
+        "phase '{}' has any_box(), but sums reals, whose rounding would depend on the boxes: sum "
+        "them in a phase of its own, or as integers",
+        phase.name);
+  }
+}
+
 }  // namespace
 
 void validate(const Grid& grid) {
@@ -187,6 +237,8 @@ void validate(const Definition& definition) {
     validate_uses(definition, phase);
     validate_swaps(definition, phase);
     validate_reductions(definition, phase);
+    if (phase.any_box) validate_any_box(definition, phase);
+    validate_appends(definition, phase);
   }
   if (definition.phases.empty()) {
     throw Error("the program has no phase to begin with: declare one with phase()");

@@ -9,6 +9,7 @@
 #include <optional>
 #include <utility>
 
+#include "grid/check/box_check.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/check/tripwire.hpp"
 #include "grid/slip.hpp"
@@ -53,7 +54,8 @@ class SpotChecker {
     if (Step step = real.step;
         suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
       check(real);
-    if (!sampler_.looks_at(real.step) && !real.is_debut) return run_for_real(real);
+    if (!(sampler_.looks_at(real.step) && stands_for_its_tile(real)) && !real.is_debut)
+      return run_for_real(real);
     const auto reserved =
         sampler_.reserve(real.tile, real.step, real.is_debut && is_middle(real.box), clock_());
     if (reserved) {
@@ -79,6 +81,17 @@ class SpotChecker {
     Triple middle{};
     std::ranges::transform(definition_.grid.extent, middle.begin(), [](Index n) { return n / 2; });
     return box.contains(middle[0], middle[1], middle[2]);
+  }
+
+  /// Of the boxes of a tile, one is drawn in each superstep, and the others cost the sampler
+  /// nothing.
+  static bool stands_for_its_tile(const grid::KernelContext& call) {
+    Triple cell = call.whole.lower;
+    for (std::uint64_t d = 0; d < 3; ++d) {
+      const std::uint64_t draw = (call.step * 3 + d + call.tile) * 0xd6e8feb86659fd93 >> 32;
+      cell[d] += static_cast<Index>(draw) % call.whole.size(static_cast<int>(d));
+    }
+    return call.box.contains(cell[0], cell[1], cell[2]);
   }
 
   /// A correct kernel may trip in every run, so ever fewer trips are followed up. A NaN stays, and
@@ -129,17 +142,24 @@ class SpotChecker {
     return rehearse(real, {}, kWide);
   }
 
-  /// A long kernel is given only one poison each time, so they take turns.
   void check(grid::KernelContext& real) try {
     const Seconds until = clock_() + Sampler::kBurst;
+    check_call(real, until);
+    if (!phase_.any_box) return;
+    check_boxes(definition_, phase_, real, 1, [&](auto& box) { check_call(box, until); });
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
+  }
+
+  /// A long kernel is given only one poison each time, so they take turns.
+  void check_call(grid::KernelContext& real, Seconds until) {
     const Outcome clean = rehearse_watching_writes(real);
+    if (real.box != real.whole) rehearse(real, grid::kPoisonForWrites, watched(kAsReal));
     const std::size_t first = real.is_debut ? 0 : ++later_checks_;
     for (std::size_t tried = 0; tried < grid::kPoisons.size(); ++tried) {
       const grid::Poison& poison = grid::kPoisons[(first + tried) % grid::kPoisons.size()];
       if (rehearse(real, poison, kWide) != clean) investigate(real, poison, clean);
       if (clock_() > until) break;
     }
-  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 
   /// A difference need not come from the poison. The kernel may be impure, or may count on its
@@ -179,7 +199,7 @@ class SpotChecker {
         const bool repeats = rehearse(real, {}, stage) == clean &&
                              rehearse(real, poison.in(field, place), stage) == poisoned;
         if (!repeats) return;
-        throw accusation(definition_, phase_, field, place);
+        throw accusation(definition_, phase_, real, field, place);
       }
     }
   }

@@ -50,10 +50,12 @@ class KernelContext {
   virtual RawView write(std::uint32_t field) = 0;
   virtual const AlignedBytes& read_list(std::uint32_t field) = 0;
   virtual AlignedBytes& write_list(std::uint32_t field) = 0;
+  virtual void append(std::uint32_t field, std::int64_t order, std::string_view item) = 0;
   virtual std::byte* partial(std::uint32_t reduction) = 0;
   virtual void emit(std::string_view line) = 0;
 
-  Box box;
+  Box box;    ///< The cells that this call computes.
+  Box whole;  ///< Those of the tile. They are the same, unless the phase declares any_box().
   std::uint32_t tile = 0;
   std::uint64_t step = 0;
   std::string_view globals;
@@ -149,6 +151,8 @@ struct PhaseSpec {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> swaps;
   std::vector<std::uint32_t> reductions;
   Kernel kernel;
+  bool any_box = false;
+  std::vector<std::uint32_t> appends{};  ///< Lists. They are not among the `uses`.
 };
 
 /// What the user has said to `bellows amend`, for where the job's record cannot tell.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/check/box_check.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
@@ -13,12 +14,15 @@
 namespace bellows::grid {
 namespace {
 
+constexpr std::size_t kSampledBoxes = 3;
+
 /// Gives what it produced.
 Rehearsal::Outcome check_kernel(const Definition& definition, const PhaseSpec& phase,
                                 KernelContext& real) {
   Rehearsal::Outcome expected = Rehearsal(definition, phase, real, {}).run();
   const Rehearsal::Outcome again = Rehearsal(definition, phase, real, {}).run();
   if (again != expected) throw unrepeatable(expected, again);
+  if (real.box != real.whole) Rehearsal(definition, phase, real, kPoisonForWrites).run();
 
   const auto notices = [&](std::uint32_t field, Poison::Place place) {
     return std::ranges::any_of(kPoisons, [&](const Poison& poison) {
@@ -36,7 +40,7 @@ Rehearsal::Outcome check_kernel(const Definition& definition, const PhaseSpec& p
     const FieldSpec& spec = definition.fields[field];
     if (access[field] == Access::kNone || spec.per_tile) continue;
     for (const auto place : {Poison::Place::kBeyondHalo, Poison::Place::kUnwrittenCells}) {
-      if (notices(field, place)) throw accusation(definition, phase, field, place);
+      if (notices(field, place)) throw accusation(definition, phase, real, field, place);
     }
   }
   return expected;
@@ -48,6 +52,10 @@ Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec ph
           confirm = std::move(confirm)](KernelContext& real) {
     const Rehearsal::Outcome outcome = check_kernel(*definition, phase, real);
     if (confirm) confirm(real, outcome);
+    if (phase.any_box) {
+      check_boxes(*definition, phase, real, kSampledBoxes,
+                  [&](KernelContext& box) { check_kernel(*definition, phase, box); });
+    }
     fill_edges(*definition, halos_of(*definition, {&phase, 1}), real);
     phase.kernel(real);
   };

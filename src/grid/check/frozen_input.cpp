@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/check/rehearsal.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "grid/tile/blueprint.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 /// The globals follow it, and then the fields.
 struct Head {
   Box box;
+  Box whole;
   std::uint32_t tile = 0;
   std::uint64_t step = 0;
   std::size_t bytes = 0;
@@ -66,10 +68,22 @@ Bytes freeze(const Definition& definition, const PhaseSpec& phase, KernelContext
   bytes.reserve(FrozenInput::size_of(definition, phase, real));
   const auto append = [&](const auto& head, const void* rest) {
     bytes.append(reinterpret_cast<const char*>(&head), sizeof head);
-    if (head.bytes > 0) bytes.append(static_cast<const char*>(rest), head.bytes);
+    rest != nullptr ? bytes.append(static_cast<const char*>(rest), head.bytes)
+                    : bytes.append(head.bytes, '\0');
   };
-  append(Head{real.box, real.tile, real.step, real.globals.size()}, real.globals.data());
-  for_each_field(definition, phase, real, append);
+  append(Head{real.box, real.whole, real.tile, real.step, real.globals.size()},
+         real.globals.data());
+  for_each_field(definition, phase, real, [&](const FieldHead& head, const std::byte* contents) {
+    if (head.is_list || real.box == real.whole) return append(head, contents);
+    // Other threads may be writing the rest of the tile.
+    append(head, nullptr);
+    auto* const copy = reinterpret_cast<std::byte*>(bytes.data() + bytes.size() - head.bytes);
+    const ArrayShape shape(definition.fields[head.field], head.view.box, head.view.bounds);
+    for (const Box& part :
+         readable(definition, head.field, access_of(definition, phase)[head.field],
+                  halos_of(definition, {&phase, 1})[head.field], real))
+      shape.copy(contents, part, shape, copy, part);
+  });
   return bytes;
 }
 
@@ -80,6 +94,7 @@ FrozenInput::FrozenInput(Bytes bytes) : bytes_(std::move(bytes)) {
   std::span<std::byte> rest = std::as_writable_bytes(std::span(bytes_));
   const auto [head, its_globals] = take<Head>(rest);
   box = head.box;
+  whole = head.whole;
   tile = head.tile;
   step = head.step;
   globals = {reinterpret_cast<const char*>(its_globals.data()), its_globals.size()};

@@ -13,6 +13,7 @@
 #include "grid/float_mode.hpp"
 #include "grid/reduce/column.hpp"
 #include "grid/tile/blueprint.hpp"
+#include "grid/tile/box_call.hpp"
 #include "grid/tile/edges.hpp"
 
 namespace bellows::grid {
@@ -146,10 +147,8 @@ Rehearsal::Cells Rehearsal::input_of(std::uint32_t field, const ArrayShape& shap
   }
   copy_box(from, from.array_of(real), shape, input.data(), shape.own());
   if (poison.kind == Poison::Kind::kNearestCells) extend_cells(shape, input.data());
-  const Halo& halo = halos_[field];
-  for (const Offset& offset : offsets_of(definition_.grid.extent.size(), halo.corners)) {
-    if (reaches(halo, offset))
-      copy_box(from, from.array_of(real), shape, input.data(), from.halo(offset, halo));
+  for (const Box& part : readable(definition_, field, access_[field], halos_[field], real_)) {
+    if (part != shape.own()) copy_box(from, from.array_of(real), shape, input.data(), part);
   }
   return input;
 }
@@ -170,7 +169,9 @@ Rehearsal::Cells& Rehearsal::destination(std::uint32_t field, Copy& copy) const 
 RawView Rehearsal::view(std::uint32_t field, Cells& cells, bool is_writing) const {
   const Halo* halo =
       allowance(definition_.fields[field], access_[field], halos_[field], is_writing);
-  return copies_.at(field).shape.view(cells.data(), halo);
+  RawView view = copies_.at(field).shape.view(cells.data(), halo);
+  if (box != whole) view.allowed = real_.read(field).allowed;
+  return view;
 }
 
 // Each of the next five asks the real context first, which throws if the phase did not declare it.
@@ -196,6 +197,10 @@ AlignedBytes& Rehearsal::write_list(std::uint32_t field) {
   return access_[field] >= Access::kWrite ? copy.list_output : copy.list_input;
 }
 
+void Rehearsal::append(std::uint32_t field, std::int64_t, std::string_view item) {
+  appended_[field] = hash_bytes(item, appended_[field]);
+}
+
 std::byte* Rehearsal::partial(std::uint32_t reduction) {
   real_.partial(reduction);
   List& partial = partials_[reduction];
@@ -212,8 +217,8 @@ std::optional<Box> Rehearsal::writable(std::uint32_t field, bool is_destination)
   const ArrayShape& shape = copies_.at(field).shape;
   const bool is_harmless =
       access_[field] > Access::kRead && stage_.forbids == Stage::Forbids::kHarmfulWrites;
-  if (is_harmless || (is_destination && definition_.fields[field].has_fixed_layout))
-    return shape.relative(real_.read(field).bounds);
+  const bool has_scratch = is_destination && definition_.fields[field].has_fixed_layout;
+  if (box == whole && (is_harmless || has_scratch)) return shape.relative(real_.read(field).bounds);
   return is_destination ? std::optional(shape.own()) : std::nullopt;
 }
 
@@ -225,12 +230,14 @@ bool Rehearsal::has_spoilt_input(std::uint32_t field, const Copy& copy) const {
   };
   if (const auto cells = writable(field, access_[field] == Access::kUpdate)) carry_over(*cells);
   const bool has_edges = std::ranges::count(definition_.edges, field, &EdgeSpec::field) > 0;
+  const FieldSpec& spec = definition_.fields[field];
+  const ArrayShape points(spec, points_of(spec, box), points_of(spec, box));
   for (const Offset& offset : offsets_of(definition_.grid.extent.size(), true)) {
     const auto is_beyond = [&](int d) {
       return offset[d] != 0 && touches(definition_.grid, box, d, offset[d]);
     };
     if (has_edges && (is_beyond(0) || is_beyond(1) || is_beyond(2)))
-      carry_over(copy.shape.halo(offset, halos_[field]));
+      carry_over(points.halo(offset, halos_[field]));
   }
   return std::memcmp(copy.input.data(), before.data(), before.size()) != 0;
 }
@@ -264,6 +271,7 @@ void Rehearsal::check_writes(std::uint32_t field, Copy& copy) const {
         "it wrote to '{}', which its phase only reads: declare updates(), or work on a copy",
         spec.name));
   }
+  if (box != whole) throw box_slip(fmt::format("it wrote to '{}' outside its box", spec.name));
   throw slip(
       fmt::format("it wrote to '{}' outside the tile's own cells, or through read()", spec.name));
 }
@@ -285,11 +293,27 @@ Bytes Rehearsal::result_of(std::uint32_t field, Copy& copy) {
   return std::to_string(hash_bytes(result));
 }
 
-Rehearsal::Outcome Rehearsal::run() {
+void Rehearsal::call_kernel(std::span<const Box> parts) {
+  const auto call = [this](KernelContext& context) {
+    fill_edges(definition_, halos_, context);
+    phase_.kernel(context);
+  };
+  const BoxPlan plan{definition_, phase_, access_, halos_};
+  if (parts.empty()) return call_on_tile(plan, *this, call);
+  BoxResults results;
+  for (const Box& part : parts) {
+    BoxCall context(plan, *this, part, results);
+    call(context);
+  }
+  results.deliver(*this);
+}
+
+Rehearsal::Outcome Rehearsal::run(std::span<const Box> parts) {
   const TraplessGuard float_mode;  // A correct kernel may compute with poison, and throw that away.
-  fill_edges(definition_, halos_, *this);
-  phase_.kernel(*this);
+  call_kernel(parts);
   Outcome outcome{{"its output", output_}};
+  for (const std::uint32_t list : phase_.appends)
+    outcome[fmt::format("'{}'", definition_.fields[list].name)] = std::to_string(appended_[list]);
   for (auto& [field, copy] : copies_) {
     outcome[fmt::format("'{}'", definition_.fields[field].name)] = result_of(field, copy);
     if (stage_.forbids != Stage::Forbids::kNoWrites) check_writes(field, copy);
@@ -316,13 +340,32 @@ PhaseSpec as_phase(const Definition& definition, Kernel start) {
   return phase;
 }
 
-ProgramError accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
-                        Poison::Place place) {
+// The staggered points above a box are another box's to update.
+std::vector<Box> readable(const Definition& definition, std::uint32_t field, Access access,
+                          const Halo& halo, KernelContext& call) {
+  const FieldSpec& spec = definition.fields[field];
+  const Box points = access == Access::kUpdate ? call.read(field).box : points_of(spec, call.box);
+  const ArrayShape shape(spec, points, points);
+  std::vector<Box> parts{shape.own()};
+  for (const Offset& offset : offsets_of(definition.grid.extent.size(), halo.corners)) {
+    if (reaches(halo, offset)) parts.push_back(shape.halo(offset, halo));
+  }
+  return parts;
+}
+
+ProgramError box_slip(std::string_view what) {
+  return slip(fmt::format("{}: mend that, or take any_box() off the phase", what));
+}
+
+ProgramError accusation(const Definition& definition, const PhaseSpec& phase,
+                        const KernelContext& call, std::uint32_t field, Poison::Place place) {
   const std::string& name = definition.fields[field].name;
   if (place == Poison::Place::kUnwrittenCells) {
     return slip(fmt::format(
         "it left cells of '{}' unwritten, or read them first: use writes() or updates()", name));
   }
+  if (call.box != call.whole)
+    return box_slip(fmt::format("it read '{}' outside its box and its declared halo", name));
   const Halo halo = halos_of(definition, {&phase, 1})[field];
   if (halo.depth == 0) {
     return slip(fmt::format(

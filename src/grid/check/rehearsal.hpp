@@ -6,6 +6,7 @@
 #include <map>
 #include <new>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,9 @@ inline constexpr std::array kPoisons{
     Poison{.kind = Poison::Kind::kNearestCells}, Poison{.byte = std::byte{0x47}},
     Poison{.byte = std::byte{0xc7}}};
 
+/// Among zeros, a write beyond a box is not seen while the field is still zero.
+inline constexpr Poison kPoisonForWrites{.byte = std::byte{0x47}};
+
 /// How a rehearsal lays out its copies.
 struct Stage {
   /// Which writes are an error. The harmless ones are to the margin, or the old values, of a field
@@ -64,13 +68,15 @@ class Rehearsal final : public KernelContext {
   Rehearsal(const Definition& definition, const PhaseSpec& phase, KernelContext& real,
             const Poison& poison, const Stage& stage = {});
 
-  /// Throws what the kernel throws, and a slip if it wrote where it may not.
-  Outcome run();
+  /// Throws what the kernel throws, and a slip if it wrote where it may not. With any_box(), it can
+  /// be called on `parts` of the box in turn.
+  Outcome run(std::span<const Box> parts = {});
 
   RawView read(std::uint32_t field) override;
   RawView write(std::uint32_t field) override;
   const AlignedBytes& read_list(std::uint32_t field) override;
   AlignedBytes& write_list(std::uint32_t field) override;
+  void append(std::uint32_t field, std::int64_t order, std::string_view item) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 
@@ -90,6 +96,7 @@ class Rehearsal final : public KernelContext {
   ArrayShape shape_of(std::uint32_t field) const;
   bool is_poisoned(std::uint32_t field, Poison::Place place) const;
   char filler(std::uint32_t field, Poison::Place place) const;
+  void call_kernel(std::span<const Box> parts);
   Cells input_of(std::uint32_t field, const ArrayShape& shape) const;
   Cells output_of(std::uint32_t field, const ArrayShape& shape) const;
   RawView view(std::uint32_t field, Cells& cells, bool is_writing) const;
@@ -109,6 +116,7 @@ class Rehearsal final : public KernelContext {
   std::vector<Halo> halos_;
   std::map<std::uint32_t, Copy> copies_;
   std::map<std::uint32_t, List> partials_;
+  std::map<std::uint32_t, std::uint64_t> appended_;  ///< A hash for each list.
   Bytes output_;
 };
 
@@ -118,9 +126,16 @@ std::uint64_t hash_of(const Rehearsal::Outcome& outcome);
 /// A start kernel as a phase that updates everything and has no halos.
 PhaseSpec as_phase(const Definition& definition, Kernel start);
 
+/// The parts of a field's array that a call may read, relative to its box: its points first.
+std::vector<Box> readable(const Definition& definition, std::uint32_t field, Access access,
+                          const Halo& halo, KernelContext& call);
+
 /// What to say of a kernel that noticed poison in this place.
-ProgramError accusation(const Definition& definition, const PhaseSpec& phase, std::uint32_t field,
-                        Poison::Place place);
+ProgramError accusation(const Definition& definition, const PhaseSpec& phase,
+                        const KernelContext& call, std::uint32_t field, Poison::Place place);
+
+/// Of one that has broken the promise of any_box().
+ProgramError box_slip(std::string_view what);
 
 /// Of a kernel whose two runs, one after the other, had these outcomes.
 ProgramError unrepeatable(const Rehearsal::Outcome& one, const Rehearsal::Outcome& other);

@@ -104,7 +104,7 @@ void Tripwire::lay(const Wire& wire, const RawView& view) const {
 }
 
 bool Tripwire::run(KernelContext& real) const {
-  if (wires_.empty() || is_invalid_trapped()) {
+  if (wires_.empty() || real.box != real.whole || is_invalid_trapped()) {
     phase_.kernel(real);
     return false;
   }

@@ -21,7 +21,7 @@ class Tripwire {
   Tripwire(const Definition& definition, const PhaseSpec& phase);
 
   /// Runs the phase's kernel on the real tile. Gives whether it may have touched a corner. A
-  /// correct kernel can raise the flag too.
+  /// correct kernel can raise the flag too. A part of a tile has cells at its corners, and no wire.
   bool run(KernelContext& real) const;
 
   /// After run(): throws a slip if the payload has reached any of the results.

@@ -73,6 +73,7 @@ Blueprint::PhasePlan plan_of(const Definition& definition, std::vector<Access> a
                              const PhaseSpec& phase) {
   Blueprint::PhasePlan plan{.access = std::move(access),
                             .halos = halos_of(definition, {&phase, 1})};
+  for (const std::uint32_t list : phase.appends) plan.access[list] = Access::kUpdate;
   for (std::uint32_t field = 0; field < plan.access.size(); ++field) {
     const bool swapped = std::ranges::any_of(
         phase.swaps, [=](const auto& swap) { return swap.first == field || swap.second == field; });

@@ -32,6 +32,7 @@ class EdgeContext final : public KernelContext {
   }
   const AlignedBytes& read_list(std::uint32_t field) override { return real_.read_list(field); }
   AlignedBytes& write_list(std::uint32_t) override { refuse(); }
+  void append(std::uint32_t, std::int64_t, std::string_view) override { refuse(); }
   std::byte* partial(std::uint32_t) override { refuse(); }
   void emit(std::string_view) override { refuse(); }
 
@@ -71,8 +72,9 @@ std::vector<Ghosts> find_ghosts(const Definition& definition, std::span<const Ha
       const Halo& halo = halos[rule.field];
       if ((rule.edges >> side & 1U) == 0 || halo.reach(dimension, direction) == 0) continue;
       const RawView view = tile.read(rule.field);
+      const Box points = points_of(definition.fields[rule.field], tile.box);
       found.push_back({&rule, dimension, direction, view,
-                       ghost_box(definition.grid, tile.box, view.box, halo, dimension, direction)});
+                       ghost_box(definition.grid, tile.box, points, halo, dimension, direction)});
     }
   }
   return found;

@@ -78,6 +78,14 @@ AlignedBytes& KernelRun::write_list(std::uint32_t field) {
   return destination(field).list;
 }
 
+void KernelRun::append(std::uint32_t field, std::int64_t, std::string_view item) {
+  if (phase_ == nullptr || !phase_->any_box)
+    throw Error("it appended to a list, which only a phase with any_box() can: use write()");
+  const auto bytes = std::as_bytes(std::span(item));
+  AlignedBytes& list = write_list(field);
+  list.insert(list.end(), bytes.begin(), bytes.end());
+}
+
 std::byte* KernelRun::partial(std::uint32_t reduction) {
   // Start kernels declare nothing, so once they make one reduction they make all.
   const std::vector<ReductionSpec>& specs = blueprint_.definition->reductions;

@@ -32,6 +32,7 @@ class KernelRun final : public KernelContext {
   RawView write(std::uint32_t field) override;
   const AlignedBytes& read_list(std::uint32_t field) override;
   AlignedBytes& write_list(std::uint32_t field) override;
+  void append(std::uint32_t field, std::int64_t order, std::string_view item) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 

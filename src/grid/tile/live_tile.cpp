@@ -10,6 +10,7 @@
 #include "base/hash.hpp"
 #include "grid/call.hpp"
 #include "grid/slip.hpp"
+#include "grid/tile/box_call.hpp"
 #include "grid/tile/edges.hpp"
 #include "grid/tile/seams.hpp"
 
@@ -43,7 +44,7 @@ void LiveTile::start() {
     fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shapes_[field]));
   }
   KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_, shapes_);
-  run.box = box_;
+  run.box = run.whole = box_;
   run.tile = id_;
   run.globals = blueprint_->definition->first_globals;
   run.is_debut = true;
@@ -74,16 +75,19 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
   const PhaseSpec& spec = definition.phases[phase];
   copy_pinned(phase);
   KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_, shapes_);
-  run.box = box_;
+  run.box = run.whole = box_;
   run.tile = id_;
   run.step = step_ + 1;
   run.globals = globals;
   run.is_debut = is_debut;
   Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
-    fill_edges(definition, blueprint_->phases[phase].halos, run);
-    const FieldSet guarded = guard_halos(phase);
-    spec.kernel(run);
-    check_halos(guarded);
+    const Blueprint::PhasePlan& plan = blueprint_->phases[phase];
+    call_on_tile({definition, spec, plan.access, plan.halos}, run, [&](KernelContext& call) {
+      fill_edges(definition, plan.halos, call);
+      const FieldSet guarded = guard_halos(phase);
+      spec.kernel(call);
+      check_halos(guarded);
+    });
     return run.finish();
   });
 

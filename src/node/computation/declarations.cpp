@@ -59,8 +59,9 @@ class Hasher {
     add(field, access, halo);
   }
   void take(const grid::PhaseSpec& phase) {
-    const auto& [name, uses, swaps, reductions, kernel] = phase;
+    const auto& [name, uses, swaps, reductions, kernel, any_box, appends] = phase;
     add(name, uses, swaps, reductions, kernel != nullptr);
+    if (any_box) add(any_box, appends);
   }
 
   std::uint64_t hash_ = 0;

@@ -18,7 +18,7 @@
 namespace bellows::node {
 namespace {
 
-/// Hashes the lines that a kernel emits on their way to its tile.
+/// Hashes the lines that a kernel emits, and the items that it appends, on their way to its tile.
 class LineHasher final : public grid::KernelContext {
  public:
   explicit LineHasher(KernelContext& real) : KernelContext(real), real_(real) {}
@@ -29,6 +29,10 @@ class LineHasher final : public grid::KernelContext {
     return real_.read_list(field);
   }
   grid::AlignedBytes& write_list(std::uint32_t field) override { return real_.write_list(field); }
+  void append(std::uint32_t field, std::int64_t order, std::string_view item) override {
+    items = hash_bytes(item, items + order);
+    real_.append(field, order, item);
+  }
   std::byte* partial(std::uint32_t reduction) override { return real_.partial(reduction); }
   void emit(std::string_view line) override {
     hash = hash_bytes(line, hash);
@@ -36,6 +40,7 @@ class LineHasher final : public grid::KernelContext {
   }
 
   std::uint64_t hash = 0;
+  std::uint64_t items = 0;
 
  private:
   KernelContext& real_;
@@ -137,7 +142,7 @@ Results Reference::record(FunctionId kernel, grid::KernelContext& tile,
                           const grid::Kernel& run) const {
   LineHasher lines(tile);
   run(lines);
-  return {hash_values(*definition_, kernels_[kernel], tile), lines.hash};
+  return {hash_values(*definition_, kernels_[kernel], tile) + lines.items, lines.hash};
 }
 
 Results Reference::results_of(const grid::Decision& decision) {

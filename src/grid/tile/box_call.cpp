@@ -1,0 +1,151 @@
+#include "grid/tile/box_call.hpp"
+
+#include <algorithm>
+#include <iterator>
+#include <tuple>
+#include <utility>
+
+#include "base/check.hpp"
+#include "bellows/tile.hpp"
+#include "grid/tile/array_shape.hpp"
+
+namespace bellows::grid {
+namespace {
+
+/// Well over what a tile's lists and output may hold, which is checked once they are delivered.
+constexpr std::size_t kMaxResultBytes = std::size_t{256} << 20;
+
+/// Which zero wins a minimum or a maximum depends on their order, so none keeps its sign.
+template <class T>
+void combine_as(Combine how, std::byte* into, const ReductionValues& values) {
+  const std::span from(reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T));
+  for (std::size_t i = 0; i < from.size(); ++i) {
+    T& partial = reinterpret_cast<T*>(into)[i];
+    detail::combine(how, partial, from[i]);
+    if (partial == 0) partial = 0;
+  }
+}
+
+void combine(const ReductionSpec& spec, std::byte* into, const ReductionValues& values) {
+  spec.integer ? combine_as<std::int64_t>(spec.combine, into, values)
+               : combine_as<double>(spec.combine, into, values);
+}
+
+}  // namespace
+
+Box points_of(const FieldSpec& field, Box box, const Box& whole) {
+  for (int d = 0; d < 3; ++d)
+    box.upper[d] += field.staggered[d] && box.upper[d] == whole.upper[d] ? 1 : 0;
+  return box;
+}
+
+void BoxResults::add(std::uint32_t list, std::int64_t order, std::string_view bytes) {
+  items_.push_back({list, order, bytes_.size(), bytes.size()});
+  bytes_ += bytes;
+  if (bytes_.size() + items_.size() * sizeof(Item) > kMaxResultBytes) {
+    throw Error("it appended or emitted over {} MiB on one tile: keep that much data in a field",
+                kMaxResultBytes >> 20);
+  }
+}
+
+std::string_view BoxResults::bytes_of(const Item& item) const {
+  return std::string_view(bytes_).substr(item.begin, item.size);
+}
+
+void BoxResults::fold() {
+  while (folded_ < partials_.size()) {
+    const auto next = partials_.begin() + static_cast<std::ptrdiff_t>(folded_);
+    const auto same =
+        std::ranges::find(partials_.begin(), next, next->reduction, &Reduced::reduction);
+    if (same == next) {
+      ++folded_;
+    } else {
+      combine(*same->spec, same->values.data(), next->values);
+      partials_.erase(next);
+    }
+  }
+}
+
+void BoxResults::merge(BoxResults other) {
+  for (const Item& item : other.items_) add(item.list, item.order, other.bytes_of(item));
+  std::ranges::move(other.partials_, std::back_inserter(partials_));
+  fold();
+}
+
+void BoxResults::deliver(KernelContext& tile) {
+  std::ranges::sort(items_, {}, [this](const Item& item) {
+    return std::tuple(item.list, item.order, bytes_of(item));
+  });
+  for (const Item& item : items_) {
+    item.list == kNoId ? tile.emit(bytes_of(item))
+                       : tile.append(item.list, item.order, bytes_of(item));
+  }
+  for (const Reduced& partial : partials_)
+    combine(*partial.spec, tile.partial(partial.reduction), partial.values);
+  *this = {};
+}
+
+BoxCall::BoxCall(const BoxPlan& plan, KernelContext& tile, const Box& part, BoxResults& results)
+    : KernelContext(tile), plan_(plan), tile_(tile), results_(results) {
+  box = part;
+  results.fold();
+}
+
+void BoxCall::narrow(RawView& view, std::uint32_t field, bool is_destination) const {
+  const FieldSpec& spec = plan_.definition.fields[field];
+  view.first += view.offset(box.lower) * static_cast<Index>(spec.value_bytes());
+  view.box = points_of(spec, box, whole);
+  const Halo& halo = plan_.halos[field];
+  view.allowed = is_destination ? view.box : grown(points_of(spec, box), halo);
+  view.allows_corners = halo.corners || halo.depth == 0;
+}
+
+RawView BoxCall::read(std::uint32_t field) {
+  RawView view = tile_.read(field);
+  narrow(view, field, plan_.access[field] == Access::kUpdate);
+  return view;
+}
+
+RawView BoxCall::write(std::uint32_t field) {
+  RawView view = tile_.write(field);
+  narrow(view, field, true);
+  return view;
+}
+
+bool BoxCall::appends_to(std::uint32_t field) const {
+  return std::ranges::count(plan_.phase.appends, field) > 0;
+}
+
+const AlignedBytes& BoxCall::read_list(std::uint32_t field) {
+  if (appends_to(field)) {
+    throw Error("it read '{}', to which it may only append", plan_.definition.fields[field].name);
+  }
+  return tile_.read_list(field);
+}
+
+AlignedBytes& BoxCall::write_list(std::uint32_t) {
+  throw Error("it changed a list, but with any_box() it may only append: declare appends()");
+}
+
+void BoxCall::append(std::uint32_t field, std::int64_t order, std::string_view item) {
+  if (!appends_to(field))
+    throw Error("it appended to a list without declaring so: add appends() to the phase");
+  results_.add(field, order, item);
+}
+
+std::byte* BoxCall::partial(std::uint32_t reduction) {
+  for (BoxResults::Reduced& own : std::span(results_.partials_).subspan(results_.folded_)) {
+    if (own.reduction == reduction) return own.values.data();
+  }
+  if (std::ranges::count(plan_.phase.reductions, reduction) == 0)
+    throw Error("it used a reduction without declaring so: add reduces() to the phase");
+  const ReductionSpec& spec = plan_.definition.reductions[reduction];
+  results_.partials_.push_back({reduction, &spec, identity_of(spec)});
+  return results_.partials_.back().values.data();
+}
+
+void BoxCall::emit(std::string_view line) {
+  results_.add(kNoId, 0, line);
+}
+
+}  // namespace bellows::grid
