@@ -33,7 +33,6 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [Leavers can be late during several lasting faults](several-sick-nodes-make-leavers-late.md).
 - [Leavers can be late if a remaining node has no idle core and falls behind](seeds-that-are-sent-again-wait-behind-a-save.md).
 - [A deadline of 30 s can be missed if each sync of etcd's disk takes 2 s](slow-disk-stopped-the-ledger.md).
-- [A release costs a rollback if very short supersteps suddenly grow long](a-stretch-cannot-be-cut-short.md).
 - [A release costs a rollback if one tile needs over 90 s to cross a link](one-huge-seed-is-waited-for-too-late.md).
 - [A release can take far longer than its estimate](a-waiting-newcomer-holds-a-leaver.md) if the time loop reads cells for minutes while a new node waits.
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md).
@@ -180,6 +179,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A recovery gave tiles to a node that had gone, and never ended](a-recovery-gave-tiles-to-a-node-that-had-gone.md)
 - [A copy that had been refused could not be mended as the message advised](a-refused-copy-could-not-be-mended.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
+- [A release cost a rollback if very short supersteps suddenly grew long](a-stretch-cannot-be-cut-short.md)
 - [A reserve outlived `cancel`](a-reserve-outlived-cancel.md)
 - [A backup that was restored in place believed the later ledger](a-restored-backup-believed-the-later-ledger.md)
 - [A backup that was restored into JOB lost output, or mixed two programs' results](a-restored-backup-mixed-two-moments.md)

@@ -50,26 +50,6 @@ TEST_P(OpenBugs, AJobOfOneHugeTileMovesWithNoRollback) {
   require_release_without_rollback(0, 1);
 }
 
-// The nodes are running ahead of the barrier when supersteps go from milliseconds to 40 s.
-TEST_P(OpenBugs, AShrinkInAStretchThatHasGrownLongNeedsNoRollback) {
-  expect_to_fail("a-stretch-cannot-be-cut-short.md", "cost a rollback");
-  adjust_ = [](Scenario& scenario) {
-    scenario.workload = Workload::without_reductions(16);
-    *scenario.settings.mutable_schema() = scenario.workload.schema();
-    scenario.settings.clear_save_every();
-    scenario.kernel_s.assign(scenario.workload.engine().tiling().tile_count(), 4e-4);
-    scenario.fabric.latency = 1e-4;
-    scenario.fabric.chunk_scale = 1;
-  };
-  begin(4);
-  run_for(1);
-  // Near the end of a stretch, too little of it is left to show the bug.
-  run_until([&, step = node(0).gauges().step] { return node(0).gauges().step != step; });
-  std::ranges::fill(cluster().scenario().kernel_s, 10);
-  run_for(2);
-  require_release_without_rollback(3, 4);
-}
-
 TEST_P(OpenBugs, ALeaverThatCanLearnNothingGoesOnTime) {
   expect_to_fail("a-leaver-that-is-cut-off-stays.md", "a leaver was late");
   begin(4);

@@ -243,6 +243,14 @@ void Coordinator::advance() {
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
   const bool is_restoring = !office_.order().has_cursor();
+  const auto needs_every_boundary = [this] {
+    return checkpointer_.needs_every_boundary() || recovery_.is_wary();
+  };
+  if (stepper_.cut_short(needs_every_boundary())) {
+    // No tile has come to its step, so nothing is lost. It is ordered again for the new horizon.
+    if (office_.order().save().step() > horizon_of(office_.order())) saver_.drop_unless_kept();
+    office_.needs_review = true;
+  }
   if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) && stepper_.has_decided()) {
     if (is_restoring && may_change_record()) {
       recovery_.restored();
@@ -270,7 +278,7 @@ void Coordinator::step() {
     if (!is_held) {
       // Nodes repair only once they have a cursor, so an era's first is issued all the same.
       if (!office_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
-      stepper_.start_step(checkpointer_.needs_every_boundary() || recovery_.is_wary());
+      stepper_.start_step(needs_every_boundary());
       snapshotter_.begin();
       if (may_change_record()) disputes_.compare_with_first_run();
       if (!is_restoring && may_change_record()) checkpointer_.overtake_save();

@@ -14,8 +14,8 @@ namespace bellows::protocol {
 ///
 /// After a phase that has no reductions, the program's decision follows from the one before. So it
 /// can be made early, and be given to the nodes with the order. Anything else, be it a save or a
-/// switch, waits for the end of the stretch, which is why that is short. This is a value, so that
-/// it can be lent to the thread that decides.
+/// switch, waits for the end of the stretch, or has it cut short. This is a value, so that it can
+/// be lent to the thread that decides.
 class Lookahead {
  public:
   /// A superstep of that phase has just taken so long.
@@ -23,6 +23,9 @@ class Lookahead {
   void timed_deciding(Seconds took) {
     deciding_s_ = took / static_cast<double>(std::max<std::size_t>(made_, 1));
   }
+
+  /// With its decision. One that has yet to run is taken to be too long for a stretch.
+  Seconds time_of(std::uint32_t phase) const;
 
   /// The decision after superstep `step`, which ran as `before` says. It may have been made
   /// already. Then makes those that a stretch from there could use. Throws what the first one
@@ -37,11 +40,10 @@ class Lookahead {
   /// The decision after the next superstep of that stretch, if it is not the last.
   grid::Decision take();
 
-  /// The job has gone back.
+  /// The job has gone back, or the stretch has been cut short.
   void forget() { early_.clear(); }
 
  private:
-  Seconds time_of(std::uint32_t phase) const;
   void look_ahead(const grid::Engine& engine, Step step, const grid::Decision& next);
 
   std::deque<grid::Decision> early_;  ///< After the next superstep, the one after that, and so on.

@@ -224,13 +224,52 @@ void Stepper::log_output(Step step, const std::vector<std::string>& output) {
   }
 }
 
+bool Stepper::is_at_rest() const {
+  return office_.draft().resizes().empty() && office_.context.record().resizes().empty() &&
+         office_.draft().layout().number() == office_.order().cursor().layout();
+}
+
+/// Nothing, until every owner has told its own.
+std::optional<Step> Stepper::furthest_reach() const {
+  const auto& cursor = office_.order().cursor();
+  const auto layout = office_.context.layout(cursor.layout());
+  Step furthest = 0;
+  for (const NodeId node : layout->nodes()) {
+    const auto& report = office_.report_under_order(node);
+    if (!report.has_reach() || report.reach().from() != cursor.step()) return std::nullopt;
+    furthest = std::max(furthest, report.reach().step());
+  }
+  return furthest;
+}
+
+bool Stepper::cut_short(bool needs_every_boundary) {
+  const auto& order = office_.order();
+  if (order.ahead().empty() || order.is_held() || office_.next_cursor) return false;
+  if (!order.is_braking()) {
+    const bool is_wanted = needs_every_boundary || !is_at_rest() || order.release_by() > 0 ||
+                           office_.context.record().suspending();
+    const Seconds patience =
+        tuning::kLongestStretch + (is_wanted ? 0 : tuning::kCostLeap * expected_s_);
+    const Seconds age = office_.context.job_time() - order.cursor().issued_at();
+    if (has_braked_ || !office_.context.due(office_.context.now() + patience - age)) return false;
+    has_braked_ = true;
+    office_.edit_order().set_is_braking(true);
+  }
+  const auto reach = furthest_reach();
+  if (!reach) return false;
+  BELLOWS_CHECK(*reach > order.cursor().step() && *reach <= horizon_of(order));
+  office_.edit_order().set_is_braking(false);
+  const auto left_out = static_cast<int>(horizon_of(order) - *reach);
+  if (left_out == 0) return false;
+  office_.edit_order().mutable_ahead()->DeleteSubrange(order.ahead_size() - left_out, left_out);
+  lookahead_.forget();
+  return true;
+}
+
 /// A resize is steered at every boundary, and a save can be made only at one.
 std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
   const auto& order = office_.order();
-  const bool is_at_rest = office_.draft().resizes().empty() &&
-                          office_.context.record().resizes().empty() &&
-                          office_.draft().layout().number() == order.cursor().layout();
-  if (!is_at_rest || cursor.finished()) return 1;
+  if (!is_at_rest() || cursor.finished()) return 1;
   const Step every = office_.context.settings().save_every();
   if (every == 0) return tuning::kStepsInStretch;
   const Step due = std::max(order.kept().step(), order.save().step()) + every;
@@ -269,8 +308,11 @@ void Stepper::start_step(bool needs_every_boundary) {
       lookahead_.stretch(cursor.phase(), needs_every_boundary ? 1 : most_steps(cursor));
   auto& order = office_.edit_order();
   order.clear_ahead();
+  order.set_is_braking(has_braked_ = false);
+  expected_s_ = lookahead_.time_of(cursor.phase());
   for (Step ahead = 1; ahead < steps; ++ahead) {
     auto& next = *order.add_ahead() = cursor_of(lookahead_.take(), cursor.step() + ahead, cursor);
+    expected_s_ += lookahead_.time_of(next.phase());
     next.set_layout(cursor.layout());
     next.set_issued_at(cursor.issued_at());
   }

@@ -31,6 +31,9 @@ class Stepper {
   /// Issues Office::next_cursor, under the committed layout if all have heard of it. Short
   /// supersteps go several at a time, unless something `needs_every_boundary`.
   void start_step(bool needs_every_boundary);
+  /// Cuts the stretch under way short, if it has outlasted its time, or something
+  /// `needs_every_boundary` and would have to wait. True at the moment that the horizon moves.
+  bool cut_short(bool needs_every_boundary);
   /// Nodes do not begin the superstep that they are told of next, until they are let go.
   void hold();
   void let_go();
@@ -44,6 +47,8 @@ class Stepper {
   };
   wire::Cursor cursor_of(grid::Decision decision, Step step, const wire::Cursor& before) const;
   void time_phases(const wire::StepTally& tally);
+  bool is_at_rest() const;
+  std::optional<Step> furthest_reach() const;
   std::size_t most_steps(const wire::Cursor& cursor) const;
   void log_step(Step step, const wire::Traffic& traffic, Seconds ended_at);
   void log_output(Step step, const std::vector<std::string>& output);
@@ -54,7 +59,9 @@ class Stepper {
   std::optional<grid::Decision> decision_;
   std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.
   Lookahead lookahead_;
-  Seconds timed_ = 0;  ///< When the last superstep that was timed began.
+  Seconds expected_s_ = 0;   ///< How long the stretch under way was to take.
+  bool has_braked_ = false;  ///< In it. A second time would gain nothing.
+  Seconds timed_ = 0;        ///< When the last superstep that was timed began.
 };
 
 }  // namespace bellows::protocol

@@ -59,11 +59,15 @@ std::optional<Run> Agenda::next_run(const Replica& replica) const {
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
   if (!layout || owner_of(*layout, tile) != context_.self()) {
-    if (!shadows_.contains(tile) || shadows_.awaits_boundary(tile)) return std::nullopt;
+    // The stretch may yet be cut short, and the rest of it be run under another layout.
+    const bool is_tentative = replica.step > duties_.step && replica.step < duties_.horizon;
+    if (!shadows_.contains(tile) || shadows_.awaits_boundary(tile) || is_tentative)
+      return std::nullopt;
     return Run{.cursor = cursor, .rank = rank_as_shadow(replica), .hashed = true};
   }
   // A forwarded cursor can overtake the order, which may ask for a save of this step.
-  if (replica.step < duties_.step || replica.step >= duties_.horizon || feeds_.awaits_seeding(tile))
+  if (replica.step < duties_.step || replica.step >= duties_.reach.value_or(duties_.horizon) ||
+      feeds_.awaits_seeding(tile))
     return std::nullopt;
   return Run{cursor, rank_as_owner(replica), true, feeds_.is_fed(tile)};
 }

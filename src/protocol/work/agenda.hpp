@@ -14,8 +14,9 @@ namespace bellows::protocol {
 struct Duties {
   std::shared_ptr<const wire::Layout> layout;  ///< In force; null if it predates this node.
   std::vector<TileId> owned;
-  Step step = kNoStep;  ///< Of the order's cursor.
-  Step horizon = 0;     ///< That the order lets tiles reach.
+  Step step = kNoStep;        ///< Of the order's cursor.
+  Step horizon = 0;           ///< That the order lets tiles reach.
+  std::optional<Step> reach;  ///< While the order brakes: how far they have promised to go at most.
   Seconds began_at = 0;
   std::map<Step, SharedCursor> cursors;  ///< Back to the oldest shadow's.
 };

@@ -67,6 +67,7 @@ std::optional<wire::Tally> Work::advance() {
   check_self();
   recheck_for_checkpoint();
   if (owes_inventory_ && !context_.record().has_restore()) take_stock();
+  report_reach();
   report_costs();
   report_idleness();
   return tally();
@@ -107,10 +108,16 @@ void Work::follow_record_and_order() {
   }
   if (!context_.is_stepping()) return;
 
-  const bool new_step = order.cursor().step() != duties_.step;
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
-  if ((!new_view && !new_step) || order.is_held()) return;
+  if (order.is_held()) return;
+  follow_cursor(new_view);
+  follow_brake();
+}
+
+void Work::follow_cursor(bool new_view) {
+  const bool new_step = context_.order().cursor().step() != duties_.step;
+  if (!new_view && !new_step) return;
   if (new_step) {
     specimens_.choose();
     fingerprints_.choose();
@@ -125,6 +132,34 @@ void Work::follow_record_and_order() {
   if (new_step) start_step();
   if (!is_as_before) follow_plan();
   if (new_step) lend_tiles();
+}
+
+/// A stretch is cut short in two rounds. Each node says how far its tiles have set out for, and
+/// holds them to that. Then the order ends at the furthest of those steps.
+void Work::follow_brake() {
+  const auto& order = context_.order();
+  const Step horizon = horizon_of(order);
+  if (horizon < duties_.horizon) {
+    forget_cursors_from(horizon);
+    duties_.horizon = horizon;
+    share_.cut_short(horizon);
+    specimens_.cut_short();
+    fingerprints_.cut_short();
+  } else if (order.is_braking() == duties_.reach.has_value()) {
+    return;
+  }
+  if (std::exchange(duties_.reach, std::nullopt)) replicas_.go_on_to(horizon);
+  if (order.is_braking())
+    duties_.reach = std::max(duties_.step + 1, replicas_.brake(duties_.owned));
+}
+
+/// Those of the last stretch, which it has not come to.
+void Work::forget_cursors_from(Step step) {
+  const auto first = duties_.cursors.find(duties_.step);
+  if (first == duties_.cursors.end()) return;
+  std::erase_if(duties_.cursors, [step, at = first->second->issued_at()](const auto& entry) {
+    return entry.first >= step && entry.second->issued_at() == at;
+  });
 }
 
 void Work::follow_plan() {
@@ -199,7 +234,10 @@ void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
 
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
-  BELLOWS_CHECK(duties_.step == kNoStep || cursor.step() >= duties_.horizon);
+  // A node with no tiles may have missed the order that cut the last stretch short.
+  BELLOWS_CHECK(duties_.step == kNoStep || cursor.step() > duties_.step);
+  forget_cursors_from(cursor.step());
+  duties_.reach.reset();
   duties_.step = cursor.step();
   duties_.horizon = horizon_of(context_.order());
   duties_.began_at = context_.now();
@@ -337,8 +375,9 @@ void Work::deliver(const grid::Face& face) {
 }
 
 void Work::learn(const wire::Cursor& cursor) {
-  if (duties_.cursors.contains(cursor.step())) return;
-  duties_.cursors[cursor.step()] = std::make_shared<const wire::Cursor>(cursor);
+  SharedCursor& known = duties_.cursors[cursor.step()];
+  if (known && known->issued_at() >= cursor.issued_at()) return;
+  known = std::make_shared<const wire::Cursor>(cursor);
   shadows_.new_cursor(cursor);
   replicas_.reconsider_all();
 }
@@ -438,6 +477,17 @@ void Work::weigh_lists() {
   if (!is_far_from(bytes, list_bytes_)) return;
   list_bytes_ = bytes;
   reserve_memory();
+}
+
+void Work::report_reach() {
+  const auto& told = context_.report().reach();
+  if (!duties_.reach || !duties_.layout || !takes_part(*duties_.layout, context_.self())) {
+    if (context_.report().has_reach()) context_.edit_report().clear_reach();
+  } else if (told.from() != duties_.step || told.step() != *duties_.reach) {
+    auto& reach = *context_.edit_report().mutable_reach();
+    reach.set_from(duties_.step);
+    reach.set_step(*duties_.reach);
+  }
 }
 
 void Work::report_costs() {

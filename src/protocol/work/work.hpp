@@ -62,6 +62,9 @@ class Work : private Replicas::Rules {
   void failed(TileId tile, Step step, const grid::Thrown& error) override;
 
   void follow_record_and_order();
+  void follow_cursor(bool new_view);
+  void follow_brake();
+  void forget_cursors_from(Step step);
   void follow_plan();
   bool is_at_rest() const;
   void lend_tiles();
@@ -88,6 +91,7 @@ class Work : private Replicas::Rules {
   void deliver(const grid::Face& face);
 
   void weigh_lists();
+  void report_reach();
   void report_costs();
   void report_idleness();
   std::optional<wire::Tally> tally();

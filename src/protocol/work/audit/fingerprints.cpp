@@ -31,6 +31,10 @@ void Fingerprints::choose() {
   });
 }
 
+void Fingerprints::cut_short() {
+  if (to_take_.upper_bound(horizon_of(context_.order())) != to_take_.end()) phases_.clear();
+}
+
 bool Fingerprints::wants(TileId tile, Step step) const {
   return to_take_.contains(step) || kept_.contains({step, tile});
 }

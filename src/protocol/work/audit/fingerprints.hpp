@@ -26,6 +26,8 @@ class Fingerprints {
 
   /// As the order's supersteps begin.
   void choose();
+  /// They end sooner. What was to be taken in the rest is taken later.
+  void cut_short();
   /// The supersteps that still want one, of any tile.
   const std::set<Step>& to_take() const { return to_take_; }
   /// Some of the order's supersteps are to be compared, each on one particular tile.

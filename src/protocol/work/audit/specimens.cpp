@@ -51,6 +51,12 @@ void Specimens::choose() {
     taking_ = std::make_shared<Taking>(Taking{*tile, cursor->step()});
 }
 
+void Specimens::cut_short() {
+  if (!taking_ || taking_->step < horizon_of(context_.order())) return;
+  taking_.reset();
+  taken_for_.reset();
+}
+
 /// The job has gone back to settle a dispute, and has come to its superstep again.
 bool Specimens::choose_disputed(const wire::Layout& layout) {
   const Step step = first_step_to_repeat(context_.record());

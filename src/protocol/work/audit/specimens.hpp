@@ -56,6 +56,8 @@ class Specimens : public Supply {
 
   /// As the order's supersteps begin: whether to take a specimen in one of them.
   void choose();
+  /// They end sooner. If it was one of the rest, another is chosen later.
+  void cut_short();
   bool is_taking() const { return taking_ != nullptr; }
   /// Has the run keep its inputs, if it is the one that was chosen.
   void prepare(const Replica& replica, Run& run) const;

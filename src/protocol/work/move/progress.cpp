@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <tuple>
+#include <utility>
 
 #include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
@@ -24,8 +25,9 @@ bool matters(const wire::Seeding& news, const wire::Seeding& sent, Seconds unnot
 }  // namespace
 
 void Progress::new_cursor(const wire::Cursor& cursor) {
-  if (cursor.step() > latest_.step()) previous_issued_at_ = latest_.issued_at();
-  if (cursor.step() >= latest_.step()) latest_ = cursor;
+  // After a stretch that was cut short, the newer cursor has the lower step.
+  if (std::pair(cursor.issued_at(), cursor.step()) > std::pair(latest_.issued_at(), latest_.step()))
+    previous_issued_at_ = std::exchange(latest_, cursor).issued_at();
   if (shadows_.empty()) fed_until_.clear();
   changed();
 }

@@ -25,6 +25,7 @@ Dataflow::Dataflow(const grid::Engine& engine, std::vector<Member> members, std:
       queues_(threads),
       stages_begin_(first_step_),
       horizon_(first_step_),
+      limit_(first_step_),
       at_horizon_(members.size()) {
   for (Index index = 0; index < members.size(); ++index) {
     const Replica& replica = tiles_[index].replica = members[index].replica;
@@ -67,7 +68,39 @@ void Dataflow::allow(std::span<const SharedCursor> cursors) {
   stages_begin_ = horizon_;
   horizon_ += cursors.size();
   at_horizon_ = 0;
-  ready_ = std::exchange(waiting_, 0);
+  set_limit(horizon_);
+}
+
+void Dataflow::set_limit(Step limit) {
+  if (limit > limit_) {
+    ready_ += std::exchange(waiting_, 0);
+  } else if (limit < limit_) {
+    const std::size_t queued = ready_ + waiting_;
+    waiting_ = std::ranges::count_if(
+        tiles_, [=](const Tile& tile) { return tile.is_queued && tile.replica.step == limit; });
+    ready_ = queued - waiting_;
+  }
+  limit_ = limit;
+}
+
+Step Dataflow::brake() {
+  Step reach = stages_begin_ + 1;
+  for (const Tile& tile : tiles_)
+    reach = std::max(reach, tile.replica.step + (tile.is_running ? 1 : 0));
+  set_limit(reach);
+  return reach;
+}
+
+void Dataflow::go_on_to(Step horizon) {
+  BELLOWS_CHECK(limit_ <= horizon && horizon <= horizon_);
+  set_limit(horizon);
+  if (std::exchange(horizon_, horizon) == horizon) return;
+  stages_.resize(horizon - stages_begin_ + 1);
+  for (Index index = 0; index < tiles_.size(); ++index) {
+    if (tiles_[index].replica.step < horizon) continue;
+    ++at_horizon_;
+    news_.arrived.emplace_back(index, tiles_[index].replica);
+  }
 }
 
 void Dataflow::add(Index index, grid::Face face) {
@@ -139,7 +172,7 @@ void Dataflow::queue_if_ready(Index index) {
     return;
   }
   tile.is_queued = true;
-  ++(replica.step < horizon_ ? ready_ : waiting_);
+  ++(replica.step < limit_ ? ready_ : waiting_);
   if (tile.is_border()) ++stage_at(replica.step).borders;
   if (turns_.size() > 1 &&
       replica.cost > std::max(tuning::kCostlyTile * mean_cost_, tuning::kTurn)) {
@@ -154,7 +187,7 @@ std::span<const TileId> Dataflow::take(std::uint32_t thread) {
   BELLOWS_CHECK(turn.items.empty() && turn.pairs.empty());
   turn.ids.clear();
   while (turn.ids.empty() && ready() > 0) {
-    ReadyTiles::Queue& queue = *queues_.next_for(thread, horizon_);
+    ReadyTiles::Queue& queue = *queues_.next_for(thread, limit_);
     const ReadyTiles::Entry first = queue.top();
     turn.cursor = stage_at(first.step).cursor;
     for (Seconds length = 0; length < tuning::kTurn && !queue.empty();) {
@@ -179,7 +212,7 @@ void Dataflow::begin(Index index, Turn& turn) {
     alarm_ |= !news_.faces.empty();
     return;
   }
-  BELLOWS_CHECK(tile.users == 0 && step < horizon_);
+  BELLOWS_CHECK(tile.users == 0 && step < limit_);
   tile.is_running = true;
   tile.users = 1;
   ++running_;

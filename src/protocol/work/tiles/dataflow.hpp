@@ -82,6 +82,10 @@ class Dataflow final : public KernelSource {
 
   /// Moves the horizon on, by these supersteps. All tiles must have reached it.
   void allow(std::span<const SharedCursor> cursors);
+  /// Keeps all tiles from passing the furthest step that any has set out for, and gives that step.
+  Step brake();
+  /// Ends the braking. The horizon may come nearer, as far as the step that brake() gave.
+  void go_on_to(Step horizon);
   /// Has the first result of that superstep hashed. It must just have been allowed.
   void hash_one(Step step) { stage_at(step - 1).wants_hash = true; }
   /// One that it has had already is ignored.
@@ -165,6 +169,7 @@ class Dataflow final : public KernelSource {
   grid::Side opposite(grid::Side side) const { return side_count_ - 1 - side; }
   Stage& stage_at(Step step) { return stages_[step - stages_begin_]; }
   void connect(const grid::Engine& engine, Index index);
+  void set_limit(Step limit);
   void queue_if_ready(Index index);
   void begin(Index index, Turn& turn);
   void finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now);
@@ -186,8 +191,9 @@ class Dataflow final : public KernelSource {
   std::vector<Stage> stages_{1};
   Step stages_begin_;
   Step horizon_;
-  std::size_t ready_ = 0;    ///< Queued, and short of the horizon.
-  std::size_t waiting_ = 0;  ///< Queued at the horizon.
+  Step limit_;               ///< That no tile may pass for now: the horizon, or short of it.
+  std::size_t ready_ = 0;    ///< Queued, and short of the limit.
+  std::size_t waiting_ = 0;  ///< Queued at the limit.
   std::size_t running_ = 0;
   std::size_t at_horizon_;
   Seconds mean_cost_ = 0;

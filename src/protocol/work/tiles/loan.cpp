@@ -35,6 +35,23 @@ void Loan::tell() {
   cursors_.clear();
 }
 
+Step Loan::brake() {
+  Step reach = 0;
+  world_.with_source_locked([&] {
+    tell();
+    reach = dataflow_->brake();
+  });
+  return reach;
+}
+
+void Loan::go_on_to(Step horizon) {
+  horizon_ = horizon;
+  world_.with_source_locked([&] {
+    tell();
+    dataflow_->go_on_to(horizon);
+  });
+}
+
 Dataflow::News Loan::exchange_news(bool watches_arrivals) {
   Dataflow::News news;
   world_.with_source_locked([&] {

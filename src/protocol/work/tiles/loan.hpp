@@ -25,6 +25,9 @@ class Loan {
   bool is_recalled() const { return is_recalled_; }
 
   void allow(std::span<const SharedCursor> cursors);
+  /// As Dataflow's, and at once.
+  Step brake();
+  void go_on_to(Step horizon);
   void hash_one(Step step) { to_hash_.push_back(step); }
   void add(Index index, grid::Face face) { faces_.emplace_back(index, std::move(face)); }
   void set_held(Index index, bool is_held) { holds_.emplace_back(index, is_held); }

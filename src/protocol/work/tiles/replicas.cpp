@@ -263,6 +263,20 @@ bool Replicas::begin_loan(Step step) {
   return true;
 }
 
+Step Replicas::brake(std::span<const TileId> tiles) {
+  if (are_all_lent()) return loan_->brake();
+  Step reach = 0;
+  for (const TileId tile : tiles) {
+    if (const Replica* replica = find(tile))
+      reach = std::max(reach, replica->step + (replica->is_running() ? 1 : 0));
+  }
+  return reach;
+}
+
+void Replicas::go_on_to(Step horizon) {
+  are_all_lent() ? loan_->go_on_to(horizon) : reconsider_all();
+}
+
 void Replicas::recall() {
   if (!are_all_lent()) return;
   const std::vector<Replica> replicas = loan_->recall();

@@ -112,6 +112,10 @@ class Replicas {
   /// all are at the first one's step, and at rest. Of those in `to_hash`, the first result is
   /// hashed.
   void lend_all(std::span<const SharedCursor> cursors, const std::set<Step>& to_hash);
+  /// The furthest step that one of these tiles has set out for. Those that are lent go no further
+  /// until go_on_to(), and the rules must see to the others.
+  Step brake(std::span<const TileId> tiles);
+  void go_on_to(Step horizon);
   /// Goes back to one task at a time. The replicas' steps are exact from now on.
   void recall();
   bool are_all_lent() const { return loan_ && !loan_->is_recalled(); }

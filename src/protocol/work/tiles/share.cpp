@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -14,6 +15,21 @@ void Share::begin(Step first, Step last, std::size_t tiles) {
   tiles_ = tiles;
   left_ = tiles * sums_.size();
   tally_.reset();
+}
+
+void Share::cut_short(Step last) {
+  for (; step_ > last; --step_) {
+    BELLOWS_CHECK(sums_.size() > 1 && sums_.back().tiles == 0);
+    sums_.pop_back();
+    left_ -= tiles_;
+  }
+  // Only a node with no tiles can have closed it.
+  if (!tally_) return;
+  const wire::Traffic traffic = std::exchange(tally_, std::nullopt)->traffic();
+  const wire::Traffic counted = counted_;
+  close();
+  *tally_->mutable_traffic() = traffic;
+  counted_ = counted;
 }
 
 Sums& Share::sums_of(Step step, std::size_t more_tiles) {

@@ -16,6 +16,9 @@ class Share {
   /// For the supersteps from `first` to `last`.
   void begin(Step first, Step last, std::size_t tiles);
 
+  /// They are to end sooner, at a step that no tile has passed.
+  void cut_short(Step last);
+
   void add(Step step, const Sums& sums);
   /// One tile's.
   void add(Step step, const grid::Partial& partial, Seconds cost);
