@@ -76,6 +76,7 @@ int main(int argc, char** argv) {
                          .reads(u, {.depth = 1})
                          .reads(charge)
                          .overwrites(u)
+                         .any_box()
                          .kernel(sweep_kernel(u, charge));
 
   program.loop([=](auto& loop) {

@@ -45,6 +45,7 @@ int main(int argc, char** argv) {
   diffuse = bellows_add_phase(program, "diffuse", diffuse_tile, NULL);
   bellows_reads(program, diffuse, u, bellows_depth(1, false));
   bellows_uses(program, diffuse, BELLOWS_WRITES, u);
+  bellows_any_box(program, diffuse);
   bellows_expect_steps(program, steps);
   return bellows_run(program, iterate, NULL);
 }

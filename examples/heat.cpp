@@ -20,7 +20,7 @@ int main(int argc, char** argv) {
   });
 
   const auto diffuse =
-      program.phase("diffuse").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+      program.phase("diffuse").reads(u, {.depth = 1}).writes(u).any_box().kernel([=](auto& tile) {
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](Index i, Index j, Index) {

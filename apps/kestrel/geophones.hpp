@@ -21,7 +21,7 @@ class Geophones {
 
   bellows::TileList<Sample> samples() const { return samples_; }
 
-  /// Adds a sample for each of the shot's receivers in the tile.
+  /// Adds a sample for each of the shot's receivers in the box.
   void listen(Tile& tile) const;
 
   void forget(Tile& tile) const { tile.write(samples_).clear(); }

@@ -48,7 +48,7 @@ void Inversion::declare_passes() {
     wave_.observe(tile, survey_.sources()[tile.globals().shot], earth_);
   });
   auto forward = program_.phase("forward");
-  if (geophones_) forward.updates(geophones_->samples());
+  if (geophones_) forward.appends(geophones_->samples());
   forward_ = declare_pass(std::move(forward), spectrum, [this](Tile& tile) {
     if (geophones_) geophones_->listen(tile);
     wave_.forward(tile, survey_.sources()[tile.globals().shot]);
@@ -89,7 +89,8 @@ void Inversion::declare_updates() {
 /// A time step, which also adds to the fields in `summed`.
 Inversion::Phase Inversion::declare_pass(Builder builder, const std::vector<Field>& summed,
                                          Kernel step) {
-  builder.reads(fields_.pressure, bellows::Halo{.depth = Wave::kHaloDepth})
+  builder.any_box()
+      .reads(fields_.pressure, bellows::Halo{.depth = Wave::kHaloDepth})
       .updates(fields_.previous)
       .swaps(fields_.pressure, fields_.previous);
   if (!noise_) return declare(builder, summed, {}, std::move(step));

@@ -1,6 +1,7 @@
 #include "misfit.hpp"
 
 #include <algorithm>
+#include <optional>
 
 namespace kestrel {
 namespace {
@@ -66,18 +67,20 @@ void Misfit::total(Loop& loop) const {
 void Misfit::inject_residuals(Tile& tile, const Wave& wave) const {
   const Globals& globals = tile.globals();
   if (globals.time >= scheme_.burst_steps()) return;
-  const Spectrum burst = scheme_.burst(globals.time);
-  const auto velocity = tile.read(fields_.velocity);
+  std::optional<Spectrum> burst;  // Most boxes have no receiver.
   for (const Trace& trace : fields_.shot_traces(tile)) {
+    const auto [i, j, k] = trace.cell;
+    if (!tile.box().contains(i, j, k)) continue;
+    if (!burst) burst = scheme_.burst(globals.time);
     const Spectrum modelled = fields_.spectrum_at(tile, trace.cell);
     double amplitude = 0;
     for (int f = 0; f < kFrequencies; ++f) {
       const Complex residual = globals.signature[f] * modelled[f] - trace.observed[f];
       amplitude +=
-          2 * globals.weight[f] * (globals.signature[f] * std::conj(residual) * burst[f]).real();
+          2 * globals.weight[f] * (globals.signature[f] * std::conj(residual) * (*burst)[f]).real();
     }
-    const auto [i, j, k] = trace.cell;
-    wave.inject(tile, trace.cell, velocity(i, j, k), emphasis(trace) * amplitude);
+    wave.inject(tile, trace.cell, tile.read(fields_.velocity)(i, j, k),
+                emphasis(trace) * amplitude);
   }
 }
 

@@ -22,7 +22,7 @@ class Misfit {
   /// After compare(): puts the shot's signature and misfit in the globals.
   void total(Loop& loop) const;
 
-  /// Makes the tile's receivers the sources of the adjoint wave.
+  /// Makes the box's receivers the sources of the adjoint wave.
   void inject_residuals(Tile& tile, const Wave& wave) const;
 
  private:

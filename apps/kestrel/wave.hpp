@@ -5,7 +5,7 @@
 
 namespace kestrel {
 
-/// One time step of  u''/v^2 + damping - laplacian(u) = source  on one tile: second order in time
+/// One time step of  u''/v^2 + damping - laplacian(u) = source  on one box: second order in time
 /// and eighth in space. Each step writes the next pressure over `previous`, to be swapped in.
 class Wave {
  public:

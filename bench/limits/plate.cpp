@@ -25,7 +25,7 @@ int main(int argc, char** argv) {
   });
 
   auto phase = program.phase("diffuse");
-  if (reduces) phase.reduces(corner);
+  reduces ? phase.reduces(corner) : phase.any_box();
   const auto diffuse = phase.reads(u, {.depth = 1}).overwrites(u).kernel([=](auto& tile) {
     const auto out = tile.write(u);
     plate::diffuse(tile.read(u).data(), out.data(), tile.box().size(0), tile.box().size(1),

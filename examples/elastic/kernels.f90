@@ -3,7 +3,8 @@
 !
 ! Both main.f90 and mpi.f90 call these routines, which know of neither. Each works on the cells lo
 ! to hi, and declares two ghost cells around them. A staggered array has one more point: point i is
-! the lower face of cell i.
+! the lower face of cell i. The two updates do only the cells `from` to `to` of those, and staggered
+! points up to `top`.
 module elastic_kernels
   implicit none
   integer, parameter :: wp = kind(1.0)
@@ -72,8 +73,8 @@ contains
     d = c1*(c - b) + c2*(e - a)
   end function
 
-  pure subroutine update_velocity(lo, hi, vx, vy, vz, sxx, syy, szz, sxy, sxz, syz)
-    integer, intent(in) :: lo(3), hi(3)
+  pure subroutine update_velocity(lo, hi, from, to, top, vx, vy, vz, sxx, syy, szz, sxy, sxz, syz)
+    integer, intent(in), dimension(3) :: lo, hi, from, to, top
     real(wp), intent(inout) :: vx(lo(1) - 2:hi(1) + 3, lo(2) - 2:hi(2) + 2, lo(3) - 2:hi(3) + 2)
     real(wp), intent(inout) :: vy(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 3, lo(3) - 2:hi(3) + 2)
     real(wp), intent(inout) :: vz(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 2, lo(3) - 2:hi(3) + 3)
@@ -84,22 +85,22 @@ contains
     real(wp), intent(in) :: syz(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 3, lo(3) - 2:hi(3) + 3)
     integer :: i, j, k
     real(wp) :: damp
-    do k = lo(3), hi(3) + 1
-      do j = lo(2), hi(2) + 1
+    do k = from(3), top(3)
+      do j = from(2), top(2)
         damp = damp_y(j)*damp_z(k)
-        do i = lo(1), merge(hi(1) + 1, 0, j <= hi(2) .and. k <= hi(3))
+        do i = from(1), merge(top(1), 0, j <= to(2) .and. k <= to(3))
           vx(i, j, k) = damp*damp_x(i)*(vx(i, j, k) + dt*( &
             d(sxx(i - 2, j, k), sxx(i - 1, j, k), sxx(i, j, k), sxx(i + 1, j, k)) + &
             d(sxy(i, j - 1, k), sxy(i, j, k), sxy(i, j + 1, k), sxy(i, j + 2, k)) + &
             d(sxz(i, j, k - 1), sxz(i, j, k), sxz(i, j, k + 1), sxz(i, j, k + 2))))
         end do
-        do i = lo(1), merge(hi(1), 0, k <= hi(3))
+        do i = from(1), merge(to(1), 0, k <= to(3))
           vy(i, j, k) = damp*damp_x(i)*(vy(i, j, k) + dt*( &
             d(sxy(i - 1, j, k), sxy(i, j, k), sxy(i + 1, j, k), sxy(i + 2, j, k)) + &
             d(syy(i, j - 2, k), syy(i, j - 1, k), syy(i, j, k), syy(i, j + 1, k)) + &
             d(syz(i, j, k - 1), syz(i, j, k), syz(i, j, k + 1), syz(i, j, k + 2))))
         end do
-        do i = lo(1), merge(hi(1), 0, j <= hi(2))
+        do i = from(1), merge(to(1), 0, j <= to(2))
           vz(i, j, k) = damp*damp_x(i)*(vz(i, j, k) + dt*( &
             d(sxz(i - 1, j, k), sxz(i, j, k), sxz(i + 1, j, k), sxz(i + 2, j, k)) + &
             d(syz(i, j - 1, k), syz(i, j, k), syz(i, j + 1, k), syz(i, j + 2, k)) + &
@@ -110,8 +111,9 @@ contains
   end subroutine
 
   ! The shear stresses on the surface are never updated, and so stay zero.
-  pure subroutine update_stress(lo, hi, source, mu, vx, vy, vz, sxx, syy, szz, sxy, sxz, syz)
-    integer, intent(in) :: lo(3), hi(3)
+  pure subroutine update_stress(lo, hi, from, to, top, source, mu, &
+                                vx, vy, vz, sxx, syy, szz, sxy, sxz, syz)
+    integer, intent(in), dimension(3) :: lo, hi, from, to, top
     real(wp), intent(in) :: source
     real(wp), intent(in) :: mu(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 2, lo(3) - 2:hi(3) + 2)
     real(wp), intent(in) :: vx(lo(1) - 2:hi(1) + 3, lo(2) - 2:hi(2) + 2, lo(3) - 2:hi(3) + 2)
@@ -124,9 +126,9 @@ contains
     real(wp), intent(inout) :: syz(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 3, lo(3) - 2:hi(3) + 3)
     integer :: i, j, k, s(3)
     real(wp) :: exx, eyy, ezz, m
-    do k = lo(3), hi(3) + 1
-      do j = lo(2), hi(2) + 1
-        do i = lo(1), merge(hi(1), 0, j <= hi(2) .and. k <= hi(3))
+    do k = from(3), top(3)
+      do j = from(2), top(2)
+        do i = from(1), merge(to(1), 0, j <= to(2) .and. k <= to(3))
           exx = d(vx(i - 1, j, k), vx(i, j, k), vx(i + 1, j, k), vx(i + 2, j, k))
           eyy = d(vy(i, j - 1, k), vy(i, j, k), vy(i, j + 1, k), vy(i, j + 2, k))
           ezz = d(vz(i, j, k - 1), vz(i, j, k), vz(i, j, k + 1), vz(i, j, k + 2))
@@ -135,17 +137,17 @@ contains
           syy(i, j, k) = syy(i, j, k) + m*(exx + 3*eyy + ezz)
           szz(i, j, k) = szz(i, j, k) + m*(exx + eyy + 3*ezz)
         end do
-        do i = lo(1), merge(hi(1) + 1, 0, k <= hi(3))
+        do i = from(1), merge(top(1), 0, k <= to(3))
           sxy(i, j, k) = sxy(i, j, k) + dt/2*(mu(i, j, k) + mu(i - 1, j - 1, k))*( &
             d(vx(i, j - 2, k), vx(i, j - 1, k), vx(i, j, k), vx(i, j + 1, k)) + &
             d(vy(i - 2, j, k), vy(i - 1, j, k), vy(i, j, k), vy(i + 1, j, k)))
         end do
-        do i = lo(1), merge(hi(1) + 1, 0, j <= hi(2) .and. k > 1)
+        do i = from(1), merge(top(1), 0, j <= to(2) .and. k > 1)
           sxz(i, j, k) = sxz(i, j, k) + dt/2*(mu(i, j, k) + mu(i - 1, j, k - 1))*( &
             d(vx(i, j, k - 2), vx(i, j, k - 1), vx(i, j, k), vx(i, j, k + 1)) + &
             d(vz(i - 2, j, k), vz(i - 1, j, k), vz(i, j, k), vz(i + 1, j, k)))
         end do
-        do i = lo(1), merge(hi(1), 0, k > 1)
+        do i = from(1), merge(to(1), 0, k > 1)
           syz(i, j, k) = syz(i, j, k) + dt/2*(mu(i, j, k) + mu(i, j - 1, k - 1))*( &
             d(vy(i, j, k - 2), vy(i, j, k - 1), vy(i, j, k), vy(i, j, k + 1)) + &
             d(vz(i, j - 2, k), vz(i, j - 1, k), vz(i, j, k), vz(i, j + 1, k)))
@@ -153,20 +155,20 @@ contains
       end do
     end do
     s = [n(1)/3, n(2)/2, n(3)/6] + 1
-    if (any(s < lo) .or. any(s > hi)) return
+    if (any(s < from) .or. any(s > to)) return
     sxx(s(1), s(2), s(3)) = sxx(s(1), s(2), s(3)) + source
     syy(s(1), s(2), s(3)) = syy(s(1), s(2), s(3)) + source
     szz(s(1), s(2), s(3)) = szz(s(1), s(2), s(3)) + source
   end subroutine
 
   ! The vertical velocity just above the surface, such that no normal stress builds up on it.
-  pure subroutine lift_surface(lo, hi, vx, vy, vz)
-    integer, intent(in) :: lo(3), hi(3)
+  pure subroutine lift_surface(lo, hi, from, to, vx, vy, vz)
+    integer, intent(in), dimension(3) :: lo, hi, from, to
     real(wp), intent(in) :: vx(lo(1) - 2:hi(1) + 3, lo(2) - 2:hi(2) + 2, lo(3) - 2:hi(3) + 2)
     real(wp), intent(in) :: vy(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 3, lo(3) - 2:hi(3) + 2)
     real(wp), intent(inout) :: vz(lo(1) - 2:hi(1) + 2, lo(2) - 2:hi(2) + 2, lo(3) - 2:hi(3) + 3)
     integer :: i, j
-    do concurrent(j=lo(2):hi(2), i=lo(1):hi(1))
+    do concurrent(j=from(2):to(2), i=from(1):to(1))
       vz(i, j, 0) = vz(i, j, 2) + &
                     2*(vx(i + 1, j, 1) - vx(i, j, 1) + vy(i, j + 1, 1) - vy(i, j, 1))/3
     end do

@@ -19,14 +19,16 @@ contains
   subroutine surface_tile(t, lo, hi)
     type(bellows_tile), intent(in) :: t
     integer, intent(in) :: lo(3), hi(3)
-    call lift_surface(t%lo, t%hi, t%input(v(1), zero), t%input(v(2), zero), t%output(v(3), zero))
+    call lift_surface(t%whole_lo, t%whole_hi, lo, hi, &
+                      t%input(v(1), zero), t%input(v(2), zero), t%output(v(3), zero))
   end subroutine
 
   subroutine stress_tile(t)
     type(bellows_tile), intent(in) :: t
     real(wp), pointer :: source
     call c_f_pointer(t%globals, source)
-    call update_stress(t%lo, t%hi, source, t%input(mu, zero), &
+    call update_stress(t%whole_lo, t%whole_hi, t%lo, t%hi, t%staggered_hi, &
+                       source, t%input(mu, zero), &
                        t%input(v(1), zero), t%input(v(2), zero), t%input(v(3), zero), &
                        t%output(s(1), zero), t%output(s(2), zero), t%output(s(3), zero), &
                        t%output(s(4), zero), t%output(s(5), zero), t%output(s(6), zero))
@@ -34,7 +36,7 @@ contains
 
   subroutine velocity_tile(t)
     type(bellows_tile), intent(in) :: t
-    call update_velocity(t%lo, t%hi, &
+    call update_velocity(t%whole_lo, t%whole_hi, t%lo, t%hi, t%staggered_hi, &
                          t%output(v(1), zero), t%output(v(2), zero), t%output(v(3), zero), &
                          t%input(s(1), zero), t%input(s(2), zero), t%input(s(3), zero), &
                          t%input(s(4), zero), t%input(s(5), zero), t%input(s(6), zero))
@@ -92,8 +94,9 @@ program main
 
   peak = p%max(name='peak')
   call p%start(start_tile)
-  stress = p%phase('stress', stress_tile, [mu], bellows_halo(1, corners=.true.), updates=s)
-  velocity = p%phase('velocity', velocity_tile, updates=v)
+  stress = p%phase('stress', stress_tile, [mu], bellows_halo(1, corners=.true.), updates=s, &
+                   any_box=.true.)
+  velocity = p%phase('velocity', velocity_tile, updates=v, any_box=.true.)
   measure = p%phase('measure', measure_tile, reads=[v(3)], reduces=[peak])
   do a = 1, 9
     call p%reads(merge(stress, velocity, a <= 3), [f(a)], &

@@ -147,12 +147,12 @@ program main
   do step = 1, steps
     call exchange(1, 3)
     call mirror(1, 1); call mirror(2, 1)
-    if (lo(3) == 1) call lift_surface(lo, hi, f(1)%a, f(2)%a, f(3)%a)
-    call update_stress(lo, hi, pulse(step), mu%a, f(1)%a, f(2)%a, f(3)%a, &
+    if (lo(3) == 1) call lift_surface(lo, hi, lo, hi, f(1)%a, f(2)%a, f(3)%a)
+    call update_stress(lo, hi, lo, hi, hi + 1, pulse(step), mu%a, f(1)%a, f(2)%a, f(3)%a, &
                        f(4)%a, f(5)%a, f(6)%a, f(7)%a, f(8)%a, f(9)%a)
     call exchange(4, 9)
     call mirror(6, -1); call mirror(8, -1); call mirror(9, -1)
-    call update_velocity(lo, hi, f(1)%a, f(2)%a, f(3)%a, &
+    call update_velocity(lo, hi, lo, hi, hi + 1, f(1)%a, f(2)%a, f(3)%a, &
                          f(4)%a, f(5)%a, f(6)%a, f(7)%a, f(8)%a, f(9)%a)
     if (mod(step, output_every) /= 0) cycle
     call MPI_Allreduce(shaking(lo, hi, f(3)%a), peak, 1, MPI_REAL, MPI_MAX, grid)

@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
           .reads(state, ghosts)
           .reads(base)
           .overwrites(state)
+          .any_box()
           .kernel([=](auto& tile) {
             euler::stage(cells(tile.read(state)), cells(tile.read(base)), cells(tile.write(state)),
                          tile.globals().base_share, tile.globals().dt * size);

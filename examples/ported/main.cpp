@@ -29,8 +29,12 @@ int main(int argc, char** argv) {
     const auto out = tile.write(u);
     tile.reduce(warm, diffuse(in.data(), out.data(), box.size(0), box.size(1), in.stride(1), 1.0));
   };
-  const auto sweep =
-      program.phase("sweep").reads(u, {.depth = 1}).overwrites(u).reduces(warm).kernel(on_tile);
+  const auto sweep = program.phase("sweep")
+                         .reads(u, {.depth = 1})
+                         .overwrites(u)
+                         .reduces(warm)
+                         .any_box()
+                         .kernel(on_tile);
 
   program.loop([=](auto& loop) {
     loop.run(sweep);

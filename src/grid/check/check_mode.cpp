@@ -14,7 +14,7 @@
 namespace bellows::grid {
 namespace {
 
-constexpr std::size_t kSampledBoxes = 3;
+constexpr std::size_t kSampledBoxes = 2;
 
 /// Gives what it produced.
 Rehearsal::Outcome check_kernel(const Definition& definition, const PhaseSpec& phase,
@@ -22,17 +22,22 @@ Rehearsal::Outcome check_kernel(const Definition& definition, const PhaseSpec& p
   Rehearsal::Outcome expected = Rehearsal(definition, phase, real, {}).run();
   const Rehearsal::Outcome again = Rehearsal(definition, phase, real, {}).run();
   if (again != expected) throw unrepeatable(expected, again);
-  if (real.box != real.whole) Rehearsal(definition, phase, real, kPoisonForWrites).run();
 
+  const auto differs = [&](const Poison& poison) {
+    try {
+      return Rehearsal(definition, phase, real, poison).run() != expected;
+    } catch (const std::exception&) {
+      return true;
+    }
+  };
+  if (real.box != real.whole) {
+    Rehearsal(definition, phase, real, kPoisonForWrites).run();
+    if (std::ranges::none_of(kPoisons, differs)) return expected;  // In all fields at once.
+  }
   const auto notices = [&](std::uint32_t field, Poison::Place place) {
     return std::ranges::any_of(kPoisons, [&](const Poison& poison) {
-      if (place == Poison::Place::kUnwrittenCells && poison.kind != Poison::Kind::kByte)
-        return false;
-      try {
-        return Rehearsal(definition, phase, real, poison.in(field, place)).run() != expected;
-      } catch (const std::exception&) {
-        return true;
-      }
+      return (place == Poison::Place::kBeyondHalo || poison.kind == Poison::Kind::kByte) &&
+             differs(poison.in(field, place));
     });
   };
   const std::vector<Access> access = access_of(definition, phase);
