@@ -7,7 +7,7 @@ int main() {
   const auto u = program.field<double>("u", {.outside = 100.0});  // A cold plate, with hot edges.
 
   const auto diffuse =
-      program.phase("diffuse").reads(u, {.depth = 1}).writes(u).any_box().kernel([=](auto& tile) {
+      program.phase("diffuse").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
         const auto in = tile.read(u);
         const auto out = tile.write(u);
         tile.for_each([&](auto i, auto j, auto) {

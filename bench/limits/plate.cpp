@@ -1,5 +1,6 @@
-// Usage: plate SIDE STEPS [reducing]. With the last, every superstep ends in a reduction, and so in
-// a barrier. One more superstep at the end prints a checksum.
+// Usage: plate SIDE STEPS [reducing|swapping]. With the first, every superstep ends in a reduction,
+// and so in a barrier. With the second it has two fields, as its MPI twin has, and can be skewed.
+// One more superstep at the end prints a checksum.
 
 #include "plate.hpp"
 
@@ -13,10 +14,12 @@ int main(int argc, char** argv) {
   if (argc < 3) return EXIT_FAILURE;
   const Index side = std::atol(argv[1]);
   const std::uint64_t steps = std::atol(argv[2]);
-  const bool reduces = argc > 3;
+  const bool swaps = argc > 3 && std::string(argv[3]) == "swapping";
+  const bool reduces = argc > 3 && !swaps;
 
   bellows::Program program({.extent = {side, side}});
   const auto u = program.field<double>("u");
+  const auto next = swaps ? program.field<double>("next") : u;
   const auto corner = program.max<double>();
   const auto checksum = program.sum<std::int64_t>();
   program.start([=](auto& tile) {
@@ -25,9 +28,10 @@ int main(int argc, char** argv) {
   });
 
   auto phase = program.phase("diffuse");
-  reduces ? phase.reduces(corner) : phase.any_box();
-  const auto diffuse = phase.reads(u, {.depth = 1}).overwrites(u).kernel([=](auto& tile) {
-    const auto out = tile.write(u);
+  if (reduces) phase.reduces(corner);
+  swaps ? phase.any_box().updates(next).swaps(u, next) : phase.overwrites(u);
+  const auto diffuse = phase.reads(u, {.depth = 1}).kernel([=](auto& tile) {
+    const auto out = tile.write(next);
     plate::diffuse(tile.read(u).data(), out.data(), tile.box().size(0), tile.box().size(1),
                    out.stride(1));
     if (reduces) tile.reduce(corner, *out.data());
