@@ -1,7 +1,11 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 
+# Its twin in bench/limits links the same objects.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-add_executable(kestrel ${sources})
-target_include_directories(kestrel PRIVATE .)
-target_link_libraries(kestrel PRIVATE Bellows::bellows Bellows::hdf5 CLI11::CLI11 fmt::fmt)
+add_library(kestrel_objects OBJECT ${sources})
+target_include_directories(kestrel_objects PRIVATE .)
+target_link_libraries(kestrel_objects PUBLIC Bellows::bellows Bellows::hdf5 CLI11::CLI11 fmt::fmt)
+
+add_executable(kestrel)
+target_link_libraries(kestrel PRIVATE kestrel_objects)

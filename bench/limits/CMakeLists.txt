@@ -2,6 +2,9 @@ find_package(OpenMP QUIET COMPONENTS CXX)
 
 add_executable(plate plate.cpp)
 target_link_libraries(plate PRIVATE Bellows::bellows)
+add_executable(plate-c plate.c)
+target_link_libraries(plate-c PRIVATE Bellows::bellows)
+target_compile_options(plate-c PRIVATE -Wno-unused-parameter)
 
 if(MPI_C_FOUND)
   add_executable(plate-mpi plate_mpi.cpp)
@@ -18,4 +21,16 @@ if(OpenMP_CXX_FOUND)
   # It is to be as fast as can be, so it keeps the AVX2 version that a program with OpenMP gives up.
   target_compile_definitions(plain-forward PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:BELLOWS_HAS_TWO_VERSIONS>)
   target_link_libraries(plain-forward PRIVATE OpenMP::OpenMP_CXX)
+endif()
+
+if(MPI_C_FOUND AND OpenMP_CXX_FOUND)
+  add_library(plain_runtime OBJECT plain/block.cpp plain/run.cpp)
+  target_include_directories(plain_runtime PRIVATE . ${PROJECT_SOURCE_DIR}/include)
+  target_compile_definitions(plain_runtime PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(plain_runtime PRIVATE MPI::MPI_C OpenMP::OpenMP_CXX fmt::fmt)
+  target_link_libraries(plain_runtime INTERFACE bellows_base)
+  target_link_options(plain_runtime INTERFACE LINKER:--wrap=__cpu_indicator_init)
+
+  add_executable(kestrel-mpi $<TARGET_OBJECTS:kestrel_objects>)
+  target_link_libraries(kestrel-mpi PRIVATE plain_runtime Bellows::hdf5)
 endif()

@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+"""Times jobs that are far larger than the cache against the same kernels taken a step at a time,
+on the same cores and in the same run. Times are ms a superstep. See bench/README.md."""
+
+import argparse
+import tempfile
+from pathlib import Path
+
+from limits.rig import Rig, Setup
+from skewing import SCENARIOS, Size, processor
+
+ROOT = Path(__file__).resolve().parents[1]
+
+
+def shape(text: str) -> tuple[int, int]:
+    nodes, threads = map(int, text.split("x"))
+    return nodes, threads
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("names", nargs="+", choices=SCENARIOS)
+    add("--mib", type=int, default=Size.mib, help="of state")
+    add("--shapes", type=shape, nargs="+", default=[], metavar="NODESxTHREADS")
+    add("--steps", type=int, default=Size.steps, help="of a pass; at least 120 for Kestrel")
+    add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
+    add("--before", type=Path, metavar="DIR", help="another build's programs, to run alternately")
+    add("--no-saves", action="store_true", help="instead of the default")
+    asked = parser.parse_args()
+    if len({nodes * threads for nodes, threads in asked.shapes}) > 1:
+        parser.error("all shapes must have as many threads in all")
+    builds = {"now": asked.bin, "before": asked.before}
+    setups = [Setup(name, at.resolve(), not asked.no_saves) for name, at in builds.items() if at]
+    size = Size(asked.mib, tuple(asked.shapes), asked.steps)
+    print(f"{processor()}; {size.mib} MiB", flush=True)
+    for name in asked.names:
+        with tempfile.TemporaryDirectory() as folder:
+            for line in SCENARIOS[name](Rig(asked.bin.resolve(), Path(folder), setups), size):
+                print(name, line, flush=True)
+
+
+if __name__ == "__main__":
+    main()
