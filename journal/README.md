@@ -45,6 +45,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [The time of each phase](phase-times.md): a first attempt, and the three tests that it upset.
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
+- [Values that are set once](values-set-once.md): three tests that tell one from a table, and why none is enough alone.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.

@@ -67,6 +67,6 @@ None of this has been measured with many threads, or on a quiet machine.
 
 ## What it misses
 
-[The manual](../docs/variables.md#what-can-be-missed) lists it. The main gap is a variable that is set once and first matters much later, or only on another node's tiles. To close it, every call of a program with a table would have to run twice.
+[The manual](../docs/variables.md#what-can-be-missed) lists it. The main gap was a variable that is set once and first matters much later, or only on another node's tiles: see [what closed most of it](values-set-once.md).
 The spot checks now use a copy too, in place of their kept input, and sample for that and for state on the heap.
 At their own pace that was too slow: a kernel that kept its first time step had two sound newcomers retired first. So once a variable has changed, one call is repeated in each superstep that they look at, within 0.2% of the time.

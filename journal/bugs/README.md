@@ -10,7 +10,7 @@ The most harmful come first. Nearly each has a test that is expected to fail.
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
-- [A value that the loop keeps in a variable can be lost](a-value-that-the-loop-set-once-was-lost.md), if it is set only once, and matters only on another node.
+- [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if a kernel sets it for another node, or reads the loop's only briefly and later.
 - [A loop that seeks once in a file that `main()` left open, and then reads on, loses its place](a-loop-that-seeks-once-reads-on-unseen.md) when another node takes over.
 - [A result can depend on whether the program's own output exists](an-output-can-serve-as-a-switch.md).
 

@@ -5,8 +5,7 @@ So can one whose loop switches a source on, once, if only another node's tile re
 
 **Cause.** [A variable that is set once](../hidden-state.md) may be a table, so it stops a job only when a result depends on it. By then the loop ran in a process that had never set it, and that agreed with its own copy.
 
-**Still open.** A run alone finds it, if it gets as far. Two cures have not been tried.
-A copy could repeat the decision with the variable's page protected: code that builds a table does not store a second time, and these loops do. That would also stop a harmless loop index in a module, and a `first = .false.` outside its `if`.
-Or the decision's input could travel with the job, and every node repeat it. That stops no correct program, but needs the protocol.
+**Fix.** [Two tests in a copy](../values-set-once.md) now tell such a value from a table as soon as it is set. And the decision that set it travels with the job, so that every node can compare itself with a copy that has the value.
+[Two kinds of latch](a-latch-that-matters-only-elsewhere.md) remain.
 
-**Test.** `test_a_value_that_the_loop_set_once_is_missed_after_a_resume` in `tests/e2e/test_hidden_state.py` is expected to fail.
+**Test.** `add_values_set_once` in `tests/programs/keeper.cpp` and `set_once` in `saver.f90`, run by `tests/e2e/test_hidden_state.py`.

@@ -59,6 +59,7 @@ struct Decision {
   std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
   bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
   bool is_debut = false;                  ///< The job has never run `phase` before.
+  Bytes setters;                          ///< A wire::Setters, or nothing.
 };
 
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.
@@ -163,6 +164,9 @@ class Engine {
 
   /// Makes afresh a decision that another program made, before the job was amended.
   virtual Decision take_over(Step step, std::string_view globals, std::string_view trail) const = 0;
+
+  /// For those of each cursor, before its superstep is computed or decided on.
+  virtual void hear_of(std::string_view /*setters*/) const {}
 };
 
 /// A job's digest is digest_text() of the wrapping sum of digest_term() over every field of every

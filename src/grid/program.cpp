@@ -86,9 +86,13 @@ class ProgramEngine final : public Engine {
     return loop_.take_over(step, globals, trail);
   }
 
+  void hear_of(std::string_view setters) const override {
+    if (check_.hear_of && !setters.empty()) check_.hear_of(setters);
+  }
+
  private:
   Decision checked(const LoopInput& input, Decision decision) const {
-    if (check_) check_(input, decision);
+    if (check_.check) check_.check(input, decision);
     return decision;
   }
 

@@ -18,12 +18,16 @@ struct LoopInput {
   const Partial& total;
 };
 
-/// Sees each decision before it counts. If it throws, the loop has failed.
-using LoopCheck = std::function<void(const LoopInput&, const Decision&)>;
+struct LoopCheck {
+  /// Sees each decision before it counts, and fills in its setters. If it throws, the loop has
+  /// failed.
+  std::function<void(const LoopInput&, Decision&)> check;
+  std::function<void(std::string_view setters)> hear_of;
+};
 
 /// Binds a program to its job's tiling. Throws Error for a schema that describe() could not have
 /// given for this definition.
 std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> definition,
-                                          const wire::Schema& schema, LoopCheck check = nullptr);
+                                          const wire::Schema& schema, LoopCheck check = {});
 
 }  // namespace bellows::grid

@@ -19,6 +19,7 @@
 #include "node/entry.hpp"
 #include "node/spot_checks.hpp"
 #include "node/state/guard.hpp"
+#include "node/state/verdicts.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -60,7 +61,7 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 
 void run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
   const auto guard = std::make_shared<StateGuard>(definition, frame);
-  if (variable("BELLOWS_UNCHECKED") == StateGuard::kUncheckedWord) guard->let_variables_change();
+  if (variable("BELLOWS_UNCHECKED") == kUncheckedStatics) guard->let_variables_change();
   // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile
   // and superstep, where spot checks only sample. Off, as it is many times slower (no figure was
   // recorded). Turn it on, with a small grid, after any change to a kernel. See

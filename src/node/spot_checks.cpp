@@ -262,8 +262,8 @@ std::shared_ptr<const grid::Definition> with_spot_checks(
 // A decision that fails ahead of its time is made again, and must then fail again.
 grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
                               std::shared_ptr<ProvedSlip> proved) {
-  return [guard = std::move(guard), proved = std::move(proved)](const grid::LoopInput& input,
-                                                                const grid::Decision& decision) {
+  const auto check = [guard, proved = std::move(proved)](const grid::LoopInput& input,
+                                                         grid::Decision& decision) {
     if (const auto fault = proved->fault()) throw grid::ProgramError(fault->kind(), fault->what());
     run_where_loop_runs([&] {
       const grid::InCall in_call({.function = "the loop", .step = input.step});
@@ -275,7 +275,9 @@ grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
         grid::rethrow_from(*grid::own_call(), "failed");
       }
     });
+    decision.setters = guard->setters();
   };
+  return {check, [guard = std::move(guard)](std::string_view setters) { guard->hear_of(setters); }};
 }
 
 }  // namespace bellows::node

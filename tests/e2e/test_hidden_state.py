@@ -15,9 +15,10 @@ CORRECT = (
         ("keeper", way)
         for way in """plain static-table late-table call-once if-first table-by-entry table-by-tile
     table-in-loop mutex scratch-vector scratch-arrays library-statistics streams timings
-    table-from-file scratch-file last-report checked-report checked-input""".split()
+    table-from-file scratch-file last-report checked-report checked-input warns-once start-time
+    table-with-key table-for-reports""".split()
     ]
-    + [("saver", way) for way in ("if-first", "scratch", "output")]
+    + [("saver", way) for way in ("if-first", "scratch", "output", "flag-outside", "index", "log")]
 )
 
 CORRECT_UNLESS_STRIPPED = [("saver", "message")]
@@ -53,6 +54,15 @@ WRONG = [
     ("saver", "saved", "'calls'"),
     ("saver", "common", "'budget'"),
     ("saver", "module", "'time'"),
+    ("keeper", "kick", "'shared'"),
+    ("keeper", "armed-kick", "'shared'"),
+    ("keeper", "scaled-kick", "'shared'"),
+    ("keeper", "latched-source", "'shared'"),
+    ("keeper", "latch-reported", MAINS),
+    ("keeper", "alarm", "'has_blown_up'"),
+    ("keeper", "arrival", "'shared'"),
+    ("saver", "remembered", "'first_step'"),
+    ("saver", "switch", "'is_on'"),
 ]
 # One process runs kernels on the thread of main(), so there these are right.
 WRONG_IN_A_JOB = [
@@ -150,12 +160,42 @@ def test_a_count_that_no_result_depends_on_may_be_excused(job):
     )
 
 
-@still_open("a-value-that-the-loop-set-once-was-lost.md")
-def test_a_value_that_the_loop_set_once_is_missed_after_a_resume(job):
-    job.run(1, program("keeper", "first-sum-reported", 50), tile=TILE)
+@pytest.mark.parametrize("way", ["first-sum-reported", "scaled-kick", "kick", "alarm", "arrival"])
+def test_a_value_that_is_set_once_stops_a_job_before_it_matters(job, way):
+    job.run(2, program("keeper", way, 50), tile=TILE)
+    assert job.runner.wait() == 1
+    assert "it has left a value in" in job.events.wait("failed")["why"]
+
+
+# Nothing tells a latch from the flag of a table, until a result depends on it.
+def test_a_latch_of_the_loop_stops_the_next_process_to_run_the_loop(job):
+    job.run(1, program("keeper", "latch-reported", 50), tile=TILE)
     assert job.runner.wait() == 0
-    job.command("amend", "--", *program("keeper", "first-sum-reported", STEPS))
+    job.command("amend", "--", *program("keeper", "latch-reported", STEPS))
     job.run(1)
-    if job.runner.wait() == 0:
-        pytest.fail("it finished, and reported a first sum of zero")
+    assert job.runner.wait() == 1
     assert MAINS in job.events.wait("failed")["why"]
+
+
+def test_a_program_may_be_amended_to_do_without_its_latch(job):
+    job.run(1, program("keeper", "latch-reported", 50), tile=TILE)
+    assert job.runner.wait() == 0
+    job.command("amend", "--", *program("keeper", "plain", STEPS))
+    job.run(2)
+    assert job.runner.wait() == 0
+    digest = job.events.all("finished")[-1]["digest"]
+    assert digest == digest_alone(program("keeper", "plain", STEPS))
+
+
+@still_open("a-latch-that-matters-only-elsewhere.md")
+def test_a_latch_that_a_kernel_reads_once_and_much_later_is_missed(job):
+    job.run(1, program("keeper", "latched-kick", 50), tile=TILE)
+    if job.runner.wait() == 0:
+        job.command("amend", "--", *program("keeper", "latched-kick", STEPS))
+        job.run(1)
+    if job.runner.wait() != 0:
+        assert "'shared'" in job.events.wait("failed")["why"]
+    elif job.events.all("finished")[-1]["digest"] != digest_alone(
+        program("keeper", "latched-kick", STEPS)
+    ):
+        pytest.fail("it finished without the kick")

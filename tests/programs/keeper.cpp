@@ -8,6 +8,7 @@
 #include <atomic>
 #include <bellows/bellows.hpp>
 #include <chrono>
+#include <cmath>
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
@@ -265,6 +266,78 @@ void add_state_of_loop(Ways& ways, OfMain& of_main) {
                              [](Loop& loop, double, bool&) { set_gain(loop.step() < kRareStep); }};
 }
 
+void add_harmless_settings(Ways& ways) {
+  ways["warns-once"] = {[](Tile& tile) {
+                          static std::atomic<bool> has_warned;
+                          if (tile.step() >= kRareStep && !has_warned.exchange(true))
+                            std::fputs("late\n", stderr);
+                          return 1;
+                        },
+                        [](Loop& loop, double, bool&) {
+                          static bool has_warned = false;
+                          if (has_warned || loop.step() < kRareStep) return;
+                          has_warned = true;
+                          std::fputs("late\n", stderr);
+                        }};
+  ways["start-time"].loop = [](Loop&, double, bool&) {
+    static const auto began = std::chrono::steady_clock::now();
+    std::clog << (std::chrono::steady_clock::now() - began).count() << '\n';
+  };
+  ways["table-with-key"].kernel = [table =
+                                       std::make_shared<std::vector<double>>(1000)](Tile& tile) {
+    static std::mutex mutex;
+    static std::size_t built_for = 0;
+    const std::lock_guard lock(mutex);
+    if (built_for != table->size()) std::iota(table->begin(), table->end(), 0.5);
+    built_for = table->size();
+    return (*table)[tile.step() % 1000];
+  };
+  ways["table-for-reports"].loop = [](Loop& loop, double, bool&) {
+    if (loop.step() % 25 != 0) return;
+    static const std::array weights{std::sqrt(make_table()[1]), std::sqrt(make_table()[2])};
+    loop.emit(std::to_string(weights[loop.step() % 2]));
+  };
+}
+
+/// No call that follows the one which sets these need give other results in its process.
+void add_values_set_once(Ways& ways, OfMain& of_main) {
+  const auto late_reader = [](Tile& tile) {
+    return tile.step() == kRareStep && is_last(tile) ? shared : 1;
+  };
+  ways["kick"] = {late_reader, [](Loop& loop, double, bool&) {
+                    if (loop.iteration() == 0) shared = 2;
+                  }};
+  ways["armed-kick"] = {late_reader, [](Loop& loop, double, bool&) { shared = loop.step() >= 20; }};
+  ways["scaled-kick"] = {late_reader, [](Loop&, double sum, bool&) {
+                           if (shared == 0) shared = sum;
+                         }};
+  const auto latch = [](double& variable, bool is_time) {
+    if (variable == 0 && is_time) variable = 1;
+  };
+  ways["latched-source"] = {[](Tile& tile) { return is_last(tile) ? shared : 0; },
+                            [=](Loop& loop, double, bool&) { latch(shared, loop.step() == 20); }};
+  ways["latched-kick"] = {late_reader, ways["latched-source"].loop};
+  ways["latch-reported"].loop = [=, &of_main](Loop& loop, double, bool&) {
+    latch(of_main.number, loop.step() == 20);
+    if (loop.step() == kRareStep) loop.emit(std::to_string(of_main.number));
+  };
+  static std::atomic<bool> has_blown_up;
+  ways["alarm"] = {[](Tile& tile) {
+                     if (tile.step() >= 20 && is_last(tile)) has_blown_up = true;
+                     return 1;
+                   },
+                   [](Loop& loop, double, bool& goes_on) {
+                     if (loop.step() == kRareStep) goes_on = !has_blown_up;
+                   }};
+  ways["arrival"] = {[](Tile& tile) {
+                       if (is_last(tile) && tile.step() >= 20 && shared == 0) shared = tile.step();
+                       return 1;
+                     },
+                     [](Loop& loop, double, bool&) {
+                       if (loop.step() == kRareStep) loop.emit(std::to_string(shared));
+                     }};
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -277,6 +350,8 @@ int main(int argc, char** argv) {
   add_state_of_kernels(ways, of_main);
   add_state_of_threads(ways);
   add_state_of_loop(ways, of_main);
+  add_harmless_settings(ways);
+  add_values_set_once(ways, of_main);
   if (argv[1] == std::string("constant-of-main")) constant = 2;
   read_number("deck");  // So that it is an input.
   const Way way = ways.at(argv[1]);

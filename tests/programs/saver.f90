@@ -6,7 +6,10 @@ module saving
   type(bellows_phase) :: add
   character(32) :: way, message
   real(8) :: time = 0, gain = 1, work(8)
-  real(8), allocatable :: scratch(:)
+  real(8) :: first_step = 0, stages(3) = [1, 2, 3]
+  integer :: stage, unit
+  logical :: is_on = .false., is_first = .true.
+  real(8), allocatable :: scratch(:), factors(:)
   !$omp threadprivate(gain, work, scratch)
 contains
   real(8) function from_table(nth)
@@ -60,11 +63,46 @@ contains
     end select
   end function
 
+  subroutine set_once(loop)
+    type(bellows_loop), intent(in) :: loop
+    character(32) :: text
+    real(8) :: total
+    select case (way)
+    case ('index')
+      total = 0
+      do stage = 1, size(stages)
+        total = total + stages(stage)*loop%step()
+      end do
+      write (text, *) total
+      call loop%emit(text)
+    case ('log')
+      if (mod(loop%step(), 25) /= 0) return
+      open (newunit=unit, file='/dev/null', position='append', action='write')
+      do stage = 1, size(stages)
+        write (unit, *) stages(stage)
+      end do
+      close (unit)
+    case ('flag-outside')
+      if (is_first) factors = 2*stages
+      is_first = .false.
+      write (text, *) factors(2)
+      call loop%emit(text)
+    case ('remembered')
+      if (is_first) first_step = loop%step()
+      is_first = .false.
+      write (text, *) first_step
+      if (loop%step() == 107) call loop%emit(text)
+    case ('switch')
+      if (loop%step() == 20) is_on = .true.
+    end select
+  end subroutine
+
   subroutine sweep(t)
     type(bellows_tile), intent(in) :: t
     real(8), pointer :: cells(:, :)
     call t%write(u, cells)
     cells(t%lo(1), t%lo(2)) = cells(t%lo(1), t%lo(2)) + amount(int(t%step))
+    if (t%step == 107 .and. all(t%hi(:2) == 32) .and. is_on) cells(32, 32) = 1
   end subroutine
 
   logical function iterate(loop)
@@ -80,6 +118,7 @@ contains
       call loop%emit(text)
       return
     end if
+    call set_once(loop)
     open (newunit=log, file='/dev/null', position='append', action='write')
     if (way == 'if-first') write (log, *) from_table(1)
     write (log, *) loop%step()

@@ -45,16 +45,40 @@ bool is_in(const Piece& byte) {
   return false;
 }
 
+Content content_of(const Piece& byte) {
+  if (is_in<std::ofstream>(byte) || is_in<std::fstream>(byte) || is_in<std::ostringstream>(byte))
+    return Content::kStream;
+  if (is_in_address(byte)) return Content::kAddress;
+  return is_in_text(byte) ? Content::kText : Content::kPlain;
+}
+
 }  // namespace
+
+std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
+                                    const std::function<void()>& call) {
+  constexpr int kMostInAPiece = 32;
+  std::vector<Bytes> before(pieces.size());
+  std::ranges::transform(pieces, before.begin(), &Piece::read);
+  call();
+  std::vector<SetByte> set;
+  for (std::size_t nth = 0; nth < pieces.size(); ++nth) {
+    const Bytes after = pieces[nth].read();
+    int found = 0;
+    for (std::size_t at = 0; at < after.size() && found < kMostInAPiece; ++at) {
+      if (after[at] == before[nth][at]) continue;
+      const Piece byte{pieces[nth].variable, pieces[nth].offset + at, 1};
+      const bool is_alike = ++found > 1 && byte.is_in_word_of(set.back().byte);
+      set.push_back(
+          {byte, before[nth][at], after[at], is_alike ? set.back().content : content_of(byte)});
+    }
+  }
+  return set;
+}
 
 std::vector<ByteTrace> trace_calls(const std::vector<Piece>& bytes,
                                    const std::function<void()>& call) {
   std::vector<ByteTrace> traces;
-  for (const Piece& byte : bytes) {
-    const bool is_in_stream =
-        is_in<std::ofstream>(byte) || is_in<std::fstream>(byte) || is_in<std::ostringstream>(byte);
-    traces.push_back({.value = byte.read()[0], .counts = true, .is_opaque = is_in_stream});
-  }
+  for (const Piece& byte : bytes) traces.push_back({.value = byte.read()[0], .counts = true});
   const std::vector<ByteTrace> first = traces;
   for (int calls = 0; calls < (bytes.empty() ? 1 : kCalls); ++calls) {
     call();
@@ -63,7 +87,7 @@ std::vector<ByteTrace> trace_calls(const std::vector<Piece>& bytes,
       const char value = bytes[nth].read()[0];
       trace.counts &= std::exchange(trace.value, value) != value;
       trace.is_written = trace.counts || value != first[nth].value;
-      trace.is_opaque |= is_in_address(bytes[nth]) || is_in_text(bytes[nth]);
+      trace.is_opaque |= content_of(bytes[nth]) != Content::kPlain;
     }
   }
   return traces;

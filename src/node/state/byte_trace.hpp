@@ -17,6 +17,21 @@ struct ByteTrace {
   bool is_opaque = false;
 };
 
+/// What a byte is part of. The values of all but a plain one tell nothing.
+enum class Content : char { kPlain, kAddress, kText, kStream };
+
+/// A byte that a call has changed.
+struct SetByte {
+  Piece byte;
+  char first = 0;
+  char value = 0;
+  Content content = Content::kPlain;
+};
+
+/// Gives the first few bytes of each piece that `call` changes.
+std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
+                                    const std::function<void()>& call);
+
 /// Makes `call` once if there are no `bytes`.
 std::vector<ByteTrace> trace_calls(const std::vector<Piece>& bytes,
                                    const std::function<void()>& call);

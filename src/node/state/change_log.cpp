@@ -12,6 +12,7 @@ constexpr std::uint64_t kOften = 8;
 }  // namespace
 
 bool ChangeLog::look(Seconds for_blocks) {
+  ++looks_;
   const auto words = watch_.look_at_words();
   const auto blocks = watch_.look_at_blocks(for_blocks);
   for (const MemoryWatch::Change& change : words) note(change);
@@ -23,6 +24,7 @@ bool ChangeLog::look(Seconds for_blocks) {
 void ChangeLog::note(const MemoryWatch::Change& change) {
   const Piece& piece = change.piece;
   History& history = histories_[piece];
+  history.look = looks_;
   history.is_as_at_first = change.is_as_at_first;
   history.has_come_back |= change.is_as_at_first;
   if (++history.changes == 1) history.bytes = change.before;
@@ -36,6 +38,29 @@ void ChangeLog::note(const MemoryWatch::Change& change) {
   const auto most = std::ranges::max_element(history.counts);
   if (*most < 2) return;
   history.suspect = {piece.variable, piece.offset + (most - history.counts.begin()), 1};
+}
+
+std::vector<Piece> ChangeLog::changed_pieces() const {
+  constexpr std::size_t kMostPieces = 256;
+  constexpr std::size_t kMostBytes = std::size_t{2} << 20;
+  constexpr int kMostInAVariable = 32;
+  std::vector<std::pair<std::uint64_t, Piece>> changed;
+  for (const auto& [piece, history] : histories_) {
+    if (!history.is_as_at_first && !history.is_pruned) changed.emplace_back(history.look, piece);
+  }
+  std::ranges::stable_sort(changed, std::greater(), [](const auto& entry) {
+    return std::pair(entry.first, -entry.second.bytes);
+  });
+  std::vector<Piece> pieces;
+  std::map<const Variable*, int> taken;
+  std::size_t bytes = 0;
+  for (const auto& [look, piece] : changed) {
+    const bool has_turn = piece.variable->is_several || ++taken[piece.variable] <= kMostInAVariable;
+    if (!has_turn || pieces.size() == kMostPieces || bytes + piece.bytes > kMostBytes) continue;
+    pieces.push_back(piece);
+    bytes += piece.bytes;
+  }
+  return pieces;
 }
 
 std::vector<Piece> ChangeLog::suspects() const {

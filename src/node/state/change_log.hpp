@@ -26,6 +26,8 @@ class ChangeLog {
   /// At all words, and at blocks for so long. Gives whether anything has changed.
   bool look(Seconds for_blocks);
 
+  /// Some of those that are not as they were: the latest, and a few of each variable.
+  std::vector<Piece> changed_pieces() const;
   std::vector<Piece> suspects() const;
   /// Whether a suspect of the program's own has yet to be traced to a call.
   bool has_untraced_suspect() const;
@@ -40,6 +42,7 @@ class ChangeLog {
  private:
   struct History {
     std::uint64_t changes = 0;
+    std::uint64_t look = 0;                           ///< That saw the last.
     Bytes bytes;                                      ///< At the last look.
     std::vector<std::uint8_t> counts;                 ///< Of each byte's changes.
     std::optional<Piece> suspect;                     ///< The byte with the most.
@@ -55,6 +58,7 @@ class ChangeLog {
   void note(const MemoryWatch::Change& change);
 
   MemoryWatch watch_;
+  std::uint64_t looks_ = 0;
   std::map<Piece, History> histories_;
 };
 

@@ -136,6 +136,13 @@ std::vector<const Variable*> Changes::changed_variables() {
   return variables;
 }
 
+std::vector<Piece> Changes::changed_pieces(bool with_own) {
+  std::vector<Piece> pieces = with_own ? own_thread().log.changed_pieces() : std::vector<Piece>();
+  const std::lock_guard lock(mutex_);
+  std::ranges::copy(shared_.changed_pieces(), std::back_inserter(pieces));
+  return pieces;
+}
+
 std::vector<Piece> Changes::suspects() {
   std::vector<Piece> bytes = own_thread().log.suspects();
   const std::lock_guard lock(mutex_);

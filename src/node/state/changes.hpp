@@ -19,6 +19,9 @@ class Changes {
   /// How many have been seen, by any thread.
   std::uint64_t count() const { return count_.load(std::memory_order_acquire); }
 
+  /// For one in another process.
+  void count_one() { ++count_; }
+
   /// After each call. It takes no lock if the small variables are as they were. The large ones are
   /// looked at as often as a hundredth of the time allows.
   void look(Step step);
@@ -35,11 +38,14 @@ class Changes {
   /// which the calling thread lacks.
   bool lacks_values_of_main() { return has_unclaimed_ && !own_thread().is_main; }
 
+  /// See ChangeLog.
+  std::vector<Piece> changed_pieces(bool with_own);
   std::vector<Piece> suspects();
   /// Gives the variable that the traces of `suspects` show to hold state, if any.
   const Variable* find_state(const std::vector<Piece>& suspects,
                              const std::vector<ByteTrace>& traces, const ChangeLog::Caller& caller);
   void allow_state();
+  bool allows_state() const { return allows_state_; }
 
   /// Comparisons that changes have caused have taken so much longer. Once that is too long in all,
   /// whatever keeps changing and has never been shown to matter is watched no more.
@@ -87,7 +93,7 @@ class Changes {
   ChangeLog shared_;
   Ration ration_;
   std::vector<const Variable*> unclaimed_;  ///< See lacks_values_of_main().
-  bool allows_state_ = false;
+  std::atomic<bool> allows_state_ = false;
   Seconds charged_ = 0;
   std::uint64_t looks_in_copy_ = 0;
 };

@@ -9,6 +9,8 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "node/state/verdicts.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::node {
 namespace {
@@ -17,8 +19,7 @@ namespace {
 constexpr int kStepsAfterAChange = 2;
 /// After so long, the other tiles of a superstep go uncompared, so that it does not stall.
 constexpr Seconds kMostInAStep = 0.5;
-/// How long a copy may take to build the tables that this process has.
-constexpr Seconds kToSetUp = 5;
+constexpr Seconds kToSetUp = Reference::kToSetUp;
 constexpr Seconds kToSetUpForASample = 0.25;
 /// A copy makes a call several times over when it traces suspects.
 constexpr double kRunsInACopy = 8;
@@ -30,16 +31,10 @@ constexpr double kShareForSamples = 0.002;
 constexpr Seconds kOverdraftForSamples = 0.2;
 constexpr double kShareForUnanswered = 0.02;
 
-constexpr const char* kCure = "keep that in the globals or in a field";
-
-std::string names_of(const std::vector<const Variable*>& variables) {
-  constexpr std::size_t kMostNames = 4;
-  std::vector<std::string> names;
-  for (const Variable* const variable : variables) {
-    if (names.size() < kMostNames && std::ranges::count(names, variable->name) == 0)
-      names.push_back(variable->name);
-  }
-  return fmt::format("{}", fmt::join(names, " or "));
+std::uint64_t iteration_of(std::string_view trail) {
+  wire::Trail parsed;
+  parsed.ParseFromArray(trail.data(), static_cast<int>(trail.size()));
+  return parsed.iteration();
 }
 
 }  // namespace
@@ -51,24 +46,26 @@ StateGuard::StateGuard(std::shared_ptr<const grid::Definition> definition, const
 
 // A call that saw a change may have read what another thread had just written.
 void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
+  set_once_.note_call(kernel, [&] { return real.step; });
+  if (setters_.comes_into_force(real.step)) compare_all_tiles_again();
   if (changes_.lacks_values_of_main()) {
     if (++calls_without_mains_values_ == kCallsBeforeWarning) {
       fmt::print(stderr,
                  "bellows: warning: main() has set {}, which is thread-local, so every kernel call "
                  "is checked, at many times its cost: make it an ordinary variable, or if no "
                  "kernel reads it, give `--unchecked {}`\n",
-                 names_of(changes_.changed_variables()), kUncheckedWord);
+                 list_of(changes_.changed_variables()), kUncheckedStatics);
     }
     return compare_real(kernel, real, run);
   }
   const std::uint64_t changes = changes_.count();
   if (changes != functions_[kernel].settled &&
-      compare_if_due(kernel, real.step, [&] { compare_real(kernel, real, run); }))
+      compare_if_due(kernel, real, [&] { compare_real(kernel, real, run); }))
     return;
   run(real);
   changes_.look(real.step);
   if (changes_.count() != changes)
-    compare_if_due(kernel, real.step, [&] { compare_afterwards(kernel, real); });
+    compare_if_due(kernel, real, [&] { compare_afterwards(kernel, real); });
 }
 
 // The last decision is always compared, which finds a count of iterations on the heap too.
@@ -79,25 +76,34 @@ void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decisi
   changes_.look(input.step);
   const bool saw_change = changes_.count() != changes;
   if (saw_change) loop_saw_change_ = true;
+  set_once_.note_call(reference_.loop(), [&] { return iteration_of(input.trail); });
+  const bool may_have_set = changes_at_decision_.exchange(changes_.count()) != changes_.count();
   const bool is_suspect = has_drawn || !decision.phase;
-  if (!is_suspect && !changes_.has_shared() && !(loop_saw_change_ && changes_.has_any())) return;
+  if (!is_suspect && !changes_.has_shared() && !(loop_saw_change_ && changes_.has_any()) &&
+      !setters_.has_foreign())
+    return;
   const Seconds began = steady_seconds();
+  const std::uint64_t iteration = iteration_of(input.trail);
   compare({.function = reference_.loop(),
+           .round = iteration,
            .input = Reference::input_of(input),
            .results = Reference::results_of(decision),
            .limit = kToSetUp,
            .saw_change = saw_change,
            .wants_new_copy = is_suspect,
-           .has_drawn = has_drawn});
+           .has_drawn = has_drawn,
+           .may_have_set = may_have_set,
+           .ends_round = decision.phase && iteration_of(decision.trail) > iteration,
+           .step = input.step});
   if (saw_change) changes_.charge(steady_seconds() - began);
 }
 
 void StateGuard::sample(FunctionId kernel, grid::KernelContext& real, bool is_spot_check) {
-  if (!changes_.has_any() && !(is_spot_check && (has_run_loop_ || has_main_set_thread_locals())))
+  if (!has_any_change() && !(is_spot_check && (has_run_loop_ || has_main_set_thread_locals())))
     return;
   Function& function = functions_[kernel];
   const Seconds began = steady_seconds();
-  const Seconds advance = changes_.has_any() ? kOverdraftForSamples / kShareForSamples : 0;
+  const Seconds advance = has_any_change() ? kOverdraftForSamples / kShareForSamples : 0;
   std::unique_lock lock(mutex_);
   if (began + advance < function.next_sample || (!is_spot_check && function.is_long)) return;
   if (std::exchange(function.sampled_step, real.step) == real.step) return;
@@ -113,57 +119,75 @@ void StateGuard::explain(FunctionId kernel, grid::KernelContext& real) {
   if (changes_.has_any()) compare_rehearsal(kernel, real, kToSetUp);
 }
 
-bool StateGuard::is_due(FunctionId kernel, Step step) {
+bool StateGuard::is_due(FunctionId kernel, const grid::KernelContext& real) {
   const std::lock_guard lock(mutex_);
   Function& function = functions_[kernel];
   const std::uint64_t changes = changes_.count();
   if (std::exchange(function.changes, changes) != changes) {
-    function.steps_left = kStepsAfterAChange - (step <= function.step ? 1 : 0);
+    function.steps_left = kStepsAfterAChange - (real.step <= function.step ? 1 : 0);
     function.calls = 0;
   }
-  if (step > function.step) {
-    function.step = step;
+  if (real.step > function.step) {
+    function.step = real.step;
     function.spent_in_step = 0;
-    --function.steps_left;
+    function.is_behind = std::exchange(function.has_passed_over, false);
+    if (!function.is_behind) --function.steps_left;
   }
-  if (function.steps_left >= 0 && changes_.has_any())
-    return function.spent_in_step < kMostInAStep && steady_seconds() >= function.rests_until;
-  function.settled = changes;
-  idle_for_kernels_.clear();
-  return false;
+  if (function.steps_left < 0 || !has_any_change()) {
+    function.settled = changes;
+    idle_for_kernels_.clear();
+    with_setters_for_kernels_.clear();
+    set_once_.forget_kernels();
+    return false;
+  }
+  if (steady_seconds() < function.patience.rests_until) return false;
+  const bool is_owed = setters_.has_any() && function.comparisons[real.tile] < kStepsAfterAChange;
+  // A tile that has had its turns must not take the time from those that have not.
+  if (!is_owed && function.is_behind) return false;
+  const bool has_time = function.spent_in_step < kMostInAStep;
+  function.has_passed_over |= is_owed && !has_time;
+  return has_time;
 }
 
-bool StateGuard::compare_if_due(FunctionId kernel, Step step,
+bool StateGuard::compare_if_due(FunctionId kernel, const grid::KernelContext& real,
                                 const std::function<void()>& compare) {
-  if (!is_due(kernel, step)) return false;
+  if (!is_due(kernel, real)) return false;
   free_copies_.acquire();
   const std::shared_ptr<void> release(nullptr, [this](void*) { free_copies_.release(); });
-  if (!is_due(kernel, step)) return false;
+  if (!is_due(kernel, real)) return false;
   const Seconds began = steady_seconds();
   compare();
   const Seconds took = steady_seconds() - began;
   changes_.charge(took);
   const std::lock_guard lock(mutex_);
-  functions_[kernel].spent_in_step += took;
-  functions_[kernel].is_long = took > kMostInAStep;
+  Function& function = functions_[kernel];
+  function.spent_in_step += took;
+  function.is_long = took > kMostInAStep;
+  if (setters_.has_any()) ++function.comparisons[real.tile];
   return true;
+}
+
+void StateGuard::compare_all_tiles_again() {
+  const std::lock_guard lock(mutex_);
+  for (Function& function : functions_) function.comparisons.clear();
+  changes_.count_one();
 }
 
 void StateGuard::compare_real(FunctionId kernel, grid::KernelContext& real,
                               const grid::Kernel& run) {
-  Call call{kernel, real.tile, reference_.input_of(kernel, real)};
+  Call call{kernel, real.tile, real.step, reference_.input_of(kernel, real)};
   const std::uint64_t changes = changes_.count();
   const Seconds began = steady_seconds();
   call.results = reference_.record(kernel, real, run);
   call.limit = kToSetUp + kRunsInACopy * (steady_seconds() - began);
   changes_.look(real.step);
-  call.saw_change = changes_.count() != changes;
+  call.may_have_set = call.saw_change = changes_.count() != changes;
   compare(call);
 }
 
 void StateGuard::compare_rehearsal(FunctionId kernel, grid::KernelContext& real,
                                    Seconds to_set_up) {
-  Call call{kernel, real.tile, reference_.input_of(kernel, real)};
+  Call call{kernel, real.tile, real.step, reference_.input_of(kernel, real)};
   const Seconds began = steady_seconds();
   call.results = reference_.repeat_here(kernel, call.input);
   call.limit = to_set_up + kRunsInACopy * (steady_seconds() - began);
@@ -176,25 +200,49 @@ void StateGuard::compare_rehearsal(FunctionId kernel, grid::KernelContext& real,
 void StateGuard::compare_afterwards(FunctionId kernel, grid::KernelContext& real) {
   Call call{.function = kernel,
             .tile = real.tile,
+            .round = real.step,
             .input = reference_.input_of(kernel, real),
             .limit = kToSetUp,
-            .wants_new_copy = true};
+            .wants_new_copy = true,
+            .may_have_set = true};
   const std::optional<Results> results = ask(call);
   if (!results || *results == Results{}) return;
   call.results = reference_.repeat_here(kernel, call.input);
   if (call.results != Results{}) compare(call, results);
 }
 
+void StateGuard::compare(const Call& call) {
+  const bool is_as_main_left_it = setters_.has_foreign() && !changes_.has_any();
+  compare(call, is_as_main_left_it && !call.wants_new_copy ? std::nullopt : ask(call));
+}
+
+void StateGuard::compare(const Call& call, const std::optional<Results>& results) {
+  if (differs(call, results, false)) {
+    const std::vector<const Variable*> changed = changes_.changed_variables();
+    throw changes_.lacks_values_of_main() ? lacks_value_of_main(changed) : other_results(changed);
+  }
+  if (setters_.has_foreign() && differs(call, ask_with_setters(call), true))
+    throw other_results_than_with(setters_.names());
+}
+
 // A call may throw in a copy only because its files are not real. And a line may tell of the
 // process, which is no reason to stop a program whose variables are as they were.
-void StateGuard::compare(const Call& call, const std::optional<Results>& results) {
-  if (!results || *results == call.results || *results == Results{}) return;
+bool StateGuard::differs(const Call& call, const std::optional<Results>& results,
+                         bool with_setters) {
+  if (!results || *results == call.results || *results == Results{}) return false;
   std::atomic<int>& false_alarms = functions_[call.function].false_alarms;
   const bool heeds_lines =
-      false_alarms < kMostFalseAlarms && (call.has_drawn || !changes_.changed_variables().empty());
-  if (results->values == call.results.values && !heeds_lines) return;
-  if (differs_for_good(call)) throw accusation();
+      false_alarms < kMostFalseAlarms &&
+      (with_setters || call.has_drawn || !changes_.changed_variables().empty());
+  if (results->values == call.results.values && !heeds_lines) return false;
+  if (differs_for_good(call, with_setters)) return true;
   ++false_alarms;
+  return false;
+}
+
+void StateGuard::Patience::note(bool has_answered, Seconds began) {
+  if (std::exchange(was_unanswered, !has_answered) && !has_answered)
+    rests_until = began + (steady_seconds() - began) / kShareForUnanswered;
 }
 
 // A copy that has built a table is used again, but is replaced ever less often, since what it has
@@ -207,7 +255,7 @@ std::optional<Results> StateGuard::ask(const Call& call) {
   const std::pair purpose(call.function, changes_.count());
   const Seconds began = steady_seconds();
   std::unique_lock lock(mutex_);
-  if (began < function.rests_until && !call.wants_new_copy) return std::nullopt;
+  if (began < function.patience.rests_until && !call.wants_new_copy) return std::nullopt;
   IdleCopy copy;
   if (!idle.empty() && !call.wants_new_copy) {
     copy = std::move(idle.back());
@@ -218,35 +266,71 @@ std::optional<Results> StateGuard::ask(const Call& call) {
   if (is_always && std::exchange(function.changes, purpose.second) != purpose.second)
     function.calls = 0;
   const bool traces = !suspects.empty() && (!is_always || call.saw_change || function.calls == 0);
-  const bool must_be_unwritten = std::has_single_bit(++function.calls) || traces;
+  const bool is_turn_of_new_copy = std::has_single_bit(++function.calls);
   lock.unlock();
+  SetOnce::Call judged{{call.function, call.limit}, call.tile, call.round, call.ends_round,
+                       call.may_have_set,           call.input};
+  if (is_turn_of_new_copy || call.wants_new_copy || call.may_have_set || set_once_.awaits(judged)) {
+    judged.asked = set_once_.doubted(judged);
+    std::ranges::copy(changes_.changed_pieces(is_loop), std::back_inserter(judged.asked));
+  }
+  const bool must_be_unwritten = is_turn_of_new_copy || traces || !judged.asked.empty();
   if (!copy.copy || (copy.bound_to && (must_be_unwritten || copy.bound_to != purpose)))
     copy = {reference_.make_copy()};
   const std::vector<Piece> traced = traces ? suspects : std::vector<Piece>();
-  const auto answer = Reference::ask(copy.copy, {call.function, call.limit}, call.input, traced);
+  const auto answer = Reference::ask(copy.copy, judged.question, call.input, traced, judged.asked);
   lock.lock();
-  if (std::exchange(function.was_unanswered, !answer) && !answer)
-    function.rests_until = began + (steady_seconds() - began) / kShareForUnanswered;
+  function.patience.note(answer.has_value(), began);
+  lock.unlock();
   if (!answer) return std::nullopt;
-  if (answer->has_written) copy.bound_to = purpose;
+  if (const Variable* state =
+          changes_.find_state(traced, answer->traces, {call.function, call.tile}))
+    throw changing_variable(*state);
+  if (!judged.asked.empty() && answer->results != Results{})
+    judge_settings(call, judged, answer->set, copy.copy);
+  if (answer->has_written || !answer->set.empty()) copy.bound_to = purpose;
+  lock.lock();
   if (!call.wants_new_copy && answer->results.values == call.results.values)
     idle.push_back(std::move(copy));
-  lock.unlock();
-  if (const Variable* state =
-          changes_.find_state(traced, answer->traces, {call.function, call.tile})) {
-    throw grid::slip(
-        fmt::format("it is impure: it keeps changing {}, which no other node sees: {}, make it "
-                    "local, or if no result depends on it, give `--unchecked {}`",
-                    state->name, kCure, kUncheckedWord));
+  return answer->results;
+}
+
+void StateGuard::judge_settings(const Call& call, const SetOnce::Call& judged,
+                                const std::vector<SetByte>& set, const Reference::Copy& copy) {
+  if (call.function == reference_.loop()) setters_.add(call.step, call.input, judged.asked, set);
+  if (!changes_.allows_state()) set_once_.judge(judged, set, copy);
+}
+
+std::optional<Results> StateGuard::ask_with_setters(const Call& call) {
+  std::vector<CopyWithSetters>& idle =
+      call.function == reference_.loop() ? with_setters_for_loop_ : with_setters_for_kernels_;
+  Patience& patience = functions_[call.function].patience_with_setters;
+  const Seconds began = steady_seconds();
+  std::unique_lock lock(mutex_);
+  if (began < patience.rests_until && !call.wants_new_copy) return std::nullopt;
+  CopyWithSetters copy;
+  if (!idle.empty()) {
+    copy = std::move(idle.back());
+    idle.pop_back();
   }
+  lock.unlock();
+  if (const std::size_t setters = setters_.count(); copy.setters != setters)
+    copy = {setters_.make_copy(), setters};
+  const auto answer = Reference::ask(copy.copy, {call.function, call.limit}, call.input);
+  lock.lock();
+  patience.note(answer.has_value(), began);
+  if (!answer) return std::nullopt;
+  if (!call.wants_new_copy && answer->results.values == call.results.values)
+    idle.push_back(std::move(copy));
   return answer->results;
 }
 
 // Two new copies must agree, with a run here between them. A timing in a line of output would not.
-bool StateGuard::differs_for_good(const Call& call) const {
+bool StateGuard::differs_for_good(const Call& call, bool with_setters) const {
   const auto ask_new_copy = [&](bool may_measure) {
-    const auto answer = Reference::ask(reference_.make_copy(),
-                                       {call.function, call.limit, may_measure}, call.input);
+    const auto answer =
+        Reference::ask(with_setters ? setters_.make_copy(may_measure) : reference_.make_copy(),
+                       {call.function, call.limit, may_measure}, call.input);
     return answer ? std::optional(answer->results) : std::nullopt;
   };
   const std::optional<Results> theirs = ask_new_copy(true);
@@ -261,26 +345,6 @@ bool StateGuard::differs_for_good(const Call& call) const {
   const bool is_in_values = theirs->values != call.results.values;
   const bool may_not_recur = is_in_values && call.saw_change;
   return (may_not_recur || recurs()) && ask_new_copy(is_in_values) == theirs;
-}
-
-grid::ProgramError StateGuard::accusation() {
-  constexpr const char* kSign = "it gives other results in a process that has run only main()";
-  const std::vector<const Variable*> variables = changes_.changed_variables();
-  if (variables.empty()) {
-    return grid::impurity(
-        fmt::format("{}, so it depends on what an earlier call has left: {}", kSign, kCure));
-  }
-  const std::string list = names_of(variables);
-  if (changes_.lacks_values_of_main()) {
-    return grid::slip(
-        fmt::format("it depends on what main() has put in {}, which is thread-local or "
-                    "threadprivate: make that "
-                    "an ordinary variable, or let each kernel set it",
-                    list));
-  }
-  return grid::slip(
-      fmt::format("it is impure: {}, so it depends on what an earlier call has left in {}: {}",
-                  kSign, list, kCure));
 }
 
 }  // namespace bellows::node

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -11,6 +12,8 @@
 #include "grid/slip.hpp"
 #include "node/state/changes.hpp"
 #include "node/state/reference.hpp"
+#include "node/state/set_once.hpp"
+#include "node/state/setters.hpp"
 
 namespace bellows::node {
 
@@ -23,7 +26,9 @@ namespace bellows::node {
 ///   saw the change, each kernel's next two supersteps, and every decision from then on. Other
 ///   results there are a slip.
 /// - So is a variable that those calls are seen to count in, or, if threads share it, to set to one
-///   value after another.
+///   value after another, or to leave a value in for a later call: see SetOnce.
+/// - If the loop has set a variable in another process, calls are also repeated in a copy that has
+///   set it too: see Setters.
 ///
 /// A process has one guard. See journal/hidden-state.md. Thread-safe.
 class StateGuard {
@@ -32,11 +37,7 @@ class StateGuard {
   /// of main() lie above `frame`. Throws Error.
   StateGuard(std::shared_ptr<const grid::Definition> definition, const void* frame);
 
-  /// For `--unchecked`, and for BELLOWS_UNCHECKED where there is no job. It lets a program run
-  /// whose timers or statistics are static variables; only other results are then a slip. Off, as
-  /// state that matters only on another node then gives a wrong answer unseen. Give it when no
-  /// result depends on any variable that changes. See journal/hidden-state.md.
-  static constexpr const char* kUncheckedWord = "statics";
+  /// See kUncheckedStatics.
   void let_variables_change() { changes_.allow_state(); }
 
   bool has_main_set_thread_locals() const { return changes_.has_main_set_thread_locals(); }
@@ -46,6 +47,10 @@ class StateGuard {
   /// Call it on the thread that ran the loop. If that `has_drawn` a random number, the generator's
   /// state has changed, which is a library's.
   void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn);
+
+  /// What a cursor must carry, and what one has carried.
+  Bytes setters() const { return setters_.encode(); }
+  void hear_of(std::string_view setters) { setters_.hear_of(setters); }
 
   /// For a superstep that spot checks look at. Within a small share of the time, it finds a
   /// variable that was set once and has come to matter since, and after a spot check, state on the
@@ -59,12 +64,24 @@ class StateGuard {
   struct Call {
     FunctionId function = 0;
     TileId tile = 0;
+    std::uint64_t round = 0;  ///< See SetOnce::Call.
     Bytes input;
     Results results;
     Seconds limit = 0;        ///< For a copy to repeat it.
     bool saw_change = false;  ///< So a second run here need not give the same.
     bool wants_new_copy = false;
     bool has_drawn = false;
+    bool may_have_set = false;  ///< What has changed last.
+    bool ends_round = true;
+    Step step = 0;  ///< Of a decision.
+  };
+
+  /// Copies that cannot repeat a function are seldom asked to.
+  struct Patience {
+    void note(bool has_answered, Seconds began);
+
+    bool was_unanswered = false;
+    Seconds rests_until = 0;
   };
 
   struct Function {
@@ -76,8 +93,12 @@ class StateGuard {
     Step step = 0;
     Seconds spent_in_step = 0;
     std::atomic<int> false_alarms = 0;
-    bool was_unanswered = false;
-    Seconds rests_until = 0;  ///< Copies cannot repeat it, so they are seldom asked.
+    /// Once the loop has set a variable, any one tile may be its only reader. So each is compared.
+    std::map<TileId, int> comparisons;
+    bool has_passed_over = false;  ///< Such a tile, in this superstep.
+    bool is_behind = false;        ///< In the last one.
+    Patience patience;
+    Patience patience_with_setters;
     Seconds next_sample = 0;
     Step sampled_step = 0;
     bool is_long = false;  ///< One comparison would stall a superstep.
@@ -89,30 +110,46 @@ class StateGuard {
     std::optional<std::pair<FunctionId, std::uint64_t>> bound_to;
   };
 
+  struct CopyWithSetters {
+    Reference::Copy copy;
+    std::size_t setters = 0;
+  };
+
   /// Each copy may build the program's tables anew.
   static constexpr int kMostCopies = 8;
 
-  bool is_due(FunctionId kernel, Step step);
+  bool has_any_change() const { return changes_.has_any() || setters_.has_any(); }
+  bool is_due(FunctionId kernel, const grid::KernelContext& real);
+  void compare_all_tiles_again();
   void compare_real(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
   void compare_rehearsal(FunctionId kernel, grid::KernelContext& real, Seconds to_set_up);
-  bool compare_if_due(FunctionId kernel, Step step, const std::function<void()>& compare);
+  bool compare_if_due(FunctionId kernel, const grid::KernelContext& real,
+                      const std::function<void()>& compare);
   void compare_afterwards(FunctionId kernel, grid::KernelContext& real);
-  void compare(const Call& call) { compare(call, ask(call)); }
+  void compare(const Call& call);
   void compare(const Call& call, const std::optional<Results>& results);
   std::optional<Results> ask(const Call& call);
-  bool differs_for_good(const Call& call) const;
-  grid::ProgramError accusation();
+  std::optional<Results> ask_with_setters(const Call& call);
+  void judge_settings(const Call& call, const SetOnce::Call& judged,
+                      const std::vector<SetByte>& set, const Reference::Copy& copy);
+  bool differs(const Call& call, const std::optional<Results>& results, bool with_setters);
+  bool differs_for_good(const Call& call, bool with_setters) const;
 
   Changes changes_;
   const Reference reference_;
+  SetOnce set_once_{reference_};
+  Setters setters_{reference_};
   std::counting_semaphore<kMostCopies> free_copies_{kMostCopies};
   std::atomic<bool> has_run_loop_ = false;
   std::atomic<bool> loop_saw_change_ = false;
+  std::atomic<std::uint64_t> changes_at_decision_ = 0;
   std::atomic<std::uint64_t> calls_without_mains_values_ = 0;
   std::mutex mutex_;
   std::vector<Function> functions_;
   std::vector<IdleCopy> idle_for_kernels_;
   std::vector<IdleCopy> idle_for_loop_;
+  std::vector<CopyWithSetters> with_setters_for_kernels_;
+  std::vector<CopyWithSetters> with_setters_for_loop_;
 };
 
 }  // namespace bellows::node

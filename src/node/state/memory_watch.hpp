@@ -19,6 +19,9 @@ struct Piece {
 
   const std::byte* address() const { return variable->address() + offset; }
   Bytes read() const;
+  bool is_in_word_of(const Piece& other) const {
+    return variable == other.variable && offset / 8 == other.offset / 8;
+  }
   auto operator<=>(const Piece&) const = default;
 };
 

@@ -14,6 +14,7 @@
 #include "grid/tile/edges.hpp"
 #include "grid/user_code.hpp"
 #include "node/computation/sandbox.hpp"
+#include "node/state/blind_stores.hpp"
 
 namespace bellows::node {
 namespace {
@@ -94,10 +95,25 @@ Value take(std::string_view& rest) {
 }
 
 template <class Value>
-std::vector<Value> take_all(std::string_view rest) {
-  std::vector<Value> values;
-  while (!rest.empty()) values.push_back(take<Value>(rest));
+void put_list(Bytes& bytes, const std::vector<Value>& values) {
+  put(bytes, values.size());
+  for (const Value& value : values) put(bytes, value);
+}
+
+template <class Value>
+std::vector<Value> take_list(std::string_view& rest) {
+  std::vector<Value> values(take<std::size_t>(rest));
+  for (Value& value : values) value = take<Value>(rest);
   return values;
+}
+
+enum class Subject : char { kResults, kBlindStores };
+
+Bytes head_of(Subject subject, const Reference::Question& question) {
+  Bytes head;
+  put(head, subject);
+  put(head, question);
+  return head;
 }
 
 grid::Decision decide(const grid::TimeLoop& loop, std::string_view rest) {
@@ -176,30 +192,51 @@ Results Reference::repeat_here(FunctionId function, const Bytes& input) const tr
 }
 
 std::optional<Reference::Answer> Reference::ask(const Copy& copy, const Question& question,
-                                                const Bytes& input,
-                                                const std::vector<Piece>& bytes) {
-  Bytes head;
-  put(head, question);
-  for (const Piece& byte : bytes) put(head, byte);
+                                                const Bytes& input, const std::vector<Piece>& bytes,
+                                                const std::vector<Piece>& pieces) {
+  Bytes head = head_of(Subject::kResults, question);
+  put_list(head, bytes);
+  put_list(head, pieces);
   const std::optional<Bytes> answer = copy->ask(head, input);
   if (!answer) return std::nullopt;
   std::string_view rest = *answer;
-  return Answer{take<Results>(rest), take<bool>(rest), take_all<ByteTrace>(rest)};
+  return Answer{take<Results>(rest), take<bool>(rest), take_list<ByteTrace>(rest),
+                take_list<SetByte>(rest)};
+}
+
+std::vector<SetByte> Reference::blind_stores(const Copy& copy, const Question& question,
+                                             const Bytes& input, const std::vector<SetByte>& set) {
+  Bytes head = head_of(Subject::kBlindStores, question);
+  put_list(head, set);
+  const std::optional<Bytes> answer = copy->ask(head, input);
+  if (!answer) return {};
+  std::string_view rest = *answer;
+  return take_list<SetByte>(rest);
 }
 
 Bytes Reference::answer(std::string_view head, const Bytes& input) {
+  const auto subject = take<Subject>(head);
   const auto question = take<Question>(head);
   if (!std::exchange(is_confined_, true)) fake_output(question.may_measure);
   limit_time(question.limit);
   std::optional<Results> results;
-  const std::vector<ByteTrace> traces = trace_calls(take_all<Piece>(head), [&] {
+  const auto call = [&] {
     results = results.value_or(repeat(question.function, input, copys_loop_));
-  });
-  limit_time(0);
+  };
   Bytes answer;
-  put(answer, *results);
-  put(answer, has_written_());
-  for (const ByteTrace& trace : traces) put(answer, trace);
+  if (subject == Subject::kBlindStores) {
+    put_list(answer, find_blind_stores(take_list<SetByte>(head), call));
+  } else {
+    const std::vector<Piece> bytes = take_list<Piece>(head);
+    std::vector<ByteTrace> traces;
+    const std::vector<SetByte> set =
+        find_set_bytes(take_list<Piece>(head), [&] { traces = trace_calls(bytes, call); });
+    put(answer, *results);
+    put(answer, has_written_());
+    put_list(answer, traces);
+    put_list(answer, set);
+  }
+  limit_time(0);
   return answer;
 }
 

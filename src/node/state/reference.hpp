@@ -31,6 +31,9 @@ class Reference {
  public:
   using Copy = std::unique_ptr<ForkServer::Copy>;
 
+  /// How long a copy may take to build the tables that this process has.
+  static constexpr Seconds kToSetUp = 5;
+
   struct Question {
     FunctionId function = 0;
     Seconds limit = 0;  ///< Of processor time.
@@ -42,6 +45,7 @@ class Reference {
     Results results;
     bool has_written = false;       ///< The copy's variables are no longer as main() left them.
     std::vector<ByteTrace> traces;  ///< One for each byte that was asked about.
+    std::vector<SetByte> set;       ///< Of the pieces that were asked about.
   };
 
   /// Call it on the thread of main(), before any of the program's functions has run. `has_written`
@@ -64,7 +68,11 @@ class Reference {
   Copy make_copy() const { return server_.make_copy(); }
   /// Gives nothing if the copy has ended. `bytes` are pieces of one byte each.
   static std::optional<Answer> ask(const Copy& copy, const Question& question, const Bytes& input,
-                                   const std::vector<Piece>& bytes = {});
+                                   const std::vector<Piece>& bytes = {},
+                                   const std::vector<Piece>& pieces = {});
+  /// For a copy that has just `set` those bytes in that call. See find_blind_stores().
+  static std::vector<SetByte> blind_stores(const Copy& copy, const Question& question,
+                                           const Bytes& input, const std::vector<SetByte>& set);
 
  private:
   Results repeat(FunctionId function, const Bytes& input, const grid::TimeLoop& loop) const;

@@ -151,6 +151,7 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   cursor.set_finished(!decision.phase);
   cursor.set_globals(std::move(decision.globals));
   cursor.set_trail(std::move(decision.trail));
+  cursor.set_setters(decision.setters.empty() ? before.setters() : decision.setters);
   cursor.set_is_debut(decision.is_debut);
   cursor.set_inside_iteration(decision.is_inside_iteration);
   cursor.mutable_snapshots()->Assign(decision.snapshots.begin(), decision.snapshots.end());

@@ -1,0 +1,113 @@
+#include "node/state/setters.hpp"
+
+#include <algorithm>
+
+namespace bellows::node {
+namespace {
+
+/// Every cursor carries them. One takes a few hundred bytes, unless the loop gathers an array.
+constexpr std::size_t kMostBytes = std::size_t{32} << 10;
+constexpr int kMostSetters = 32;
+
+/// Which bytes of an address or a text change is a matter of chance.
+Piece place_of(const SetByte& set) {
+  Piece place = set.byte;
+  if (set.content == Content::kAddress) place.offset -= place.offset % sizeof(void*);
+  if (set.content == Content::kText) place.offset = 0;
+  return place;
+}
+
+}  // namespace
+
+void Setters::add(Step step, const Bytes& input, const std::vector<Piece>& pieces,
+                  std::vector<SetByte> set) {
+  std::unique_lock lock(mutex_);
+  const auto has_news = [&] {
+    std::erase_if(set, [&](const SetByte& one) {
+      return one.content == Content::kStream || covered_.contains(place_of(one));
+    });
+    return !set.empty() && all_.setters_size() < kMostSetters &&
+           encoded_.size() + input.size() <= kMostBytes;
+  };
+  if (!has_news()) return;
+  if (has_foreign_) {
+    lock.unlock();
+    const std::vector<SetByte> by_others = repeat_all(reference_.make_copy(), pieces);
+    lock.lock();
+    for (const SetByte& one : by_others) covered_.insert(place_of(one));
+    if (!has_news()) return;
+  }
+  wire::Setter setter;
+  setter.set_step(step);
+  setter.set_input(input);
+  for (const SetByte& one : set) {
+    covered_.insert(place_of(one));
+    if (std::ranges::count(setter.names(), one.byte.variable->name) == 0)
+      setter.add_names(one.byte.variable->name);
+  }
+  keep(setter);
+}
+
+Bytes Setters::encode() const {
+  const std::lock_guard lock(mutex_);
+  return encoded_;
+}
+
+void Setters::hear_of(std::string_view encoded) {
+  const std::lock_guard lock(mutex_);
+  wire::Setters heard;
+  if (encoded == encoded_ ||
+      !heard.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())))
+    return;
+  for (const wire::Setter& setter : heard.setters()) {
+    if (std::ranges::count(all_.setters(), setter.input(), &wire::Setter::input) > 0) continue;
+    has_foreign_ = true;
+    keep(setter);
+  }
+}
+
+void Setters::keep(const wire::Setter& setter) {
+  *all_.add_setters() = setter;
+  std::ranges::stable_sort(*all_.mutable_setters(), {}, &wire::Setter::step);
+  encoded_ = all_.SerializeAsString();
+  count_ = all_.setters_size();
+  to_come_.insert(setter.step());
+  next_step_ = *to_come_.begin();
+}
+
+std::vector<std::string> Setters::names() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (const wire::Setter& setter : all_.setters())
+    names.insert(names.begin(), setter.names().begin(), setter.names().end());
+  return names;
+}
+
+bool Setters::pass(Step step) {
+  const std::lock_guard lock(mutex_);
+  const bool has_passed = std::erase_if(to_come_, [&](Step one) { return one < step; }) > 0;
+  next_step_ = to_come_.empty() ? kNever : *to_come_.begin();
+  return has_passed;
+}
+
+Reference::Copy Setters::make_copy(bool may_measure) const {
+  Reference::Copy copy = reference_.make_copy();
+  repeat_all(copy, {}, may_measure);
+  return copy;
+}
+
+std::vector<SetByte> Setters::repeat_all(const Reference::Copy& copy,
+                                         const std::vector<Piece>& pieces, bool may_measure) const {
+  std::unique_lock lock(mutex_);
+  const wire::Setters all = all_;
+  lock.unlock();
+  std::vector<SetByte> set;
+  const Reference::Question question{reference_.loop(), Reference::kToSetUp, may_measure};
+  for (const wire::Setter& setter : all.setters()) {
+    if (const auto answer = Reference::ask(copy, question, setter.input(), {}, pieces))
+      set.insert(set.end(), answer->set.begin(), answer->set.end());
+  }
+  return set;
+}
+
+}  // namespace bellows::node
