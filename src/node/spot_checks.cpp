@@ -16,6 +16,7 @@
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
 #include "node/draws.hpp"
+#include "node/list_rota.hpp"
 #include "node/main_thread.hpp"
 #include "node/sampler.hpp"
 #include "node/state/guard.hpp"
@@ -54,6 +55,7 @@ class SpotChecker {
     if (Step step = real.step;
         suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
       check(real);
+    if (phase_.any_box && list_rota_.is_due(real)) check(real);
     if (!(sampler_.looks_at(real.step) && stands_for_its_tile(real)) && !real.is_debut)
       return run_for_real(real);
     const auto reserved =
@@ -212,6 +214,7 @@ class SpotChecker {
   const FunctionId id_;
   const grid::Tripwire tripwire_{definition_, phase_};
   Sampler sampler_;
+  ListRota list_rota_{definition_, phase_};
   std::atomic<std::size_t> later_checks_ = 0;
   std::atomic<std::uint64_t> trips_ = 0;
   std::atomic<std::uint64_t> runs_with_draws_ = 0;

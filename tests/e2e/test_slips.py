@@ -46,6 +46,7 @@ def test_a_slip_that_is_caught_in_a_shadow_stops_the_job(job):
         ("rare-write", "writes what it only reads"),
         ("rare-halo-write", "only reads, in the halo"),
         ("random", "impure"),
+        ("source-in-every-box", "take any_box() off"),
     ],
 )
 def test_a_slip_stops_an_undisturbed_job(job, slip, complaint):

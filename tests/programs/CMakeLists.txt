@@ -117,3 +117,6 @@ endif()
 add_executable(foreigner foreigner.c)
 target_compile_options(foreigner PRIVATE -fno-asynchronous-unwind-tables -fno-unwind-tables)
 target_link_libraries(foreigner PRIVATE Bellows::bellows)
+
+add_executable(lottery lottery/draw.cpp lottery/main.cpp)
+target_link_libraries(lottery PRIVATE Bellows::bellows)

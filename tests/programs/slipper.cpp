@@ -28,7 +28,9 @@ int main(int argc, char** argv) {
   bellows::Program program({.extent = {32, 32}});
   const auto u = program.field<double>("u");
   const auto kind = program.field<int>("kind");
+  const auto taps = program.tile_list<bellows::Triple>("taps");
   program.start([=](auto& tile) {
+    if (tile.box().contains(3, 3)) tile.write(taps).push_back({3, 3, 0});
     tile.for_each([&](Index i, Index j, Index) {
       tile.write(u)(i, j) = (i * 7919 + j * 104729) % 1009;
       tile.write(kind)(i, j) = 1 + (i + j) % 3;
@@ -66,11 +68,17 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index) { ++tile.write(kind)(i, j); });
   });
 
+  const auto drip = program.phase("drip").any_box().updates(u).reads(taps).kernel([=](auto& tile) {
+    for (const auto [i, j, k] : tile.read(taps)) *tile.write(u).at(i, j) += 1;
+  });
+
   std::uint64_t done = 0;
   program.loop([&](auto& loop) {
     if (slip == "rate-set-once") rate = 0.1;
-    if (slip == "rate") rate = 0.2 / static_cast<double>(1 + loop.step() / 50);
+    const std::uint64_t stage = 1 + loop.step() / 50;
+    if (slip == "rate") rate = 0.2 / static_cast<double>(stage);
     loop.run(slip == "rare-noise" ? warm : spread);
+    if (slip == "source-in-every-box") loop.run(drip);
     if (slip == "rare-write-between-changes") loop.run(age);
     if (slip == "own-rare-count" && ++done == 200) loop.run(warm);
     return (slip == "own-count" ? ++done : loop.step()) < steps;

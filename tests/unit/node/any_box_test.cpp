@@ -104,6 +104,22 @@ TEST(AnyBox, ASourceThatIsNotFilteredIsCaught) {
   expect_caught([](Wave& wave, auto& tile) { *tile.write(wave.next).at(5, 5) += 1; }, "'next'");
 }
 
+// Samples pass over it: its tile is not the middle one, checks are slow, and it starts from zero.
+TEST(AnyBox, SpotChecksSeekOutTheOneTileThatHasASource) {
+  Wave wave;
+  Seconds now = 0;
+  wave.step().kernel([&](auto& tile) {
+    now += 1;
+    wave.advance(tile);
+    for (const auto [i, j, k] : tile.read(wave.sources)) {
+      if (tile.step() > 1) *tile.write(wave.next).at(i, j) += 1;
+    }
+  });
+  const auto checked = node::with_spot_checks(repeated(wave.program, 4), [&] { return now; });
+  EXPECT_THAT([&] { run_to_end(engine_of(checked, Triple{6, 10, 1})); },
+              throws_error("tile 0", "superstep 4", "any_box()"));
+}
+
 TEST(AnyBox, AReceiverOrALineForEachCallIsCaught) {
   expect_caught([](Wave& wave, auto& tile) { tile.append(wave.heard, 7); }, "in 'heard'");
   expect_caught([](Wave&, auto& tile) { tile.emit("done"); }, "in its output");
