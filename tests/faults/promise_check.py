@@ -23,16 +23,17 @@ import strict
 from rig.job import Job
 from rig.network import why_no_namespaces
 from rig.processes import spawn
-from rig.programs import ROOT
+from rig.programs import ROOT, Program
 from scenes import SCENES
 
 CRASH = re.compile(r".*(broken invariant|terminate called).*")
 
 
-def play(name, seed, folder):
+def play(name, seed, folder, line=None):
     kind, draw = SCENES[name], random.Random(f"site {seed}")
     site = {"failure_timeout": kind.failure_timeout, "can_sicken": kind.can_sicken}
     program, mbit = kind.program(draw), draw.choice(kind.links)
+    program = Program(line, can_pace=False) if line else program
     job = Job(folder, program, pace=draw.choice(kind.paces), mbit=mbit, **site)
     scene = kind(job, seed)
     try:
@@ -56,11 +57,12 @@ def note_crashes(job):
             job.notes.add("crash", log=log.name, line=found[0])
 
 
-def play_apart(name, seed, out):
+def play_apart(name, seed, options):
     """In a process of its own, so that one round's clients never wait for another's."""
-    folder = out / f"{name}-{seed}"
+    folder = options.out / f"{name}-{seed}"
     folder.mkdir(parents=True)
     line = [sys.executable, __file__, "--here", "--scenes", name, "--seed", seed, "--out", folder]
+    line += ["--program", options.program] if options.program else []
     with (folder / "scene.txt").open("w") as said:
         spawn(line, stdout=said, stderr=subprocess.STDOUT).wait()
     return folder / "record.jsonl"
@@ -82,7 +84,7 @@ def play_all(options):
     until = time.monotonic() + 60 * options.minutes
 
     def one(name, seed):
-        return judge(play_apart(name, seed, options.out)) if time.monotonic() < until else None
+        return judge(play_apart(name, seed, options)) if time.monotonic() < until else None
 
     seeds = range(options.seed, options.seed + (options.rounds or len(options.scenes)))
     with ThreadPoolExecutor(options.jobs) as pool:
@@ -101,6 +103,7 @@ def parse_options():
     add = parser.add_argument
     add("--seed", type=int, default=1, help="of the first round")
     add("--scenes", nargs="+", choices=SCENES, default=usual, metavar="SCENE")
+    add("--program", metavar="LINE", help="in place of the scene's, as 'kestrel --steps {steps}'")
     add("--rounds", type=int, help="default: one of each scene")
     add("--minutes", type=float, default=float("inf"), help="begin no round after so long")
     add("--jobs", type=int, default=4, help="rounds at once")
@@ -117,7 +120,7 @@ def parse_options():
 def main():
     options = parse_options()
     if options.here:
-        play(options.scenes[0], options.seed, options.out)
+        play(options.scenes[0], options.seed, options.out, options.program)
         sys.stderr.flush()
         os._exit(0)  # A round that was given up may have left threads that wait.
     verdicts = [*map(judge, options.judge)] if options.judge else play_all(options)

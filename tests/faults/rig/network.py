@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from bench.harness.namespace import Namespace
 
-from . import delay_line
+from . import delay_line, neighbour
 from .processes import spawn
 
 _NODES = "10.1.0.0/16"
@@ -111,6 +111,24 @@ class Network:
                 f"rule add pref 30001 from {_NODES} to {_NODES} lookup 7",
             ],
         )
+
+    def crowd(self, place, flows):
+        """Fills a node's link both ways with another user's TCP. Returns a cure."""
+
+        def start(launcher, role):
+            line = [*launcher, sys.executable, neighbour.__file__, role, place.address, flows]
+            return spawn(line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+
+        ends = [start(place.launcher, "node")]
+        assert ends[0].stdout.readline(), "the neighbour did not start"
+        ends.append(start(self.core.launcher, "far"))
+
+        def cure():
+            for end in ends:
+                end.kill()
+                end.communicate()
+
+        return cure
 
     def drop(self, pairs):
         """Silently loses what is sent from the first of each pair to the second. Returns a cure."""

@@ -67,17 +67,22 @@ class Days(Scene):
         return draw.choice([SKEWED_KESTREL, Scene.program(draw), *map(PROGRAMS.get, names)])
 
     def play(self):
-        job = self._job
+        job, trials = self._job, self._trials()
         job.start(6, "--save-every", 10, "--checkpoint-every", 60, prepare=self._furnish)
-        trials = [self._dribs, self._deep_reclaim, self._crash_in_a_move, self._lose_a_rack]
-        trials += [self._cut_off_a_rack, self._reclaim_beside_a_slow_store]
         for trial in self._draw.sample(trials, len(trials)):
-            job.grant(max(0, 6 - len(self.members())), prepare=self._furnish)
-            job.settle()
-            self.comes_next("saved", 60)
+            self._come_to_rest()
             job.notes.add("note", trial=trial.__name__)
             trial()
         self.end()
+
+    def _trials(self):
+        trials = [self._dribs, self._deep_reclaim, self._crash_in_a_move, self._lose_a_rack]
+        return [*trials, self._cut_off_a_rack, self._reclaim_beside_a_slow_store]
+
+    def _come_to_rest(self):
+        self._job.grant(max(0, 6 - len(self.members())), prepare=self._furnish)
+        self._job.settle()
+        self.comes_next("saved", 60)
 
     def _furnish(self, name):
         racks = [self._job.nodes[name].rack for name in self._staying(self._job.alive())]
@@ -133,4 +138,78 @@ class Days(Scene):
         return heal
 
 
-SCENES = (Aftermath, Days)
+class Neighbours(Days):
+    """Other users fill half of the links, or all. That is no fault, and so excuses nothing."""
+
+    def __init__(self, job, seed):
+        super().__init__(job, seed)
+        self._cures, self._flows, self._share = [], self._draw.choice([1, 4]), self.by_seed(0.5, 1)
+        job.notes.add("note", flows=self._flows, share=self._share)
+
+    def _trials(self):
+        return super()._trials()[:3]
+
+    def abandon(self):
+        super().abandon()
+        for cure in self._cures:
+            cure()
+
+    def _furnish(self, name):
+        super()._furnish(name)
+        if self._draw.random() < self._share:
+            self._cures.append(self._job.network.crowd(self._job.nodes[name].place, self._flows))
+
+
+class Writes(Days):
+    """One fault at a time meets a checkpoint on its way to a slow store, often amid a resize."""
+
+    def play(self):
+        job, draw = self._job, self._draw
+        job.start(6, "--save-every", draw.choice([2, 10, 50]), prepare=self._furnish)
+        store = self._faults.trouble("slow_store", draw.choice([5e5, 2e6]))
+        faults = [self._kill_one, self._kill_the_coordinator, self._restart_one, self._pause_one]
+        faults += [self._lose_a_rack, self._cut_off_a_rack]
+        for fault in draw.sample(faults, len(faults)):
+            self._come_to_rest()
+            self._amid_a_checkpoint(fault)
+        self._kill_all_at(job.checkpoint())
+        store.heal()
+        self.end()
+
+    def _amid_a_checkpoint(self, fault):
+        job, draw = self._job, self._draw
+        old = set(job.path.glob("checkpoints/*"))
+        asked = self._pool.submit(self._client.command, "checkpoint")
+        self._client.wait_until(lambda: set(job.path.glob("checkpoints/*")) - old, "a first part")
+        resize = draw.choice(["none", "grow", "shrink"])
+        if resize == "grow":
+            job.grant(2, prepare=self._furnish)
+        elif resize == "shrink":
+            self.reclaim(self.members()[:2])
+        time.sleep(draw.uniform(0, 1))
+        job.notes.add("note", trial=fault.__name__, resize=resize, landed=not asked.done())
+        fault()
+        self.require("D50", asked.result()["code"] == 0, f"checkpoint: {asked.result()['err']}")
+
+    def _kill_all_at(self, step):
+        await_rollback = _awaiting(self._client, "rollback")
+        self._faults.kill(*self._job.alive())
+        self._job.grant(3, prepare=self._furnish)
+        back = await_rollback()
+        self.require("D50", back["step"] >= step, f"checkpoint {step}, a power cut, then {back}")
+
+    def _kill_one(self):
+        self._keeps_the_save("B3", lambda: self._faults.kill(self.members()[0]))
+
+    def _kill_the_coordinator(self):
+        self._keeps_the_save("B3", lambda: self._faults.kill(self._job.coordinator()))
+
+    def _restart_one(self):
+        name, keeps = self.members()[0], self._draw.random() < 0.5
+        self._keeps_the_save("B3", lambda: self._faults.restart(name, keep_scratch=keeps))
+
+    def _pause_one(self):
+        self._keeps_the_save("B3", lambda: self._faults.pause(self.members()[0]))()
+
+
+SCENES = (Aftermath, Days, Neighbours, Writes)
