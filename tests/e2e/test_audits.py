@@ -207,7 +207,7 @@ def test_no_trifling_superstep_stands_in_for_a_wrong_kernel(job, options):
     assert "computed different results" in job.status()["outcome"]
 
 
-def blamed_after_a_long_start(job, suspends_in_it):
+def suspended_after_a_long_start(job, suspends_in_it):
     command = program("fickle", "--in", "start", "--steps", 300, "--pace", 0.02)
     job.create(1, command, tile="64,128", kernel_timeout=1, failure_timeout=2)
     job.ledger()
@@ -217,8 +217,10 @@ def blamed_after_a_long_start(job, suspends_in_it):
         wait_until(lambda: job.status()["step"] > 30, "the short supersteps")
     job.command("suspend")
     node.wait()
-    if suspends_in_it and job.status()["step"] != 2:
-        pytest.skip("this machine was too busy to suspend the job in superstep 2")
+    return job
+
+
+def blamed_after_a_resume(job):
     for name in "bc":
         job.node(name)
     wait_until(lambda: job.events.all("sick") or job.events.all("finished"), "the last audit")
@@ -226,11 +228,13 @@ def blamed_after_a_long_start(job, suspends_in_it):
 
 
 def test_a_lone_nodes_long_first_superstep_gets_nobody_blamed(job):
-    assert not blamed_after_a_long_start(job, suspends_in_it=False)
+    assert not blamed_after_a_resume(suspended_after_a_long_start(job, suspends_in_it=False))
 
 
-def test_nor_if_it_was_suspended_straight_after_that(job):
-    if blamed_after_a_long_start(job, suspends_in_it=True):
+def test_nor_if_it_was_suspended_straight_after_that(new_job):
+    """On a busy machine the request may miss superstep 2. Then it is aimed again."""
+    jobs = (suspended_after_a_long_start(new_job(), suspends_in_it=True) for _ in range(10))
+    if blamed_after_a_resume(next(job for job in jobs if job.status()["step"] == 2)):
         pytest.fail("a healthy judge was called sick")
 
 
