@@ -137,6 +137,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
 - [A joining node that was cut off left a moment after its deadline](a-joining-node-left-a-moment-late.md)
 - [An abort named the loss of a newcomer, and not its cause](an-abort-named-the-loss-and-not-its-cause.md)
+- [The watchdog's last line was lost if the log was slow](the-watchdogs-last-line-was-lost.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
 - [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
 - [A commit that was a little late missed its boundary, and cost a release a whole superstep](a-late-commit-missed-its-boundary.md)

@@ -10,10 +10,12 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
+#include <future>
 #include <limits>
 #include <mutex>
 #include <optional>
@@ -32,6 +34,7 @@ namespace {
 constexpr Seconds kNever = std::numeric_limits<Seconds>::infinity();
 constexpr Seconds kLookGap = 0.1;
 constexpr Seconds kPatienceAfterSignal = 5;  // For the main thread to leave in good order.
+constexpr std::chrono::seconds kPatienceWithLog{3};
 
 std::atomic<long> signs_of_life{0};
 
@@ -124,10 +127,12 @@ bool is_wanted_back() {
 
 /// From another thread, since the log may hang too.
 void say(const std::string& what) try {
-  std::thread([line = "bellows: " + what + "\n"] {
+  std::packaged_task<void()> writing([line = "bellows: " + what + "\n"] {
     std::ignore = write(STDERR_FILENO, line.data(), line.size());
-  }).detach();
-  sleep_for(kLookGap);
+  });
+  const auto written = writing.get_future();
+  std::thread(std::move(writing)).detach();
+  written.wait_for(kPatienceWithLog);
 } catch (const std::exception&) {
   return;
 }

@@ -27,8 +27,28 @@ def test_sigterm_does_not_wait_for_a_long_main(loading_node):
     assert "released before it had joined" in loading_node.stderr
 
 
+def test_its_last_line_is_not_lost_to_a_log_that_is_slow(job, tmp_path):
+    """The node gives its main() 5 s after the signal, and its log 3 s more."""
+    job.create(1, program("dawdler"))
+    (tmp_path / "slow to load").touch()
+    os.mkfifo(log := tmp_path / "log")
+    with open(os.open(log, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
+        while pipe.write(bytes(4096)):
+            pass
+        launcher = ("sh", "-c", f'exec "$@" 2>{log}', "sh")
+        node = job.node("slow", env={"DAWDLER": str(tmp_path)}, launcher=launcher)
+        wait_until((tmp_path / "loading").exists, "main() to begin")
+        asked_at = time.monotonic()
+        node.signal(signal.SIGTERM)
+        time.sleep(6)
+        said = pipe.read()
+        assert node.wait() == 0
+        said += pipe.read() or b""
+    assert b"released before it had joined" in said or time.monotonic() > asked_at + 7.5
+
+
 def test_sigterm_ends_a_node_whose_mount_hangs_as_it_starts(job, loading_node, tmp_path):
-    key = next(job.path.glob("**/*key*"))
+    key = job.path / "credentials/key.pem"
     key.unlink()
     os.mkfifo(key)
     (tmp_path / "loaded").touch()
@@ -55,7 +75,7 @@ def test_a_node_whose_mount_hangs_before_it_has_joined_gives_up(job, tmp_path):
     (tmp_path / "slow to load").touch()
     node = job.node("stuck", env={"DAWDLER": str(tmp_path)})
     wait_until((tmp_path / "loading").exists, "main() to begin")
-    key = next(job.path.glob("**/*key*"))
+    key = job.path / "credentials/key.pem"
     key.unlink()
     os.mkfifo(key)
     (tmp_path / "loaded").touch()
@@ -73,7 +93,7 @@ def test_a_node_whose_mount_is_only_slow_does_not_give_up(job, tmp_path):
     (tmp_path / "slow to load").touch()
     node = job.node("slow", env={"DAWDLER": str(tmp_path)})
     wait_until((tmp_path / "loading").exists, "main() to begin")
-    key = next(job.path.glob("credentials/*key*"))
+    key = job.path / "credentials/key.pem"
     aside = key.rename(tmp_path / "key")
     os.mkfifo(key)
     (tmp_path / "loaded").touch()
