@@ -130,6 +130,17 @@ def kestrel(rig: Rig, size: Size) -> Iterator[str]:
         yield f"{name} {against('iteration', mean_s(job, iteration - 1, last), **whole)}"
 
 
+def wave(rig: Rig, size: Size) -> Iterator[str]:
+    """A bare 8th-order wave, against a plain loop and MPI"""
+    side, last = size.side(12, 3), 2 * size.steps
+    twin = [rig.bin / "bare-wave-mpi", side, last]
+    plain, mpi = Twin.of(twin, 1, size.cores()), Twin.of(twin, size.cores(), 1)
+    rivals = {"plain": plain.step_s["advance"], "mpi": mpi.step_s["advance"]}
+    for name, setup, job in jobs(rig, size, ["bare-wave", side, last]):
+        check("the wave", checksum(setup, job, "pressure"), plain.checksums["pressure"])
+        yield f"{name} {against(f'{side}^3', mean_s(job, size.steps // 2, last), **rivals)}"
+
+
 def heat(rig: Rig, size: Size) -> Iterator[str]:
     """The heat example's stencil with two fields, in C++ and in C, against MPI"""
     arguments: list[object] = [size.side(16, 2), 2 * size.steps]
@@ -164,5 +175,5 @@ def processor() -> str:
 
 
 SCENARIOS: dict[str, Callable[[Rig, Size], Iterator[str]]] = {
-    each.__name__: each for each in (kestrel, heat, elastic)
+    each.__name__: each for each in (kestrel, wave, heat, elastic)
 }

@@ -1,0 +1,49 @@
+# A kernel that may be called on any box
+
+To take cells through several supersteps while they are in the cache, the runtime must call a kernel on boxes of its own choosing. That is
+wrong for many a correct kernel, so a phase opts in with `any_box()`. This entry is about the program's side: what the promise covers, how
+sources and receivers fit in, and how a false promise is found. Kestrel and the examples kept the digests of `7a1920bd`. This still stands.
+
+## What a box shows
+
+Views are narrowed, so `view.box()` and `view.data()` are the box's. The other way was to leave them as the tile's and narrow only `tile.box()`.
+That breaks every ported routine that is handed `data()` and the box's sizes. With narrowed views `flow` and `ported` needed one line each.
+
+A Fortran routine that declares its arrays from its loop bounds cannot work either way. It needs the tile's bounds for its arrays and the box's for
+its loops, which cost `elastic` three more arguments.
+
+Two tiles both compute the staggered point between them. Two boxes must not, as they would update it twice, so the upper box has it. The lower one
+may still read it. We first filled ghost cells only beside the points that a box computes, and so missed that line.
+
+## Receivers
+
+| Option | |
+|---|---|
+| A slot for each sample, made beforehand and written in place | Needs no new call. But the list must be sized in another phase, and Kestrel's `samples` would have changed |
+| Appends in the order of the calls | Depends on the boxes |
+| Appends sorted by cell | The runtime does not know an item's cell, and Kestrel's order is that of the survey |
+| **Appends sorted by a number that the kernel gives, and then by their bytes** | Whatever the kernel gives, the order is fixed. Kestrel gives the trace's place, and its list is as it was |
+
+Lines of output are sorted by their text in the same way. No phase with `any_box()` may read a list that one appends to, since a box would then
+wait for its whole tile.
+
+## Reductions
+
+A sum of reals over a tile has the rounding of the kernel's order. Exact sums of each call's partial do not help, since the kernel has already
+rounded that. So such a phase is refused. Minima and maxima are allowed, but which of -0 and +0 wins depends on the order, so zeros lose their sign.
+
+## Finding a false promise
+
+Comparing one call with calls on random parts is not enough. A kernel that ignores its box and overwrites the whole tile gives the same cells, and would
+race in a real run. So does one that reads far within the tile. Each check therefore also rehearses a box as if it were a tile, with poison around it.
+Writes beyond the box are looked for among poison too, since among zeros a wave that has not begun writes zeros.
+
+The likeliest slip was in Kestrel itself: a kernel that serves the tile's whole list in every call. It shows only on tiles that have items, and only once
+a source is no longer zero. Samples, at a thousandth of a thread, would need hours to visit 512 tiles. So a call with items is checked in the phase's
+supersteps 1, 4, 16 and so on.
+
+Check mode first gave each sampled box every poison in each field, as it does a tile. Kestrel, with eleven fields, then took about four times as long.
+Now all fields get it at once, and one by one only to name the culprit.
+
+`tests/programs/lottery` draws programs with edge rules, periodic edges, corners, staggering, widths, swaps, chains, sources and receivers. Its oracle is
+the same program with no declaration, which sorts its own samples.
