@@ -9,7 +9,7 @@ from pathlib import Path
 
 # What writes each kind of shared state. The compiler keeps the rest of the record to office/draft.
 EDITS = {
-    "order": r"edit_order\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(\)?(?:->\w+(_deputies))?",
+    "order": r"edit_order\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(\)?(?:->\w+(_extras))?",
     "record": r"changes\.edit_(\w+)\(()",
     "report": r"edit_report\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(()",
     # Anyone may ask for a review.

@@ -10,7 +10,7 @@ namespace {
 
 bool is_control(const wire::Message& message) {
   return !(message.has_inputs() || message.has_following() || message.has_pull() ||
-           message.has_offer() || message.has_grant() || message.has_chunk() || message.has_kept());
+           message.has_offer() || message.has_grant() || message.has_chunk());
 }
 
 template <class Map, class Measure>

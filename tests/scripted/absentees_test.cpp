@@ -100,6 +100,7 @@ TEST_P(Absentees, OneThatIsBackAloneWritesTheSaveBeforeTheJobSuspends) {
   run_for(3 + 0.13 * GetParam());
   refuse(1, Ways::kInward, 5);
   const NodeId put_out = node(1).id();
+  const Step saved = node(1).gauges().saved_step;
   run_until([&] { return cluster().member(put_out) == nullptr; });
   node(0).crash();
   run_until([&] { return events("lost").size() == 2; });
@@ -107,8 +108,10 @@ TEST_P(Absentees, OneThatIsBackAloneWritesTheSaveBeforeTheJobSuspends) {
   request.mutable_suspend();
   GetParam() % 2 == 0 ? void(client().ask(request)) : node(1).demand_release(120);
   run_until([&] { return cluster().alive().empty(); });
-  EXPECT_THAT(events("checkpoint"), SizeIs(1));
   for (const int number : {0, 1}) start(number);
+  run_until([&] { return cluster().record().state() == wire::RUNNING; });
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
+  EXPECT_GE(restored_step(), saved);
 }
 
 // The coordinator is one of the two, so the recovery is its successor's.

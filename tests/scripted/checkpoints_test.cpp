@@ -285,15 +285,19 @@ TEST_P(Checkpoints, OneThatIsLateIsWarnedOf) {
   EXPECT_THAT(warnings(), Contains(HasSubstr("a checkpoint is late")));
 }
 
-/// Knows which node was last told to write one part of the checkpoint.
+/// Knows which node was last told to write one tile of an owner's part of the checkpoint.
 struct WriterOfPart : Watcher {
   void on_message(const wire::Message& sent) override {
     const auto& order = sent.order().checkpoint();
     if (order.name().empty()) return;
     if (std::exchange(name, order.name()) != order.name()) part = 0;
     writer = part;
-    for (const auto& deputy : order.deputies()) {
-      if (deputy.part() == part) writer = deputy.to();
+    const auto& layout = order.owners();
+    const auto is_of_part = [&](std::uint32_t owner) { return layout.nodes(owner) == part; };
+    const auto tile = std::ranges::find_if(layout.owners(), is_of_part) - layout.owners().begin();
+    // The first is the one that has come furthest.
+    for (const auto& extra : order.extras()) {
+      if (writer == part && std::ranges::count(extra.tiles(), tile) > 0) writer = extra.node();
     }
   }
 

@@ -45,7 +45,8 @@ TEST_P(UnreadableCopy, ItsOtherHolderServesAndItsNodeStays) {
   while (layout.nodes(layout.owners(tile)) != node(1).id() ||
          layout.nodes(layout.keepers(tile)) == node(3).id())
     ++tile;
-  const auto& copy = *node(1).copies().find(node(1).gauges().saved_step, tile);
+  const auto kept = protocol::cut_of(node(1).copies().inventory().saves(0));
+  const auto& copy = *node(1).copies().find(kept, tile);
   const auto spoils_it = [&](const std::string& file) {
     node(1).scratch().set_failing(file);
     try {

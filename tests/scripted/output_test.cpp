@@ -159,6 +159,10 @@ struct Arrears : MuchOutput {
     before = step();
     cluster().job_volume()->set_full(true);
     run_for(12 + 0.27 * GetParam());
+    // A save takes about as long as its two supersteps, so now and then one is a superstep late.
+    run_until([&, limit = cluster().now() + 1.5] {
+      return coordinator().gauges().saved_step > before + 16 || cluster().now() > limit;
+    });
   }
 
   void lose_coordinator() {

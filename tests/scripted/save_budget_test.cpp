@@ -60,7 +60,7 @@ class Budget : public Script {
   struct Burden : sim::Watcher {
     Burden(Machine& slowed, Seconds by) : machine(slowed), cost(by) {}
     void on_message(const wire::Message& message) override {
-      const auto save = message.order().save().id();
+      const auto save = message.order().next().cut();
       if (save > last_save) machine.next_kernel_delay = cost;
       last_save = std::max(last_save, save);
     }

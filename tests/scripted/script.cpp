@@ -121,7 +121,9 @@ TileId Script::first_tile_of(int number) {
 bool Script::holds(int number, TileId tile) {
   if (machine(number).process == nullptr) return false;
   const protocol::Copies& copies = node(number).copies();
-  const auto has_it = [&](const auto& save) { return copies.find(save.step(), tile) != nullptr; };
+  const auto has_it = [&](const auto& save) {
+    return copies.find(protocol::cut_of(save), tile) != nullptr;
+  };
   return std::ranges::any_of(copies.inventory().saves(), has_it);
 }
 

@@ -63,10 +63,22 @@ TEST_P(SecondCopy, LeaversStayAfterARollbackOntoOneNode) {
   run_until_event("switch");
   run_until_event("saved");
   lose_a_survivor();
-  const auto alive = cluster().alive();
-  ASSERT_GT(alive.size(), 1);
-  run_for(20);
-  EXPECT_EQ(cluster().alive(), alive);
+  ASSERT_GT(cluster().alive().size(), 1);
+  // A repair may free some leavers. But no tile of the save loses a second holder.
+  const auto saved = protocol::cut_of(cluster().record().restore());
+  const auto holders = [&](TileId tile) {
+    const auto holds_it = [&](const Process* it) { return it->copies().find(saved, tile); };
+    return std::min<int>(std::ranges::count_if(cluster().alive(), holds_it), 2);
+  };
+  std::vector<int> before(cluster().scenario().kernel_s.size());
+  for (int second = 0; second <= 40; ++second) {
+    for (TileId tile = 0; tile < before.size(); ++tile) {
+      EXPECT_GE(holders(tile), before[tile]);
+      before[tile] = holders(tile);
+    }
+    run_for(1);
+  }
+  EXPECT_GT(cluster().alive().size(), 1);
   cluster().scenario().part_s = 1;
 }
 

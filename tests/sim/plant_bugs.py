@@ -25,12 +25,12 @@ BUGS = {
     "a save reported with one copy": [
         (
             "protocol/coordinator/save/saver.cpp",
-            "if (will_do && is_in_catalog(save, tally.level())) return keep(tally.level());",
-            "return keep(std::max(tally.level(), wire::SAVE_SAFE));",
+            "const bool has_copies = has_its_copies(next, tally);",
+            "const bool has_copies = tally.owners_hold();",
         ),
         (
             "protocol/coordinator/save/saver.cpp",
-            "BELLOWS_CHECK(is_in_catalog(save, wire::SAVE_SAFE));",
+            "BELLOWS_CHECK(is_in_catalog(goal, Cover::kTwo));",
             "",
         ),
     ],
@@ -44,9 +44,9 @@ BUGS = {
     "a catalog that claims too much": [
         (
             "protocol/work/save/copies.cpp",
-            "auto tiles = numbers_of(save.tiles);",
-            "auto tiles = numbers_of(save.tiles);"
-            "if (!save.tiles.contains(0)) tiles.insert(tiles.begin(), 0);",
+            "auto tiles = numbers_of(held.tiles);",
+            "auto tiles = numbers_of(held.tiles);"
+            "if (!held.tiles.contains(0)) tiles.insert(tiles.begin(), 0);",
         )
     ],
     "no fencing of a deposed coordinator": [

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {
@@ -220,8 +221,8 @@ bool Receiver::pull_again_from(NodeId source) {
 bool Receiver::may_be_held_back(wire::Purpose purpose) const {
   const auto& order = context_.order();
   const bool drains = order.release_by() > 0 && !context_.record().suspending();
-  return (purpose > wire::REPAIR && order.save().repair()) ||
-         (purpose > wire::RECLAIM && (drains || order.save().urgent())) ||
+  return (purpose > wire::REPAIR && is_repairing(order)) ||
+         (purpose > wire::RECLAIM && (drains || has_urgent_save(order))) ||
          (purpose > wire::GROW && !context_.record().resizes().empty());
 }
 

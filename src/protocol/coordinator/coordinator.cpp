@@ -32,6 +32,8 @@ wire::Order carried_over(const wire::Order& order) {
   if (order.has_checkpoint()) {
     *next.mutable_checkpoint() = order.checkpoint();
     next.mutable_checkpoint()->set_is_carried_over(true);
+    if (goal_for(order, cut_of(order.checkpoint())) != nullptr)
+      next.mutable_checkpoint()->set_keepers_stay(true);
   }
   return next;
 }
@@ -66,7 +68,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
       recovery_(office_, survey_, checkpointer_),
       last_copy_(office_, tree.contacts, recovery_),
       releaser_(office_, tree.contacts, saver_, checkpointer_, recovery_, last_copy_),
-      detector_(office_, tree.contacts, recovery_, last_copy_, checkpointer_),
+      detector_(office_, tree.contacts, recovery_, last_copy_),
       desk_({office_, tree.contacts, survey_, detector_, recovery_, resizer_.planning(), demands_,
              checkpointer_}) {
   if (succession != nullptr) inherit(office_, *succession);
@@ -144,7 +146,7 @@ void Coordinator::publish(wire::Record record) {
   if (record.era() != office_.order().era()) {
     checkpointer_.new_era();
     snapshotter_.new_era();
-    saver_.reset();
+    saver_.new_era();
     stepper_.new_era();
     office_.edit_order() = carried_over(office_.order());
     office_.edit_order().set_era(record.era());
@@ -247,8 +249,7 @@ void Coordinator::step() {
     return checkpointer_.needs_every_boundary() || recovery_.is_wary();
   };
   if (stepper_.cut_short(needs_every_boundary())) {
-    // No tile has come to its step, so nothing is lost. It is ordered again for the new horizon.
-    if (office_.order().save().step() > horizon_of(office_.order())) saver_.drop_unless_kept();
+    saver_.withdraw_beyond_horizon();
     office_.needs_review = true;
   }
   if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) && stepper_.has_decided()) {
@@ -257,7 +258,7 @@ void Coordinator::step() {
       stepper_.end_restoring();
       resizer_.planning().recovered();
       if (context_.record().restore().source() == wire::Restore::MEMORY) {
-        saver_.repair(*office_.next_cursor);
+        saver_.keep_restored(*office_.next_cursor);
       }
     } else if (!is_restoring) {
       stepper_.end_step();
@@ -281,17 +282,12 @@ void Coordinator::step() {
       stepper_.start_step(needs_every_boundary());
       snapshotter_.begin();
       if (may_change_record()) disputes_.compare_with_first_run();
-      if (!is_restoring && may_change_record()) checkpointer_.overtake_save();
     }
   }
   if (!recovery_.is_wary()) stepper_.let_go();
   if (!office_.is_running()) return;
-  const auto before = std::pair(office_.order().save().id(), office_.order().kept().id());
   saver_.follow();
   survey_.advance();
-  if (before != std::pair(office_.order().save().id(), office_.order().kept().id())) {
-    office_.needs_review = true;
-  }
 }
 
 /// The rest looks at every member, so it is done only when something has changed, or time passed.
@@ -347,7 +343,7 @@ void Coordinator::review_disk_work() {
 /// which they can do only if the disk has every save that they hold.
 void Coordinator::write_save_while_stranded() {
   const auto& order = office_.order();
-  saver_.drop_unless_kept();
+  saver_.withdraw_new_cuts();
   checkpointer_.review();
   if (order.kept().step() > order.checkpoint_step()) checkpointer_.write_kept(tuning::kExitMargin);
 }

@@ -273,7 +273,7 @@ std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
   if (!is_at_rest() || cursor.finished()) return 1;
   const Step every = office_.context.settings().save_every();
   if (every == 0) return tuning::kStepsInStretch;
-  const Step due = std::max(order.kept().step(), order.save().step()) + every;
+  const Step due = std::max(order.kept().step(), order.next().step()) + every;
   return due > cursor.step() ? due - cursor.step() : every;
 }
 

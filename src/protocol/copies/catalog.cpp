@@ -43,11 +43,13 @@ void Catalog::hear(const wire::Inventory& inventory) {
   auto& revision = revisions_[inventory.node()];
   if (inventory.revision() < revision) return;
   revision = inventory.revision();
-  for (const auto& holding : inventory.saves()) {
-    auto tiles = tiles_of(holding, tile_count_);
-    for (const TileId tile : holding.unreadable()) std::erase(tiles, tile);
-    entry_of(cut_of(holding))
-        .replace(inventory.node(), {.tiles = std::move(tiles), .is_itemised = true});
+  for (const auto* holdings : {&inventory.saves(), &inventory.for_disk()}) {
+    for (const auto& holding : *holdings) {
+      auto tiles = tiles_of(holding, tile_count_);
+      for (const TileId tile : holding.unreadable()) std::erase(tiles, tile);
+      entry_of(cut_of(holding))
+          .replace(inventory.node(), {.tiles = std::move(tiles), .is_itemised = true});
+    }
   }
 }
 
@@ -85,9 +87,8 @@ void Catalog::forget_all_but(const Counts& stays) {
   std::erase_if(revisions_, [&](const auto& heard) { return !stays(heard.first); });
 }
 
-void Catalog::forget_all_but(Cut kept, Cut under_way) {
-  std::erase_if(cuts_,
-                [&](const auto& cut) { return cut.first != kept && cut.first != under_way; });
+void Catalog::forget_all_but(std::span<const Cut> listed) {
+  std::erase_if(cuts_, [&](const auto& cut) { return std::ranges::count(listed, cut.first) == 0; });
 }
 
 // ---- Answering.

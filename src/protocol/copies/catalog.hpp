@@ -33,7 +33,7 @@ class Catalog {
   /// node that has said nothing of it.
   void hear_tally(Cut cut, const wire::Layout& layout, bool keepers_too);
   void forget_all_but(const Counts& stays);
-  void forget_all_but(Cut kept, Cut under_way);
+  void forget_all_but(std::span<const Cut> listed);
   bool has_heard(NodeId node) const { return revisions_.contains(node); }
 
   Cover cover(Cut cut, const Counts& counts) const;

@@ -19,22 +19,18 @@ struct Cut {
   auto operator<=>(const Cut&) const = default;
 };
 
-inline Cut cut_of(const wire::SaveOrder& save) {
-  return {save.step(), save.cut()};
+inline Cut cut_of(const wire::Writing& writing) {
+  return {writing.step(), writing.cut()};
 }
-
+inline Cut cut_of(const wire::Pull& pull) {
+  return {pull.step(), pull.cut()};
+}
 inline Cut cut_of(const wire::Holding& holding) {
   return {holding.step(), holding.cut()};
 }
 
 inline Cut cut_of(const wire::Restore& restore) {
   return {restore.cursor().step(), restore.cut()};
-}
-
-/// Whether nodes list their copies of this save for the catalog. They need not if it is a new cut
-/// on the layout that computes it, since the tally then says just who holds what.
-inline bool is_itemised(const wire::SaveOrder& save) {
-  return save.cut() != save.id() || save.layout() != save.source_layout();
 }
 
 /// `tiles` are in rising order. A node's tiles lie together, so they are sent as runs.

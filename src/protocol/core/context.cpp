@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/writings.hpp"
 
@@ -105,11 +106,12 @@ void Context::set_arrears(wire::Arrears arrears) {
 
 void Context::forget_old_layouts() {
   std::erase_if(layouts_, [&](const auto& entry) {
-    const auto names_it = [&](const wire::SaveOrder& save) {
-      return save.layout() == entry.first || save.source_layout() == entry.first;
+    const auto names_it = [&](const wire::Goal* goal) {
+      return goal->layout() == entry.first || goal->source_layout() == entry.first;
     };
-    return entry.first < order_.cursor().layout() && !names_it(order_.save()) &&
-           !names_it(order_.kept()) && !is_written_under(order_, entry.first);
+    return entry.first < order_.cursor().layout() &&
+           std::ranges::none_of(goals_of(order_), names_it) &&
+           !is_written_under(order_, entry.first);
   });
 }
 

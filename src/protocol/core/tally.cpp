@@ -60,11 +60,22 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
   return sum;
 }
 
-void combine(wire::SaveTally& sum, const wire::SaveTally& more) {
-  if (sum.id() != more.id()) return sum.Clear();
-  sum.set_level(std::min(sum.level(), more.level()));
-  sum.set_digest(sum.digest() + more.digest());
-  if (sum.error().empty()) sum.set_error(more.error());
+/// A goal is spoken of only if all have heard of its revision.
+void combine_goals(wire::Tally& sum, const wire::Tally& more) {
+  for (auto& goal : std::exchange(*sum.mutable_goals(), {})) {
+    const auto same = std::ranges::find(more.goals(), goal.cut(), &wire::GoalTally::cut);
+    if (same == more.goals().end() || same->revision() != goal.revision()) continue;
+    goal.set_owners_hold(goal.owners_hold() && same->owners_hold());
+    goal.set_all_hold(goal.all_hold() && same->all_hold());
+    goal.set_digest(goal.digest() + same->digest());
+    if (goal.error().empty()) goal.set_error(same->error());
+    *sum.add_goals() = std::move(goal);
+  }
+}
+
+auto news_in(const wire::GoalTally& goal) {
+  return std::tuple(goal.cut(), goal.revision(), goal.owners_hold(), goal.all_hold(),
+                    goal.error().empty());
 }
 
 }  // namespace
@@ -74,10 +85,10 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
   for (const auto* part : std::span(parts).subspan(1)) {
     sum.set_layout_known(std::min(sum.layout_known(), part->layout_known()));
     sum.set_arrears(std::min(sum.arrears(), part->arrears()));
-    combine(*sum.mutable_save(), part->save());
+    combine_goals(sum, *part);
     sum.set_lists_have_changed(sum.lists_have_changed() || part->lists_have_changed());
     sum.set_lacks_room(sum.lacks_room() || part->lacks_room());
-    if (part->flaw().save() > sum.flaw().save()) *sum.mutable_flaw() = part->flaw();
+    if (part->flaw().cut() > sum.flaw().cut()) *sum.mutable_flaw() = part->flaw();
     sum.set_bulk_bytes_per_s(sum.bulk_bytes_per_s() + part->bulk_bytes_per_s());
     sum.set_best_bulk_bytes_per_s(
         std::max(sum.best_bulk_bytes_per_s(), part->best_bulk_bytes_per_s()));
@@ -90,11 +101,12 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
 
 bool differs(const wire::Tally& a, const wire::Tally& b) {
   const auto key = [](const wire::Tally& t) {
-    return std::tuple(t.era(), t.shape(), t.layout_known(), t.save().id(), t.save().level(),
-                      t.save().error().empty(), t.flaw().save(), t.lacks_room(), t.arrears());
+    return std::tuple(t.era(), t.shape(), t.layout_known(), t.flaw().cut(), t.lacks_room(),
+                      t.arrears());
   };
   const bool new_step = a.has_step() && (!b.has_step() || a.step().step() != b.step().step());
-  return new_step || key(a) != key(b);
+  return new_step || key(a) != key(b) ||
+         !std::ranges::equal(a.goals(), b.goals(), {}, news_in, news_in);
 }
 
 }  // namespace bellows::protocol

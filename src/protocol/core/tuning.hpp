@@ -393,22 +393,21 @@ inline constexpr Seconds kLeastSnapshotPatience = 120;
 inline constexpr Seconds kMostSnapshotPatience = 3600;
 /// Later saves wait for a snapshot's file until this long after it was taken.
 inline constexpr Seconds kSavesWaitForFile = 45;
-/// In lengths of the call: how long it shows that the store is slow. A deputy's may begin as it
-/// ends.
+/// In lengths of the call: how long it shows that the store is slow. Another writer's may begin as
+/// it ends.
 inline constexpr double kSlowCallRemembered = 4;
 /// A part may give way to other traffic for this long. A whole drain is over sooner.
 inline constexpr Seconds kLongestWriting = 300;
 /// Of that time: what is left to a checkpoint however late it is.
 inline constexpr double kLeastWritingTime = 0.1;
-/// By one node. With one each, the parts of nodes that have been lost would have no standby.
-inline constexpr int kMostPartsStoodBy = 2;
-/// Of the interval: how long a checkpoint that is due waits for the save under way.
+/// Of the interval: how long a checkpoint that is written waits for its cut's second copies,
 inline constexpr double kLongestWaitForSave = 1.0 / 3;
-/// One that is written waits as long for its own save's second copies, but no longer than this.
+/// but no longer than this.
 inline constexpr Seconds kLongestWaitForCopies = 30;
 /// A snapshot gives way to a resize for this long, and no save is called late sooner.
 inline constexpr Seconds kGivesWay = 30;
-/// A drained leaver writes for this long before it asks for a deputy, as it may be nearly done.
+/// A drained leaver writes for this long before it asks for another writer, as it may be nearly
+/// done.
 inline constexpr Seconds kLeaversTry = 5;
 /// Under way at once. Each is in every order.
 inline constexpr int kMostSnapshots = 8;

@@ -57,8 +57,8 @@ store::PartSet parts_of(const Context& context, const wire::Writing& writing) {
                                 : store::Checkpoints(disk).parts(writing.name());
 }
 
-std::vector<TileId> tiles_of_part(const Context& context, const wire::Writing& writing,
-                                  NodeId owner) {
+std::vector<TileId> tiles_of_owner(const Context& context, const wire::Writing& writing,
+                                   NodeId owner) {
   std::vector<TileId> tiles;
   for_each_tile(
       context, writing, [&](NodeId node) { return node == owner; },
@@ -66,12 +66,35 @@ std::vector<TileId> tiles_of_part(const Context& context, const wire::Writing& w
   return tiles;
 }
 
-std::set<NodeId> owners_of_parts(const Context& context, const wire::Writing& writing) {
-  std::set<NodeId> owners;
+std::map<NodeId, std::vector<TileId>> tiles_of_owners(const Context& context,
+                                                      const wire::Writing& writing) {
+  std::map<NodeId, std::vector<TileId>> tiles;
   for_each_tile(
-      context, writing, [&](NodeId node) { return !owners.contains(node); },
-      [&](TileId, NodeId owner) { owners.insert(owner); });
-  return owners;
+      context, writing, [](NodeId) { return true; },
+      [&](TileId tile, NodeId owner) { tiles[owner].push_back(tile); });
+  return tiles;
+}
+
+std::set<TileId> tiles_to_write(const Context& context, const wire::Writing& writing, NodeId node) {
+  const auto own = tiles_of_owner(context, writing, node);
+  std::set<TileId> tiles(own.begin(), own.end());
+  for (const auto& extra : writing.extras()) {
+    if (extra.node() == node) tiles.insert(extra.tiles().begin(), extra.tiles().end());
+  }
+  return tiles;
+}
+
+void name_parts(const Context& context, const wire::Writing& writing, wire::Manifest& manifest) {
+  const auto* layout = layout_of(context, writing);
+  if (layout == nullptr) return;
+  *manifest.mutable_writers() = layout->nodes();
+  *manifest.mutable_writer_of_tile() = layout->owners();
+  for (const auto& extra : writing.extras()) {
+    if (extra.stage() != wire::Writing::Extra::WRITTEN) continue;
+    for (const TileId tile : extra.tiles())
+      manifest.set_writer_of_tile(static_cast<int>(tile), manifest.writers_size());
+    manifest.add_writers(extra.part());
+  }
 }
 
 wire::Manifest manifest_of(const Context& context, const wire::Writing& writing) {
@@ -79,10 +102,7 @@ wire::Manifest manifest_of(const Context& context, const wire::Writing& writing)
   manifest.set_job_id(context.settings().job_id());
   manifest.set_name(writing.name());
   *manifest.mutable_schema() = context.settings().schema();
-  if (const auto* layout = layout_of(context, writing)) {
-    *manifest.mutable_writers() = layout->nodes();
-    *manifest.mutable_writer_of_tile() = layout->owners();
-  }
+  name_parts(context, writing, manifest);
   if (writing.has_cursor()) *manifest.mutable_cursor() = writing.cursor();
   if (writing.has_snapshot()) *manifest.mutable_snapshot() = writing.snapshot();
   return manifest;

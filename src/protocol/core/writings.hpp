@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,10 +25,21 @@ bool is_written_under(const wire::Order& order, std::uint64_t layout);
 
 store::PartSet parts_of(const Context& context, const wire::Writing& writing);
 
+/// What a part's file is named by: its owner's id, or an extra's own.
+using PartId = std::uint64_t;
+
+inline std::span<const TileId> tiles_of(const wire::Writing::Extra& extra) {
+  return {extra.tiles().data(), static_cast<std::size_t>(extra.tiles_size())};
+}
+
 /// Those that go into the owner's part.
-std::vector<TileId> tiles_of_part(const Context& context, const wire::Writing& writing,
-                                  NodeId owner);
-std::set<NodeId> owners_of_parts(const Context& context, const wire::Writing& writing);
+std::vector<TileId> tiles_of_owner(const Context& context, const wire::Writing& writing,
+                                   NodeId owner);
+/// The same for every owner that has any.
+std::map<NodeId, std::vector<TileId>> tiles_of_owners(const Context& context,
+                                                      const wire::Writing& writing);
+/// Those, and the tiles of the node's extras.
+std::set<TileId> tiles_to_write(const Context& context, const wire::Writing& writing, NodeId node);
 
 /// What a node calls a share of an assembly in its report, in place of the owner of a part.
 inline std::uint64_t share_id(const wire::Writing& writing, int index) {
@@ -34,6 +47,9 @@ inline std::uint64_t share_id(const wire::Writing& writing, int index) {
       2ULL * writing.drafts_dropped() + (writing.assembly().is_written() ? 1 : 0);
   return ~round << 32 | static_cast<std::uint32_t>(index);
 }
+
+/// Says which part has each tile: an extra that has been written, or else its owner's.
+void name_parts(const Context& context, const wire::Writing& writing, wire::Manifest& manifest);
 
 wire::Manifest manifest_of(const Context& context, const wire::Writing& writing);
 

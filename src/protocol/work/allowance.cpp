@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/tuning.hpp"
 #include "protocol/work/tiles/load.hpp"
 
@@ -38,7 +39,7 @@ void Allowance::advance(const Doing& doing) {
   // A grow is in no hurry, so it is not given the chance to overshoot again.
   const bool stays_slow = restraint_ != Restraint::kNone && is_resizing() && !drains;
   // No deadline ends its slowing either, so a save that is overdue must not wait for that.
-  const bool lets_save_pass = !drains && context_.order().save().urgent();
+  const bool lets_save_pass = !drains && has_urgent_save(context_.order());
   const auto strictest = lets_save_pass ? Restraint::kNoGrow : Restraint::kOnlyRepairs;
   restraint_ = Restraint::kNone;
   if (!may_stall && (stays_slow || has_lost(allowed / 3)))
@@ -85,7 +86,7 @@ bool Allowance::is_resizing() const {
 }
 
 void Allowance::watch_calm() {
-  if (!context_.is_stepping() || is_resizing() || context_.order().has_save() ||
+  if (!context_.is_stepping() || is_resizing() || has_open_goal(context_.order()) ||
       context_.order().save_is_near())
     return calm_since_.reset();
   const Seconds least_s = std::max<Seconds>(tuning::kCalmSample, context_.order().step_s());

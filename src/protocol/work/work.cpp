@@ -399,8 +399,6 @@ void Work::receive(const wire::Peer& from, wire::Message message) {
       return receiver_.receive(from.id, message.chunk());
     case Kind::kFingerprint:
       return fingerprints_.receive(from.id, std::move(*message.mutable_fingerprint()));
-    case Kind::kKept:
-      return saves_.receive(message.kept());
     default:
       return;
   }

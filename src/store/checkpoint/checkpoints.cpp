@@ -85,7 +85,8 @@ void erase(Disk& job, const std::string& name) {
   job.remove(folder_of(name));
 }
 
-/// Those of nodes whose parts a deputy has written.
+/// Those of writers whose tiles another has written. A spare part that is whole stays, since a
+/// deposed coordinator may yet publish a manifest that names it.
 void remove_drafts(Disk& job, const std::string& name) {
   for (const std::string& file : job.list(folder_of(name))) {
     if (file.starts_with("part-") && file.ends_with(".tmp")) try_remove(job, file_of(name, file));

@@ -52,7 +52,7 @@ std::string PartSet::part_name(NodeId owner) {
 }
 
 PartWriter PartSet::part_writer(NodeId owner, NodeId writer, std::vector<Copy> copies) const {
-  // An owner that is late renames its file over its deputy's, under readers that have the index.
+  // A part that is written again is renamed over the first, under readers that have the index.
   std::ranges::sort(copies, {}, &Copy::tile);
   return {job_, folder_ + '/' + part_name(owner), fmt::format("{:x}", writer), copies};
 }

@@ -1,6 +1,7 @@
 #include "sim/actors/phases.hpp"
 
 #include <algorithm>
+#include "protocol/copies/goal.hpp"
 
 namespace bellows::sim {
 
@@ -17,11 +18,10 @@ PhaseSet Phases::now() const {
   set(Phase::kCommitted, running && current && order_.has_cursor() &&
                              order_.cursor().layout() < record.layout().number());
   set(Phase::kReleasing, running && leavers_);
-  set(Phase::kSaving, running && current && order_.save().replicate());
-  set(Phase::kCheckpointing,
-      running && current && !(order_.save().checkpoint() + order_.kept().checkpoint()).empty());
+  set(Phase::kSaving, running && current && (order_.has_next() || order_.kept().is_open()));
+  set(Phase::kCheckpointing, running && current && order_.has_checkpoint());
   set(Phase::kRecovering,
-      record.state() == wire::RECOVERING || (running && current && order_.save().repair()));
+      record.state() == wire::RECOVERING || (running && current && protocol::is_repairing(order_)));
   set(Phase::kSteady, phases.none());
   return phases;
 }

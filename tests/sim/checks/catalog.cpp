@@ -2,6 +2,7 @@
 #include <map>
 #include <utility>
 
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/view.hpp"
 #include "protocol/member/exit.hpp"
 #include "sim/checks/checks.hpp"
@@ -22,8 +23,8 @@ class CatalogCheck : public Watcher {
     order_ = order;
     const Process& coordinator = cluster_.process(record.coordinator());
     if (!coordinator.alive() || coordinator.catalog() == nullptr) return;
-    for (const auto* save : {&order.kept(), &order.save()})
-      check_claims(*coordinator.catalog(), protocol::cut_of(*save));
+    for (const auto* goal : protocol::goals_of(order))
+      check_claims(*coordinator.catalog(), protocol::cut_of(*goal));
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
@@ -47,8 +48,8 @@ class CatalogCheck : public Watcher {
 
  private:
   /// A node may have lost a copy since it last spoke.
-  bool is_sound(const Process& process, Step step) const {
-    return process.alive() && process.copies().losses(step) == 0;
+  bool is_sound(const Process& process, protocol::Cut cut) const {
+    return process.alive() && process.copies().losses(cut) == 0;
   }
 
   void check_claims(const protocol::Catalog& catalog, protocol::Cut cut) {
@@ -57,8 +58,8 @@ class CatalogCheck : public Watcher {
       for (const NodeId node : holders[tile]) {
         const Process& process = cluster_.process(node);
         const wire::Member* member = cluster_.member(node);
-        if (member == nullptr || !member->working() || !is_sound(process, cut.step)) continue;
-        if (process.copies().find(cut.step, tile) != nullptr) continue;
+        if (member == nullptr || !member->working() || !is_sound(process, cut)) continue;
+        if (process.copies().find(cut, tile) != nullptr) continue;
         cluster_.fail("catalog: {} is said to hold tile {} of step {}", process.machine().name,
                       tile, cut.step);
       }
@@ -66,26 +67,27 @@ class CatalogCheck : public Watcher {
   }
 
   void check_release(const Process& leaver, const wire::Record& record) {
-    const Step step = order_.kept().step();
+    const protocol::Cut kept = protocol::cut_of(order_.kept());
+    const protocol::Cut next = protocol::cut_of(order_.next());
     if (order_.checkpoint_step() >= order_.saved_step()) return;
     // The coordinator may have kept the next save since its last order.
-    std::map<Step, std::vector<int>> copies;
+    std::map<protocol::Cut, std::vector<int>> copies;
     const auto tiles = static_cast<TileId>(cluster_.scenario().kernel_s.size());
-    for (const Step each : {step, order_.save().step()}) copies[each].assign(tiles, 0);
+    for (const protocol::Cut each : {kept, next}) copies[each].assign(tiles, 0);
     for (const wire::Member& member : record.members()) {
       const Process& process = cluster_.process(member.info().id());
       if (!member.working() || &process == &leaver) continue;
-      if (!is_sound(process, step)) return;
+      if (!is_sound(process, kept)) return;
       for (auto& [each, counts] : copies) {
         for (TileId tile = 0; tile < tiles; ++tile)
           counts[tile] += process.copies().find(each, tile) != nullptr ? 1 : 0;
       }
     }
-    if (order_.has_save() && std::ranges::min(copies[order_.save().step()]) >= 2) return;
+    if (order_.has_next() && std::ranges::min(copies[next]) >= 2) return;
     for (TileId tile = 0; tile < tiles; ++tile) {
-      if (leaver.copies().find(step, tile) == nullptr || copies[step][tile] >= 2) continue;
+      if (leaver.copies().find(kept, tile) == nullptr || copies[kept][tile] >= 2) continue;
       cluster_.fail("catalog: {} was let go with a second copy of tile {} of step {}",
-                    leaver.machine().name, tile, step);
+                    leaver.machine().name, tile, kept.step);
     }
   }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/view.hpp"
 #include "sim/checks/checks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -227,7 +228,7 @@ class LastCopyCheck : public Watcher {
     if (std::exchange(checkpoint_step_, on_disk) != on_disk || saved_ == 0)
       based_at_ = cluster_.now();
     if (order.saved_step() <= saved_ || order.saved_step() != order.kept().step()) return;
-    if (!order.kept().repair()) expect_two_holders(order.saved_step(), "reported");
+    if (!protocol::is_repair(order.kept())) expect_two_holders(order.saved_step(), "reported");
     set_saved(order.saved_step());
   }
 
@@ -255,7 +256,11 @@ class LastCopyCheck : public Watcher {
     Stock stock = stock_of({alive.begin(), alive.end()});
     for (const Lost& lost : lost_) {
       const auto still_has_it = [&](const Process* process) {
-        return &process->shelf() == lost.shelf && process->copies().find_from(step, 0) != nullptr;
+        const auto has_some = [&](const wire::Holding& save) {
+          return save.step() == step && !save.runs().empty();
+        };
+        return &process->shelf() == lost.shelf &&
+               std::ranges::any_of(process->copies().inventory().saves(), has_some);
       };
       if (std::ranges::none_of(alive, still_has_it)) stock.push_back(lost.inventory);
     }
@@ -306,8 +311,9 @@ class LastCopyCheck : public Watcher {
   void keep_only(const protocol::Copies& copies, bool intact, wire::Inventory& inventory) const {
     for (auto& save : *inventory.mutable_saves()) {
       auto held = protocol::tiles_of(save, tiles());
-      std::erase_if(
-          held, [&](TileId tile) { return is_intact(*copies.find(save.step(), tile)) != intact; });
+      std::erase_if(held, [&](TileId tile) {
+        return is_intact(*copies.find(protocol::cut_of(save), tile)) != intact;
+      });
       save = protocol::make_holding(protocol::cut_of(save), held);
     }
   }

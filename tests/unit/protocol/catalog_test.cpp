@@ -84,7 +84,7 @@ TEST(Catalog, KeepsTwoAttemptsAtOneStepApart) {
   catalog.hear(holds(2, {0, 1, 2}, 2, again));
   EXPECT_EQ(catalog.cover(again, everyone), kOne);
   EXPECT_THAT(catalog.cuts_on(2), ElementsAre(kCut, again));
-  catalog.forget_all_but(again, {});
+  catalog.forget_all_but(std::array{again});
   EXPECT_THAT(catalog.cuts_on(2), ElementsAre(again));
 }
 

@@ -10,23 +10,31 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using Use = Copies::Use;
 
 class CopiesTest : public ::testing::Test {
  protected:
   static Cut cut(Step step) { return {step, step + 1}; }
 
-  void SetUp() override { copies_.keep_only(cut(4), cut(8)); }
+  void list(Cut kept, std::optional<Cut> other = {}, Use use = Use::kSave) {
+    std::vector<Copies::Listed> listed{{kept, Use::kKept}};
+    if (other && *other != kept) listed.push_back({*other, use});
+    copies_.keep_only(listed);
+  }
+
+  void SetUp() override { list(cut(4), cut(8)); }
 
   void seal(Step step) {
     wire::Cursor cursor;
     cursor.set_step(step);
     cursor.set_globals("globals");
-    copies_.set_cursor(cursor);
+    copies_.set_cursor(cut(step), cursor);
   }
 
   void add(Step step, TileId tile) {
     const Bytes bytes(100, 'a');
-    copies_.add({tile, step, {{step, shelf_.put(Buffer::copy_of(bytes), hash_bytes(bytes))}}});
+    copies_.add(cut(step),
+                {tile, step, {{step, shelf_.put(Buffer::copy_of(bytes), hash_bytes(bytes))}}});
   }
 
   std::vector<Step> steps_held() const {
@@ -42,12 +50,12 @@ class CopiesTest : public ::testing::Test {
 
 TEST_F(CopiesTest, KeepsTheOldSaveBesideTheNewAndFreesTheRest) {
   for (const Step step : {0, 4, 8}) {
-    copies_.keep_only(cut(0), cut(step));
+    list(cut(0), cut(step));
     add(step, 1);
   }
   EXPECT_THAT(steps_held(), ElementsAre(0, 8));
   EXPECT_TRUE(copies_.inventory().has_kept_step());
-  copies_.keep_only(std::nullopt, std::nullopt);
+  copies_.keep_only({});
   EXPECT_THAT(steps_held(), IsEmpty());
   EXPECT_FALSE(copies_.inventory().has_kept_step());
   shelf_.sweep();
@@ -56,9 +64,9 @@ TEST_F(CopiesTest, KeepsTheOldSaveBesideTheNewAndFreesTheRest) {
 
 TEST_F(CopiesTest, ListsOnlyWhatItHolds) {
   for (const TileId tile : {5, 1, 3}) add(4, tile);
-  copies_.remove(4, 3);
-  copies_.remove(9, 1);
-  EXPECT_EQ(copies_.find(4, 3), nullptr);
+  copies_.remove(cut(4), 3);
+  copies_.remove(cut(9), 1);
+  EXPECT_EQ(copies_.find(cut(4), 3), nullptr);
   ASSERT_THAT(steps_held(), ElementsAre(4));
   EXPECT_THAT(tiles_of(copies_.inventory().saves(0), 9), ElementsAre(1, 5));
   EXPECT_FALSE(copies_.inventory().saves(0).has_cursor());
@@ -69,22 +77,40 @@ TEST_F(CopiesTest, ListsOnlyWhatItHolds) {
 
 TEST_F(CopiesTest, DropsAnEarlierAttemptAtTheSameStep) {
   add(8, 1);
-  copies_.keep_only(cut(4), Cut{8, 77});
-  EXPECT_EQ(copies_.find(8, 1), nullptr);
+  list(cut(4), Cut{8, 77});
+  EXPECT_EQ(copies_.find(cut(8), 1), nullptr);
 }
 
 TEST_F(CopiesTest, OffersTheCatalogOnlyCopiesThatAJobCouldGoOnFrom) {
   add(8, 1);
   add(8, 2);
   EXPECT_THAT(copies_.usable(cut(8)).runs(), IsEmpty());
-  copies_.set_unchecked(true);
+  list(cut(4), cut(8), Use::kUnchecked);
   seal(8);
   EXPECT_THAT(copies_.usable(cut(8)).runs(), IsEmpty());
   const auto before = copies_.revision();
-  copies_.set_unchecked(false);
+  list(cut(4), cut(8));
   EXPECT_GT(copies_.revision(), before);
-  copies_.set_unreadable(8, 1, true);
+  copies_.set_unreadable(cut(8), 1, true);
   EXPECT_THAT(tiles_of(copies_.usable(cut(8)), 9), ElementsAre(2));
+}
+
+TEST_F(CopiesTest, OffersNoRecoveryACutThatIsOnlyBeingWritten) {
+  for (const TileId tile : {1, 2}) add(4, tile);
+  seal(4);
+  list(cut(8), cut(4), Use::kCheckpoint);
+  copies_.keep_only(cut(4), {2});
+  EXPECT_THAT(steps_held(), IsEmpty());
+  EXPECT_THAT(tiles_of(copies_.inventory().for_disk(0), 9), ElementsAre(2));
+  EXPECT_EQ(copies_.losses(cut(4)), 0);
+  EXPECT_THAT(copies_.newest(2).fields, IsEmpty());
+}
+
+TEST_F(CopiesTest, BuildsOnNoCopyOfAnUncheckedShadow) {
+  list(cut(4), cut(8), Use::kUnchecked);
+  add(4, 1);
+  add(8, 1);
+  EXPECT_EQ(copies_.newest(1).step, 4);
 }
 
 TEST_F(CopiesTest, FindsEachTilesNewestCopy) {
@@ -98,11 +124,11 @@ TEST_F(CopiesTest, FindsEachTilesNewestCopy) {
 
 TEST_F(CopiesTest, BuildsOnNoDistrustedCopyButKeepsItForARecovery) {
   add(4, 1);
-  copies_.keep_only(cut(4), std::nullopt);
+  list(cut(4));
   copies_.distrust();
-  copies_.keep_only(cut(4), cut(8));
+  list(cut(4), cut(8));
   EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
-  EXPECT_NE(copies_.find(4, 1), nullptr);
+  EXPECT_NE(copies_.find(cut(4), 1), nullptr);
   add(8, 1);
   EXPECT_EQ(copies_.newest(1).step, 8);
 }
@@ -111,11 +137,11 @@ TEST_F(CopiesTest, DamageTaintsASaveWhoseCopiesAreStillOnTheirWay) {
   add(4, 1);
   copies_.distrust("a bad file");
   add(8, 1);
-  copies_.keep_only(cut(8), cut(12));
+  list(cut(8), cut(12));
   EXPECT_THAT(copies_.newest(1).fields, IsEmpty());
-  EXPECT_EQ(copies_.damage(8), "a bad file");
+  EXPECT_EQ(copies_.damage(cut(8)), "a bad file");
   add(12, 1);
-  EXPECT_EQ(copies_.damage(12), "");
+  EXPECT_EQ(copies_.damage(cut(12)), "");
 }
 
 }  // namespace

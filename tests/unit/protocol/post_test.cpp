@@ -51,7 +51,7 @@ struct Pair {
 
   void send(End& from) {
     wire::Message message;
-    message.mutable_kept()->set_save(++from.count);
+    message.mutable_grant()->set_transfer(++from.count);
     from.post.send(other(from).peer, Lane::kBulk, message);
   }
 
@@ -59,7 +59,7 @@ struct Pair {
     auto& queue = from.in_flight[lane];
     if (queue.empty()) return;
     End& to = other(from);
-    if (to.post.admit(from.peer, queue.front())) to.got.push_back(queue.front().kept().save());
+    if (to.post.admit(from.peer, queue.front())) to.got.push_back(queue.front().grant().transfer());
     queue.pop_front();
   }
 

@@ -16,11 +16,15 @@ wire::Tally stepped(Step step, TileId tile) {
   return tally;
 }
 
-wire::Tally saving(std::uint64_t id, wire::SaveLevel level, std::uint64_t digest = 0) {
+enum class Held : std::uint8_t { kByOwners, kByAll };
+
+wire::Tally saving(std::uint64_t cut, Held held, std::uint64_t digest = 0) {
   wire::Tally tally;
-  tally.mutable_save()->set_id(id);
-  tally.mutable_save()->set_level(level);
-  tally.mutable_save()->set_digest(digest);
+  auto& goal = *tally.add_goals();
+  goal.set_cut(cut);
+  goal.set_owners_hold(true);
+  goal.set_all_hold(held == Held::kByAll);
+  goal.set_digest(digest);
   return tally;
 }
 
@@ -44,21 +48,33 @@ TEST(Tally, HasNoSuperstepUntilAllHaveDoneTheSameOne) {
   EXPECT_FALSE(combined(wire::Tally{}, stepped(0, 0)).has_step());
 }
 
-TEST(Tally, PutsASaveAtItsLowestLevelAndSumsItsDigest) {
-  const auto sum = combined(saving(7, wire::SAVE_WHOLE, UINT64_MAX),
-                            saving(7, wire::SAVE_PINNED, 3), saving(7, wire::SAVE_SAFE, 4));
-  EXPECT_EQ(sum.save().id(), 7);
-  EXPECT_EQ(sum.save().level(), wire::SAVE_PINNED);
-  EXPECT_EQ(sum.save().digest(), 6);
+TEST(Tally, PutsAGoalAsFarAsTheSlowestHasComeAndSumsItsDigest) {
+  const auto sum = combined(saving(7, Held::kByAll, UINT64_MAX), saving(7, Held::kByOwners, 3),
+                            saving(7, Held::kByAll, 4));
+  ASSERT_EQ(sum.goals_size(), 1);
+  EXPECT_EQ(sum.goals(0).cut(), 7);
+  EXPECT_TRUE(sum.goals(0).owners_hold());
+  EXPECT_FALSE(sum.goals(0).all_hold());
+  EXPECT_EQ(sum.goals(0).digest(), 6);
 }
 
-TEST(Tally, SaysNothingOfASaveThatOneHasNotHeardOf) {
-  const auto whole = saving(7, wire::SAVE_WHOLE);
-  for (const auto& behind : {saving(6, wire::SAVE_WHOLE), wire::Tally{}}) {
-    EXPECT_EQ(combined(behind, whole, whole).save().id(), 0);
-    EXPECT_EQ(combined(whole, behind, whole).save().id(), 0);
-    EXPECT_EQ(combined(whole, whole, behind).save().id(), 0);
+TEST(Tally, SaysNothingOfAGoalThatOneHasNotHeardOf) {
+  const auto whole = saving(7, Held::kByAll);
+  auto revised = whole;
+  revised.mutable_goals(0)->set_revision(1);
+  for (const auto& other : {saving(6, Held::kByAll), revised, wire::Tally{}}) {
+    EXPECT_TRUE(combined(other, whole, whole).goals().empty());
+    EXPECT_TRUE(combined(whole, other, whole).goals().empty());
+    EXPECT_TRUE(combined(whole, whole, other).goals().empty());
   }
+}
+
+TEST(Tally, SpeaksOfEachGoalByItself) {
+  auto both = saving(6, Held::kByOwners);
+  both.MergeFrom(saving(7, Held::kByAll));
+  const auto sum = combined(both, saving(7, Held::kByAll));
+  ASSERT_EQ(sum.goals_size(), 1);
+  EXPECT_TRUE(sum.goals(0).all_hold());
 }
 
 TEST(Tally, KnowsOnlyTheLayoutsThatAllKnow) {
@@ -72,7 +88,7 @@ TEST(Tally, KnowsOnlyTheLayoutsThatAllKnow) {
 TEST(Tally, DiffersOnlyInWhatAParentActsOn) {
   EXPECT_TRUE(differs(stepped(0, 0), {}));
   EXPECT_TRUE(differs(stepped(5, 0), stepped(4, 0)));
-  EXPECT_TRUE(differs(saving(7, wire::SAVE_SAFE), saving(7, wire::SAVE_PINNED)));
+  EXPECT_TRUE(differs(saving(7, Held::kByAll), saving(7, Held::kByOwners)));
   EXPECT_FALSE(differs({}, stepped(5, 0))) << "starting the next superstep is no news";
   EXPECT_FALSE(differs(stepped(5, 0), stepped(5, 0)));
 }

@@ -48,8 +48,7 @@ void Auditor::make_room() {
 /// It gives way to any resize or release, and does not begin while the job lacks a whole save.
 void Auditor::review_routine() {
   const auto& record = office_.draft();
-  const bool needs_save =
-      office_.order().has_save() && office_.order().kept().level() < wire::SAVE_WHOLE;
+  const bool needs_save = has_open_goal(office_.order()) && !office_.order().kept().is_met();
   const bool is_at_rest = record.resizes().empty() && office_.has_switched() &&
                           std::ranges::none_of(record.members(), &wire::Member::has_deadline);
   const Step step = office_.order().cursor().step();

@@ -417,9 +417,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   const std::string name = member.info().name();
   office_.changes.announce(may_rejoin ? "set_aside" : "lost", name, why);
   const bool is_needed = !recovery_.can_do_without(member);
-  if (!is_needed) {
-    if (checkpointer_.is_written_by(node)) checkpointer_.abandon();
-  } else {
+  if (is_needed) {
     if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
       recovery_.count_setback();
     recovery_.begin(fmt::format("node {} was lost", name));

@@ -9,7 +9,6 @@
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/roll_call.hpp"
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {
@@ -17,13 +16,8 @@ namespace bellows::protocol {
 /// Looks into suspicions, and removes the nodes that are dead or cannot be worked with.
 class Detector {
  public:
-  Detector(Office& office, Contacts& contacts, Recovery& recovery, LastCopy& last_copy,
-           Checkpointer& checkpointer)
-      : office_(office),
-        contacts_(contacts),
-        recovery_(recovery),
-        last_copy_(last_copy),
-        checkpointer_(checkpointer) {}
+  Detector(Office& office, Contacts& contacts, Recovery& recovery, LastCopy& last_copy)
+      : office_(office), contacts_(contacts), recovery_(recovery), last_copy_(last_copy) {}
 
   void receive(NodeId accuser, const wire::Suspicion& suspicion);
 
@@ -87,7 +81,6 @@ class Detector {
   Contacts& contacts_;
   Recovery& recovery_;
   LastCopy& last_copy_;
-  Checkpointer& checkpointer_;
   RollCall roll_call_{office_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;

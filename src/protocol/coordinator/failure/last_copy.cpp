@@ -19,7 +19,7 @@ bool LastCopy::is_at_stake() const {
   const bool knows_of_one = office_.saved_step > 0;
   if (knows_of_one && (!office_.is_save_on_disk() || recovery_.has_read_failed())) return true;
   // Unless the job has gone back to a later one.
-  const bool is_restored = record.restore().packed() || office_.order().kept().repair();
+  const bool is_restored = record.restore().packed() || is_repair(office_.order().kept());
   if (knows_of_one && record.has_restore() && !is_restored) return false;
   // A full disk keeps saves out of the history, so a successor may know of the last only from an
   // order, or by its copies. No sick node goes before it has seen those.

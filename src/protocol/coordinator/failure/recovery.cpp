@@ -83,7 +83,7 @@ void Recovery::begin(const std::string& why) {
   // Those who were lost before a save have nothing of it to bring back.
   const auto& order = office_.context.order();
   if (office_.draft().has_restore() && order.era() == office_.draft().era() && order.has_kept() &&
-      !order.kept().repair())
+      !is_repair(order.kept()))
     office_.changes.await_nobody();
   office_.changes.begin_era(why);
 }
@@ -137,7 +137,7 @@ bool Recovery::should_write_first(const wire::Restore& restore) const {
 /// them.
 bool Recovery::is_wary() const {
   const auto& order = office_.order();
-  return order.save().repair() && order.kept().level() < wire::SAVE_SAFE &&
+  return is_repairing(order) && office_.lacks_second_copies() &&
          office_.draft().resizes().empty() && order.release_by() == 0 &&
          !office_.context.has_passed(began_at_ + tuning::kLongestWaitForRepair);
 }
@@ -154,13 +154,13 @@ bool Recovery::can_do_without(const wire::Member& member) const {
   if (!office_.is_running() || takes_part(office_.draft().layout(), node)) return false;
   const auto& order = office_.order();
   const auto in_force = order.cursor().layout();
-  const auto& [save, kept] = std::tie(order.save(), order.kept());
-  const bool is_whole = !order.has_kept() || kept.level() == wire::SAVE_WHOLE;
-  if (!is_whole && kept.repair()) return false;
+  const auto& kept = order.kept();
+  const bool is_whole = !order.has_kept() || kept.is_met();
+  if (!is_whole && is_repair(kept)) return false;
   const auto may_have_a_part = [&](const wire::Writing& snapshot) {
     return !snapshot.has_manifest() &&
            (office_.may_be_in(snapshot.layout(), node) ||
-            std::ranges::count(snapshot.deputies(), node, &wire::Writing::Deputy::to) > 0);
+            std::ranges::count(snapshot.extras(), node, &wire::Writing::Extra::node) > 0);
   };
   if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
   const std::uint64_t layouts[] = {office_.context.record().layout().number(),
@@ -168,8 +168,8 @@ bool Recovery::can_do_without(const wire::Member& member) const {
                                    order.handing_over(),
                                    kept.layout(),
                                    is_whole ? 0 : kept.source_layout(),
-                                   save.source_layout(),
-                                   save.layout() <= in_force ? save.layout() : 0};
+                                   order.next().source_layout(),
+                                   order.next().layout() <= in_force ? order.next().layout() : 0};
   return std::ranges::none_of(layouts,
                               [&](auto layout) { return office_.may_be_in(layout, node); });
 }
@@ -203,10 +203,10 @@ bool Recovery::is_save_listed_by(const std::function<bool(NodeId)>& counts) cons
 void Recovery::write_save_first(NodeId node) {
   const auto& record = office_.draft();
   const auto& name = office_.name_of(node);
-  const bool is_repairing = office_.is_running() && office_.order().save().repair() &&
-                            !office_.report_of(node).cannot_be_drained() &&
-                            !office_.context.has_passed(began_at_ + tuning::kWaitForLastCopy);
-  if (record.has_restore() && !record.restore().packed() && !is_repairing) {
+  const bool awaits_repair = office_.is_running() && is_repairing(office_.order()) &&
+                             !office_.report_of(node).cannot_be_drained() &&
+                             !office_.context.has_passed(began_at_ + tuning::kWaitForLastCopy);
+  if (record.has_restore() && !record.restore().packed() && !awaits_repair) {
     const auto why = fmt::format(
         "node {} has to go, but may have the last copy of a saved tile, so "
         "the job stops to write its save",
@@ -263,7 +263,7 @@ bool Recovery::is_short_of_copies() const {
   if (record.restore().source() != wire::Restore::MEMORY ||
       record.restore().cursor().step() <= order.checkpoint_step())
     return false;
-  return !office_.is_running() || (order.kept().repair() && order.kept().level() < wire::SAVE_SAFE);
+  return !office_.is_running() || (is_repair(order.kept()) && office_.lacks_second_copies());
 }
 
 std::vector<wire::Member> Recovery::reserves() const {

@@ -7,8 +7,11 @@ namespace bellows::protocol {
 
 bool Salvage::review() {
   const auto era = office_.draft().era();
-  if (std::exchange(asked_in_, era) == era)
-    return office_.context.due(over_at_) && !office_.is_saving_first;
+  // A disk may refuse it for hours, so a repair that has begun meanwhile is given time to end.
+  if (std::exchange(asked_in_, era) == era) {
+    const bool awaits_repair = is_failing() && is_repairing(office_.order());
+    return office_.context.due(over_at_ + (awaits_repair ? tuning::kMostAtRisk : 0));
+  }
   over_at_ = kNever;
   const Step save = office_.draft().restore().cursor().step();
   checkpointer_.request_last(save, [this, era](Step /*step*/, const std::string& error) {

@@ -8,6 +8,9 @@ namespace bellows::protocol {
 /// What a loss would go back to: the kept cut, or the one that is being restored.
 Cut kept_cut(const Office& office);
 
+/// Whether each tile has two copies on working members that are at least that far apart.
+bool are_copies_apart(const Office& office, Cut cut, wire::Separation least);
+
 /// The members whose copies a recovery would find.
 Catalog::Counts working_members(const wire::Record& record);
 

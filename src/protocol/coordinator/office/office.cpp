@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/core/tuning.hpp"
 #include "wire/record_codec.hpp"
 
@@ -21,10 +22,9 @@ void check(const wire::Order& order, const wire::Record& record) {
   for_each_cursor(order, [&](const wire::Cursor& cursor) {
     BELLOWS_CHECK(cursor.step() == step++ && cursor.layout() == order.cursor().layout());
   });
-  // No save is of a step that tiles may not reach, or older than the one that it would replace.
-  BELLOWS_CHECK(order.kept().step() <= horizon_of(order));
-  BELLOWS_CHECK(order.save().step() <= horizon_of(order));
-  BELLOWS_CHECK(!order.has_save() || order.save().step() >= order.kept().step());
+  // No cut is of a step that tiles may not reach, or older than the one that it would replace.
+  for (const auto* goal : goals_of(order)) BELLOWS_CHECK(goal->step() <= horizon_of(order));
+  BELLOWS_CHECK(!order.has_next() || order.next().step() >= order.kept().step());
   BELLOWS_CHECK(!order.has_kept() || order.kept().has_cursor());
 }
 
@@ -51,7 +51,9 @@ std::optional<wire::Order> Office::take_edited_order() {
   if (!std::exchange(order_edited_, false)) return std::nullopt;
   order_.set_serial(order_.serial() + 1);
   check(order_, context.record());
-  if (order_.has_cursor()) catalog.forget_all_but(cut_of(order_.kept()), cut_of(order_.save()));
+  const std::array listed{cut_of(order_.kept()), cut_of(order_.next()), cut_of(order_.for_disk()),
+                          cut_of(order_.checkpoint())};
+  if (order_.has_cursor()) catalog.forget_all_but(listed);
   return order_;
 }
 
@@ -165,10 +167,15 @@ bool Office::are_saves_on() const {
   return !context.settings().has_save_every() || context.settings().save_every() > 0;
 }
 
+bool Office::lacks_second_copies() const {
+  const Cut kept = cut_of(order_.kept());
+  return !order_.kept().is_met() && (catalog.cover(kept) < Cover::kTwo ||
+                                     catalog.cover(kept, working_members(draft())) < Cover::kTwo);
+}
+
 bool Office::is_exposed() const {
   const auto layout = context.layout(order_.kept().layout());
-  return order_.has_kept() &&
-         (order_.kept().level() < wire::SAVE_SAFE || (layout && layout->nodes_size() == 1));
+  return order_.has_kept() && (lacks_second_copies() || (layout && layout->nodes_size() == 1));
 }
 
 bool Office::has_outgrown_save() const {
@@ -180,7 +187,7 @@ bool Office::has_outgrown_save() const {
 bool Office::counts_as_saved() const {
   // A recovery may go back to a later save than that, which never had two copies.
   if (has_flawed_save() ||
-      (is_exposed() && order_.kept().repair() && order_.kept().step() > saved_step))
+      (is_exposed() && is_repair(order_.kept()) && order_.kept().step() > saved_step))
     return false;
   const auto layout = context.layout(order_.kept().layout());
   const bool was_given_up = order_.has_exposed_after() && order_.exposed_after() == saved_step;

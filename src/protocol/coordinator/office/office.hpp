@@ -11,6 +11,7 @@
 #include "protocol/coordinator/office/scribe.hpp"
 #include "protocol/coordinator/office/tempo.hpp"
 #include "protocol/copies/catalog.hpp"
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/context.hpp"
 
 namespace bellows::protocol {
@@ -93,9 +94,6 @@ class Office {
   /// No later save should count yet, as the disk has the only other copy of that snapshot's cells.
   Step first_unpublished_snapshot = kNoStep;
   bool has_snapshots_to_finish = false;  ///< Before the job ends.
-  /// The disk has refused a stopped job's checkpoint, and the next try waits for the save under
-  /// way.
-  bool is_saving_first = false;
   /// A checkpoint has found no room, and no older one can go. It holds until the deposits are
   /// judged. The checkpointer counts up the first number, and the auditor the second.
   bool needs_room_of_deposits() const { return rooms_wanted > rooms_given; }
@@ -121,12 +119,14 @@ class Office {
   bool has_switched() const;
   bool can_switch() const { return !has_switched() && do_all_know_the_layouts(); }
   bool are_saves_on() const;
+  /// The kept cut has fewer than its layout would give it.
+  bool lacks_second_copies() const;
   /// Some tile of the kept save has only one copy.
   bool is_exposed() const;
   /// The job has spread to more nodes, hosts or racks than the kept save has.
   bool has_outgrown_save() const;
   /// A copy of the kept save has been found damaged. Only the next save mends that.
-  bool has_flawed_save() const { return order_.has_kept() && flaw.save() == order_.kept().id(); }
+  bool has_flawed_save() const { return order_.has_kept() && flaw.cut() == order_.kept().cut(); }
   /// The last save that was reported still has its two copies, or a repair is making them again.
   bool counts_as_saved() const;
   /// A checkpoint has come as far as the last save that was reported, if there is one.

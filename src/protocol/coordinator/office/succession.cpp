@@ -6,15 +6,6 @@
 #include <utility>
 
 namespace bellows::protocol {
-namespace {
-
-/// A save is reported a moment before it is kept, and a successor drops any that is not.
-void mark_reported_save(const Office& office, wire::Order& order) {
-  if (office.saved_step <= order.saved_step() || order.save().step() != office.saved_step) return;
-  if (order.save().id() != order.kept().id()) order.mutable_save()->set_level(wire::SAVE_SAFE);
-}
-
-}  // namespace
 
 bool is_at_a_standstill(const Office& office) {
   return !office.is_running() || office.is_ending() || office.draft().restore().packed();
@@ -66,13 +57,11 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   const auto& unwritten = office.draft().events();
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
     succession.mutable_order()->clear_exposed_after();
-  mark_reported_save(office, *succession.mutable_order());
-  const auto& kept = succession.order().kept();
+  succession.set_saved_step(office.saved_step);
   if (office.next_cursor) *succession.mutable_next_cursor() = *office.next_cursor;
-  std::set needed{kept.layout(), kept.source_layout(), office.order().checkpoint().layout(),
-                  office.order().cursor().layout()};
-  if (const auto& save = succession.order().save(); save.level() >= wire::SAVE_SAFE)
-    needed.insert({save.layout(), save.source_layout()});
+  std::set needed{office.order().checkpoint().layout(), office.order().cursor().layout()};
+  for (const auto* goal : goals_of(office.order()))
+    needed.insert({goal->layout(), goal->source_layout()});
   for (const auto& snapshot : office.order().snapshots()) needed.insert(snapshot.layout());
   for (const auto number : needed) {
     if (const auto layout = office.context.layout(number)) *succession.add_layouts() = *layout;
@@ -84,19 +73,15 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   return succession;
 }
 
-/// A predecessor's save is finished only if it has been reported.
 wire::Order inherited_order(const wire::Succession& succession) {
   auto order = succession.order();
   order.clear_trial();
-  if (order.save().id() != order.kept().id() && order.save().level() < wire::SAVE_SAFE)
-    order.clear_save();
   return order;
 }
 
 void inherit(Office& office, const wire::Succession& succession) {
-  if (office.order().save().level() >= wire::SAVE_SAFE)
-    office.saved_step = office.order().save().step();
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
+  office.saved_step = std::max(office.saved_step, succession.saved_step());
   if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
   for (const auto& inventory : succession.catalog()) office.catalog.hear(inventory);
 }

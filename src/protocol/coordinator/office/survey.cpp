@@ -207,13 +207,13 @@ void Survey::time_saves() {
     // hardly longer says nothing of links.
     const Seconds crossing = took > 1.25 * order.step_s() ? took - order.step_s() / 4 : 0;
     const Seconds node_s = crossing * record.layout().nodes_size();
-    const bool is_done = order.kept().id() == timed_save_;
+    const bool is_done = order.kept().cut() == timed_save_;
     save_node_s_ = is_done ? node_s : std::max(save_node_s_, node_s);
     if (is_done) save_began_at_.reset();
   }
-  if (std::exchange(timed_save_, order.save().id()) != order.save().id()) save_began_at_ = now;
-  const bool is_usual = order.save().replicate() && !order.save().repair() &&
-                        order.save().source_layout() == record.layout().number();
+  if (std::exchange(timed_save_, order.next().cut()) != order.next().cut()) save_began_at_ = now;
+  const bool is_usual =
+      order.has_next() && order.next().source_layout() == record.layout().number();
   if (!is_usual || !record.resizes().empty()) save_began_at_.reset();
 }
 
@@ -230,7 +230,7 @@ plan::Pulse Survey::pulse() const {
       .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
       .saves = office_.are_saves_on(),
       .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size()),
-      .is_saving = office_.order().save().replicate()};
+      .is_saving = order.has_next() || order.kept().is_open()};
 }
 
 bool Survey::has_room_for_saves() const {

@@ -7,6 +7,7 @@
 
 #include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
@@ -50,8 +51,10 @@ void Releaser::release(const wire::Member& leaver) {
   if (leaver.working() && office_.order().has_kept()) {
     BELLOWS_CHECK(last_copy_.is_safe_without(node));
     BELLOWS_CHECK(office_.is_save_on_disk() || leaves_two_copies(node));
-    if (!is_safe_to_release(node)) saver_.do_without(node);
-    saver_.report_if_exposed(office_.order().kept());
+    const auto& kept = office_.order().kept();
+    if (!is_on_two_nodes(office_, kept.layout()) || office_.lacks_second_copies() ||
+        !leaves_two_copies(node))
+      report_exposed(office_, kept.step());
     office_.changes.vouch_for_save(office_.order().kept().step());
   }
   if (!leaves_tree_first(leaver)) dismiss(leaver);
@@ -90,7 +93,8 @@ void Releaser::prepare_last_resort() {
     saver_.hold_back(leavers.last_deadline);
   if (order.kept().step() <= order.checkpoint_step()) return;
   const auto next = next_layout(office_.context.record()).number();
-  const bool ends_on_one_node = saver_.awaits_checkpoint(next) && !saver_.awaits_second_node(next);
+  const bool ends_on_one_node =
+      awaits_checkpoint(office_, next) && !awaits_second_node(office_, next);
   const bool is_at_risk = order.hurry() || saver_.is_stuck() || ends_on_one_node;
   const Seconds within = tuning::kTimeInHand * (leavers.deadline - now);
   // The leavers' save cannot wait for a dispute, which may then need this one to be settled.
@@ -208,7 +212,7 @@ void Releaser::go_on_without_the_late() {
   const bool is_covered = office_.catalog.cover(kept_cut(office_), stays) == Cover::kTwo;
   if (!is_covered && !office_.is_save_on_disk()) return;
   if (last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
-  if (office_.saved_step > 0 && !is_covered) saver_.report_exposed(office_.saved_step);
+  if (office_.saved_step > 0 && !is_covered) report_exposed(office_, office_.saved_step);
   if (office_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");
   office_.changes.announce("warning").set_why(
       "a deadline has come before the leavers' tiles could be moved, so the job lets them go, and "
@@ -270,11 +274,11 @@ bool Releaser::has_no_tiles(NodeId node) const {
 bool Releaser::is_needed_for_saves(NodeId node) const {
   const auto& order = office_.order();
   if (!order.has_kept() || office_.may_be_in(order.kept().layout(), node)) return true;
-  return order.save().id() != order.kept().id() && is_in_next_save(node);
+  return is_in_next_save(node);
 }
 
 bool Releaser::is_in_next_save(NodeId node) const {
-  const auto& save = office_.order().save();
+  const auto& save = office_.order().next();
   return office_.may_be_in(save.layout(), node) || office_.may_be_in(save.source_layout(), node);
 }
 
@@ -283,13 +287,12 @@ bool Releaser::is_safe_to_release(NodeId node) const {
   if (!office_.are_saves_on()) return true;
   const auto& kept = office_.order().kept();
   // After a recovery onto one node, leavers may have the only other copies.
-  if (is_needed_for_saves(node) || saver_.awaits_second_node(kept.layout()) ||
-      saver_.awaits_checkpoint(kept.layout()))
+  if (is_needed_for_saves(node) || awaits_second_node(office_, kept.layout()) ||
+      awaits_checkpoint(office_, kept.layout()))
     return false;
   // A job that ends on one node has only the disk for its second copies.
-  if (kept.level() == wire::SAVE_WHOLE && office_.is_exposed() && office_.is_save_on_disk())
-    return true;
-  return kept.level() >= wire::SAVE_SAFE && leaves_two_copies(node);
+  if (kept.is_met() && office_.is_exposed() && office_.is_save_on_disk()) return true;
+  return leaves_two_copies(node) && !office_.lacks_second_copies();
 }
 
 /// Hundreds may be waiting for their tiles to reach the keepers, so the quick answer comes first.
@@ -310,7 +313,7 @@ bool Releaser::release_exposed(const wire::Member& leaver) {
   }
   // The era has no save yet, and the first does without it.
   const bool is_spared_by_first_save =
-      !office_.order().has_kept() && office_.order().has_save() && !is_in_next_save(node);
+      !office_.order().has_kept() && office_.order().has_next() && !is_in_next_save(node);
   if (is_needed_for_saves(node) && !is_spared_by_first_save) {
     const bool may_yet_be_freed = !saver_.is_stuck() && !is_out_of_time(leaver);
     if (saver_.accept_one_copy() || may_yet_be_freed || !office_.order().has_kept()) return false;

@@ -225,7 +225,7 @@ void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
   if (aim == Aim::kDrain && !proposal) {
     pause(tuning::kPause);
     // If the last suspension came to nothing, this one may too, and would drop the save under way.
-    if (std::exchange(has_tried_to_suspend_, true) && office_.order().save().urgent()) return;
+    if (std::exchange(has_tried_to_suspend_, true) && has_urgent_save(office_.order())) return;
     return office_.suspend(wire::suspension("it does not fit on the nodes that remain"));
   }
   has_tried_to_suspend_ = false;

@@ -21,7 +21,7 @@ void Lateness::review() {
 void Lateness::review_racks() {
   const auto& order = office_.order();
   const auto layout = office_.context.layout(order.kept().layout());
-  if (!layout || order.kept().repair() || office_.context.settings().saves_within_rack()) return;
+  if (!layout || is_repair(order.kept()) || office_.context.settings().saves_within_rack()) return;
   if (std::exchange(reviewed_layout_, layout->number()) == layout->number()) return;
   std::set<std::string> racks;
   for (const NodeId node : layout->nodes()) {
@@ -49,7 +49,7 @@ std::string Lateness::late_save() {
     if (save_awaited_since_ != kNever) usual_save_s_ = now - save_awaited_since_;
     save_awaited_since_ = kNever;
   }
-  if (order.save().replicate() && order.save().step() != kept_step_)
+  if (order.has_next() && order.next().step() != kept_step_)
     save_awaited_since_ = std::min(save_awaited_since_, now);
   // It gives way to the last checkpoint, and nobody waits for it any more.
   if (office_.is_ending()) save_awaited_since_ = kNever;

@@ -23,7 +23,7 @@ void SaveBudget::watch() {
     cursor_.set_issued_at(cursor.issued_at());
     is_saving_ = is_moving_ = false;
   }
-  is_saving_ = is_saving_ || order.has_save() || order.save_is_near();
+  is_saving_ = is_saving_ || has_open_goal(order) || order.save_is_near();
   is_moving_ = is_moving_ || !office_.context.record().resizes().empty();
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 
+#include <algorithm>
 #include "protocol/coordinator/office/office.hpp"
 
 namespace bellows::protocol {
@@ -20,9 +21,8 @@ class SaveBudget {
   /// A save has been ordered, after waiting so long for room; or it could be kept.
   void began(Seconds waited);
   void succeeded();
-  /// It is given up for its slowness, and would have taken at least this long.
-  void gave_up() { took_ = since_last(); }
-
+  /// It is given up, and would have taken at least this long.
+  void gave_up() { took_ = std::max(took_, since_last()); }
   /// From the order of one save to that of the next.
   Seconds interval() const;
   Seconds since_last() const { return office_.context.now() - began_at_; }

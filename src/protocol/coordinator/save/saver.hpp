@@ -1,128 +1,90 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
+#include <tuple>
 
 #include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/save/save_budget.hpp"
+#include "protocol/coordinator/save/save_schedule.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
 
-/// Decides when to save and for which layout, and when a save takes the last one's place.
+/// Puts the reconciler's goals in the order, and follows them. The next cut becomes the kept one
+/// when the catalog knows of two copies of every tile.
 class Saver {
  public:
   Saver(Office& office, Checkpointer& checkpointer)
       : office_(office), checkpointer_(checkpointer) {}
 
-  /// After a recovery from memory: restores the second copies of the save that was rolled back to.
-  void repair(const wire::Cursor& cursor);
-
-  /// Goes on to keep a save that a predecessor has reported.
+  void new_era();
+  /// After a recovery from memory: the cut that was restored is the kept one.
+  void keep_restored(const wire::Cursor& cursor);
+  /// Goes on to keep a cut that a predecessor has reported as saved.
   void inherit();
 
-  /// Follows the save under way. Cheap, and to be called before each order goes out.
+  /// Follows the open goals. Cheap, and to be called before each order goes out.
   void follow();
 
-  /// Orders a save if one is called for.
-  void review();
+  /// Runs the reconciler.
+  void review() { reconcile_goals(true); }
   /// For a checkpoint that must be of the boundary where the job now stands.
-  void review_at_boundary();
+  void review_at_boundary() { reconcile_goals(false); }
 
-  /// Gives up the save under way, unless it has been reported.
-  void drop_unless_kept();
+  /// Gives up the new cuts, but for one that has been accepted.
+  void withdraw_new_cuts();
+  /// A stretch has been cut short. No tile has come to those cuts, and they are ordered again.
+  void withdraw_beyond_horizon();
 
-  /// No save replaces the kept one before that job time, nor later unless it is overdue.
+  /// No cut replaces the kept one before that job time, nor later unless a save is overdue.
   void hold_back(std::optional<Seconds> until) { held_back_until_ = until; }
 
-  /// A deadline has come: the save under way will do with one copy, and the job is exposed. Returns
+  /// A deadline has come: the next cut will do with one copy, and the job is exposed. Returns
   /// whether it is about to be kept.
   bool accept_one_copy();
-  /// A leaver is about to take its copies of the kept save along. A save that needs it is dropped.
-  void do_without(NodeId leaver);
   /// Saves fail, or cannot count for the disk's sake, so leavers should not hope for one.
-  bool is_stuck() const { return failures_ > 0 || is_held_up_; }
-  /// If a tile of this save has one copy only, says so, once for each save that was reported.
-  bool report_if_exposed(const wire::SaveOrder& save);
-  bool report_exposed(Step step);
-
-  /// The layout has one node, and another has joined that could take over the leavers' copies.
-  bool awaits_second_node(std::uint64_t layout) const;
-
-  /// The layout has one node, so leavers keep their copies until the last save is on disk.
-  bool awaits_checkpoint(std::uint64_t layout) const;
+  bool is_stuck() const { return failures_ > 0 || is_held_up(); }
 
   /// Of the final state, once the job has finished and that has been pinned.
-  std::optional<std::uint64_t> final_digest() const { return final_digest_; }
-  void reset();
+  std::optional<std::uint64_t> final_digest() const;
 
  private:
-  bool is_kept(const wire::SaveOrder& save) const {
-    return save.id() == office_.order().kept().id();
-  }
-  bool is_packed() const { return office_.context.record().restore().packed(); }
-  bool has_stopped() const;
-  bool can_replicate() const;
+  void reconcile_goals(bool may_wait);
+  Facts gather_facts();
+  void set_goals(const Goals& goals);
+  wire::Goal& edit(const wire::Goal& goal);
+
   void note_flaw(const wire::Flaw& flaw);
-  void failed(const std::string& error);
-  bool is_for_aborted_plan(const wire::SaveOrder& save) const;
-  void progressed(const wire::SaveTally& tally);
-  void note_tally(const wire::SaveOrder& save, wire::SaveLevel level);
-  bool is_in_catalog(const wire::SaveOrder& save, wire::SaveLevel level) const;
-  void vouch_for(const wire::SaveOrder& save);
-  void keep(wire::SaveLevel level);
-  void became_safe(const wire::SaveOrder& save);
-  bool is_on_two_nodes(std::uint64_t layout) const;
-  bool is_known_to_be_exposed() const;
-  bool would_expose_needlessly(std::uint64_t layout) const;
-  bool is_last_chance_to_save(Seconds deadline) const;
-  void drop();
-
-  bool has_leavers(std::uint64_t layout) const;
-  std::optional<std::uint64_t> layout_to_drain_into() const;
-  bool is_urgent(const wire::SaveOrder& save) const;
-  bool is_due() const;
-  bool would_a_loss_undo_a_grow() const;
-  bool is_time_for_one() const;
-  bool is_starved() const;
-  bool may_risk_checkpoint() const;
-  bool is_worth_one_for_checkpoint() const;
-  bool is_spare_save_in_the_way() const;
-
-  bool may_save_first() const;
-  bool lacks_save_where_it_stands() const;
-  bool save_first();
-
-  Seconds waited_for_room() const;
-  bool wait_for_room();
-  void order_if_called_for(bool may_wait);
-  bool saves_in_spite_of_drain();
-  void review_in_drain();
-  bool are_earlier_leavers_due() const;
-  void order(std::uint64_t layout, bool replicate);
+  bool is_for_aborted_plan(const wire::Goal& goal) const;
+  void follow(const wire::Goal& goal);
+  void failed(const wire::Goal& goal, const std::string& error);
+  void owners_hold(const wire::Goal& goal, const wire::GoalTally& tally);
+  bool is_in_catalog(const wire::Goal& goal, Cover needed) const;
+  bool has_its_copies(const wire::Goal& goal, const wire::GoalTally& tally) const;
+  bool is_held_up() const;
+  void review_next(const wire::GoalTally& tally);
+  void vouch_for(const wire::Goal& goal);
+  void accept_next(bool has_its_copies);
+  void report_saved(const wire::Goal& goal);
 
   Office& office_;
   Checkpointer& checkpointer_;
+  SaveSchedule schedule_{office_};
   std::optional<Seconds> held_back_until_;
-  bool keeping_ = false;      ///< Its events are being made safe, so that the save can be kept.
-  bool is_held_up_ = false;   ///< The save under way waits for a snapshot, or for an audit.
-  std::uint64_t pinned_ = 0;  ///< The last save that lacked nothing but second copies.
-  std::pair<std::uint64_t, wire::SaveLevel> noted_;  ///< The last tally that the catalog heard.
+  bool is_accepting_ =
+      false;  ///< The next cut's events are being made safe, so that it can be kept.
+  // Each of these four is a cut.
+  std::uint64_t held_up_ = 0;  ///< It waits for a snapshot, or for an audit.
+  std::uint64_t pinned_ = 0;   ///< It lacks nothing but second copies.
   std::uint64_t vouched_for_ = 0;
   std::uint64_t one_copy_will_do_ = 0;
-  std::uint64_t spare_ = 0;  ///< The last save that had second copies only for a checkpoint's sake.
-  std::uint64_t goes_first_ = 0;  ///< The last save that was put ahead of a checkpoint,
-  Seconds goes_first_until_ = 0;  ///< and for how long at most.
+  std::set<std::pair<std::uint64_t, bool>> in_catalog_;  ///< The tallies that it has heard.
 
-  SaveBudget budget_{office_};
-  bool lacks_room_ = false;
-  bool is_near_ = false;
-  Seconds near_since_ = 0;
+  std::set<std::uint64_t> failed_;  ///< Cuts whose goals are still open.
   Seconds retry_at_ = 0;
-  std::uint64_t failed_ = 0;          ///< The last save that did,
-  Step failed_step_ = 0;              ///< and its step.
-  int failures_ = 0;                  ///< Since a save last succeeded.
-  Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
-  int given_up_for_drains_ = 0;
+  Step failed_step_ = 0;  ///< Of the last that failed.
+  int failures_ = 0;      ///< Since a save last succeeded.
   std::optional<std::uint64_t> final_digest_;
 };
 

@@ -157,8 +157,6 @@ bool Checkpointer::is_wanted() const {
   return is_due() ? !awaits_end_of_iteration() : !exports_.empty() && is_between_iterations();
 }
 
-/// Otherwise the links are needed for tiles that move, or the checkpoint is what all are waiting
-/// for.
 bool Checkpointer::is_at_rest() const {
   const auto& record = office_.draft();
   return !is_stopping() && record.resizes().empty() && office_.has_switched() &&
@@ -185,13 +183,14 @@ Seconds Checkpointer::time_allowed() const {
   return std::clamp(usual - late, tuning::kLeastWritingTime * usual, usual);
 }
 
-wire::Writing Checkpointer::writing_of(const wire::SaveOrder& save, Seconds within) {
+wire::Writing Checkpointer::writing_of(const wire::Goal& goal, Seconds within) {
   auto& context = office_.context;
   wire::Writing order;
   order.set_name(
-      store::checkpoint_name(save.step(), office_.order().term(), context.unique_number()));
-  order.set_step(save.step());
-  order.set_layout(save.layout());
+      store::checkpoint_name(goal.step(), office_.order().term(), context.unique_number()));
+  order.set_cut(goal.cut());
+  order.set_step(goal.step());
+  order.set_layout(goal.layout());
   order.set_began_at(context.job_time());
   order.set_within_s(within);
   return order;
@@ -226,67 +225,44 @@ void Checkpointer::write_kept(Seconds within) {
   attempt_.emplace(office_, order);
 }
 
-void Checkpointer::ride_on(wire::SaveOrder& save) {
-  BELLOWS_CHECK(!attempt_ && save.layout() == save.source_layout());
-  auto order = writing_of(save, time_allowed());
-  order.set_wants_standbys(office_.order().checkpoint_was_lost());
+void Checkpointer::begin(const wire::Goal& goal) {
+  BELLOWS_CHECK(!attempt_ && goal.layout() == office_.order().cursor().layout());
+  auto order = writing_of(goal, time_allowed());
+  order.set_keepers_stay(office_.order().checkpoint_was_lost());
   order.set_is_last(is_stopping());
-  if (order.wants_standbys()) enclose_layout(office_.context, order);
+  if (order.keepers_stay()) enclose_layout(office_.context, order);
   *office_.edit_order().mutable_checkpoint() = order;
   auto& waiting = attempt_.emplace(office_, order).waiting = std::exchange(waiting_, {});
   if (is_between_iterations()) {
     for (auto& done : std::exchange(exports_, {})) waiting.push_back(std::move(done));
   }
-  save.set_checkpoint(order.name());
+  goals_changed();
 }
 
-void Checkpointer::overtake_save() {
+void Checkpointer::goals_changed() {
+  if (!attempt_ || attempt_->manifest.has_cursor()) return;
   const auto& order = office_.order();
-  const auto& cursor = order.cursor();
-  const Seconds every = office_.context.settings().checkpoint_every_s();
-  const bool has_waited =
-      every > 0 && is_due() && !awaits_room() &&
-      office_.context.has_passed(due_since_ + tuning::kLongestWaitForSave * every);
-  // Just after a switch, a tile may be a shadow that has yet to be checked.
-  if (!has_waited || !order.has_save() || order.handing_over() != 0 || office_.is_ending() ||
-      office_.draft().restore().packed() ||
-      (cursor.inside_iteration() && awaits_end_of_iteration()))
-    return;
-  wire::SaveOrder tiles;
-  tiles.set_step(cursor.step());
-  tiles.set_layout(cursor.layout());
-  auto writing = writing_of(tiles, time_allowed());
-  writing.set_takes_live_tiles(true);
-  *writing.mutable_cursor() = cursor;
-  *office_.edit_order().mutable_checkpoint() = writing;
-  attempt_.emplace(office_, writing).waiting = std::exchange(waiting_, {});
-}
-
-void Checkpointer::save_pinned(const wire::SaveOrder& save) {
-  if (!attempt_ || save.checkpoint() != attempt_->manifest.name()) return;
-  if (attempt_->manifest.has_cursor()) return;
-  *attempt_->manifest.mutable_cursor() = save.cursor();
-  *office_.edit_order().mutable_checkpoint()->mutable_cursor() = save.cursor();
+  const auto* goal = goal_for(order, cut_of(order.checkpoint()));
+  if (goal == nullptr) return abandon();
+  if (!goal->has_digest() && goal != &order.kept()) return;
+  *attempt_->manifest.mutable_cursor() = goal->cursor();
+  *office_.edit_order().mutable_checkpoint()->mutable_cursor() = goal->cursor();
   office_.needs_review = true;
   if (room_ != Room::kMade) return;
   // A node may have finished its part of the last attempt after the room was made. By now all have
   // heard of this one.
   const auto work = [checkpoints = store::Checkpoints(office_.context.config().job_disk,
                                                       office_.context.settings()),
-                     name = save.checkpoint()] { checkpoints.make_room(name); };
+                     name = order.checkpoint().name()] { checkpoints.make_room(name); };
   tasks_.run(Pool::kCleanUp, "make room", {}, work, [](auto) {});
-}
-
-void Checkpointer::save_dropped(const wire::SaveOrder& save) {
-  if (!attempt_ || save.checkpoint() != attempt_->manifest.name()) return;
-  if (!attempt_->manifest.has_cursor()) abandon();
 }
 
 void Checkpointer::inherit() {
   const auto& order = office_.order().checkpoint();
   if (order.is_carried_over())
     enclose_layout(office_.context, *office_.edit_order().mutable_checkpoint());
-  if (order.has_cursor() && layout_of(office_.context, order) != nullptr) {
+  const bool can_go_on = order.has_cursor() || goal_for(office_.order(), cut_of(order)) != nullptr;
+  if (can_go_on && layout_of(office_.context, order) != nullptr) {
     attempt_.emplace(office_, order);
   } else {
     if (order.is_carried_over()) office_.edit_order().set_checkpoint_was_lost(true);
@@ -298,7 +274,8 @@ void Checkpointer::inherit() {
 
 void Checkpointer::new_era() {
   if (!attempt_) return;
-  enclose_layout(office_.context, *office_.edit_order().mutable_checkpoint());
+  auto& checkpoint = *office_.edit_order().mutable_checkpoint();
+  enclose_layout(office_.context, checkpoint);
   if (!attempt_->manifest.has_cursor()) lose();
 }
 
@@ -343,6 +320,7 @@ void Checkpointer::fail(const std::string& error) {
   if (!attempt_ || is_publishing()) return;
   const auto waiting = std::exchange(attempt_->waiting, {});
   failed_at_ = office_.context.now();
+  has_last_failed_ = true;
   // One that has failed with its save says nothing about the disk.
   if (attempt_->manifest.has_cursor()) next_kept_at_ = failed_at_ + tuning::kLongestRetry;
   abandon();
@@ -424,10 +402,8 @@ void Checkpointer::review() {
 
 /// One loss is made good from the save. So that is kept first, if it does not take long.
 bool Checkpointer::awaits_its_save() {
-  const auto& [save, kept] = std::tie(office_.order().save(), office_.order().kept());
-  if (save.checkpoint() != attempt_->manifest.name() || !save.replicate() ||
-      save.id() == kept.id() || !is_at_rest())
-    return false;
+  const auto* goal = goal_for(office_.order(), cut_of(office_.order().checkpoint()));
+  if (goal == nullptr || goal == &office_.order().kept() || !is_at_rest()) return false;
   const Seconds every = office_.context.settings().checkpoint_every_s();
   const Seconds patience = std::min(tuning::kLongestWaitForCopies,
                                     every > 0 ? tuning::kLongestWaitForSave * every : kNever);
@@ -447,6 +423,7 @@ void Checkpointer::follow_parts() {
   if (is_stopping() && office_.has_snapshots_to_finish) return;
   if (awaits_its_save()) return;
   attempt_->is_publishing = true;
+  name_parts(office_.context, office_.order().checkpoint(), attempt_->manifest);
   // A job that resumes from it will not emit the output up to its step again. The ledger will not
   // do for that, as a checkpoint is to outlast it.
   office_.chronicle.after_writing(true, [this] {
@@ -502,6 +479,7 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   if (written.is_last() && written.is_carried_over() && office_.is_running() && !is_left_behind())
     reported_last_in_ = office_.draft().era();
   office_.edit_order().clear_checkpoint_was_lost();
+  has_last_failed_ = false;
   clear_attempt();
   const Step last_reported = reported_.value_or(office_.chronicle.inherited().checkpoint);
   // One whose coordinator did not live to report it has now displaced one that was reported.

@@ -12,7 +12,7 @@
 
 namespace bellows::protocol {
 
-/// Sees one checkpoint at a time from its order to its manifest. A checkpoint rides on a save,
+/// Sees one checkpoint at a time from its order to its manifest. The reconciler gives it a cut,
 /// whose owners write what they have pinned. All that a successor needs to finish it is in the
 /// order.
 class Checkpointer {
@@ -41,22 +41,18 @@ class Checkpointer {
   /// end. That needs no superstep and no new save. To be called for as long as it is wanted.
   void write_kept(Seconds within);
 
-  void ride_on(wire::SaveOrder& save);
-  /// To be called when a cursor has been put in the order, before that goes out. Begins one that
-  /// has waited too long for the save under way, which a resize can hold up for minutes.
-  void overtake_save();
-  void save_pinned(const wire::SaveOrder& save);
-  void save_dropped(const wire::SaveOrder& save);
+  /// Begins the one that is wanted.
+  void begin(const wire::Goal& goal);
+  /// One whose owners do not hold its cut yet goes on once they do, and is given up with its goal.
+  void goals_changed();
 
   /// Takes up the one that a predecessor left in the order.
   void inherit();
 
   /// The one under way goes on, if the job goes back to a save that is no older.
   void new_era();
-  /// Whether the next must ride on a save that is kept, so that it can outlast a loss.
-  bool needs_real_save() const { return office_.order().checkpoint_was_lost() && is_wanted(); }
-  /// Whether it had better, so that the job does not go back behind it after one.
-  bool prefers_real_save() const { return is_wanted() && is_at_rest(); }
+  /// Otherwise the links are needed for tiles that move, or the checkpoint is what all wait for.
+  bool is_at_rest() const;
 
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
@@ -64,6 +60,7 @@ class Checkpointer {
   bool has_just_failed() const {
     return office_.context.now() < failed_at_ + tuning::kLongestRetry;
   }
+  bool has_last_failed() const { return has_last_failed_; }
   bool is_written_by(NodeId node) const;
 
   void review();
@@ -96,11 +93,10 @@ class Checkpointer {
   bool is_publishing() const { return attempt_ && attempt_->is_publishing; }
   Seconds time_allowed() const;
   bool is_stuck(Seconds patience) const;
-  bool is_at_rest() const;
   bool awaits_its_save();
   bool is_left_behind() const;
   void lose();
-  wire::Writing writing_of(const wire::SaveOrder& save, Seconds within);
+  wire::Writing writing_of(const wire::Goal& goal, Seconds within);
   void follow_parts();
   void run_out_of_room(const std::string& error);
   void publish();
@@ -116,6 +112,7 @@ class Checkpointer {
   std::vector<Done> exports_;    ///< Wait for one between iterations.
   bool has_iterations_ = false;  ///< Of more than one superstep.
   Seconds failed_at_ = -kNever;
+  bool has_last_failed_ = false;
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
   std::optional<Attempt> attempt_;

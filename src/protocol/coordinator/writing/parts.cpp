@@ -3,35 +3,56 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
+#include "protocol/copies/goal.hpp"
+
 namespace bellows::protocol {
-namespace {
 
 using Report = wire::PartReport;
 
-}  // namespace
-
-/// For a successor, a part is written if its node has been let off work without a deputy. But since
-/// an earlier era it may have been lost.
-Parts::Parts(Office& office, std::string name) : office_(office), name_(std::move(name)) {
-  for (const NodeId owner : owners_of_parts(office.context, order())) {
-    ++count_;
+/// For a successor, an owner's part is written if that node has been let off work and no extra has
+/// its tiles. But since an earlier era it may have been lost.
+Parts::Parts(Office& office, std::string name)
+    : office_(office),
+      name_(std::move(name)),
+      owners_(tiles_of_owners(office.context, order())),
+      owner_count_(owners_.size()),
+      owner_of_(office.context.tile_count()),
+      is_written_(office.context.tile_count()) {
+  std::vector<bool> has_extra(owner_of_.size());
+  for (const auto& extra : order().extras()) {
+    for (const TileId tile : extra.tiles()) {
+      has_extra[tile] = true;
+      if (extra.stage() == Extra::WRITTEN) is_written_[tile] = true;
+    }
+  }
+  for (const auto& [owner, tiles] : owners_) {
+    largest_part_ = std::max(largest_part_, tiles.size());
     const auto* member = find_member(office.draft(), owner);
-    if (order().is_carried_over() || (member != nullptr && member->working()))
-      unwritten_.insert(owner);
+    const bool was_let_off = !order().is_carried_over() && !order().is_of_kept_save() &&
+                             (member == nullptr || !member->working()) &&
+                             std::ranges::none_of(tiles, [&](TileId it) { return has_extra[it]; });
+    const bool has_written = was_let_off || std::ranges::count(order().written_by(), owner) > 0;
+    for (const TileId tile : tiles) {
+      owner_of_[tile] = owner;
+      if (has_written) is_written_[tile] = true;
+    }
   }
-  for (const auto& deputy : order().deputies()) {
-    if (deputy.stage() == Deputy::HOLDS) unwritten_.insert(deputy.part());
-    if (deputy.stage() == Deputy::DONE) unwritten_.erase(deputy.part());
-  }
-  for (const auto& standby : order().standbys()) {
-    if (standby.stage() == Deputy::DONE) unwritten_.erase(standby.part());
+  index_extras();
+}
+
+void Parts::begin_again(Office& office, const std::string& name) {
+  for (auto& extra : *writing_named(&office.edit_order(), name).mutable_extras()) {
+    if (find_member(office.draft(), extra.node()) != nullptr) extra.set_stage(Extra::HOLDS);
   }
 }
 
-const Report& Parts::report_of(NodeId node, NodeId part) const {
+// ---- The parts, and who has what.
+
+const Report& Parts::report_of(NodeId node, PartId part) const {
   for (const auto& report : office_.report_under_order(node).parts()) {
     if (report.part() == part && report.checkpoint() == name_ &&
         report.rewrites() == order().rewrites())
@@ -40,215 +61,396 @@ const Report& Parts::report_of(NodeId node, NodeId part) const {
   return Report::default_instance();
 }
 
-/// Those who have had all its tiles, in turn. It is the last one's to write.
-std::vector<NodeId> Parts::carriers(NodeId part) const {
-  std::vector<NodeId> nodes{part};
-  for (const auto& deputy : order().deputies()) {
-    if (deputy.part() == part && deputy.stage() != Deputy::FETCHES) nodes.push_back(deputy.to());
-  }
-  return nodes;
+Parts::Part Parts::extra(int index) const {
+  const Extra& extra = order().extras(index);
+  return {extra.part(), extra.node(), tiles_of(extra), index};
 }
 
-/// The index of the deputy that is fetching it, or -1.
-int Parts::fetching(NodeId part) const {
-  const auto& deputies = order().deputies();
-  for (int i = 0; i < deputies.size(); ++i) {
-    if (deputies[i].part() == part && deputies[i].stage() == Deputy::FETCHES) return i;
+std::vector<Parts::Part> Parts::open_parts() const {
+  std::vector<Part> parts;
+  parts.reserve(owners_.size());
+  for (const auto& [owner, tiles] : owners_) parts.push_back({owner, owner, tiles});
+  for (int index = 0; index < order().extras_size(); ++index) {
+    if (order().extras(index).stage() != Extra::WRITTEN) parts.push_back(extra(index));
   }
-  return -1;
+  return parts;
 }
 
-/// For a node that has had the part. It may have heard an order without this checkpoint, from a
-/// coordinator that died then. Those who keep it say so as an era begins.
-bool Parts::holds(NodeId node, NodeId part) const {
-  const bool has_forgotten = order().is_carried_over() && !report_of(node, part).holds() &&
-                             office_.report_under_order(node).node() == node;
-  return find_member(office_.draft(), node) != nullptr && !has_forgotten;
+/// For a tile that is not written. The earliest first.
+std::vector<Parts::Part> Parts::parts_with(TileId tile) const {
+  const NodeId owner = owner_of_[tile];
+  std::vector<Part> parts{{owner, owner, owners_.at(owner)}};
+  if (const auto extras = extras_with_.find(tile); extras != extras_with_.end()) {
+    for (const int index : extras->second) parts.push_back(extra(index));
+  }
+  return parts;
 }
 
-bool Parts::depend_on(NodeId node) const {
-  return std::ranges::any_of(unwritten_,
-                             [&](NodeId part) { return carriers(part).back() == node; });
-}
-
-Headway Parts::review() {
-  for (const NodeId part : unwritten_) {
-    if (report_of(part, part).state() == Report::FAILED) refused_.insert(part);
-  }
-  for (const NodeId part : std::set(unwritten_)) {
-    follow_fetch(part);
-    take_back_if_dropped(part);
-    note_if_written(part);
-    if (order().wants_standbys()) review_standby(part);
-  }
-  if (unwritten_.empty()) return {Headway::kWritten};
-  if (2 * unwritten_.size() <= count_)
-    half_written_at_ = std::min(half_written_at_, office_.context.job_time());
-  // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.
-  const auto is_out_of_room = [&](NodeId part) { return report_of(part, part).is_out_of_room(); };
-  const bool is_full = std::ranges::count_if(unwritten_, is_out_of_room) > 1;
-  Headway all;
-  for (const NodeId part : unwritten_) {
-    if (is_full && !is_out_of_room(part)) continue;
-    if (is_full) return {Headway::kOutOfRoom, report_of(part, part).trouble()};
-    auto one = review(part);
-    if (one.kind != Headway::kUnderWay) return one;
-    if (!one.trouble.empty()) all = std::move(one);
-  }
-  return all;
-}
-
-void Parts::follow_fetch(NodeId part) {
-  const int index = fetching(part);
-  if (index < 0) return;
-  const NodeId node = order().deputies(index).to();
-  const auto& report = report_of(node, part);
-  if (report.holds()) {
-    edit_order().mutable_deputies(index)->set_stage(Deputy::HOLDS);
-  } else if (report.state() != Report::BUSY || find_member(office_.draft(), node) == nullptr ||
-             office_.report_under_order(node).cannot_be_drained()) {
-    unfit_.insert(node);
-    edit_order().mutable_deputies()->DeleteSubrange(index, 1);
+void Parts::index_extras() {
+  extras_with_.clear();
+  for (int index = 0; index < order().extras_size(); ++index) {
+    if (order().extras(index).stage() == Extra::WRITTEN) continue;
+    for (const TileId tile : order().extras(index).tiles()) extras_with_[tile].push_back(index);
   }
 }
 
-/// A deputy may have been lost, or asked back, while the node before it still has the tiles.
-void Parts::take_back_if_dropped(NodeId part) {
-  const auto nodes = carriers(part);
-  if (nodes.size() == 1 || find_member(office_.draft(), nodes.back()) != nullptr) return;
-  const NodeId before = nodes[nodes.size() - 2];
-  if (find_member(office_.draft(), before) == nullptr || !report_of(before, part).holds()) return;
-  erase_if(*edit_order().mutable_deputies(), [&](const Deputy& deputy) {
-    return deputy.part() == part && (deputy.to() == nodes.back() || deputy.from() == nodes.back());
+/// Or is about to get them.
+bool Parts::has_its_tiles(const Part& part) const {
+  const auto& report = report_of(part);
+  return is_member(part.node) && (report.holds() || report.state() != Report::SPOILT);
+}
+
+/// Its unwritten tiles, but for those of later extras that have come as far as that.
+Parts::Tiles Parts::left_to(const Part& part, Extra::Stage taken_at) const {
+  const auto takes_over = [&](int index) {
+    return index > part.index && order().extras(index).stage() >= taken_at;
+  };
+  Tiles left;
+  for (const TileId tile : part.tiles) {
+    const auto extras = extras_with_.find(tile);
+    if (!is_written_[tile] &&
+        (extras == extras_with_.end() || std::ranges::none_of(extras->second, takes_over)))
+      left.push_back(tile);
+  }
+  return left;
+}
+
+TileId Parts::first_unwritten(const Part& part) const {
+  return *std::ranges::find_if(part.tiles, [&](TileId tile) { return !is_written_[tile]; });
+}
+
+bool Parts::has_an_earlier_failed(const Part& part) const {
+  return std::ranges::any_of(parts_with(first_unwritten(part)), [&](const Part& other) {
+    return other.index < part.index && report_of(other).state() == Report::FAILED;
   });
 }
 
-void Parts::note_if_written(NodeId part) {
-  const auto nodes = carriers(part);
-  for (const NodeId node : nodes) {
-    if (const auto* member = find_member(office_.draft(), node))
-      troubles_[{part, node}] = {member->info().name(), report_of(node, part).trouble()};
-  }
-  const auto has_written = [&](NodeId node) {
-    return report_of(node, part).state() == Report::WRITTEN;
-  };
-  const int index = standby(part);
-  const bool has_standby_written = index >= 0 && has_written(order().standbys(index).to());
-  if (std::ranges::none_of(nodes, has_written) && !has_standby_written) return;
-  unwritten_.erase(part);
-  last_written_at_ = office_.context.job_time();
-  for (const NodeId node : nodes) {
-    note_outcome(node, report_of(node, part));
-    const auto& [name, trouble] = troubles_[{part, node}];
-    if (trouble.empty()) continue;
-    unfit_.insert(node);
-    office_.chronicle.remind(
-        fmt::format("{} was outdone", node),
-        fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}",
-                    name, trouble));
-  }
-  if (nodes.size() == 1 && fetching(part) < 0) return;
-  for (auto& deputy : *edit_order().mutable_deputies()) {
-    if (deputy.part() != part) continue;
-    deputy.set_stage(Deputy::DONE);
-    deputy.clear_tiles();
+bool Parts::depend_on(NodeId node) const {
+  return std::ranges::any_of(open_parts(), [&](const Part& part) {
+    return part.node == node && !left_to(part, Extra::HOLDS).empty();
+  });
+}
+
+// ---- What the writers say.
+
+void Parts::hear_reports() {
+  for (const Part& part : open_parts()) {
+    const auto& report = report_of(part);
+    if (report.state() != Report::BUSY || last_words_.contains(part.id)) {
+      if (const auto* member = find_member(office_.draft(), part.node))
+        last_words_[part.id] = {member->info().name(), report};
+    }
+    if (part.is_owners() && report.state() == Report::FAILED) refused_.insert(part.node);
+    if (report.state() == Report::WRITTEN) {
+      note_written(part);
+    } else if (!part.is_owners() && report.holds() &&
+               order().extras(part.index).stage() == Extra::FETCHES) {
+      edit_order().mutable_extras(part.index)->set_stage(Extra::HOLDS);
+    }
   }
 }
 
-/// For a part that has been written. To be slow, to find no room, or to fail when most do says
-/// nothing about a node. As a fault of the site ends, a deputy's try may just come before its own.
-void Parts::note_outcome(NodeId node, const Report& report) {
-  if (report.state() == Report::WRITTEN) office_.outdone.erase(node);
-  if (report.state() != Report::FAILED || report.is_out_of_room() || 2 * refused_.size() > count_)
+void Parts::note_written(const Part& part) {
+  for (const TileId tile : part.tiles) is_written_[tile] = true;
+  if (!part.is_owners()) {
+    edit_order().mutable_extras(part.index)->set_stage(Extra::WRITTEN);
+  } else if (order().keepers_stay()) {
+    edit_order().add_written_by(part.node);
+  }
+  last_written_at_ = office_.context.job_time();
+  office_.outdone.erase(part.node);
+  last_words_.erase(part.id);
+}
+
+/// Not if its node has gone, or cannot get the tiles. They are then left to the writer before it.
+bool Parts::is_of_use(const Extra& extra) {
+  if (extra.stage() == Extra::WRITTEN) return true;
+  if (!is_member(extra.node())) return false;
+  const auto& report = report_of(extra.node(), extra.part());
+  const bool is_fetching = extra.stage() == Extra::FETCHES;
+  if ((!report.holds() && report.state() != Report::BUSY) ||
+      (is_fetching && office_.report_under_order(extra.node()).cannot_be_drained())) {
+    unfit_.insert(extra.node());
+    return false;
+  }
+  return !is_fetching ||
+         std::ranges::all_of(extra.from(), [&](NodeId it) { return is_member(it); });
+}
+
+void Parts::close_finished_parts() {
+  std::set<PartId> closed;
+  for (const Part& part : open_parts()) {
+    if (std::ranges::all_of(part.tiles, [&](TileId tile) { return is_written_[tile]; })) {
+      note_outdone(part);
+      closed.insert(part.id);
+    } else if (!part.is_owners() && !is_of_use(order().extras(part.index))) {
+      closed.insert(part.id);
+    }
+  }
+  std::erase_if(owners_, [&](const auto& owner) { return closed.contains(owner.first); });
+  const auto is_closed = [&](const Extra& extra) { return closed.contains(extra.part()); };
+  if (std::ranges::any_of(order().extras(), is_closed))
+    erase_if(*edit_order().mutable_extras(), is_closed);
+  index_extras();
+}
+
+/// For a part whose tiles others have written. To be slow, to find no room, or to fail when most do
+/// says nothing about a node. As a fault of the site ends, another's try may just come before its
+/// own.
+void Parts::note_outdone(const Part& part) {
+  const auto last = last_words_.extract(part.id);
+  if (!last || last.mapped().report.trouble().empty()) return;
+  const auto& [name, report] = last.mapped();
+  unfit_.insert(part.node);
+  office_.chronicle.remind(
+      fmt::format("{} was outdone", part.node),
+      fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}", name,
+                  report.trouble()));
+  if (report.state() != Report::FAILED || report.is_out_of_room() ||
+      2 * refused_.size() > owner_count_ || !is_member(part.node))
     return;
-  auto& outdone = office_.outdone[node];
+  auto& outdone = office_.outdone[part.node];
   outdone.last_at = office_.context.now();
   if (outdone.times++ == 0) outdone.first_at = outdone.last_at;
   outdone.trouble = report.trouble();
 }
 
-Headway Parts::review(NodeId part) {
-  const auto nodes = carriers(part);
-  const auto* carrier = find_member(office_.draft(), nodes.back());
-  if (!holds(nodes.back(), part))
-    return promote_standby(part) ? Headway{} : Headway{Headway::kLost, "a node was lost"};
-  const auto& report = report_of(nodes.back(), part);
-  if (report.state() == Report::BUSY) return {};
+// ---- What to do about it.
+
+Headway Parts::review() {
+  holders_.clear();
+  hear_reports();
+  close_finished_parts();
+  first_new_extra_ = order().extras_size();
+  if (owners_.empty()) return {Headway::kWritten};
+  if (2 * owners_.size() <= owner_count_)
+    half_written_at_ = std::min(half_written_at_, office_.context.job_time());
+  // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.
+  int out_of_room = 0;
+  for (const auto& [owner, tiles] : owners_) {
+    const auto& report = report_of(owner, owner);
+    if (report.is_out_of_room() && ++out_of_room > 1)
+      return {Headway::kOutOfRoom, report.trouble()};
+  }
+  Headway all;
+  const auto parts = open_parts();
+  for (const Part& part : parts) {
+    auto one = review(part);
+    if (one.kind != Headway::kUnderWay) return one;
+    if (!one.trouble.empty()) all = std::move(one);
+  }
+  if (order().is_carried_over() && order().keepers_stay()) give_second_writers(parts);
+  return all;
+}
+
+Headway Parts::review(const Part& part) {
+  const auto* writer = find_member(office_.draft(), part.node);
+  if (!has_its_tiles(part)) {
+    const Tiles left = left_to(part, Extra::FETCHES);
+    if (std::ranges::all_of(left, [&](TileId tile) { return source_of(tile) != 0; })) {
+      if (left.empty() || hand_over(left, true) || give_to_holders(left, false).empty()) return {};
+    }
+    if (writer == nullptr || order().is_carried_over()) return {Headway::kLost, "a node was lost"};
+    return {Headway::kSpoilt,
+            fmt::format("node {}: {}", writer->info().name(), report_of(part).trouble())};
+  }
+  if (office_.silent.contains(part.node)) give_to_holders(left_to(part, Extra::FETCHES));
+  if (!part.is_owners() && order().extras(part.index).stage() == Extra::FETCHES) {
+    const Seconds since = order().extras(part.index).since();
+    if (office_.context.job_time() < since + tuning::kLongestWriting) return {};
+    const bool is_last_hope =
+        has_an_earlier_failed(part) ||
+        std::ranges::none_of(parts_with(first_unwritten(part)), [&](const Part& it) {
+          return it.index < part.index && has_its_tiles(it);
+        });
+    if (!is_last_hope) return {};
+    return {Headway::kFailed, "a part has no writer, since no other node could fetch its tiles"};
+  }
+  return report_of(part).state() == Report::BUSY ? Headway{} : review_trouble(part, *writer);
+}
+
+Headway Parts::review_trouble(const Part& part, const wire::Member& writer) {
+  const auto& report = report_of(part);
+  if (left_to(part, Extra::HOLDS).empty()) return {};
   const auto trouble = report.trouble().empty()
                            ? ""
-                           : fmt::format("node {}: {}", carrier->info().name(), report.trouble());
-  const Headway failure{report.is_out_of_room() ? Headway::kOutOfRoom : Headway::kFailed, trouble};
+                           : fmt::format("node {}: {}", writer.info().name(), report.trouble());
   if (report.state() == Report::SPOILT) return {Headway::kSpoilt, trouble};
-  if (const int index = fetching(part); index >= 0) {
-    const Seconds since = order().deputies(index).since();
-    const bool is_stuck = office_.context.job_time() > since + tuning::kLongestWriting;
-    if (is_stuck && report.state() == Report::FAILED) return failure;
+  const Headway failure{report.is_out_of_room() ? Headway::kOutOfRoom : Headway::kFailed, trouble};
+  const Tiles left = left_to(part, Extra::FETCHES);
+  if (left.empty()) {
+    // They are being fetched.
   } else if (report.state() == Report::FAILED) {
-    const auto has_failed = [&](NodeId node) {
-      return report_of(node, part).state() == Report::FAILED;
-    };
-    if (std::ranges::count_if(nodes, has_failed) > 1 || !appoint_deputy(part, nodes.back()))
-      return failure;
-  } else if (!trouble.empty() && report_of(part, part).state() == Report::FAILED) {
-    return failure;  // Its deputy hangs, and by now the disk may take it from its own node.
-  } else if (carrier->has_deadline() || (nodes.size() == 1 && is_far_behind()) ||
+    if (has_an_earlier_failed(part) || !relieve(left, writer)) return failure;
+  } else if (!trouble.empty() && has_an_earlier_failed(part)) {
+    return failure;  // It hangs, and by now the disk may take the tiles from their owner.
+  } else if (writer.has_deadline() || (part.is_owners() && is_far_behind()) ||
              (!trouble.empty() && have_all_stopped())) {
-    appoint_deputy(part, nodes.back());
+    relieve(left, writer);
   }
   return {Headway::kUnderWay, report.state() == Report::SLOW ? trouble : ""};
 }
 
-/// On a disk that is slow for all, a deputy would be no quicker. Of a lone part there is no
+/// On a disk that is slow for all, another writer would be no quicker. Of a lone part there is no
 /// telling.
 bool Parts::is_far_behind() const {
   const Seconds began = order().began_at();
-  return count_ == 1 || office_.context.job_time() - began > 2 * (half_written_at_ - began);
+  return owner_count_ == 1 || office_.context.job_time() - began > 2 * (half_written_at_ - began);
 }
 
-/// Some were written, and then none for long. The mounts of most nodes may hang, or a deputy's too.
+/// Some were written, and then none for long. The mounts of most nodes may hang, or an extra's too.
 bool Parts::have_all_stopped() const {
   const Seconds patience = std::max(tuning::kDiskPatience, last_written_at_ - order().began_at());
   return office_.context.job_time() > last_written_at_ + patience;
 }
 
-/// A deputy holds one part besides its own. Returns false if there is nobody to wait for.
-bool Parts::appoint_deputy(NodeId part, NodeId from) {
-  BELLOWS_CHECK(unwritten_.contains(part) && fetching(part) < 0);
-  std::set<NodeId> engaged;
-  for (const auto& deputy : order().deputies()) {
-    if (deputy.stage() != Deputy::DONE) engaged.insert(deputy.to());
+/// So that losses cannot keep a checkpoint off for ever: for each tile that has one writer, and has
+/// had to be begun again already, or has no other holder and gets none from a repair.
+void Parts::give_second_writers(const std::vector<Part>& parts) {
+  const bool is_kept = office_.order().kept().cut() == order().cut();
+  Tiles at_risk;
+  for (const Part& part : parts) {
+    if (!has_its_tiles(part) || !report_of(part).holds() || (part.is_owners() && is_kept)) continue;
+    const auto is_live = [&](const Part& other) { return has_its_tiles(other); };
+    const auto is_other = [&](NodeId holder) { return holder != part.node && is_member(holder); };
+    for (const TileId tile : part.tiles) {
+      if (!is_written_[tile] && std::ranges::count_if(parts_with(tile), is_live) == 1 &&
+          (!part.is_owners() || std::ranges::none_of(holders_of(tile), is_other)))
+        at_risk.push_back(tile);
+    }
   }
-  // One that has written its own part has shown that it can. But a leaver cannot wait for that.
-  const bool is_leaving = find_member(office_.draft(), from)->has_deadline();
+  if (!at_risk.empty()) hand_over(at_risk, true);
+}
+
+// ---- Extras.
+
+/// Keepers drop a cut that is no goal any more, unless they are to stay.
+const std::vector<NodeId>& Parts::holders_of(TileId tile) {
+  if (holders_.empty()) {
+    const bool are_known = order().keepers_stay() || goal_for(office_.order(), cut_of(order()));
+    holders_ = office_.catalog.holders(are_known ? cut_of(order()) : Cut{});
+  }
+  return holders_[tile];
+}
+
+/// A node to fetch the tile from, or zero. Its writer may be the one in trouble, and so comes last.
+NodeId Parts::source_of(TileId tile) {
+  for (const NodeId holder : holders_of(tile)) {
+    if (!is_writer(holder, tile) && is_member(holder) && !office_.silent.contains(holder) &&
+        !unfit_.contains(holder))
+      return holder;
+  }
+  for (const Part& part : parts_with(tile) | std::views::reverse) {
+    const bool holds = part.is_owners() || order().extras(part.index).stage() == Extra::HOLDS;
+    if (holds && has_its_tiles(part)) return part.node;
+  }
+  const auto& holders = holders_of(tile);
+  const auto other = std::ranges::find_if(
+      holders, [&](NodeId node) { return !is_writer(node, tile) && is_member(node); });
+  return other == holders.end() ? 0 : *other;
+}
+
+bool Parts::is_writer(NodeId node, TileId tile) const {
+  return std::ranges::count(parts_with(tile), node, &Part::node) > 0;
+}
+
+/// A leaver's link is needed for the drain, so its tiles are fetched only if no node that stays has
+/// them. Returns false if there is nobody to wait for.
+bool Parts::relieve(const Tiles& tiles, const wire::Member& writer) {
+  const Tiles rest = writer.has_deadline() ? give_to_holders(tiles) : tiles;
+  if (rest.empty() || hand_over(rest, writer.has_deadline())) return true;
+  // One whose own part hangs may be waiting for this node in turn.
+  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
+    const NodeId node = member.info().id();
+    return !is_writer(node, rest.front()) && is_fit(member) &&
+           report_of(node, node).trouble().empty();
+  });
+}
+
+/// Returns the tiles that have no holder to take them.
+Parts::Tiles Parts::give_to_holders(const Tiles& tiles, bool must_be_fit) {
+  std::map<NodeId, bool> may_take;
+  std::map<NodeId, Tiles> given;
+  Tiles rest;
+  for (const TileId tile : tiles) {
+    const auto& holders = holders_of(tile);
+    const auto holder = std::ranges::find_if(holders, [&](NodeId node) {
+      if (!may_take.contains(node)) {
+        const auto* member = find_member(office_.draft(), node);
+        may_take[node] =
+            member != nullptr && (must_be_fit ? is_fit(*member) : !unfit_.contains(node));
+      }
+      return may_take[node] && !is_writer(node, tile);
+    });
+    (holder == holders.end() ? rest : given[*holder]).push_back(tile);
+  }
+  for (const auto& [node, its_tiles] : given) add_extra(its_tiles, node, {});
+  return rest;
+}
+
+/// To one node, which fetches those that it lacks. A node that has written its own part has shown
+/// that it can, and is waited for unless the tiles `cannot_wait`. None fetches much more than one
+/// owner's tiles at a time. Returns whether there was one.
+bool Parts::hand_over(const Tiles& tiles, bool cannot_wait) {
+  std::map<NodeId, std::size_t> fetched;
+  for (const auto& extra : order().extras()) {
+    if (extra.stage() != Extra::WRITTEN && !extra.from().empty())
+      fetched[extra.node()] += extra.tiles().size();
+  }
+  std::map<NodeId, int> written_there;
+  for (const TileId tile : tiles) {
+    for (const Part& part : parts_with(tile)) ++written_there[part.node];
+  }
   const auto rank = [&](NodeId node) {
-    return std::tuple(unwritten_.contains(node),
+    return std::tuple(written_there[node], owners_.contains(node),
                       !office_.report_under_order(node).disk_trouble().empty(),
-                      report_of(node, node).state() == Report::SLOW);
+                      report_of(node, node).state() == Report::SLOW, fetched[node]);
   };
-  bool may_come = false;
   NodeId best = 0;
   for (const auto& member : office_.draft().members()) {
     const NodeId node = member.info().id();
-    if (node == from || node == part || !is_fit(member)) continue;
-    // One whose own part hangs may be waiting for this node in turn.
-    may_come = may_come || report_of(node, node).trouble().empty();
-    if (engaged.contains(node) || (unwritten_.contains(node) && !is_leaving)) continue;
-    if (best == 0 || rank(node) < rank(best)) best = node;
+    const bool is_free = (cannot_wait || !owners_.contains(node)) &&
+                         (fetched[node] == 0 || fetched[node] + tiles.size() <= largest_part_);
+    if (is_free && std::cmp_less(written_there[node], tiles.size()) && is_fit(member) &&
+        (best == 0 || rank(node) < rank(best)))
+      best = node;
   }
-  if (best == 0) return may_come;
-  *edit_order().add_deputies() = errand(part, from, best);
+  if (best == 0) return false;
+  Tiles taken;
+  std::set<NodeId> sources;
+  for (const TileId tile : tiles) {
+    if (is_writer(best, tile)) continue;
+    taken.push_back(tile);
+    sources.insert(source_of(tile));
+  }
+  BELLOWS_CHECK(!sources.contains(0));
+  sources.erase(best);
+  add_extra(taken, best, sources);
   return true;
 }
 
-wire::Writing::Deputy Parts::errand(NodeId part, NodeId from, NodeId to) const {
-  Deputy deputy;
-  deputy.set_part(part);
-  deputy.set_from(from);
-  deputy.set_to(to);
-  deputy.set_since(office_.context.job_time());
-  for (const TileId tile : tiles_of_part(office_.context, order(), part)) deputy.add_tiles(tile);
-  BELLOWS_CHECK(!deputy.tiles().empty());
-  return deputy;
+/// Tiles that a node holds go into one part, until it has been told of that.
+void Parts::add_extra(const Tiles& tiles, NodeId node, const std::set<NodeId>& from) {
+  const auto can_take_them = [&](int index) {
+    const Extra& extra = order().extras(index);
+    return from.empty() && extra.from().empty() && extra.node() == node &&
+           std::ranges::all_of(tiles, [&](TileId tile) {
+             return !extras_with_.contains(tile) || extras_with_.at(tile).back() < index;
+           });
+  };
+  int index = first_new_extra_;
+  while (index < order().extras_size() && !can_take_them(index)) ++index;
+  if (index == order().extras_size()) {
+    Extra& extra = *edit_order().add_extras();
+    extra.set_part(office_.next_id());
+    extra.set_node(node);
+    extra.mutable_from()->Assign(from.begin(), from.end());
+    extra.set_since(office_.context.job_time());
+  }
+  for (const TileId tile : tiles) {
+    extras_with_[tile].push_back(index);
+    edit_order().mutable_extras(index)->add_tiles(tile);
+  }
 }
 
 bool Parts::is_fit(const wire::Member& member) const {
@@ -263,82 +465,10 @@ bool Parts::is_fit(const wire::Member& member) const {
       office_.is_ending() || office_.draft().restore().packed()
           ? member.working() || !member.has_deadline() || node == office_.context.self()
           : member.working() && !is_draining(member);
-  const bool is_sick =
-      member.cannot_write() || office_.report_under_order(node).cannot_be_drained();
+  const bool is_sick = member.cannot_write() || office_.silent.contains(node) ||
+                       office_.report_under_order(node).cannot_be_drained();
   return stays && !is_sick && !unfit_.contains(node) &&
          std::ranges::none_of(office_.report_under_order(node).parts(), has_failed);
-}
-
-// ---- Standbys.
-
-/// Its index, or -1.
-int Parts::standby(NodeId part) const {
-  const auto& standbys = order().standbys();
-  const auto found = std::ranges::find(standbys, part, &Deputy::part);
-  return found == standbys.end() ? -1 : static_cast<int>(found - standbys.begin());
-}
-
-void Parts::review_standby(NodeId part) {
-  const int index = standby(part);
-  const NodeId carrier = carriers(part).back();
-  if (!unwritten_.contains(part)) {
-    // A successor could not ask a node that has died since.
-    auto& entry = index < 0 ? *edit_order().add_standbys() : *edit_order().mutable_standbys(index);
-    entry.Clear();
-    entry.set_part(part);
-    return entry.set_stage(Deputy::DONE);
-  }
-  if (index < 0) {
-    if (holds(carrier, part)) appoint_standby(part);
-    return;
-  }
-  const auto& entry = order().standbys(index);
-  const auto* member = find_member(office_.draft(), entry.to());
-  const auto& report = report_of(entry.to(), part);
-  if (report.state() == Report::FAILED || report.state() == Report::SPOILT)
-    unfit_.insert(entry.to());
-  const bool is_fetching = entry.stage() == Deputy::FETCHES && !report.holds();
-  // One that has become a leaver is still better than none.
-  const bool is_of_use = member != nullptr && entry.to() != carrier &&
-                         (is_fit(*member) || !holds(carrier, part)) &&
-                         holds(is_fetching ? entry.from() : entry.to(), part);
-  if (!is_of_use) {
-    edit_order().mutable_standbys()->DeleteSubrange(index, 1);
-  } else if (entry.stage() == Deputy::FETCHES && report.holds()) {
-    edit_order().mutable_standbys(index)->set_stage(Deputy::HOLDS);
-    edit_order().mutable_standbys(index)->clear_tiles();
-  }
-}
-
-void Parts::appoint_standby(NodeId part) {
-  const auto nodes = carriers(part);
-  const auto& from = find_member(office_.draft(), nodes.back())->info();
-  std::map<NodeId, int> load;
-  for (const auto& other : order().standbys()) ++load[other.to()];
-  const auto rank = [&](const wire::NodeInfo& node) {
-    return std::tuple(node.host() == from.host(), load[node.id()], node.rack() == from.rack());
-  };
-  const wire::NodeInfo* best = nullptr;
-  for (const auto& member : office_.draft().members()) {
-    const auto& node = member.info();
-    if (std::ranges::count(nodes, node.id()) > 0 || load[node.id()] >= tuning::kMostPartsStoodBy ||
-        !is_fit(member))
-      continue;
-    if (best == nullptr || rank(node) < rank(*best)) best = &node;
-  }
-  if (best != nullptr) *edit_order().add_standbys() = errand(part, from.id(), best->id());
-}
-
-bool Parts::promote_standby(NodeId part) {
-  const int index = standby(part);
-  if (index < 0 || order().standbys(index).stage() != Deputy::HOLDS) return false;
-  auto deputy = order().standbys(index);
-  deputy.set_from(carriers(part).back());
-  edit_order().mutable_standbys()->DeleteSubrange(index, 1);
-  if (const int other = fetching(part); other >= 0)
-    edit_order().mutable_deputies()->DeleteSubrange(other, 1);
-  *edit_order().add_deputies() = std::move(deputy);
-  return true;
 }
 
 }  // namespace bellows::protocol

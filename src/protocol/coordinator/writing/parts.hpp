@@ -2,7 +2,9 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
@@ -21,6 +23,7 @@ struct Headway {
     kOutOfRoom,  ///< The same.
     kDamaged,    ///< On the disk.
   };
+
   bool is_gone() const { return kind == kLost || kind == kSpoilt; }
   bool is_refused() const { return kind == kFailed || kind == kOutOfRoom; }
 
@@ -28,59 +31,94 @@ struct Headway {
   std::string trouble;  ///< Also while under way, if a write hangs.
 };
 
-/// Follows the parts of a checkpoint or a snapshot to the disk. A part that its node cannot write,
-/// or has no time left for, goes to a *deputy*, which fetches the tiles and writes the same file.
+/// Follows a cut to the disk. It is there once each tile is in some part that has been written.
 ///
-/// If the order wants them, each part also has a *standby*, which fetches the tiles and only holds
-/// them. It becomes the deputy if the part's node is lost. From then on, the part's standby writes
-/// as well, so that the next loss does not set it back to its beginning.
+/// Each owner writes its tiles as one part. If a writer fails, is slow, is leaving or has gone, its
+/// tiles go into *extras*, on other nodes, which fetch those that they do not hold.
+/// After a loss, a tile that the next loss could set back gets a second writer.
 class Parts {
  public:
   /// The order must have one of that name.
   Parts(Office& office, std::string name);
 
-  /// Only once the manifest is on disk: until then a successor must know who wrote each part.
-  static void dismiss_deputies(wire::Writing& order) { order.clear_deputies(); }
+  /// The disk has spoilt the parts, so the extras are to be written again too.
+  static void begin_again(Office& office, const std::string& name);
 
   Headway review();
-  int count_unwritten() const { return static_cast<int>(unwritten_.size()); }
+  int count_unwritten() const { return static_cast<int>(owners_.size()); }
 
-  /// Whether some part would be lost with that node.
+  /// Whether some tile would lose its last writer with that node.
   bool depend_on(NodeId node) const;
 
  private:
-  using Deputy = wire::Writing::Deputy;
+  using Extra = wire::Writing::Extra;
+  using Tiles = std::vector<TileId>;
+
+  /// One that has a tile yet to be written.
+  struct Part {
+    PartId id = 0;
+    NodeId node = 0;
+    std::span<const TileId> tiles;
+    int index = -1;  ///< Among the extras. An owner's part comes before them all.
+
+    bool is_owners() const { return index < 0; }
+  };
+  /// A writer's name and what it last said. It may go before its tiles are written.
+  struct LastWord {
+    std::string name;
+    wire::PartReport report;
+  };
 
   const wire::Writing& order() const { return writing_named(office_.order(), name_); }
   wire::Writing& edit_order() { return writing_named(&office_.edit_order(), name_); }
-  const wire::PartReport& report_of(NodeId node, NodeId part) const;
-  std::vector<NodeId> carriers(NodeId part) const;
-  int fetching(NodeId part) const;
-  void note_if_written(NodeId part);
-  void note_outcome(NodeId node, const wire::PartReport& report);
-  void follow_fetch(NodeId part);
-  void take_back_if_dropped(NodeId part);
-  Headway review(NodeId part);
+  const wire::PartReport& report_of(NodeId node, PartId part) const;
+  const wire::PartReport& report_of(const Part& part) const {
+    return report_of(part.node, part.id);
+  }
+  Part extra(int index) const;
+  std::vector<Part> open_parts() const;
+  std::vector<Part> parts_with(TileId tile) const;
+  bool has_its_tiles(const Part& part) const;
+  Tiles left_to(const Part& part, Extra::Stage taken_at) const;
+  TileId first_unwritten(const Part& part) const;
+  bool has_an_earlier_failed(const Part& part) const;
+
+  void hear_reports();
+  void note_written(const Part& part);
+  bool is_of_use(const Extra& extra);
+  void close_finished_parts();
+  void note_outdone(const Part& part);
+  void index_extras();
+
+  Headway review(const Part& part);
+  Headway review_trouble(const Part& part, const wire::Member& writer);
   bool is_far_behind() const;
   bool have_all_stopped() const;
-  bool appoint_deputy(NodeId part, NodeId from);
-  Deputy errand(NodeId part, NodeId from, NodeId to) const;
-  bool holds(NodeId node, NodeId part) const;
-  int standby(NodeId part) const;
-  void review_standby(NodeId part);
-  void appoint_standby(NodeId part);
-  bool promote_standby(NodeId part);
+  void give_second_writers(const std::vector<Part>& parts);
+
+  const std::vector<NodeId>& holders_of(TileId tile);
+  NodeId source_of(TileId tile);
+  bool is_writer(NodeId node, TileId tile) const;
+  bool is_member(NodeId node) const { return find_member(office_.draft(), node) != nullptr; }
+  bool relieve(const Tiles& tiles, const wire::Member& writer);
+  Tiles give_to_holders(const Tiles& tiles, bool must_be_fit = true);
+  bool hand_over(const Tiles& tiles, bool cannot_wait);
+  void add_extra(const Tiles& tiles, NodeId node, const std::set<NodeId>& from);
   bool is_fit(const wire::Member& member) const;
 
   Office& office_;
   std::string name_;
-  /// A carrier's name and what it last said, by part and carrier. It may go before the part is
-  /// done.
-  std::map<std::pair<NodeId, NodeId>, std::pair<std::string, std::string>> troubles_;
-  std::size_t count_ = 0;
-  std::set<NodeId> unwritten_;
-  std::set<NodeId> refused_;          ///< The parts that their own nodes have failed to write.
-  std::set<NodeId> unfit_;            ///< To be deputies.
+  std::map<NodeId, Tiles> owners_;  ///< Those whose parts are open.
+  std::size_t owner_count_ = 0;
+  std::size_t largest_part_ = 0;
+  std::vector<NodeId> owner_of_;                              ///< By tile.
+  std::vector<bool> is_written_;                              ///< By tile.
+  std::unordered_map<TileId, std::vector<int>> extras_with_;  ///< Those that are not written.
+  std::vector<std::vector<NodeId>> holders_;  ///< By tile, once a review has needed them.
+  int first_new_extra_ = 0;                   ///< Of the review under way.
+  std::map<PartId, LastWord> last_words_;
+  std::set<NodeId> refused_;          ///< The owners that have failed to write their parts.
+  std::set<NodeId> unfit_;            ///< For extras.
   Seconds half_written_at_ = kNever;  ///< Job time.
   Seconds last_written_at_ = kNever;
 };

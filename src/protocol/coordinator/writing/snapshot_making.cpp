@@ -66,6 +66,7 @@ void SnapshotMaking::rewrite_parts() {
   drop_draft();
   edit_order().set_has_manifest(false);
   edit_order().set_rewrites(order().rewrites() + 1);
+  Parts::begin_again(office_, name_);
 }
 
 Headway SnapshotMaking::follow_parts() {
@@ -76,10 +77,7 @@ Headway SnapshotMaking::follow_parts() {
   const auto& context = office_.context;
   const auto write = [parts = parts_of(context, order()), manifest = manifest_of(context, order()),
                       self = context.self()] { parts.write_manifest(manifest, self); };
-  task_.run("snapshot's manifest", write, [this](auto) {
-    edit_order().set_has_manifest(true);
-    Parts::dismiss_deputies(edit_order());
-  });
+  task_.run("snapshot's manifest", write, [this](auto) { edit_order().set_has_manifest(true); });
   return headway();
 }
 

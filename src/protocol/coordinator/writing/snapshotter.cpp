@@ -97,6 +97,7 @@ void Snapshotter::begin() {
     auto& order = *office_.edit_order().add_snapshots();
     order.set_name(
         store::checkpoint_name(cursor.step(), office_.order().term(), context.unique_number()));
+    order.set_cut(office_.next_id());
     order.set_step(cursor.step());
     order.set_layout(cursor.layout());
     order.mutable_cursor()->set_step(cursor.step());

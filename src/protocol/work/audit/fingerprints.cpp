@@ -19,9 +19,9 @@ void Fingerprints::choose() {
                            owner_of(*layout, tile) == context_.self();
                   });
 
-  const bool is_reached = order.save().replicate() && order.save().step() <= order.cursor().step();
-  const auto& save = is_reached ? order.save() : order.kept();
-  if (!save.replicate()) return;
+  const bool is_reached = order.has_next() && order.next().step() <= order.cursor().step();
+  const auto& save = is_reached ? order.next() : order.kept();
+  if (save.cut() == 0) return;
   const std::pair latest(Step{save.step()}, save.layout());
   if (std::exchange(save_, latest) != latest) phases_.clear();
   for_each_cursor(order, [&](const wire::Cursor& cursor) {

@@ -97,7 +97,7 @@ bool Specimens::is_fresh_one_wanted() const {
 std::uint64_t Specimens::occasion() const {
   const auto& order = context_.order();
   const bool was_left_alone = is_alone() && context_.record().workers_size() > 1;
-  return was_left_alone && !order.has_audit() ? order.kept().id() : order.audit().id();
+  return was_left_alone && !order.has_audit() ? order.kept().cut() : order.audit().id();
 }
 
 /// A fault may show in one phase only, so they take turns. None, if that is worth waiting for.

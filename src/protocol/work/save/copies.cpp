@@ -18,123 +18,128 @@ std::vector<TileId> numbers_of(const std::map<TileId, store::Copy>& copies) {
 
 }  // namespace
 
-Copies::Save& Copies::listed(Step step) {
-  const auto cut = kept_ && kept_->step == step ? kept_ : under_way_;
-  BELLOWS_CHECK(cut && cut->step == step);
-  return saves_.try_emplace(step, Save{*cut}).first->second;
+Copies::Held& Copies::listed(Cut cut) {
+  BELLOWS_CHECK(cuts_.contains(cut));
+  return cuts_.at(cut);
 }
 
-void Copies::add(store::Copy copy) {
-  auto& slot = listed(copy.step).tiles[copy.tile];
+void Copies::keep_only(std::span<const Listed> listed) {
+  revision_ += std::erase_if(cuts_, [&](const auto& entry) {
+    return std::ranges::find(listed, entry.first, &Listed::cut) == listed.end();
+  });
+  for (const auto& [cut, use] : listed) {
+    if (std::exchange(cuts_[cut].use, use) != use) ++revision_;
+  }
+}
+
+void Copies::keep_only(Cut cut, const std::set<TileId>& tiles) {
+  Held& held = listed(cut);
+  BELLOWS_CHECK(held.use == Use::kCheckpoint);
+  revision_ += std::erase_if(held.tiles, [&](const auto& it) { return !tiles.contains(it.first); });
+  std::erase_if(held.unreadable, [&](TileId tile) { return !tiles.contains(tile); });
+}
+
+void Copies::drop_snapshots() {
+  std::erase_if(cuts_, [](const auto& entry) { return entry.second.use == Use::kSnapshot; });
+}
+
+void Copies::add(Cut cut, store::Copy copy) {
+  BELLOWS_CHECK(copy.step == cut.step);
+  auto& slot = listed(cut).tiles[copy.tile];
   slot = std::move(copy);
   ++revision_;
 }
 
-void Copies::remove(Step step, TileId tile) {
-  if (find(step, tile) == nullptr) return;
-  Save& save = saves_.at(step);
-  save.tiles.erase(tile);
-  save.unreadable.erase(tile);
-  ++save.losses;
+void Copies::remove(Cut cut, TileId tile) {
+  if (find(cut, tile) == nullptr) return;
+  Held& held = listed(cut);
+  held.tiles.erase(tile);
+  held.unreadable.erase(tile);
+  ++held.losses;
   ++revision_;
 }
 
-void Copies::set_cursor(const wire::Cursor& cursor) {
-  if (!std::exchange(listed(cursor.step()).cursor, cursor)) ++revision_;
+void Copies::set_cursor(Cut cut, const wire::Cursor& cursor) {
+  BELLOWS_CHECK(cursor.step() == cut.step);
+  if (!std::exchange(listed(cut).cursor, cursor)) ++revision_;
 }
 
-void Copies::set_unchecked(bool is_unchecked) {
-  if (std::exchange(is_under_way_unchecked_, is_unchecked) != is_unchecked) ++revision_;
-}
-
-void Copies::set_unreadable(Step step, TileId tile, bool is_unreadable) {
-  if (find(step, tile) == nullptr) return;
-  auto& unreadable = saves_.at(step).unreadable;
+void Copies::set_unreadable(Cut cut, TileId tile, bool is_unreadable) {
+  if (find(cut, tile) == nullptr) return;
+  auto& unreadable = listed(cut).unreadable;
   unreadable.erase(tile);
   if (is_unreadable) unreadable.insert(tile);
   ++revision_;
 }
 
-bool Copies::is_unreadable(Step step, TileId tile) const {
-  return saves_.contains(step) && saves_.at(step).unreadable.contains(tile);
+bool Copies::is_unreadable(Cut cut, TileId tile) const {
+  return cuts_.contains(cut) && cuts_.at(cut).unreadable.contains(tile);
 }
 
 void Copies::drop_unreadable() {
-  for (auto& [step, save] : saves_) {
-    for (const TileId tile : std::exchange(save.unreadable, {})) remove(step, tile);
+  for (auto& [cut, held] : cuts_) {
+    for (const TileId tile : std::exchange(held.unreadable, {})) remove(cut, tile);
   }
 }
 
-const store::Copy* Copies::find(Step step, TileId tile) const {
-  const auto save = saves_.find(step);
-  if (save == saves_.end()) return nullptr;
-  const auto copy = save->second.tiles.find(tile);
-  return copy == save->second.tiles.end() ? nullptr : &copy->second;
+const store::Copy* Copies::find(Cut cut, TileId tile) const {
+  const auto* copy = find_from(cut, tile);
+  return copy != nullptr && copy->tile == tile ? copy : nullptr;
 }
 
-const store::Copy* Copies::find_from(Step step, TileId tile) const {
-  const auto save = saves_.find(step);
-  if (save == saves_.end()) return nullptr;
-  const auto copy = save->second.tiles.lower_bound(tile);
-  return copy == save->second.tiles.end() ? nullptr : &copy->second;
+const store::Copy* Copies::find_from(Cut cut, TileId tile) const {
+  const auto held = cuts_.find(cut);
+  if (held == cuts_.end()) return nullptr;
+  const auto copy = held->second.tiles.lower_bound(tile);
+  return copy == held->second.tiles.end() ? nullptr : &copy->second;
 }
 
 store::Copy Copies::newest(TileId tile) const {
-  for (auto save = saves_.rbegin(); save != saves_.rend(); ++save) {
-    const auto* copy = find(save->first, tile);
-    if (copy != nullptr && save->second.is_trusted) return *copy;
+  for (auto held = cuts_.rbegin(); held != cuts_.rend(); ++held) {
+    const auto* copy = find(held->first, tile);
+    if (copy != nullptr && held->second.is_trusted && held->second.is_checked_save()) return *copy;
   }
   return {};
 }
 
+/// A cut that has no copies yet is distrusted too, since they may be on their way with such blobs.
 void Copies::distrust(const std::string& damage) {
-  // Though it holds nothing yet, its copies may be on their way with blobs of the others.
-  if (under_way_) listed(under_way_->step);
-  for (auto& [step, save] : saves_) {
-    save.is_trusted = false;
-    if (save.damage.empty()) save.damage = damage;
+  for (auto& [cut, held] : cuts_) {
+    held.is_trusted = false;
+    if (held.damage.empty()) held.damage = damage;
   }
 }
 
-std::string Copies::damage(Step step) const {
-  const auto save = saves_.find(step);
-  return save == saves_.end() ? "" : save->second.damage;
-}
-
-void Copies::keep_only(std::optional<Cut> kept, std::optional<Cut> under_way) {
-  BELLOWS_CHECK(!kept || !under_way || kept == under_way || kept->step < under_way->step);
-  kept_ = kept;
-  under_way_ = under_way;
-  revision_ += std::erase_if(saves_, [&](const auto& entry) {
-    return entry.second.cut != kept && entry.second.cut != under_way;
-  });
+std::string Copies::damage(Cut cut) const {
+  return cuts_.contains(cut) ? cuts_.at(cut).damage : "";
 }
 
 void Copies::hold_in_reserve() {
-  if (std::exchange(is_under_way_unchecked_, false)) keep_only(kept_, std::nullopt);
-  kept_.reset();
-  under_way_.reset();
+  revision_ +=
+      std::erase_if(cuts_, [](const auto& entry) { return !entry.second.is_checked_save(); });
+  for (auto& [cut, held] : cuts_) held.use = Use::kSave;
   distrust();
 }
 
 wire::Holding Copies::usable(Cut cut) const {
-  if (!has_cursor(cut.step) || (is_under_way_unchecked_ && cut != kept_))
-    return make_holding(cut, {});
-  const Save& save = saves_.at(cut.step);
-  BELLOWS_CHECK(save.cut == cut);
-  auto tiles = numbers_of(save.tiles);
-  for (const TileId tile : save.unreadable) std::erase(tiles, tile);
+  if (!has_cursor(cut) || !cuts_.at(cut).is_checked_save()) return make_holding(cut, {});
+  const Held& held = cuts_.at(cut);
+  auto tiles = numbers_of(held.tiles);
+  for (const TileId tile : held.unreadable) std::erase(tiles, tile);
   return make_holding(cut, tiles);
 }
 
 wire::Inventory Copies::inventory() const {
   wire::Inventory inventory;
   inventory.set_revision(revision_);
-  if (kept_) inventory.set_kept_step(kept_->step);
-  for (const auto& [step, save] : saves_) {
-    auto& listed = *inventory.add_saves() = make_holding(save.cut, numbers_of(save.tiles));
-    if (save.cursor) *listed.mutable_cursor() = *save.cursor;
-    listed.mutable_unreadable()->Assign(save.unreadable.begin(), save.unreadable.end());
+  for (const auto& [cut, held] : cuts_) {
+    if (held.use == Use::kKept) inventory.set_kept_step(cut.step);
+    if (held.use == Use::kSnapshot || (held.tiles.empty() && !held.cursor)) continue;
+    const bool is_save = held.use != Use::kCheckpoint;
+    auto& holding = *(is_save ? inventory.add_saves() : inventory.add_for_disk());
+    holding = make_holding(cut, numbers_of(held.tiles));
+    if (is_save && held.cursor) *holding.mutable_cursor() = *held.cursor;
+    holding.mutable_unreadable()->Assign(held.unreadable.begin(), held.unreadable.end());
   }
   return inventory;
 }
@@ -144,7 +149,7 @@ void Copies::measure_lists(const grid::Engine& engine, wire::Inventory& inventor
     std::uint64_t total = 0;
     for (const TileId tile : tiles_of(listed, engine.tiling().tile_count())) {
       std::uint64_t bytes = 0;
-      for (const auto& field : find(listed.step(), tile)->fields) bytes += field.blob->size();
+      for (const auto& field : find(cut_of(listed), tile)->fields) bytes += field.blob->size();
       bytes -= std::min(bytes, engine.packed_bytes(tile));
       total += bytes;
       listed.add_list_units(bytes / tuning::kListUnitBytes);

@@ -10,7 +10,7 @@ namespace bellows::protocol {
 void Headroom::advance(bool awaits_copies) {
   const auto& order = context_.order();
   const auto& shelf = context_.config().shelf;
-  const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().id());
+  const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().cut());
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
   const std::uint32_t threads = context_.threads();
   shelf->keep_room(order.save_is_near() || awaits_copies);

@@ -3,34 +3,34 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/copies/goal.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
-bool InventoryReporter::is_listed(const wire::SaveOrder& save) const {
-  return save.id() != 0 && (is_itemised(save) || copies_.losses(save.step()) > 0);
+bool InventoryReporter::is_listed(const wire::Goal& goal) const {
+  return goal.cut() != 0 && (is_itemised(goal) || copies_.losses(cut_of(goal)) > 0);
 }
 
 wire::Inventory InventoryReporter::holdings() const {
-  const auto& [kept, save] = std::tie(context_.order().kept(), context_.order().save());
   wire::Inventory inventory;
-  if (is_listed(save)) *inventory.add_saves() = copies_.usable(cut_of(save));
-  if (is_listed(kept) && cut_of(kept) != cut_of(save))
-    *inventory.add_saves() = copies_.usable(cut_of(kept));
+  for (const auto* goal : goals_of(context_.order())) {
+    if (is_listed(*goal)) *inventory.add_saves() = copies_.usable(cut_of(*goal));
+  }
   return inventory;
 }
 
 bool InventoryReporter::has_news(bool awaits_copies) const {
   const auto& order = context_.order();
   return copies_.revision() != revision_ && (!awaits_copies || order.release_by() > 0 ||
-                                             copies_.losses(order.kept().step()) > losses_);
+                                             copies_.losses(cut_of(order.kept())) > losses_);
 }
 
 std::optional<wire::Inventory> InventoryReporter::advance(bool awaits_copies) {
   // A recovery takes stock by itself.
   if (!context_.is_stepping()) return std::nullopt;
-  if (!is_listed(context_.order().kept()) && !is_listed(context_.order().save()))
-    return std::nullopt;
+  const auto is_to_list = [&](const wire::Goal* goal) { return is_listed(*goal); };
+  if (std::ranges::none_of(goals_of(context_.order()), is_to_list)) return std::nullopt;
   const Place& place = context_.places().newest();
   const Path path(context_.record().term(), place.shape, place.parent);
   const bool may_be_lost = path != told_by_;
@@ -42,7 +42,7 @@ std::optional<wire::Inventory> InventoryReporter::advance(bool awaits_copies) {
 
   auto inventory = holdings();
   revision_ = copies_.revision();
-  losses_ = copies_.losses(context_.order().kept().step());
+  losses_ = copies_.losses(cut_of(context_.order().kept()));
   const Bytes listed = inventory.SerializeAsString();
   if (std::exchange(told_, listed) == listed && !may_be_lost) return std::nullopt;
   told_by_ = path;

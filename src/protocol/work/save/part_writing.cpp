@@ -4,56 +4,39 @@
 #include <set>
 #include <utility>
 
-#include "protocol/work/save/shelving.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
 namespace {
 
-using Deputy = wire::Writing::Deputy;
+using Extra = wire::Writing::Extra;
 using Report = wire::PartReport;
 
 }  // namespace
 
 // ---- Which parts are in hand.
 
-void PartWriting::begin(Result<std::vector<store::Copy>> copies) {
-  has_begun_ = true;
-  if (copies.value && copies.value->empty()) return;
-  auto& part = parts_.try_emplace(context_.self(), context_.world(), context_.self()).first->second;
-  if (!copies.value) return set_state(part, Report::SPOILT, copies.error);
-  part.copies = std::move(*copies.value);
-  if (order().has_snapshot()) taken_ = part.copies;
-  start_writing(part);
-}
-
-/// The disk has spoilt the snapshot's parts.
-void PartWriting::begin_again() {
-  rewrites_ = order().rewrites();
-  for (auto part = parts_.begin(); part != parts_.end();) part = drop(part);
-  if (!taken_.empty()) begin({taken_});
-}
-
-void PartWriting::new_era(Receiver& receiver, Tasks& tasks) {
-  receiver_ = &receiver;
+void PartWriting::new_era(Tasks& tasks) {
   clearing_up_ = &tasks;
-  std::erase_if(parts_, [](const auto& entry) { return !entry.second.awaited.empty(); });
   report();
 }
 
 void PartWriting::order_changed() {
   const auto& order = this->order();
-  if (order.rewrites() > rewrites_) begin_again();
-  std::set<NodeId> wanted;
-  if (!order.name().empty() && !order.has_manifest()) wanted.insert(context_.self());
-  std::map<NodeId, const Deputy*> to_fetch;
-  for (const auto* list : {&order.standbys(), &order.deputies()}) {
-    for (const auto& deputy : *list) {
-      if (deputy.stage() == Deputy::DONE) wanted.erase(deputy.part());
-      if (deputy.stage() == Deputy::DONE || deputy.to() != context_.self()) continue;
-      wanted.insert(deputy.part());
-      if (deputy.stage() == Deputy::FETCHES) to_fetch[deputy.part()] = &deputy;
+  // The disk has spoilt the snapshot's parts.
+  if (order.rewrites() > rewrites_) {
+    rewrites_ = order.rewrites();
+    for (auto part = parts_.begin(); part != parts_.end();) part = drop(part);
+  }
+  std::set<PartId> wanted;
+  if (!order.name().empty() && !order.has_manifest()) {
+    if (!own_tiles_) own_tiles_ = tiles_of_owner(context_, order, context_.self());
+    take_up(context_.self(), *own_tiles_, 0, wanted);
+    for (int index = 0; index < order.extras_size(); ++index) {
+      const Extra& extra = order.extras(index);
+      if (extra.node() == context_.self())
+        take_up(extra.part(), tiles_of(extra), index + 1, wanted);
     }
   }
   const auto& assembly = order.assembly();
@@ -64,22 +47,31 @@ void PartWriting::order_changed() {
   }
   for (auto part = parts_.begin(); part != parts_.end();)
     part = wanted.contains(part->first) ? std::next(part) : drop(part);
-  for (const auto& [owner, deputy] : to_fetch) {
-    const auto part = parts_.find(owner);
-    if (part != parts_.end() && !part->second.awaited.empty() &&
-        part->second.source != deputy->from())
-      drop(part);
-    if (wanted.contains(owner) && !parts_.contains(owner)) fetch(*deputy);
+}
+
+/// A part is wanted until its tiles are in extras that have been written. Its node goes on trying
+/// meanwhile, since it may yet be the first.
+void PartWriting::take_up(PartId id, std::span<const TileId> tiles, int first_later_extra,
+                          std::set<PartId>& wanted) {
+  std::set<TileId> unwritten(tiles.begin(), tiles.end());
+  std::set<TileId> only_here = unwritten;
+  for (int index = 0; index < order().extras_size(); ++index) {
+    const Extra& extra = order().extras(index);
+    const bool is_written = extra.stage() == Extra::WRITTEN;
+    if (!is_written && (extra.stage() != Extra::HOLDS || index < first_later_extra)) continue;
+    for (const TileId tile : extra.tiles()) {
+      only_here.erase(tile);
+      if (is_written) unwritten.erase(tile);
+    }
   }
-  for (auto& [owner, part] : parts_) write_if_due(part);
+  if (unwritten.empty()) return;
+  wanted.insert(id);
+  const auto [part, is_new] = parts_.try_emplace(id, context_.world(), id);
+  if (is_new) part->second.tiles.assign(tiles.begin(), tiles.end());
+  part->second.is_taken_over = only_here.empty();
 }
 
 PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
-  if (const auto& awaited = part->second.awaited; !awaited.empty()) {
-    receiver_->cancel_if([&](const wire::Pull& pull) {
-      return pull.part_of() == name_ && awaited.contains(pull.tile());
-    });
-  }
   const auto writer = part->second.writer;
   // One that has failed has cleared up already, and tries in quick succession must not pile up.
   const auto state = part->second.report.state();
@@ -94,105 +86,42 @@ PartWriting::Parts::iterator PartWriting::drop(Parts::iterator part) {
 }
 
 bool PartWriting::is_needed() const {
-  if (order().has_manifest()) return false;
-  const auto& deputies = order().deputies();
-  return std::ranges::any_of(parts_, [&](const auto& entry) {
-    const auto has_it = [&](const Deputy& deputy) {
-      return deputy.part() == entry.first && deputy.from() == context_.self() &&
-             deputy.stage() != Deputy::FETCHES;
-    };
-    return entry.second.report.state() != Report::WRITTEN && is_to_write(entry.first) &&
-           std::ranges::none_of(deputies, has_it);
+  return std::ranges::any_of(parts_, [](const auto& entry) {
+    const Part& part = entry.second;
+    return !part.tiles.empty() && part.report.state() != Report::WRITTEN && !part.is_taken_over;
   });
 }
 
-/// Otherwise this node only stands by.
-bool PartWriting::is_to_write(NodeId part) const {
-  return part == context_.self() ||
-         std::ranges::any_of(order().deputies(), [&](const Deputy& deputy) {
-           return deputy.part() == part && deputy.to() == context_.self();
-         });
-}
-
-bool PartWriting::has_lost_a_writer(NodeId part) const {
-  return std::ranges::any_of(order().deputies(), [&](const Deputy& deputy) {
-    return deputy.part() == part && context_.view().member(deputy.from()) == nullptr;
-  });
-}
-
-// ---- From one node to its deputy.
-
-void PartWriting::fetch(const Deputy& deputy) {
-  const NodeId owner = deputy.part();
-  auto& part = parts_.try_emplace(owner, context_.world(), owner).first->second;
-  part.awaited.insert(deputy.tiles().begin(), deputy.tiles().end());
-  part.source = deputy.from();
-  for (const TileId tile : deputy.tiles()) {
-    Errand errand;
-    errand.pull.set_tile(tile);
-    errand.pull.set_step(order().step());
-    errand.pull.set_purpose(wire::SAVE);
-    errand.pull.set_part_of(name_);
-    errand.sources = {deputy.from()};
-    errand.prepare = [](wire::Pull&) {};
-    errand.deliver = [this, tile, owner](Cargo cargo, auto done) {
-      auto work = [tile, cargo = std::move(cargo), shelf = context_.config().shelf] {
-        return shelve(tile, cargo, {}, *shelf);
-      };
-      // The receiver must hear that the cargo has been let go of, even if this part is gone.
-      auto shelved = tasks_.guard([this, owner](auto copy) { fetched(owner, std::move(copy)); });
-      clearing_up_->run(Pool::kCopy, "shelve", tile, std::move(work),
-                        [shelved, done](auto copy) mutable {
-                          done();
-                          shelved(std::move(copy));
-                        });
-    };
-    receiver_->add(std::move(errand));
+/// An owner that lacks a tile has lost it. Any other node has only failed to get it.
+void PartWriting::collect(Part& part, const Duty& duty) {
+  const bool is_own = part.report.part() == context_.self();
+  while (part.copies.size() < part.tiles.size()) {
+    const TileId tile = part.tiles[part.copies.size()];
+    if (const auto* copy = copies_.find(cut_, tile)) {
+      part.copies.push_back(*copy);
+    } else if (duty.awaits(tile)) {
+      return;
+    } else {
+      const std::string trouble = duty.trouble_with(tile);
+      return set_state(
+          part, is_own ? Report::SPOILT : Report::FAILED,
+          trouble.empty() ? fmt::format("its copy of tile {} is gone", tile) : trouble);
+    }
   }
+  // Until its step has ended, a tile may be a shadow that has yet to be checked.
+  if (!order().has_cursor() && !copies_.has_cursor(cut_)) return;
+  start_writing(part);
+  // Until an owner has something to say, the coordinator takes it to be busy.
+  if (!is_own) report();
 }
 
-void PartWriting::fetched(NodeId owner, Result<store::Copy> copy) {
-  const auto found = parts_.find(owner);
-  if (found == parts_.end() || found->second.awaited.empty()) return;
-  auto& part = found->second;
-  if (!copy.value) return set_state(part, Report::FAILED, copy.error);
-  if (part.awaited.erase(copy.value->tile) == 0) return;
-  part.copies.push_back(std::move(*copy.value));
-  if (!part.awaited.empty()) return;
-  part.report.set_holds(true);
-  report();
-  write_if_due(part);
-}
-
-void PartWriting::write_if_due(Part& part) {
-  if (!part.report.holds() || part.write || part.has_ended) return;
-  if (is_to_write(part.report.part()) || has_lost_a_writer(part.report.part())) start_writing(part);
-}
-
-const store::Copy* PartWriting::find(TileId tile) const {
-  for (const auto& [owner, part] : parts_) {
-    const auto copy = std::ranges::find(part.copies, tile, &store::Copy::tile);
-    if (copy != part.copies.end()) return &*copy;
+void PartWriting::spoil(TileId tile, const std::string& error) {
+  for (auto& [id, part] : parts_) {
+    if (part.report.state() == Report::WRITTEN || std::ranges::count(part.tiles, tile) == 0)
+      continue;
+    part.retry_at = kNever;
+    set_state(part, Report::SPOILT, error);
   }
-  return nullptr;
-}
-
-Supply::Stock PartWriting::stock(NodeId /*receiver*/, const wire::Pull& pull) const {
-  const auto* copy = find(pull.tile());
-  return copy != nullptr && copy->step == pull.step() ? Stock::kHere : Stock::kMissing;
-}
-
-void PartWriting::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
-  const auto work = [pull, copy = *find(pull.tile())] { return protocol::fetch(copy, pull); };
-  auto spoil = tasks_.guard([this](const std::string& error) {
-    for (auto& [owner, part] : parts_) set_state(part, Report::SPOILT, error);
-  });
-  // This may be the only way out for the last copy, on a node that is going because a thread hangs.
-  const Pool pool = context_.has_hung(Pool::kCopy) ? Pool::kPin : Pool::kCopy;
-  clearing_up_->run(pool, "fetch", pull.tile(), work, [spoil, loaded](Result<Cargo> cargo) mutable {
-    if (!cargo.value) spoil(cargo.error);
-    loaded(std::move(cargo.value));
-  });
 }
 
 // ---- To the disk.
@@ -206,7 +135,6 @@ void PartWriting::start_writing(Part& part) {
     return writer->is_done();
   };
   part.piece_size.emplace(part.writer->size(), order().within_s());
-  // Until an owner has something to say, the coordinator takes it to be busy.
   part.report.set_holds(true);
 }
 
@@ -243,28 +171,30 @@ void PartWriting::start_assembling(int share) {
   };
 }
 
-void PartWriting::advance(const LinkUse& link) {
-  for (auto& [owner, part] : parts_) {
-    write_if_due(part);  // The news of a loss and the order travel apart.
+void PartWriting::advance(const LinkUse& link, const Duty* duty) {
+  for (auto& [id, part] : parts_) {
+    if (duty != nullptr && !part.write && !part.has_ended) collect(part, *duty);
     if (context_.due(part.retry_at)) start_writing(part);
     if (part.write && part.retry_at == kNever && !part.has_ended) advance(part, link);
   }
 }
 
+/// One piece at a time is with the disk, so the parts end one after another.
 void PartWriting::advance(Part& part, const LinkUse& link) {
+  const bool is_any_busy = std::ranges::any_of(parts_, [](auto& it) { return it.second.is_busy; });
   const auto layout = context_.layout_in_force();
   const bool is_drained = context_.view().member(context_.self())->has_deadline() && layout &&
                           !takes_part(*layout, context_.self());
   if (is_drained && part.writer) part.hurried_since = std::min(part.hurried_since, context_.now());
   if (part.report.state() == Report::FAILED) {
     // It stays so until another try has succeeded.
-  } else if (part.is_busy && context_.shared_disk().hangs()) {
+  } else if (is_any_busy && context_.shared_disk().hangs()) {
     set_state(part, Report::SLOW, context_.shared_disk().trouble());
   } else {
     set_state(part,
               context_.due(part.hurried_since + tuning::kLeaversTry) ? Report::SLOW : Report::BUSY);
   }
-  if (part.is_busy) return;
+  if (is_any_busy) return;
   // A job that has stopped for this has no halos to protect, and nor has a leaver.
   const bool has_stopped = context_.order().cursor().finished() || context_.record().suspending() ||
                            context_.record().state() != wire::RUNNING;
@@ -283,6 +213,7 @@ void PartWriting::advance(Part& part, const LinkUse& link) {
 void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
   const auto done = [this, &part, bytes, asked_at = context_.now()](Result<bool> is_done) {
     part.is_busy = false;
+    context_.again();
     if (!is_done.value) return failed(part, is_done);
     if (*is_done.value) {
       part.copies.clear();
@@ -307,7 +238,7 @@ void PartWriting::failed(Part& part, const Result<bool>& result) {
   if (part.writer && result.is_damage) forget_damaged_copy(part, result.error);
   if (result.is_unreadable) copies_.distrust(result.error);
   const bool is_spoilt = result.is_damage || result.is_unreadable;
-  // A snapshot's superstep does not recur, and the disk may mend before a deputy has the tiles.
+  // A snapshot's superstep does not recur, and the disk may mend before another node has the tiles.
   if (part.writer && !is_spoilt) part.retry_at = context_.after(tuning::kRetry);
   part.report.set_is_out_of_room(result.is_out_of_room);
   set_state(part, is_spoilt ? Report::SPOILT : Report::FAILED, result.error);
@@ -319,9 +250,9 @@ void PartWriting::failed(Part& part, const Result<bool>& result) {
 /// Or else every recovery would count on it again.
 void PartWriting::forget_damaged_copy(const Part& part, const std::string& damage) {
   for (const auto& copy : part.copies) {
-    const auto* saved = copies_.find(copy.step, copy.tile);
+    const auto* saved = copies_.find(cut_, copy.tile);
     if (saved == nullptr || !part.writer->has_stopped_in(*saved)) continue;
-    copies_.remove(copy.step, copy.tile);
+    copies_.remove(cut_, copy.tile);
     return copies_.distrust(damage);
   }
   copies_.distrust();
@@ -334,8 +265,8 @@ void PartWriting::find_unreadable_copies(const Part& part) {
       for (const auto& field : copy.fields) field.blob->fetch();
     };
     clearing_up_->run(Pool::kCopy, "scrub", copy.tile, read,
-                      [&copies = copies_, step = copy.step, tile = copy.tile](const auto& result) {
-                        copies.set_unreadable(step, tile, result.is_unreadable);
+                      [&copies = copies_, cut = cut_, tile = copy.tile](const auto& result) {
+                        copies.set_unreadable(cut, tile, result.is_unreadable);
                       });
   }
 }
@@ -352,7 +283,7 @@ void PartWriting::set_state(Part& part, Report::State state, const std::string& 
 void PartWriting::report() {
   auto& reports = *context_.edit_report().mutable_parts();
   erase_if(reports, [&](const Report& other) { return other.checkpoint() == name_; });
-  for (const auto& [owner, part] : parts_) {
+  for (const auto& [id, part] : parts_) {
     auto& added = *reports.Add() = part.report;
     added.set_checkpoint(name_);
     added.set_rewrites(rewrites_);

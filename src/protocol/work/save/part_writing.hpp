@@ -7,12 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "protocol/bulk/receiver.hpp"
-#include "protocol/bulk/sender.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/core/writings.hpp"
 #include "protocol/work/save/copies.hpp"
+#include "protocol/work/save/duty.hpp"
 #include "protocol/work/save/piece_size.hpp"
 #include "store/checkpoint/part.hpp"
 #include "store/snapshot/assembler.hpp"
@@ -25,49 +24,44 @@ struct LinkUse {
   double bytes_per_s = 0;  ///< Zero if it has not been measured.
 };
 
-/// What this node has in hand of one checkpoint or snapshot: its own part, any that it is the
-/// deputy or the standby for, and any share in putting a snapshot's parts together. If the shared
-/// disk is across the network they go in pieces, after all else that the node has to send. A part's
-/// tiles are kept until it is written, for a deputy to fetch. A share goes from the disk to the
-/// disk.
-class PartWriting : public Supply {
+/// What this node has in hand of one checkpoint or snapshot: its own part, any extras, and any
+/// share in putting a snapshot's parts together. A part is begun once the node holds all its tiles.
+/// If the shared disk is across the network it goes in pieces, after all else that the node has to
+/// send. A share goes from the disk to the disk.
+class PartWriting {
  public:
-  /// `tasks` is the era's, like `receiver`, and clears up after this.
-  PartWriting(Context& context, Copies& copies, Receiver& receiver, Tasks& tasks, std::string name)
+  /// `tasks` is the era's, and clears up after this.
+  PartWriting(Context& context, Copies& copies, Tasks& tasks, const wire::Writing& order)
       : context_(context),
         copies_(copies),
-        receiver_(&receiver),
         clearing_up_(&tasks),
-        tasks_(context.world()),
-        name_(std::move(name)) {}
+        name_(order.name()),
+        cut_(cut_of(order)) {}
 
-  /// A checkpoint goes on through a rollback. Only what was being fetched is begun again.
-  void new_era(Receiver& receiver, Tasks& tasks);
+  /// A checkpoint goes on through a rollback.
+  void new_era(Tasks& tasks);
+
   const std::string& name() const { return name_; }
+  Cut cut() const { return cut_; }
 
-  /// Begins this node's own part.
-  void begin(Result<std::vector<store::Copy>> copies);
-  bool has_begun() const { return has_begun_; }
-
-  /// Lets go of the parts that the order no longer has for this node, and fetches any new one.
+  /// Takes up the parts that the order has for this node, and lets go of the others.
   void order_changed();
-  void advance(const LinkUse& link);
+  /// `duty` gets the cut's tiles. While it is null, no part is begun.
+  void advance(const LinkUse& link, const Duty* duty);
+  void spoil(TileId tile, const std::string& error);
 
   /// Whether some part would be lost if this node left.
   bool is_needed() const;
 
-  Stock stock(NodeId receiver, const wire::Pull& pull) const override;
-  void load(NodeId receiver, const wire::Pull& pull, Loaded loaded) override;
-
  private:
   struct Part {
-    Part(World& world, NodeId owner) : tasks(world) { report.set_part(owner); }
+    Part(World& world, PartId id) : tasks(world) { report.set_part(id); }
 
     Tasks tasks;
     wire::PartReport report;
-    std::vector<store::Copy> copies;
-    std::set<TileId> awaited;                     ///< Those that have yet to be fetched.
-    NodeId source = 0;                            ///< Of those.
+    std::vector<TileId> tiles;
+    std::vector<store::Copy> copies;              ///< Of the first so many.
+    bool is_taken_over = false;                   ///< Later writers hold all its tiles.
     std::shared_ptr<store::PartWriter> writer;    ///< Null for a share.
     std::shared_ptr<store::Assembler> assembler;  ///< Only for a share.
     /// Writes at most so much more, off the protocol's thread. Returns whether that was all.
@@ -79,15 +73,12 @@ class PartWriting : public Supply {
     bool is_busy = false;
     bool has_ended = false;
   };
-  using Parts = std::map<NodeId, Part>;
+  using Parts = std::map<PartId, Part>;
 
   const wire::Writing& order() const { return writing_named(context_.order(), name_); }
-  void begin_again();
-  void fetch(const wire::Writing::Deputy& deputy);
-  void fetched(NodeId owner, Result<store::Copy> copy);
-  bool is_to_write(NodeId part) const;
-  bool has_lost_a_writer(NodeId part) const;
-  void write_if_due(Part& part);
+  void take_up(PartId id, std::span<const TileId> tiles, int first_later_extra,
+               std::set<PartId>& wanted);
+  void collect(Part& part, const Duty& duty);
   void start_writing(Part& part);
   void start_assembling(int share);
   Parts::iterator drop(Parts::iterator part);
@@ -98,18 +89,15 @@ class PartWriting : public Supply {
   void forget_damaged_copy(const Part& part, const std::string& damage);
   void set_state(Part& part, wire::PartReport::State state, const std::string& trouble = "");
   void report();
-  const store::Copy* find(TileId tile) const;
 
   Context& context_;
   Copies& copies_;
-  Receiver* receiver_;
   Tasks* clearing_up_;
-  Tasks tasks_;
   const std::string name_;
-  bool has_begun_ = false;
-  std::vector<store::Copy> taken_;  ///< This node's cells of a snapshot, until that is published.
+  const Cut cut_;
+  std::optional<std::vector<TileId>> own_tiles_;
   std::uint32_t rewrites_ = 0;
-  Parts parts_;  ///< By owner, or by share_id().
+  Parts parts_;  ///< By their ids, or by share_id().
 };
 
 }  // namespace bellows::protocol

@@ -25,7 +25,7 @@ void Restore::begin(const std::vector<TileId>& tiles, std::function<void(Restore
 
 Restore::Make Restore::from_memory(TileId tile) const {
   const Step step = context_.record().restore().cursor().step();
-  const auto* held = copies_.find(step, tile);
+  const auto* held = copies_.find(cut_of(context_.record().restore()), tile);
   return [engine = context_.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
     if (copy.fields.empty()) throw Damage("the saved copy of tile {} is gone", tile);
     // The tile gets memory of its own, so that the save stays good whatever befalls that.
@@ -67,7 +67,7 @@ void Restore::run(TileId tile, Make make) {
     if (!result.value) return not_made(tile, result);
     awaited_.erase(tile);
     if (restore.source() == wire::Restore::MEMORY)
-      copies_.set_unreadable(restore.cursor().step(), tile, false);
+      copies_.set_unreadable(cut_of(restore), tile, false);
     if (is_read) hangs_at_ = context_.after(context_.shared_disk().hang_time());
     if (context_.report().read_hangs()) {
       context_.edit_report().clear_read_hangs();
@@ -90,12 +90,12 @@ void Restore::not_made(TileId tile, const Result<Restored>& result) {
     return context_.report_fault(result.thrown(), step);
   if (is_from_memory) {
     if (result.is_damage || context_.has_passed(gives_up_at_)) {
-      copies_.remove(step, tile);
-    } else if (copies_.is_unreadable(step, tile)) {
+      copies_.remove(cut_of(restore), tile);
+    } else if (copies_.is_unreadable(cut_of(restore), tile)) {
       if (to_retry_.empty()) retry_at_ = context_.after(tuning::kRetry);
       return void(to_retry_.insert(tile));
     } else {
-      copies_.set_unreadable(step, tile, true);
+      copies_.set_unreadable(cut_of(restore), tile, true);
     }
   }
   fail(result.error, result.is_damage, tile);

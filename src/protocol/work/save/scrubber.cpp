@@ -3,20 +3,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/copies/goal.hpp"
 #include "protocol/work/save/shelving.hpp"
 
 namespace bellows::protocol {
 
 void Scrubber::advance() {
   if (!context_.is_stepping() || !context_.order().has_kept() || !context_.due(next_check_)) return;
-  const Step kept = context_.order().kept().step();
+  const Cut kept = cut_of(context_.order().kept());
   const auto* copy = up_to_version_ ? copies_.find_from(kept, next_tile_) : nullptr;
   const auto is_old = [&](const auto& field) { return field.version <= *up_to_version_; };
   while (copy != nullptr && std::ranges::none_of(copy->fields, is_old)) {
     copy = copies_.find_from(kept, copy->tile + 1);
   }
   if (copy != nullptr && copies_.damage(kept).empty()) return check(*copy);
-  up_to_version_ = kept;
+  up_to_version_ = kept.step;
   next_tile_ = 0;
   next_check_ = context_.after(tuning::kScrubRest);
 }
@@ -30,9 +31,9 @@ void Scrubber::check(const store::Copy& copy) {
     for (const auto& field : old.fields) fetch_checked(old.tile, *field.blob);
   };
   tasks_.run(Pool::kCopy, "scrub", copy.tile, work,
-             [this, step = copy.step, tile = copy.tile](auto checked) {
+             [this, cut = cut_of(context_.order().kept()), tile = copy.tile](auto checked) {
                next_check_ = context_.after(checked.took / tuning::kScrubShare);
-               if (checked.is_damage) copies_.remove(step, tile);
+               if (checked.is_damage) copies_.remove(cut, tile);
                if (!checked.value) copies_.distrust(checked.error);
              });
 }

@@ -1,0 +1,94 @@
+#include "protocol/coordinator/save/facts.hpp"
+
+#include <algorithm>
+
+#include "protocol/coordinator/office/cover.hpp"
+#include "protocol/coordinator/save/exposure.hpp"
+
+namespace bellows::protocol {
+namespace {
+
+bool has_leavers(const Office& office, std::uint64_t number) {
+  const auto layout = office.context.layout(number);
+  return !layout || std::ranges::any_of(layout->nodes(), [&](NodeId node) {
+    const auto* member = office.context.view().member(node);
+    return member == nullptr || is_draining(*member);
+  });
+}
+
+/// The layout that takes the leavers' tiles, as soon as its seeds have crossed.
+std::optional<std::uint64_t> layout_to_drain_into(const Office& office) {
+  const auto& record = office.context.record();
+  if (!office.do_all_know_the_layouts()) return std::nullopt;
+  if (!office.has_switched()) {
+    const auto committed = record.layout().number();
+    return has_leavers(office, committed) ? std::nullopt : std::optional(committed);
+  }
+  if (!has_target(record)) return std::nullopt;
+  const auto& resize = record.resizes(0);
+  const bool is_seeded = std::ranges::all_of(
+      resize.nodes(), [&](NodeId node) { return office.seeding_of(resize, node).seeded(); });
+  return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
+}
+
+/// Those of an earlier drain, who wait only for a save.
+bool are_earlier_leavers_due(const Office& office) {
+  const auto& order = office.order();
+  Seconds drained = kNever;
+  Seconds draining = kNever;
+  for (const auto& member : office.draft().members()) {
+    if (!member.working() || !member.has_deadline()) continue;
+    const NodeId node = member.info().id();
+    if (office.may_be_in(order.cursor().layout(), node)) {
+      draining = std::min(draining, member.deadline());
+    } else if (!order.has_kept() || office.may_be_in(order.kept().layout(), node)) {
+      drained = std::min(drained, member.deadline());
+    }
+  }
+  return drained + order.step_s() < draining && is_last_chance_to_save(office, drained);
+}
+
+}  // namespace
+
+Facts facts_of(const Office& office) {
+  const auto& order = office.order();
+  const auto& record = office.context.record();
+  Facts facts;
+  facts.now = office.context.job_time();
+  facts.in_force = order.cursor().layout();
+  facts.has_live_tiles = !record.restore().packed();
+  facts.horizon = facts.has_live_tiles ? horizon_of(order) : order.cursor().step();
+  facts.has_stopped = order.cursor().finished() || record.suspending() || !facts.has_live_tiles;
+  facts.is_resizing = !record.resizes().empty();
+  facts.saves.are_on = office.are_saves_on();
+  facts.saves.is_kept_flawed = office.has_flawed_save();
+  facts.saves.is_kept_outgrown = office.has_outgrown_save();
+  facts.saves.is_exposed = office.is_exposed();
+
+  const auto works = working_members(office.draft());
+  const auto describe = [&](std::uint64_t number) {
+    if (number == 0 || facts.layouts.contains(number)) return;
+    const auto layout = office.context.layout(number);
+    // The receivers of a plan may be newcomers.
+    const bool is_in_use = layout && number <= facts.in_force;
+    facts.layouts[number] = {
+        .has_lost_a_node = is_in_use && !std::ranges::all_of(layout->nodes(), works),
+        .has_leavers = has_leavers(office, number),
+        .has_one_node = !is_on_two_nodes(office, number),
+        .would_expose = would_expose_needlessly(office, number)};
+  };
+  describe(facts.in_force);
+  for (const auto* goal : goals_of(order)) {
+    describe(goal->layout());
+    describe(goal->source_layout());
+  }
+  if (facts.layouts.at(facts.in_force).has_leavers) {
+    facts.drain = {.target = layout_to_drain_into(office),
+                   .cannot_commit = office.scribe.is_ledger_away() && office.has_switched(),
+                   .are_earlier_leavers_due = are_earlier_leavers_due(office)};
+    describe(facts.drain.target.value_or(0));
+  }
+  return facts;
+}
+
+}  // namespace bellows::protocol

@@ -1,0 +1,91 @@
+#include "protocol/coordinator/save/save_schedule.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace bellows::protocol {
+
+void SaveSchedule::watch() {
+  budget_.watch();
+  const bool lacks_room = office_.total != nullptr && office_.total->lacks_room();
+  if (std::exchange(lacks_room_, lacks_room) && !lacks_room && office_.order().save_is_near())
+    office_.needs_review = true;
+}
+
+void SaveSchedule::describe(Facts& facts) const {
+  facts.saves.is_time = is_time_for_one();
+  facts.saves.is_overdue = budget_.is_overdue();
+  facts.saves.is_starved = is_starved();
+  facts.should_wait_for_room = should_wait_for_room();
+}
+
+void SaveSchedule::note(const Facts& facts, const Reconciled& result) {
+  const auto& order = office_.order();
+  const auto& next = result.goals.next;
+  const bool is_draining = facts.layouts.at(facts.in_force).has_leavers && !facts.has_stopped;
+  if (is_draining) gives_way_since_ = std::min(gives_way_since_, office_.context.now());
+  if ((next ? next->cut() : 0) != order.next().cut()) {
+    if (order.has_next() && gives_way_since_ != kNever) ++given_up_for_drains_;
+    if (order.has_next() && office_.context.settings().has_save_every()) budget_.gave_up();
+    if (next) budget_.began(waited_for_room() + facts.now - next->ordered_at());
+  }
+  if (result.wants_room != order.save_is_near()) near_since_ = office_.context.now();
+}
+
+void SaveSchedule::succeeded() {
+  budget_.succeeded();
+  stop_giving_way();
+}
+
+void SaveSchedule::stop_giving_way() {
+  gives_way_since_ = kNever;
+  given_up_for_drains_ = 0;
+}
+
+bool SaveSchedule::are_saves_too_slow_to_spare() const {
+  const Seconds so_far = office_.order().has_next() ? budget_.since_last() : 0;
+  return office_.context.settings().has_save_every() &&
+         std::max(budget_.last_took(), so_far) > tuning::kLongestWaitForCopies;
+}
+
+bool SaveSchedule::is_time_for_one() const {
+  const auto& order = office_.order();
+  const auto& settings = office_.context.settings();
+  if (settings.has_save_every())
+    return horizon_of(order) - order.kept().step() >= settings.save_every();
+  if (order.save_is_near()) return true;
+  // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
+  // save's layout, so one made just before a switch would undo the whole resize.
+  const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
+  if (!is_moving && would_a_loss_undo_a_grow()) return true;
+  return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
+}
+
+bool SaveSchedule::would_a_loss_undo_a_grow() const {
+  const auto saved = office_.context.layout(office_.order().kept().layout());
+  const auto in_force = office_.context.layout_in_force();
+  return saved && in_force &&
+         in_force->nodes_size() >= tuning::kGrowthWorthASave * saved->nodes_size();
+}
+
+/// One drain may put saves off, since its leavers would otherwise be killed with their tiles.
+/// Drains in a row may not, nor may one that never ends.
+bool SaveSchedule::is_starved() const {
+  return budget_.is_overdue() &&
+         (given_up_for_drains_ >= tuning::kTrials ||
+          office_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
+}
+
+Seconds SaveSchedule::waited_for_room() const {
+  return office_.order().save_is_near() ? office_.context.now() - near_since_ : 0;
+}
+
+bool SaveSchedule::should_wait_for_room() const {
+  const auto& order = office_.order();
+  if (!lacks_room_ || order.hurry()) return false;
+  const Seconds left = order.release_by() > 0 ? order.release_by() - office_.context.job_time()
+                                              : release_within(office_.context.settings());
+  return waited_for_room() < tuning::kTimeToMakeRoom * left;
+}
+
+}  // namespace bellows::protocol

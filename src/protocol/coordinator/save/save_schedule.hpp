@@ -1,0 +1,45 @@
+#pragma once
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/save/save_budget.hpp"
+#include "protocol/copies/reconciler.hpp"
+
+namespace bellows::protocol {
+
+/// Keeps the clocks that say when a save is due, and how long it may be put off.
+class SaveSchedule {
+ public:
+  explicit SaveSchedule(Office& office) : office_(office) {}
+
+  /// To be called whenever the order or the tally may have changed.
+  void watch();
+
+  /// Fills in what goes by time.
+  void describe(Facts& facts) const;
+  /// To be told what the reconciler made of that, before it is in the order.
+  void note(const Facts& facts, const Reconciled& result);
+
+  /// A new cut has two copies.
+  void succeeded();
+  void repaired() { stop_giving_way(); }
+
+  /// A checkpoint should not wait in vain for a save that the user has not asked for.
+  bool are_saves_too_slow_to_spare() const;
+
+ private:
+  bool is_time_for_one() const;
+  bool would_a_loss_undo_a_grow() const;
+  bool is_starved() const;
+  Seconds waited_for_room() const;
+  bool should_wait_for_room() const;
+  void stop_giving_way();
+
+  Office& office_;
+  SaveBudget budget_{office_};
+  bool lacks_room_ = false;
+  Seconds near_since_ = 0;
+  Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
+  int given_up_for_drains_ = 0;
+};
+
+}  // namespace bellows::protocol
