@@ -48,7 +48,7 @@ void Catalog::hear(const wire::Inventory& inventory) {
       auto tiles = tiles_of(holding, tile_count_);
       for (const TileId tile : holding.unreadable()) std::erase(tiles, tile);
       entry_of(cut_of(holding))
-          .replace(inventory.node(), {.tiles = std::move(tiles), .is_itemised = true});
+          .replace(inventory.node(), {.tiles = std::move(tiles), .is_itemised = !holding.is_by_tally()});
     }
   }
 }
@@ -158,8 +158,10 @@ std::vector<wire::Inventory> Catalog::inventories() const {
     auto& inventory = inventories.emplace_back();
     inventory.set_node(node);
     inventory.set_revision(revision);
-    for (const Cut cut : cuts_on(node))
-      *inventory.add_saves() = make_holding(cut, tiles_on(node, cut));
+    for (const Cut cut : cuts_on(node)) {
+      auto& holding = *inventory.add_saves() = make_holding(cut, tiles_on(node, cut));
+      holding.set_is_by_tally(!cuts_.at(cut).holders.at(node).is_itemised);
+    }
   }
   return inventories;
 }

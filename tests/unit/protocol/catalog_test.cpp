@@ -145,6 +145,22 @@ TEST(Catalog, CanBeHandedToASuccessor) {
   EXPECT_EQ(successors.holders(kCut), catalog.holders(kCut));
 }
 
+TEST(Catalog, ASuccessorGoesOnHearingTheTally) {
+  wire::Layout layout;
+  for (const NodeId node : {1, 2}) layout.add_nodes(node);
+  for (const std::uint32_t owner : {0, 0, 1}) {
+    layout.add_owners(owner);
+    layout.add_keepers(1 - owner);
+  }
+  Catalog catalog(3);
+  catalog.hear_tally(kCut, layout, false);
+  Catalog successors(3);
+  for (const auto& inventory : catalog.inventories()) successors.hear(inventory);
+  EXPECT_EQ(successors.cover(kCut), kOne);
+  successors.hear_tally(kCut, layout, true);
+  EXPECT_EQ(successors.cover(kCut), kTwo);
+}
+
 TEST(Holding, CarriesAnySetOfTilesAsRuns) {
   for (unsigned set = 0; set < 256; ++set) {
     Tiles tiles;

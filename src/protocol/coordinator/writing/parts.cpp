@@ -360,11 +360,14 @@ bool Parts::relieve(const Tiles& tiles, const wire::Member& writer) {
   const Tiles rest = writer.has_deadline() ? give_to_holders(tiles) : tiles;
   if (rest.empty() || hand_over(rest, writer.has_deadline())) return true;
   // One whose own part hangs may be waiting for this node in turn.
-  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
+  const auto may_come = [&](const wire::Member& member) {
     const NodeId node = member.info().id();
     return !is_writer(node, rest.front()) && is_fit(member) &&
            report_of(node, node).trouble().empty();
-  });
+  };
+  if (std::ranges::any_of(office_.draft().members(), may_come)) return true;
+  // Leavers wait for the kept cut to be written, so they may as well write it.
+  return order().is_of_kept_save() && give_to_holders(rest, false).empty();
 }
 
 /// Returns the tiles that have no holder to take them.
