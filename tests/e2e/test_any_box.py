@@ -64,6 +64,12 @@ def test_through_a_grow_a_crash_and_a_shrink(job, seed):
     assert_as_on_whole_tiles(job, command, seed)
 
 
+def test_receivers_in_fortran(job):
+    job.run(2, program("listener"), threads=2, tile="20,12")
+    job.digest()
+    assert [event["text"] for event in job.events.all("output")] == ["heard"] * 2
+
+
 def test_amend_adds_the_declaration_and_takes_it_away(job):
     seed = 2
     whole, boxes = (Workload(f"lottery {seed} {{steps}} {word}") for word in ("whole", ""))
