@@ -19,6 +19,8 @@ if(MPI_C_FOUND)
   target_link_libraries(flow-mpi euler MPI::MPI_C)
 endif()
 
+add_subdirectory(rtm)
+
 add_executable(heat-c heat.c)
 target_link_libraries(heat-c Bellows::bellows)
 target_compile_options(heat-c PRIVATE -Wno-unused-parameter)

@@ -48,6 +48,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
 - [Values that are set once](values-set-once.md): three tests that tell one from a table, and why none is enough alone.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
+- [Stored frames](frames.md): one blob for the live tile and its saves, and what that costs when it is damaged.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.

@@ -23,7 +23,7 @@ extern "C" {
 typedef struct bellows_program bellows_program;
 typedef struct bellows_loop bellows_loop;
 
-/* Handles. A list is named by a bellows_field too. */
+/* Handles. A list, or a set of frames, is named by a bellows_field too. */
 typedef struct {
   uint32_t id;
 } bellows_field;
@@ -46,7 +46,9 @@ typedef enum {
   BELLOWS_READS = 1,
   BELLOWS_UPDATES,
   BELLOWS_WRITES,
-  BELLOWS_OVERWRITES
+  BELLOWS_OVERWRITES,
+  BELLOWS_LOADS = BELLOWS_READS, /* These two are for frames. */
+  BELLOWS_STORES = BELLOWS_WRITES
 } bellows_access;
 enum {
   BELLOWS_LOW_X = 1,
@@ -124,6 +126,10 @@ void* bellows_add_globals(bellows_program* program, size_t bytes);
 
 bellows_field bellows_add_field(bellows_program* program, const char* name, bellows_type type,
                                 const bellows_field_options* options);
+
+/* A kernel gets its superstep's frame from bellows_read() or bellows_write(). */
+bellows_field bellows_add_frames(bellows_program* program, const char* name, bellows_type type,
+                                 int64_t count, const bellows_field_options* options);
 
 /* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. If it has
  * padding, assign its members one by one and not the whole, so that the padding stays zero. The
@@ -223,6 +229,8 @@ void bellows_fail(const char* message);
 /* ---- In the loop. */
 
 void bellows_run_phase(bellows_loop* loop, bellows_phase phase);
+/* For a phase that stores or loads frames. They count from 0. */
+void bellows_run_phase_on_frame(bellows_loop* loop, bellows_phase phase, int64_t frame);
 double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element);
 int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, int64_t element);
 

@@ -23,6 +23,19 @@ struct ArrayField {
   std::uint32_t id = kNoId;
 };
 
+/// Stored frames: many values of a field, which lie on disk if memory is short. A superstep stores
+/// or loads one of them.
+template <class T>
+struct Frames {
+  std::uint32_t id = kNoId;
+};
+
+/// The same, with several values in each cell.
+template <class T>
+struct ArrayFrames {
+  std::uint32_t id = kNoId;
+};
+
 /// A field of any type, for a list of several.
 struct AnyField {
   template <class T>

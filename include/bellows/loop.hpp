@@ -28,6 +28,12 @@ class Loop {
     return *this;
   }
 
+  /// The same for a phase that stores or loads frames: that one of each set, counting from 0.
+  Loop& run(Phase phase, Index frame) {
+    in_superstep([&] { context_.run(phase, frame); });
+    return *this;
+  }
+
   /// The total over all tiles, from the last phase in this iteration that made the reduction.
   /// Throws if none did.
   template <class T>
@@ -63,8 +69,8 @@ class Loop {
   /// Adds a line to the job's output, once however often the iteration is run.
   void emit(std::string_view line) { context_.emit(line); }
 
-  /// Has these fields and lists written as they are now, in the background, as an HDF5 file in
-  /// JOB/snapshots that is named after step(). It is written once however often this is run.
+  /// Has these fields, frames and lists written as they are now, in the background, as an HDF5 file
+  /// in JOB/snapshots that is named after step(). It is written once however often this is run.
   template <class... Handles>
   void snapshot(const Snapshot& options, Handles... fields) {
     static_assert(sizeof...(fields) > 0, "name the fields that the snapshot is to have");

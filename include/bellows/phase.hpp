@@ -58,6 +58,19 @@ class [[nodiscard]] PhaseBuilder {
     return use(grid::Access::kUpdate, id_of(handles)...);
   }
 
+  /// The kernel reads one of these frames: the one that Loop::run() names. It has no halo. A frame
+  /// that has never been stored is zeros.
+  template <class... Handles>
+  PhaseBuilder& loads(Handles... frames) {
+    return use(grid::Access::kRead, frames_id(frames)...);
+  }
+
+  /// The kernel fills that frame. It begins as zeros; or as it was, if the phase also loads it.
+  template <class... Handles>
+  PhaseBuilder& stores(Handles... frames) {
+    return use(grid::Access::kWrite, frames_id(frames)...);
+  }
+
   /// After the kernel the two fields trade values, at no cost. For leapfrog schemes: update
   /// `previous` in place to hold the next values, and swap it with `current`.
   template <std::convertible_to<AnyField> Handle>
@@ -103,6 +116,14 @@ class [[nodiscard]] PhaseBuilder {
   template <class T>
   static std::uint32_t id_of(TileList<T> list) {
     return list.id;
+  }
+  template <class T>
+  static std::uint32_t frames_id(Frames<T> frames) {
+    return frames.id;
+  }
+  template <class T>
+  static std::uint32_t frames_id(ArrayFrames<T> frames) {
+    return frames.id;
   }
   template <class T>
   static std::uint32_t reduction_id(Reduction<T> reduction) {

@@ -83,6 +83,21 @@ class Program {
     return {append(definition_.fields, std::move(spec))};
   }
 
+  /// Room for `count` frames of such a field. They are saved once, spill to the nodes' own disks,
+  /// and play no part in the choice of tiles.
+  template <class T>
+  Frames<T> frames(std::string name, Index count, const FieldOptions<T>& options = {}) {
+    return {frames<T>(std::move(name), count, 1, options).id};
+  }
+
+  template <class T, std::integral Width>
+  ArrayFrames<T> frames(std::string name, Index count, Width width,
+                        const FieldOptions<T>& options = {}) {
+    const std::uint32_t id = field<T>(std::move(name), width, options).id;
+    definition_.fields[id].frames = count;
+    return {id};
+  }
+
   /// Beyond these edges, halos show the field's mirror image, times `sign`, which is 1 or -1.
   void mirror(AnyField field, Edges edges, int sign = 1) { mirror(field, edges, {sign}); }
 

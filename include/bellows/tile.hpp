@@ -77,6 +77,24 @@ class Tile {
     return ArrayView<T>(context_.write(field.id));
   }
 
+  /// The frame that this superstep loads, or stores.
+  template <class T>
+  View<const T> read(Frames<T> frames) const {
+    return read(Field<T>{frames.id});
+  }
+  template <class T>
+  View<T> write(Frames<T> frames) {
+    return write(Field<T>{frames.id});
+  }
+  template <class T>
+  ArrayView<const T> read(ArrayFrames<T> frames) const {
+    return read(ArrayField<T>{frames.id});
+  }
+  template <class T>
+  ArrayView<T> write(ArrayFrames<T> frames) {
+    return write(ArrayField<T>{frames.id});
+  }
+
   template <class T>
   std::span<const T> read(TileList<T> list) const {
     const auto& bytes = context_.read_list(list.id);

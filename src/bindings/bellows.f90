@@ -100,14 +100,15 @@ contains
     end select
   end subroutine
 
-  ! The field has the type and kind of `outside`.
-  type(bellows_field) function field(program, name, outside, margin, staggered, width, width_last)
+  ! The field has the type and kind of `outside`. With `frames`, it is a set of so many frames.
+  type(bellows_field) function field(program, name, outside, margin, staggered, width, width_last, &
+                                     frames)
     class(bellows_program), intent(in) :: program
     character(*), intent(in) :: name
     class(*), intent(in) :: outside
     type(bellows_halo), intent(in), optional :: margin
     logical, intent(in), optional :: staggered(:), width_last
-    integer, intent(in), optional :: width
+    integer, intent(in), optional :: width, frames
     type(c_field_options) :: options
     type(c_halo), target :: sides
     integer(c_int) :: code
@@ -120,7 +121,11 @@ contains
     options%width = or_else(width, 1)
     if (options%width == 0) options%width = -1  ! C would take it for the default.
     if (present(width_last)) options%width_last = width_last
-    field = bellows_add_field(program%handle, c_text(name), code, options)
+    if (present(frames)) then
+      field = bellows_add_frames(program%handle, c_text(name), code, int(frames, c_int64_t), options)
+    else
+      field = bellows_add_field(program%handle, c_text(name), code, options)
+    end if
   end function
 
   ! Its items have the type of `mold`, which may be a derived one.
@@ -238,11 +243,12 @@ contains
 
   ! `halo` is that of all the fields in `reads`. The method `reads` adds others.
   type(bellows_phase) function phase(program, name, kernel, reads, halo, updates, writes, &
-                                     overwrites, reduces, any_box, appends)
+                                     overwrites, reduces, any_box, appends, loads, stores)
     class(bellows_program), intent(in) :: program
     character(*), intent(in) :: name
     procedure(kernel_type) :: kernel
     type(bellows_field), intent(in), optional :: reads(:), updates(:), writes(:), overwrites(:)
+    type(bellows_field), intent(in), optional :: loads(:), stores(:)
     type(bellows_halo), intent(in), optional :: halo
     type(bellows_reduction), intent(in), optional :: reduces(:)
     logical, intent(in), optional :: any_box
@@ -263,6 +269,8 @@ contains
         call bellows_appends(program%handle, phase, appends(n))
       end do
     end if
+    if (present(loads)) call uses(program, phase, access_reads, loads)
+    if (present(stores)) call uses(program, phase, access_writes, stores)
     if (.not. present(reduces)) return
     do n = 1, size(reduces)
       call bellows_reduces(program%handle, phase, reduces(n))

@@ -74,6 +74,14 @@ module bellows_c
       integer(c_int), value :: type
       type(c_field_options), intent(in) :: options
     end function
+    type(bellows_field) function bellows_add_frames(program, name, type, count, options) bind(c)
+      import
+      type(c_ptr), value :: program
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: type
+      integer(c_int64_t), value :: count
+      type(c_field_options), intent(in) :: options
+    end function
     type(bellows_field) function bellows_add_list(program, name, type, width) bind(c)
       import
       type(c_ptr), value :: program
@@ -239,6 +247,12 @@ module bellows_c
       import
       type(c_ptr), value :: loop
       type(bellows_phase), value :: phase
+    end subroutine
+    subroutine bellows_run_phase_on_frame(loop, phase, frame) bind(c)
+      import
+      type(c_ptr), value :: loop
+      type(bellows_phase), value :: phase
+      integer(c_int64_t), value :: frame
     end subroutine
     real(c_double) function bellows_result(loop, reduction, element) bind(c)
       import

@@ -22,10 +22,16 @@ contains
     loop = bellows_loop(int(bellows_iteration(handle)), bellows_globals(handle), handle)
   end function
 
-  subroutine run(loop, phase)
+  ! `frame` is for a phase that stores or loads frames. They count from 1.
+  subroutine run(loop, phase, frame)
     class(bellows_loop), intent(in) :: loop
     type(bellows_phase), intent(in) :: phase
-    call bellows_run_phase(loop%handle, phase)
+    integer, intent(in), optional :: frame
+    if (present(frame)) then
+      call bellows_run_phase_on_frame(loop%handle, phase, frame - 1_c_int64_t)
+    else
+      call bellows_run_phase(loop%handle, phase)
+    end if
   end subroutine
 
   integer(c_int64_t) function step(loop)

@@ -125,6 +125,13 @@ bellows_field bellows_add_field(bellows_program* program, const char* name, bell
   return {append(program->definition.fields, std::move(spec))};
 }
 
+bellows_field bellows_add_frames(bellows_program* program, const char* name, bellows_type type,
+                                 int64_t count, const bellows_field_options* options) {
+  const bellows_field frames = bellows_add_field(program, name, type, options);
+  program->definition.fields[frames.id].frames = count;
+  return frames;
+}
+
 bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
                                int64_t width) {
   grid::FieldSpec spec = field_of(program, name, type, width);
@@ -189,8 +196,8 @@ void bellows_load(bellows_program* program, bellows_field field, const char* hdf
 void bellows_load_as(bellows_program* program, bellows_field field, const char* hdf5_file,
                      const char* dataset, const char* units, const double* missing) {
   const std::vector<grid::FieldSpec>& fields = program->definition.fields;
-  const bool is_plain =
-      field.id < fields.size() && !fields[field.id].per_tile && fields[field.id].width == 1;
+  const bool is_plain = field.id < fields.size() && !fields[field.id].per_tile &&
+                        !fields[field.id].frames && fields[field.id].width == 1;
   if (!require(program, is_plain, "only a field with one number in each cell can be loaded"))
     return;
   hdf5::load(program->definition, field.id,

@@ -44,6 +44,11 @@ void bellows_run_phase(bellows_loop* loop, bellows_phase phase) {
   loop->foreign.serve([&] { in_superstep(loop, [&] { loop->context.run(Phase{phase.id}); }); });
 }
 
+void bellows_run_phase_on_frame(bellows_loop* loop, bellows_phase phase, int64_t frame) {
+  loop->foreign.serve(
+      [&] { in_superstep(loop, [&] { loop->context.run(Phase{phase.id}, frame); }); });
+}
+
 double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element) {
   return result<double>(loop, reduction, element);
 }

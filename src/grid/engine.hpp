@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/blob.hpp"
 #include "base/buffer.hpp"
 #include "base/lazy_buffer.hpp"
 #include "base/types.hpp"
@@ -42,13 +43,18 @@ struct PackedField {
 struct FieldBuffer {
   Step version = 0;
   Buffer bytes;
+  SharedBlob blob{};  ///< For a stored frame, in place of `bytes`. The tile shares it.
 };
 
 /// One field as it was when it was pinned, whatever the tile has computed since.
 struct PinnedField {
   Step version = 0;
   std::shared_ptr<const LazyBuffer> copy;  ///< May be asked for on any thread.
+  SharedBlob blob{};                       ///< Of a stored frame, which then needs no copy.
 };
+
+/// Finds a place for a frame, which has that hash. It may block, and may throw.
+using Shelver = std::function<SharedBlob(Buffer bytes, std::uint64_t hash)>;
 
 /// What is to happen next, as the program decides between two supersteps.
 struct Decision {
@@ -72,6 +78,9 @@ class Tile {
 
   /// What the start kernels reduced and emitted. Empty the second time, and if they did not run.
   virtual Partial take_start() = 0;
+
+  /// For the frames that it stores from now on. Until this is called, they stay in memory.
+  virtual void shelve_frames_by(Shelver shelver) = 0;
 
   /// Takes a face of this tile's step, for the halo of the next compute().
   virtual void absorb(const Face& face) = 0;
@@ -123,17 +132,26 @@ class Engine {
   virtual ~Engine() = default;
 
   virtual const Tiling& tiling() const = 0;
-  virtual std::uint32_t field_count() const = 0;  ///< Per-tile lists count as fields.
+  virtual std::uint32_t field_count() const = 0;  ///< Each list and each frame counts as one.
   virtual Step expected_steps() const = 0;        ///< For progress bars; zero if unknown.
 
   virtual Side side_count() const = 0;
   virtual std::optional<TileId> neighbour(TileId tile, Side side) const = 0;
 
-  /// A tile's size when packed, and in memory with its halos. Neither counts per-tile lists.
+  /// A tile's size when packed, and in memory with its halos. Neither counts lists or frames.
   virtual std::uint64_t packed_bytes(TileId tile) const = 0;
   virtual std::uint64_t live_bytes(TileId tile) const = 0;
-  /// Of one field when packed; zero for a list.
+  /// Of one field when packed; zero for a list or a frame.
   virtual std::uint64_t field_bytes(TileId tile, std::uint32_t field) const = 0;
+  /// Of its frames, once all have been stored.
+  virtual std::uint64_t frame_bytes(TileId tile) const = 0;
+  /// What a move or a first save has to carry.
+  std::uint64_t whole_bytes(TileId tile) const { return packed_bytes(tile) + frame_bytes(tile); }
+
+  virtual bool is_frame(std::uint32_t field) const = 0;
+  /// The frames that a superstep reads.
+  virtual std::vector<std::uint32_t> frames_loaded(std::uint32_t phase,
+                                                   std::string_view globals) const = 0;
 
   /// The tile at step zero. Throws Error if the program's start kernel throws.
   virtual std::unique_ptr<Tile> start(TileId tile) const = 0;

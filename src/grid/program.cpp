@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/frames.hpp"
 #include "grid/loop/cell_reading.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/tile/blueprint.hpp"
@@ -18,11 +19,13 @@ class ProgramEngine final : public Engine {
       : blueprint_(std::move(blueprint)),
         definition_(*blueprint_->definition),
         check_(std::move(check)) {
-    for (const Blueprint::FieldPlan& field : blueprint_->fields) live_bytes_ += field.buffer_bytes;
+    for (std::uint32_t field = 0; field < definition_.fields.size(); ++field) {
+      if (!definition_.fields[field].frames) live_bytes_ += blueprint_->fields[field].buffer_bytes;
+    }
   }
 
   const Tiling& tiling() const override { return blueprint_->tiling; }
-  std::uint32_t field_count() const override { return definition_.fields.size(); }
+  std::uint32_t field_count() const override { return blueprint_->piece_count; }
   Step expected_steps() const override { return definition_.expected_steps; }
   Side side_count() const override { return blueprint_->sides.size(); }
 
@@ -33,15 +36,33 @@ class ProgramEngine final : public Engine {
 
   std::uint64_t packed_bytes(TileId tile) const override {
     std::uint64_t bytes = 0;
-    for (std::uint32_t field = 0; field < field_count(); ++field) bytes += field_bytes(tile, field);
+    for (std::uint32_t field = 0; !is_frame(field); ++field) bytes += field_bytes(tile, field);
     return bytes;
   }
   std::uint64_t live_bytes(TileId) const override { return live_bytes_; }
 
   std::uint64_t field_bytes(TileId tile, std::uint32_t field) const override {
-    const FieldSpec& spec = definition_.fields.at(field);
-    const Box box{tiling().lower(tile), tiling().upper(tile)};
-    return spec.per_tile ? 0 : points_of(spec, box).cells() * spec.element_bytes;
+    if (is_frame(field)) return 0;
+    const FieldSpec& spec = definition_.fields[field];
+    return spec.per_tile || spec.frames ? 0 : bytes_of(spec, tile);
+  }
+
+  std::uint64_t frame_bytes(TileId tile) const override {
+    std::uint64_t bytes = 0;
+    for (const FieldSpec& spec : definition_.fields)
+      bytes += spec.frames.value_or(0) * bytes_of(spec, tile);
+    return bytes;
+  }
+
+  bool is_frame(std::uint32_t field) const override { return field >= definition_.fields.size(); }
+
+  std::vector<std::uint32_t> frames_loaded(std::uint32_t phase,
+                                           std::string_view globals) const override {
+    std::vector<std::uint32_t> loaded;
+    for (const Blueprint::FrameUse& use : blueprint_->phases.at(phase).frames) {
+      if (use.loads) loaded.push_back(use.first_piece + frame_in(definition_, globals));
+    }
+    return loaded;
   }
 
   std::unique_ptr<Tile> start(TileId id) const override {
@@ -91,6 +112,11 @@ class ProgramEngine final : public Engine {
   }
 
  private:
+  std::uint64_t bytes_of(const FieldSpec& spec, TileId tile) const {
+    const Box box{tiling().lower(tile), tiling().upper(tile)};
+    return points_of(spec, box).cells() * spec.element_bytes;
+  }
+
   Decision checked(const LoopInput& input, Decision decision) const {
     if (check_.check) check_.check(input, decision);
     return decision;

@@ -30,7 +30,8 @@ Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kPlentyForANode = 256;
   double mib = 0;
   for (const FieldSpec& field : definition.fields) {
-    if (!field.per_tile) mib += static_cast<double>(field.element_bytes) / (1 << 20);
+    if (!field.per_tile && !field.frames)
+      mib += static_cast<double>(field.element_bytes) / (1 << 20);
   }
   for (const Index extent : definition.grid.extent) mib *= static_cast<double>(extent);
   const double if_small = std::clamp(16 * std::sqrt(mib), 128.0, 512.0);
@@ -159,6 +160,7 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts) {
     field.set_element_bytes(static_cast<std::uint32_t>(spec.element_bytes));
     if (spec.type == "opaque" && spec.cell.bytes > 0) copy_type(spec.cell, *field.mutable_cell());
     field.set_per_tile(spec.per_tile);
+    field.set_frames(static_cast<std::uint32_t>(spec.frames.value_or(0)));
     if (spec.staggered != std::array<bool, 3>{}) {
       field.mutable_staggered()->Add(spec.staggered.begin(), spec.staggered.begin() + dimensions);
     }

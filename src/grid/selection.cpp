@@ -5,15 +5,23 @@
 #include <limits>
 
 #include "base/check.hpp"
+#include "grid/frames.hpp"
 #include "grid/schema.hpp"
 
 namespace bellows::grid {
 
 Selection::Selection(const wire::Schema& schema, const wire::Snapshot& snapshot)
     : tiling_(tiling_of(schema)) {
-  for (const std::uint32_t id : snapshot.fields()) {
-    if (std::cmp_greater_equal(id, schema.fields_size())) throw Error("there is no field {}", id);
-    fields_.push_back(schema.fields(static_cast<int>(id)));
+  const auto& listed = snapshot.fields();
+  for (auto next = listed.begin(); next != listed.end();) {
+    const std::uint32_t id = field_of_piece(schema, *next);
+    std::uint32_t frame = 0;
+    for (const std::uint32_t piece : pieces_of(schema, id)) {
+      if (next == listed.end() || *next != piece) throw Error("a snapshot lacks some frames");
+      ++next;
+      fields_.push_back(schema.fields(static_cast<int>(id)));
+      frames_.push_back(frame++);
+    }
   }
   box_.upper.fill(std::numeric_limits<Index>::max());
   const auto take = [](const auto& numbers, Triple& triple) {
@@ -87,9 +95,11 @@ SharedBytes Selection::cut(int nth, TileId tile, SharedBytes packed) const {
   if (field(nth).per_tile()) return packed;
   const std::size_t element = element_bytes(nth);
   const Box held = held_by(nth, tile);
+  const Box place = this->place(nth, tile);
+  if (packed->empty() && field(nth).frames() > 0)
+    return share(Bytes(place.cells() * field(nth).element_bytes(), '\0'));
   if (packed->size() != static_cast<std::size_t>(held.cells()) * field(nth).element_bytes())
     throw Error("field {} of tile {} has the wrong size", field(nth).name(), tile);
-  const Box place = this->place(nth, tile);
   if (place.cells() == held.cells()) return packed;
   Bytes taken(place.cells() * field(nth).element_bytes(), '\0');
   char* to = taken.data();

@@ -9,7 +9,8 @@
 namespace bellows::grid {
 
 /// The cells that a snapshot takes, and where each lies in the smaller grid that they form. Fields
-/// are given by their place in the snapshot's list. A list is always taken whole.
+/// are given by their place in the snapshot's list. A list is always taken whole. Each frame of a
+/// set has a place of its own, and they follow one another.
 class Selection {
  public:
   /// Throws Error if the snapshot does not fit the schema.
@@ -18,7 +19,8 @@ class Selection {
   const Tiling& tiling() const { return tiling_; }
   int field_count() const { return static_cast<int>(fields_.size()); }
   const wire::FieldSchema& field(int nth) const { return fields_.at(nth); }
-  std::vector<int> lists() const;  ///< Which of those are lists.
+  std::uint32_t frame(int nth) const { return frames_.at(nth); }  ///< Zero if it is no frame.
+  std::vector<int> lists() const;                                 ///< Which of those are lists.
 
   /// The first cell that is taken, and the distance to the next.
   const Triple& origin() const { return box_.lower; }
@@ -42,6 +44,7 @@ class Selection {
 
   Tiling tiling_;
   std::vector<wire::FieldSchema> fields_;
+  std::vector<std::uint32_t> frames_;
   Box box_;
   Triple every_{1, 1, 1};
 };

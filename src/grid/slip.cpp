@@ -22,6 +22,10 @@ ProgramError breach(std::string_view what) {
   return {wire::Fault::BREACH, what};
 }
 
+ProgramError beyond_limit(std::string_view what) {
+  return {wire::Fault::LIMIT, what};
+}
+
 FaultKind kind_of(const std::exception& error) {
   const auto* const known = dynamic_cast<const ProgramError*>(&error);
   return known != nullptr ? known->kind() : wire::Fault::FAILURE;

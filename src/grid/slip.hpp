@@ -25,12 +25,18 @@ class ProgramError : public Error {
 ProgramError slip(std::string_view what);
 ProgramError impurity(std::string_view what);
 ProgramError breach(std::string_view what);
+ProgramError beyond_limit(std::string_view what);
 
 FaultKind kind_of(const std::exception& error);
 
 /// Whether it puts earlier results in doubt. An impurity is a slip too.
 inline bool is_slip(FaultKind kind) {
   return kind == wire::Fault::SLIP || kind == wire::Fault::IMPURITY;
+}
+
+/// Whether no fault of a node could have caused it.
+inline bool is_certain(FaultKind kind) {
+  return kind != wire::Fault::FAILURE && kind != wire::Fault::IMPURITY;
 }
 
 /// What is kept of an exception.

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "grid/frames.hpp"
 #include "grid/user_code.hpp"
 
 namespace bellows::grid {
@@ -240,6 +241,7 @@ void validate(const Definition& definition) {
     if (phase.any_box) validate_any_box(definition, phase);
     validate_appends(definition, phase);
   }
+  validate_frames(definition);
   if (definition.phases.empty()) {
     throw Error("the program has no phase to begin with: declare one with phase()");
   }

@@ -13,6 +13,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "grid/frames.hpp"
 #include "hdf5/skeleton.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -182,10 +183,14 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
   if (fs::is_directory(path.parent_path() / index, unknown))
     throw Error("cannot export to {}: {} is a folder", path.native(), index);
   wire::Manifest manifest = checkpoint.manifest();
-  auto& chosen = *manifest.mutable_snapshot()->mutable_fields();
-  chosen.Assign(options.fields.begin(), options.fields.end());
+  std::vector<std::uint32_t> chosen = options.fields;
   for (int field = 0; options.fields.empty() && field < manifest.schema().fields_size(); ++field)
-    chosen.Add(field);
+    chosen.push_back(field);
+  manifest.mutable_snapshot()->clear_fields();
+  for (const std::uint32_t field : chosen) {
+    for (const std::uint32_t piece : grid::pieces_of(manifest.schema(), field))
+      manifest.mutable_snapshot()->add_fields(piece);
+  }
 
   const fs::path parent = fs::absolute(path).parent_path();
   store::check_safe_folder(parent);

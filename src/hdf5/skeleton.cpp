@@ -134,9 +134,10 @@ struct Hole {
 };
 
 Hole leave_hole(hid_t file, const std::string& name, const wire::FieldSchema& field, Shape shape) {
-  const hsize_t bytes =
-      std::reduce(shape.begin(), shape.end(), hsize_t{field.element_bytes()}, std::multiplies());
+  const hsize_t cell_bytes = hsize_t{field.element_bytes()} * std::max(1U, field.frames());
+  const hsize_t bytes = std::reduce(shape.begin(), shape.end(), cell_bytes, std::multiplies());
   const Handle type = type_of(field, shape);
+  if (field.frames() > 0) shape.insert(shape.begin(), field.frames());
   const Handle dataset = create_dataset(file, name, *type, shape);
   if (H5Dget_storage_size(*dataset) != bytes)
     throw Error("field {} has an unknown type", field.name());
@@ -240,6 +241,11 @@ store::Skeleton lay_out_with(const std::string& scratch, const wire::Manifest& m
   std::map<haddr_t, haddr_t> holes;
   for (int nth = 0; nth < selection.field_count(); ++nth) {
     const wire::FieldSchema& field = selection.field(nth);
+    if (selection.frame(nth) > 0) {
+      const Index cells = Box{.upper = selection.extent(nth)}.cells();
+      skeleton.offsets[nth] = skeleton.offsets[nth - 1] + cells * field.element_bytes();
+      continue;
+    }
     Hole hole;
     if (field.per_tile()) {
       const std::string group = create_list_group(*file, field);

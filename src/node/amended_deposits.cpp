@@ -53,8 +53,9 @@ std::optional<protocol::Cargo> take_next_superstep(const grid::Engine& engine,
   cursor.set_is_debut(next.is_debut);
   const auto pack = [&] {
     const auto tile = restore(id);
-    return protocol::pack_specimen(protocol::pin_seed(*tile, engine.field_count()), faces,
-                                   specimen);
+    protocol::PinnedSeed seed = protocol::pin_seed(*tile, engine.field_count());
+    protocol::omit_idle_frames(engine, cursor, seed);
+    return protocol::pack_specimen(std::move(seed), faces, specimen);
   };
   const Seconds began_at = steady_seconds();
   specimen.set_hash(protocol::compute_again(protocol::unpack_specimen(engine, pack())).hash());

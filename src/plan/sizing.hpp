@@ -10,6 +10,7 @@ namespace bellows::plan {
 
 struct JobShape {
   double state_bytes = 0;
+  double frame_bytes = 0;  ///< Of stored frames, beside that. They can all spill.
   std::uint32_t nodes = 0;
   double link_bytes_per_s = 0;  ///< As on the wire, each way.
   double oversubscription = 1;  ///< A rack's links together, over its uplink.
@@ -30,10 +31,12 @@ struct Reclaim {
   Seconds new_step_s = 0;
   double share_bytes = 0;  ///< Of the state, for each node that stays.
   Fit fit = Fit::kNo;
+  double scratch_bytes = 0;  ///< What each of those may spill, at the most.
 };
 
 struct Sizing {
-  Seconds save_s = 0;                ///< For every second copy to cross.
+  Seconds save_s = 0;                ///< For every second copy to cross, but for frames.
+  Seconds frames_s = 0;              ///< For theirs, which cross once.
   std::uint64_t steps_per_save = 0;  ///< At the most frequent.
   Reclaim deepest;                   ///< That fits, and is released within the deadline.
 };

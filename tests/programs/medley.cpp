@@ -1,5 +1,6 @@
 // A different program for each seed: any grid, fields, halos, edges, phases and time loop. It can
 // also compute its output on whole arrays, without the runtime, as a reference.
+// Seeds from 1000000 on also have stored frames.
 // Usage: medley SEED ITERATIONS [plain]
 
 #include <bellows/bellows.hpp>
@@ -18,6 +19,7 @@ using bellows::Triple;
 using Word = std::uint32_t;
 
 constexpr int kDeepest = 3;
+constexpr std::uint64_t kFirstSeedWithFrames = 1'000'000;
 
 Word mix(std::uint64_t a, std::uint64_t b) {
   return ((a * 0x9e3779b97f4a7c15 + b + 1) * 0xd6e8feb86659fd93) >> 32;
@@ -34,6 +36,7 @@ struct Field {
   Index width = 1;
   bellows::FieldOptions<Word> options;
   std::array<Rule, 6> rules{};
+  Index frames = 0;  ///< Only the last field may be a set of frames.
 };
 
 struct Phase {
@@ -50,6 +53,10 @@ struct Phase {
   std::vector<Target> targets;
   bool swaps = false;  ///< The first two fields, which are alike.
   bool lists = false;
+  bool loads = false;
+  bool stores = false;
+
+  bool has_frame() const { return loads || stores; }
 };
 
 struct Globals {
@@ -70,7 +77,12 @@ class Recipe {
     }
     fields.assign(2, draw_field());
     for (int more = below(3); more > 0; --more) fields.push_back(draw_field());
+    if (seed >= kFirstSeedWithFrames) fields.push_back(draw_frames());
     for (int more = 1 + below(4); more > 0; --more) phases.push_back(draw_phase());
+    if (frames() > 0) {
+      for (int more = 3; more > 0; --more) phases.push_back(draw_phase());
+      for (Phase& phase : phases) choose_use_of_frames(phase);
+    }
     checks_every = 1 << below(5);
   }
 
@@ -79,6 +91,11 @@ class Recipe {
     for (int d = 0; d < 3; ++d) box.upper[d] += fields[field].options.staggered[d];
     return box;
   }
+
+  Index frames() const { return fields.back().frames; }
+  int last() const { return static_cast<int>(fields.size()) - 1; }
+  /// Those that are no frames.
+  int plain_fields() const { return last() + (frames() > 0 ? 0 : 1); }
 
   bellows::Grid grid;
   Triple extent{1, 1, 1};
@@ -96,6 +113,22 @@ class Recipe {
     if (below(3) == 0) field.options.margin = Halo{.depth = kDeepest};
     field.options.width_last = below(2) == 0;
     return field;
+  }
+
+  Field draw_frames() {
+    Field set = draw_field();
+    set.options.margin.reset();
+    set.rules = {};
+    set.frames = 1 + below(9);
+    return set;
+  }
+
+  void choose_use_of_frames(Phase& phase) {
+    phase.loads = below(3) > 0;
+    phase.stores = !phase.targets.empty() && phase.targets.back().field == last();
+    if (phase.has_frame()) return;
+    for (auto& target : phase.targets)
+      std::erase_if(target.taps, [&](const Phase::Tap& tap) { return tap.field == last(); });
   }
 
   /// The last field of three or more has no halo, so that it is saved by reference.
@@ -171,7 +204,7 @@ void for_each_value(const Box& box, Index width, Each each) {
   });
 }
 
-/// `run(phase)` does a superstep, and `check()` another, which sums up all fields.
+/// `run(phase, frame)` does a superstep, and `check()` another, which sums up all fields.
 template <class Run, class Check, class Emit>
 void iterate(const Recipe& recipe, std::uint64_t iteration, Globals& globals, Run run, Check check,
              Emit emit) {
@@ -179,7 +212,7 @@ void iterate(const Recipe& recipe, std::uint64_t iteration, Globals& globals, Ru
   for (Word left = 1 + course % 7; left > 0; --left) {
     course = mix(course, left);
     globals.salt += course;
-    run(course % recipe.phases.size());
+    run(course % recipe.phases.size(), course / 64 % std::max<Index>(1, recipe.frames()));
     if (left > 1 + course % 2 || iteration % recipe.checks_every != 0) continue;
     globals.salt = check();
     emit(std::to_string(iteration) + " " + std::to_string(globals.salt));
@@ -193,9 +226,13 @@ class Plain {
   explicit Plain(const Recipe& recipe) : recipe_(recipe), values_(recipe.fields.size()) {
     for_all(
         [&](int field, const Triple& at, Index m) { values_[field].push_back(mix(field, at, m)); });
+    const Word count = recipe.points_of(recipe.last()).cells() * recipe.fields.back().width;
+    frames_.assign(recipe.frames(), std::vector<Word>(count));
   }
 
-  void run(const Phase& phase, std::uint64_t salt) {
+  void run(const Phase& phase, Index frame, std::uint64_t salt) {
+    if (phase.has_frame())
+      values_.back() = phase.loads ? frames_[frame] : std::vector<Word>(frames_[frame].size());
     auto next = values_;
     for (const auto& target : phase.targets) {
       next[target.field] =
@@ -204,6 +241,7 @@ class Plain {
     }
     values_ = std::move(next);
     if (phase.swaps) values_[0].swap(values_[1]);
+    if (phase.stores) frames_[frame] = values_.back();
   }
 
   std::uint64_t check() const {
@@ -215,7 +253,7 @@ class Plain {
  private:
   template <class Each>
   void for_all(Each each) const {
-    for (int field = 0; field < std::ssize(values_); ++field) {
+    for (int field = 0; field < recipe_.plain_fields(); ++field) {
       for_each_value(recipe_.points_of(field), recipe_.fields[field].width,
                      [&](const Triple& at, Index m) { each(field, at, m); });
     }
@@ -243,6 +281,7 @@ class Plain {
 
   const Recipe& recipe_;
   std::vector<std::vector<Word>> values_;
+  std::vector<std::vector<Word>> frames_;
 };
 
 void run_plainly(const Recipe& recipe, std::uint64_t iterations) {
@@ -251,7 +290,9 @@ void run_plainly(const Recipe& recipe, std::uint64_t iterations) {
   for (std::uint64_t iteration = 0; iteration < iterations; ++iteration) {
     iterate(
         recipe, iteration, globals,
-        [&](std::size_t phase) { plain.run(recipe.phases[phase], globals.salt); },
+        [&](std::size_t phase, Index frame) {
+          plain.run(recipe.phases[phase], frame, globals.salt);
+        },
         [&] { return plain.check(); }, [](const std::string& line) { std::puts(line.c_str()); });
   }
 }
@@ -277,7 +318,10 @@ class Tiled {
     program_.loop([=, this](auto& loop) {
       iterate(
           recipe_, loop.iteration(), loop.globals(),
-          [&](std::size_t phase) { loop.run(phases_[phase]); },
+          [&](std::size_t phase, Index frame) {
+            recipe_.phases[phase].has_frame() ? loop.run(phases_[phase], frame)
+                                              : loop.run(phases_[phase]);
+          },
           [&] { return loop.run(check).result(sum); },
           [&](const std::string& line) { loop.emit(line); });
       return loop.iteration() + 1 < iterations;
@@ -289,6 +333,10 @@ class Tiled {
   using Tile = bellows::Tile<Globals>;
 
   void declare(const Field& field) {
+    if (field.frames > 0) {
+      frames_ = program_.frames<Word>("frames", field.frames, field.width, field.options);
+      return;
+    }
     const auto handle = fields_.emplace_back(
         program_.field<Word>(std::to_string(fields_.size()), field.width, field.options));
     for (int side = 0; side < 6; ++side) {
@@ -301,7 +349,10 @@ class Tiled {
     auto builder = program_.phase(std::to_string(phases_.size()));
     for (std::size_t field = 0; field < fields_.size(); ++field)
       builder.reads(fields_[field], phase.halos[field]);
+    if (phase.loads) builder.loads(frames_);
+    if (phase.stores) builder.stores(frames_);
     for (const auto& target : phase.targets) {
+      if (target.field == recipe_.plain_fields()) continue;
       if (target.change == Change::kWrites) builder.writes(fields_[target.field]);
       if (target.change == Change::kOverwrites) builder.overwrites(fields_[target.field]);
       if (target.change == Change::kUpdates) builder.updates(fields_[target.field]);
@@ -323,6 +374,7 @@ class Tiled {
   void compute(const Phase& phase, Tile& tile) const {
     std::vector<bellows::ArrayView<const Word>> in;
     for (const auto field : fields_) in.push_back(tile.read(field));
+    if (phase.has_frame()) in.push_back(tile.read(frames_));
     const auto old = [&](int field, const Triple& at, Index m) {
       return in[field](at[0], at[1], at[2], m);
     };
@@ -339,7 +391,7 @@ class Tiled {
     for (std::size_t nth = 0; nth < results.size(); ++nth) {
       const int field = phase.targets[nth].field;
       const Field& spec = recipe_.fields[field];
-      const auto out = tile.write(fields_[field]);
+      const auto out = spec.frames > 0 ? tile.write(frames_) : tile.write(fields_[field]);
       // A kernel may use the margin of a field that it changes as scratch.
       if (spec.options.margin) std::fill_n(out.array(), out.bounds().cells() * spec.width, 0xbad);
       for_each_value(out.box(), spec.width,
@@ -367,6 +419,7 @@ class Tiled {
   const Recipe& recipe_;
   bellows::Program<Globals> program_;
   std::vector<bellows::ArrayField<Word>> fields_;
+  bellows::ArrayFrames<Word> frames_;
   bellows::TileList<Word> list_;
   std::vector<bellows::Phase> phases_;
 };

@@ -61,7 +61,7 @@ std::vector<Seconds> draw_kernel_times(Random& random, const Scenario& scenario,
 Fabric draw_fabric(Random& random, const Scenario& scenario) {
   const grid::Engine& engine = scenario.workload.engine();
   const double state_bytes =
-      static_cast<double>(engine.packed_bytes(0)) * engine.tiling().tile_count();
+      static_cast<double>(engine.whole_bytes(0)) * engine.tiling().tile_count();
   Fabric fabric;
   fabric.latency = random.spread(5e-5, 2e-2);
   fabric.queue = random.uniform(0.01, 0.1);
@@ -91,7 +91,7 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
       {kCalm, kCalm, kNewcomers, kRough, kRough, kRough, kRough, kStorm, kStorm, kStorm});
   const int machines = overrides.nodes.value_or(draw_machine_count(random));
   Scenario scenario{overrides.weather.value_or(weather),
-                    Workload(random, machines, overrides.short_steps)};
+                    Workload(random, machines, overrides.short_steps, overrides.frames)};
   scenario.machines = draw_machines(random, machines);
   scenario.settings = draw_settings(random, machines);
   *scenario.settings.mutable_schema() = scenario.workload.schema();

@@ -25,6 +25,7 @@ struct Globals {
 
 /// Cells along each side of a whole tile.
 constexpr Index kTileSide = 2;
+constexpr Index kFrames = 5;
 
 Cell mix(std::uint64_t a, std::uint64_t b) {
   return static_cast<Cell>(((std::rotl(a, 17) ^ b) + 1) * 0x9e3779b97f4a7c15 >> 32);
@@ -48,6 +49,7 @@ struct Shape {
   bool corners = false;
   bool phased = false;  ///< Whether a second phase sometimes changes what is otherwise static.
   bool seldom_reduces = false;  ///< Its main phase reduces nothing, and sometimes emits a line.
+  bool has_frames = false;
   int dimensions() const { return static_cast<int>(grid.extent.size()); }
 };
 
@@ -117,6 +119,22 @@ Phase declare_erosion(Program<Globals>& program, const State& state) {
       });
 }
 
+/// It mixes one frame into the wave, and if it stores, leaves the wave in its place.
+Phase declare_recall(Program<Globals>& program, const State& state, Frames<Cell> past,
+                     bool stores) {
+  auto phase = program.phase(stores ? "exchange" : "recall");
+  phase.updates(state.wave).loads(past).reduces(state.total);
+  if (stores) phase.stores(past);
+  return phase.kernel([=](Tile<Globals>& tile) {
+    tile.for_each([&](Index i, Index j, Index k) {
+      Cell& wave = tile.write(state.wave)(i, j, k);
+      wave = mix(wave, tile.read(past)(i, j, k));
+      if (stores) tile.write(past)(i, j, k) = wave;
+      tile.reduce(state.total, wave);
+    });
+  });
+}
+
 std::shared_ptr<const grid::Definition> define(const Shape& shape,
                                                const std::shared_ptr<Workload::Plot>& plot) {
   Program<Globals> program(shape.grid);
@@ -128,16 +146,27 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
   });
   const Phase flow = declare_flow(program, shape, state);
   const Phase erode = shape.phased ? declare_erosion(program, state) : flow;
+  Frames<Cell> past;
+  std::vector<Phase> with_frames;
+  if (shape.has_frames) {
+    past = program.frames<Cell>("past", kFrames);
+    for (const bool stores : {false, true})
+      with_frames.push_back(declare_recall(program, state, past, stores));
+  }
   program.loop([=](Loop<Globals>& loop) {
     const Cell rarity = shape.seldom_reduces ? 8 : 1;
     const Phase phase = loop.step() > 0 && loop.globals().salt % (3 * rarity) == 0 ? erode : flow;
-    loop.run(phase);
+    const std::uint64_t choice = loop.globals().salt / 64;
+    choice % 4 < with_frames.size()
+        ? loop.run(with_frames[choice % 4], static_cast<Index>(choice / 4 % kFrames))
+        : loop.run(phase);
     const bool has_total = !shape.seldom_reduces || phase != flow;
     const Cell salt = mix(loop.globals().salt, has_total ? loop.result(state.total) : loop.step());
     loop.globals().salt = salt;
     if (plot->wants_snapshot(loop.step())) {
       loop.snapshot(state.wave, state.notes);
       if (salt % 4 == 0) loop.snapshot({.series = "coarse", .every = {3, 2, 3}}, state.rock);
+      if (shape.has_frames && salt % 4 == 1) loop.snapshot({.series = "past"}, past);
     }
     if (salt % (2 * rarity) == 0) loop.emit(fmt::format("{} at {}", salt, loop.step()));
     return !plot->ends_with(loop.step());
@@ -262,9 +291,10 @@ store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& c
   return skeleton;
 }
 
-Workload::Workload(Random& random, int nodes, bool seldom_reduces) {
+Workload::Workload(Random& random, int nodes, bool seldom_reduces, bool has_frames) {
   Shape shape = draw_shape(random, nodes);
   shape.seldom_reduces = seldom_reduces;
+  shape.has_frames = has_frames;
   const auto definition = define(shape, plot_);
   schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
   engine_ = grid::make_engine(definition, schema_);

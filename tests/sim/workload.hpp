@@ -46,7 +46,7 @@ class Workload {
   };
 
   /// Draws one with about enough tiles for so many nodes.
-  Workload(Random& random, int nodes, bool seldom_reduces = false);
+  Workload(Random& random, int nodes, bool seldom_reduces = false, bool has_frames = false);
   /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
   /// With `heavy_every`, all but one superstep in so many are of a second phase, a light one.
   explicit Workload(TileId tiles, Step heavy_every = 0);

@@ -105,7 +105,8 @@ class Run final : public grid::LoopContext {
     }
   }
 
-  void run(bellows::Phase id) override {
+  void run(bellows::Phase id, std::optional<Index> frame) override {
+    if (frame) lacks("frames");
     if (step++ == definition_.most_steps) throw Stop();
     const grid::PhaseSpec& phase = definition_.phases[id.id];
     const double began = MPI_Wtime();

@@ -70,7 +70,7 @@ class KernelContext {
 /// let pass.
 class LoopContext {
  public:
-  virtual void run(Phase phase) = 0;
+  virtual void run(Phase phase, std::optional<Index> frame = std::nullopt) = 0;
   virtual const std::byte* result(std::uint32_t reduction) = 0;
   virtual const std::byte* cell(std::uint32_t field, const Triple& index, Index component) = 0;
   virtual void emit(std::string_view line) = 0;
@@ -114,6 +114,7 @@ struct FieldSpec {
   std::optional<Halo> margin{};
   /// Its kernels work out the strides for themselves, and may use the margin as scratch.
   bool has_fixed_layout = false;
+  std::optional<Index> frames{};  ///< How many, if it is a set of stored frames.
 
   std::size_t value_bytes() const { return element_bytes / width; }
 };

@@ -44,6 +44,7 @@ bool has_word(const JobOptions& options, const char* word) {
 
 std::string field_text(const wire::FieldSchema& field) {
   std::string layout = field.width_last() ? ", width last" : "";
+  if (field.frames() > 0) layout += fmt::format(", {} frames", field.frames());
   if (!field.staggered().empty())
     layout += fmt::format(", staggered: {}", fmt::join(field.staggered(), ", "));
   return fmt::format("the {} '{}' ({}, {} bytes{})", field.per_tile() ? "list" : "field",

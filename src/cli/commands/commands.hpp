@@ -39,6 +39,7 @@ struct ReleaseOptions {
 
 struct EstimateOptions {
   std::uint64_t state_bytes = 0;
+  std::uint64_t frame_bytes = 0;
   std::uint32_t nodes = 0;
   double link_mbit = 0;
   double lanes_mbit = 0;

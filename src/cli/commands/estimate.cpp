@@ -13,6 +13,7 @@ Json to_json(const plan::Reclaim& reclaim) {
           {"released_s", reclaim.time.released},
           {"step_s", reclaim.new_step_s},
           {"share_bytes", static_cast<std::uint64_t>(reclaim.share_bytes)},
+          {"scratch_bytes", static_cast<std::uint64_t>(reclaim.scratch_bytes)},
           {"fits", reclaim.fit != plan::Fit::kNo},
           {"spills", reclaim.fit == plan::Fit::kSpills}};
 }
@@ -33,6 +34,7 @@ std::string to_text(const plan::Reclaim& reclaim) {
 
 void print_estimate(const EstimateOptions& options) {
   const plan::JobShape job{.state_bytes = static_cast<double>(options.state_bytes),
+                           .frame_bytes = static_cast<double>(options.frame_bytes),
                            .nodes = options.nodes,
                            .link_bytes_per_s = options.link_mbit * 1e6 / 8,
                            .oversubscription = options.oversubscription,
@@ -50,6 +52,7 @@ void print_estimate(const EstimateOptions& options) {
   const plan::Reclaim asked = plan::size_reclaim(job, options.release);
   if (options.json) {
     Json json = {{"save_s", sizing.save_s},
+                 {"frames_s", sizing.frames_s},
                  {"steps_per_save", sizing.steps_per_save},
                  {"deepest", to_json(sizing.deepest)}};
     if (asked.leavers > 0) json["release"] = to_json(asked);
@@ -57,6 +60,13 @@ void print_estimate(const EstimateOptions& options) {
   }
   print_line(fmt::format("A save takes {}: one every {} at best", duration_text(sizing.save_s),
                          counted(sizing.steps_per_save, "superstep")));
+  if (options.frame_bytes > 0) {
+    print_line(fmt::format(
+        "Frames are saved once, in {} altogether, and need up to {} of --scratch a node; {} after "
+        "the deepest reclaim",
+        duration_text(sizing.frames_s), bytes_text(plan::size_reclaim(job, 0).scratch_bytes),
+        bytes_text(sizing.deepest.scratch_bytes)));
+  }
   print_line(fmt::format("Deepest reclaim within {:g} s: {}", options.within_s,
                          sizing.deepest.leavers == 0 ? "none" : to_text(sizing.deepest)));
   if (asked.leavers > 0) print_line("The reclaim asked about: " + to_text(asked));

@@ -22,6 +22,9 @@ Example:
     add(name, bytes, "SIZE", help)->required()->transform(CLI::AsSizeValue(false));
   };
   add_size("--state", options->state_bytes, "All the fields of the whole grid");
+  add("--frames", options->frame_bytes, "SIZE",
+      "All its stored frames, beside those (default: none)")
+      ->transform(CLI::AsSizeValue(false));
   add("--nodes", options->nodes, "N", "How many it runs on")
       ->required()
       ->check(between(2, 100'000));

@@ -266,6 +266,8 @@ void Rehearsal::check_writes(std::uint32_t field, Copy& copy) const {
                   has_spoilt_input(field, copy);
   }
   if (!has_written) return;
+  if (access == Access::kRead && spec.frames)
+    throw slip(fmt::format("it wrote to a frame of '{}', which its phase only loads", spec.name));
   if (access == Access::kRead) {
     throw slip(fmt::format(
         "it wrote to '{}', which its phase only reads: declare updates(), or work on a copy",
@@ -335,7 +337,7 @@ std::uint64_t hash_of(const Rehearsal::Outcome& outcome) {
 PhaseSpec as_phase(const Definition& definition, Kernel start) {
   PhaseSpec phase{.kernel = std::move(start)};
   for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
-    phase.uses.push_back({field, Access::kUpdate});
+    if (!definition.fields[field].frames) phase.uses.push_back({field, Access::kUpdate});
   }
   return phase;
 }
@@ -367,6 +369,8 @@ ProgramError accusation(const Definition& definition, const PhaseSpec& phase,
   if (call.box != call.whole)
     return box_slip(fmt::format("it read '{}' outside its box and its declared halo", name));
   const Halo halo = halos_of(definition, {&phase, 1})[field];
+  if (definition.fields[field].frames)
+    return slip(fmt::format("it read a frame of '{}' outside the tile: frames have no halo", name));
   if (halo.depth == 0) {
     return slip(fmt::format(
         "it read '{}' outside the tile, and has no halo of it: declare one in a phase's reads()",

@@ -37,7 +37,7 @@ std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Defini
                   .kernel = [sum](KernelContext& tile) { read_cell(tile, sum); }};
   std::size_t widest = 1;
   for (std::uint32_t field = 0; field < definition->fields.size(); ++field) {
-    if (definition->fields[field].per_tile) continue;
+    if (definition->fields[field].per_tile || definition->fields[field].frames) continue;
     phase.uses.push_back({field});
     widest = std::max(widest, definition->fields[field].value_bytes());
   }
@@ -55,6 +55,8 @@ std::string name_cell(const Definition& definition, std::uint32_t field, const T
   if (field >= definition.fields.size() || definition.fields[field].per_tile)
     throw Error("it read a field that this program did not declare");
   const FieldSpec& spec = definition.fields[field];
+  if (spec.frames)
+    throw Error("it read a cell of the frames '{}': load one into a field first", spec.name);
   if (component < 0 || component >= static_cast<Index>(spec.width))
     throw Error("it read '{}' with component {}, which it lacks", spec.name, component);
   Triple extent{1, 1, 1};

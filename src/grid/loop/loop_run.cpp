@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
+#include "grid/frames.hpp"
 #include "grid/loop/cell_reading.hpp"
 #include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
@@ -216,9 +217,9 @@ void LoopRun::begin_iteration() {
   may_export_ = true;
 }
 
-void LoopRun::run(Phase phase) {
+void LoopRun::run(Phase phase, std::optional<Index> frame) {
   if (phase.id >= declared_phases_) throw Error("it ran a phase that this program did not declare");
-  run_superstep(phase.id, "");
+  run_superstep(phase.id, name_frame(definition_, definition_.phases[phase.id], frame));
 }
 
 const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component) {
@@ -239,7 +240,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   }
   const bool is_done_already = is_replaying();
   if (!is_done_already) await(phase, after_globals);
-  count_superstep(definition_.phases[phase]);
+  count_superstep(definition_.phases[phase], phase < declared_phases_ ? after_globals : "");
   if (is_done_already && !is_replaying()) {
     differences_.in_phases = phases_hash_ != trail_.phases_hash();
     differences_.in_globals = globals_hash_ != trail_.globals_hash();
@@ -249,7 +250,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
 }
 
 /// Moves on from before a superstep to after it.
-void LoopRun::count_superstep(const PhaseSpec& phase) {
+void LoopRun::count_superstep(const PhaseSpec& phase, std::string_view frame) {
   const std::uint64_t globals_hash = hash_globals(globals, globals_hash_);
   if (changes_a_field(phase)) {
     before_report_.reset();
@@ -264,6 +265,7 @@ void LoopRun::count_superstep(const PhaseSpec& phase) {
   }
   ++step;
   phases_hash_ = hash_of(phase, phases_hash_);
+  if (!frame.empty()) phases_hash_ = hash_bytes(frame, phases_hash_);
   globals_hash_ = globals_hash;
   last_phase_ = &phase;
   decision_ = {};

@@ -61,7 +61,7 @@ class LoopRun final : private LoopContext {
   void hold_opening(std::vector<std::string> lines);
 
  private:
-  void run(Phase phase) override;
+  void run(Phase phase, std::optional<Index> frame) override;
   const std::byte* result(std::uint32_t reduction) override;
   const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
   void emit(std::string_view line) override;
@@ -75,7 +75,7 @@ class LoopRun final : private LoopContext {
   bool run_body();
   void begin_iteration();
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
-  void count_superstep(const PhaseSpec& phase);
+  void count_superstep(const PhaseSpec& phase, std::string_view frame);
   void take_results();
   void renumber(std::span<wire::Trail::Result* const> results);
   void compare_last_globals(std::optional<std::uint32_t> next_phase);

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/check.hpp"
+#include "grid/frames.hpp"
 #include "wire/trail.pb.h"
 
 namespace bellows::grid {
@@ -54,7 +55,9 @@ void add_snapshot(const Definition& definition, const Snapshot& options,
   for (const std::uint32_t field : fields) {
     if (field >= definition.fields.size())
       throw Error("it asked for a snapshot of a field that this program did not declare");
-    if (std::ranges::count(snapshot.fields(), field) == 0) snapshot.add_fields(field);
+    const std::vector<std::uint32_t> pieces = pieces_of(definition, field);
+    if (std::ranges::count(snapshot.fields(), pieces.front()) == 0)
+      snapshot.mutable_fields()->Add(pieces.begin(), pieces.end());
   }
   choose_cells(definition.grid, options, snapshot);
   if (options.time && !std::isfinite(*options.time))
@@ -82,7 +85,7 @@ std::string globals_of(const wire::Manifest& manifest) {
   if (trail.has_globals_at_export()) return trail.globals_at_export();
   if (!trail.has_globals()) return cursor.globals();
   if (trail.first_step() == cursor.step()) return trail.globals();
-  // Before a cell is read, its name follows them.
+  // The name of a frame, or of a cell that is to be read, may follow them.
   return cursor.globals().substr(0, trail.globals().size());
 }
 

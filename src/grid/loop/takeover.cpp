@@ -196,7 +196,7 @@ Run take_over_loop(const Definition& definition, Step step, std::string_view glo
   trail.DiscardUnknownFields();
   trail.clear_phases_run();  // They were the other program's.
   const bool has_finished = trail.has_returned();
-  // The cursor's globals may be followed by the name of a cell that is to be read.
+  // The cursor's globals may be followed by the name of a frame, or of a cell that is to be read.
   const Handover handover(definition, step, globals.substr(0, definition.first_globals.size()),
                           std::move(trail));
   return has_finished ? handover.of_finished_job() : handover.of_unfinished_job();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/frames.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -69,6 +70,16 @@ std::vector<Halo> margins_of(const Definition& definition, std::vector<Halo> mar
   return margins;
 }
 
+Blueprint::FrameUse frame_use(const Definition& definition, const PhaseSpec& phase,
+                              std::uint32_t field) {
+  Blueprint::FrameUse all{field, pieces_of(definition, field).front()};
+  for (const FieldUse& use : phase.uses) {
+    all.loads |= use.field == field && use.access <= Access::kUpdate;
+    all.stores |= use.field == field && use.access >= Access::kUpdate;
+  }
+  return all;
+}
+
 Blueprint::PhasePlan plan_of(const Definition& definition, std::vector<Access> access,
                              const PhaseSpec& phase) {
   Blueprint::PhasePlan plan{.access = std::move(access),
@@ -78,6 +89,8 @@ Blueprint::PhasePlan plan_of(const Definition& definition, std::vector<Access> a
     const bool swapped = std::ranges::any_of(
         phase.swaps, [=](const auto& swap) { return swap.first == field || swap.second == field; });
     if (swapped || plan.access[field] > Access::kRead) plan.changed.push_back(field);
+    if (definition.fields[field].frames && plan.access[field] != Access::kNone)
+      plan.frames.push_back(frame_use(definition, phase, field));
   }
   return plan;
 }
@@ -121,8 +134,10 @@ std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSp
 
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase) {
   std::vector<Access> access(definition.fields.size(), Access::kNone);
-  for (const FieldUse& use : phase.uses)
-    access[use.field] = std::max(access[use.field], use.access);
+  for (const FieldUse& use : phase.uses) {
+    const Access most = definition.fields[use.field].frames ? Access::kUpdate : Access::kOverwrite;
+    access[use.field] = std::max(access[use.field], std::min(use.access, most));
+  }
   return access;
 }
 
@@ -180,6 +195,7 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
     fields.push_back({halos[id], margins[id]});
     fields.back().buffer_bytes = shape_of(id, largest).bytes();
     if (halos[id].depth > 0) halo_fields.push_back(id);
+    piece_count += 1 + definition->fields[id].frames.value_or(0);
   }
   if (!halo_fields.empty()) {
     sides = offsets_of(dimensions, std::ranges::any_of(halos, &Halo::corners));
@@ -187,7 +203,10 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
   for (const PhaseSpec& phase : definition->phases) {
     phases.push_back(plan_of(*definition, access_of(*definition, phase), phase));
   }
-  start = plan_of(*definition, std::vector(fields.size(), Access::kUpdate), {});
+  std::vector<Access> at_start;
+  for (const FieldSpec& field : definition->fields)
+    at_start.push_back(field.frames ? Access::kNone : Access::kUpdate);
+  start = plan_of(*definition, std::move(at_start), {});
 }
 
 std::size_t Blueprint::buffer_bytes(std::uint32_t field, const ArrayShape& shape) const {

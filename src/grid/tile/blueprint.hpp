@@ -15,7 +15,7 @@ namespace bellows::grid {
 /// that the grid lacks are zero, and `depth` is the greatest.
 std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSpec> phases);
 
-/// For each field, the most that `phase` declares of it.
+/// For each field, the most that `phase` declares of it. A frame is stored in place.
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase);
 
 /// The ways to a tile's neighbours, in an order that reversed gives the opposite ways.
@@ -52,10 +52,19 @@ struct Blueprint {
     std::size_t buffer_bytes = 0;
   };
 
+  /// What a phase does with one set of frames.
+  struct FrameUse {
+    std::uint32_t field = 0;
+    std::uint32_t first_piece = 0;
+    bool loads = false;
+    bool stores = false;
+  };
+
   struct PhasePlan {
     std::vector<Access> access;          ///< By field.
     std::vector<Halo> halos;             ///< By field.
     std::vector<std::uint32_t> changed;  ///< Written, updated or swapped.
+    std::vector<FrameUse> frames;
   };
 
   std::shared_ptr<const Definition> definition;
@@ -63,6 +72,7 @@ struct Blueprint {
   std::vector<FieldPlan> fields;
   std::vector<PhasePlan> phases;
   PhasePlan start;
+  std::uint32_t piece_count = 0;           ///< See grid/frames.hpp.
   std::vector<std::uint32_t> halo_fields;  ///< Those that some phase reads through a halo.
   std::vector<Offset> sides;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -41,6 +42,10 @@ void KernelRun::require(std::uint32_t field, bool per_tile, Access least) const 
     throw Error("it used a field that this program did not declare");
   }
   if (plan_.access[field] >= least) return;
+  if (specs[field].frames) {
+    throw Error("it used the frames '{}' without declaring so: add {} to a phase",
+                specs[field].name, least == Access::kRead ? "loads()" : "stores()");
+  }
   if (least == Access::kRead) {
     throw Error("it read '{}' without declaring so: add reads() to the phase", specs[field].name);
   }
@@ -115,8 +120,9 @@ void KernelRun::settle(std::uint32_t field) {
     if (!spec.per_tile) Buffer::recycle(std::move(copies_[field].cells));
   }
   if (data.list.size() > kMaxListBytes) {
-    throw Error("its list '{}' has outgrown {} MiB: keep that much data in a field", spec.name,
-                kMaxListBytes >> 20);
+    throw beyond_limit(fmt::format(
+        "its list '{}' has outgrown {} MiB: keep that much data in a field, or in frames",
+        spec.name, kMaxListBytes >> 20));
   }
   if (spec.clear_padding == nullptr) return;
   if (spec.per_tile) {

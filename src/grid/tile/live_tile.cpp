@@ -21,6 +21,11 @@ std::string_view as_text(const AlignedBytes& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+/// Between two supersteps. A set of frames then has the empty list of any other field.
+bool has_cells(const FieldSpec& spec) {
+  return !spec.per_tile && !spec.frames;
+}
+
 }  // namespace
 
 LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
@@ -40,7 +45,7 @@ LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
 
 void LiveTile::start() {
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
-    if (blueprint_->definition->fields[field].per_tile) continue;
+    if (!has_cells(blueprint_->definition->fields[field])) continue;
     fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shapes_[field]));
   }
   KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_, shapes_);
@@ -74,6 +79,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
   }
   const PhaseSpec& spec = definition.phases[phase];
   copy_pinned(phase);
+  frames_.open(phase, globals, step_ + 1, fields_);
   KernelRun run(*blueprint_, blueprint_->phases[phase], &spec, fields_, shapes_);
   run.box = run.whole = box_;
   run.tile = id_;
@@ -99,6 +105,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
     fill_outside(field);
   }
   add_seams(partial);
+  frames_.close(phase, globals, step_, fields_);
   measure_lists();
   return partial;
 }
@@ -115,6 +122,7 @@ void LiveTile::add_seams(Partial& partial) const {
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     const FieldSpec& spec = definition.fields[field];
     if (versions_[field].step != step_ || spec.staggered == std::array<bool, 3>{}) continue;
+    if (!fields_[field].cells) continue;  // The start stores no frame.
     partial.add_seams(spec.name, seam_term(blueprint_->tiling, id_, spec, shapes_[field],
                                            fields_[field].cells.data()));
   }
@@ -326,8 +334,8 @@ Bytes LiveTile::pack_rim() const {
 }
 
 PinnedField LiveTile::pin(std::uint32_t field) const {
-  BELLOWS_CHECK(field < fields_.size());
-  if (blueprint_->definition->fields[field].per_tile) {
+  if (frames_.has(field)) return frames_.pin(field);
+  if (!has_cells(blueprint_->definition->fields[field])) {
     const Buffer list = Buffer::copy_of(as_text(fields_[field].list));
     return {version(field), std::make_shared<const LazyBuffer>([list] { return list; })};
   }
@@ -337,6 +345,7 @@ PinnedField LiveTile::pin(std::uint32_t field) const {
 void LiveTile::unpack_field(std::uint32_t field, const Buffer& packed) {
   const FieldSpec& spec = blueprint_->definition->fields[field];
   const ArrayShape& shape = shapes_[field];
+  if (spec.frames && packed.size() == 0) return;
   if (spec.per_tile ? packed.size() % spec.element_bytes != 0
                     : packed.size() != shape.bytes(shape.own())) {
     throw Error("a copy of {} bytes does not fit '{}' on tile {}", packed.size(), spec.name, id_);
@@ -353,11 +362,13 @@ void LiveTile::unpack_field(std::uint32_t field, const Buffer& packed) {
 }
 
 void LiveTile::unpack(Step step, std::span<const FieldBuffer> fields, std::string_view rim) {
-  if (fields.size() != fields_.size()) {
-    throw Error("a copy of tile {} has {} fields, not {}", id_, fields.size(), fields_.size());
+  if (fields.size() != blueprint_->piece_count) {
+    throw Error("a copy of tile {} has {} fields, not {}", id_, fields.size(),
+                blueprint_->piece_count);
   }
   step_ = step;
-  for (std::uint32_t field = 0; field < fields.size(); ++field) {
+  frames_.adopt(step, fields);
+  for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     if (!fields[field].bytes || fields[field].version > step) {
       throw Error("a copy of tile {} lacks field {} as of step {}", id_, field, step);
     }
@@ -378,7 +389,7 @@ void LiveTile::unpack(Step step, std::span<const FieldBuffer> fields, std::strin
 // Rows are too short to hash one by one, and a packed copy of the whole would not stay in the
 // cache.
 std::uint64_t LiveTile::hash_field(std::uint32_t field) const {
-  if (blueprint_->definition->fields[field].per_tile)
+  if (!has_cells(blueprint_->definition->fields[field]))
     return hash_bytes(as_text(fields_[field].list));
   constexpr std::size_t kBatchBytes = std::size_t{16} << 10;
   const ArrayShape& shape = shapes_[field];
@@ -405,7 +416,7 @@ std::vector<std::span<const std::byte>> LiveTile::memory() const {
 }
 
 std::uint64_t LiveTile::hash() const {
-  std::uint64_t sum = 0;
+  std::uint64_t sum = frames_.hash();
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     std::optional<std::uint64_t>& known = versions_[field].hash;
     if (!known) known = hash_field(field);

@@ -13,6 +13,7 @@
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/kernel_run.hpp"
 #include "grid/tile/pins.hpp"
+#include "grid/tile/tile_frames.hpp"
 
 namespace bellows::grid {
 
@@ -27,7 +28,10 @@ class LiveTile final : public Tile {
   void unpack(Step step, std::span<const FieldBuffer> fields, std::string_view rim);
 
   Step step() const override { return step_; }
-  Step version(std::uint32_t field) const override { return versions_.at(field).step; }
+  Step version(std::uint32_t field) const override {
+    return frames_.has(field) ? frames_.version(field) : versions_[field].step;
+  }
+  void shelve_frames_by(Shelver shelver) override { frames_.shelve_by(std::move(shelver)); }
   Partial take_start() override { return std::exchange(start_, {}); }
   void absorb(const Face& face) override;
   bool copy_pinned(std::uint32_t phase) override;
@@ -89,6 +93,7 @@ class LiveTile final : public Tile {
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;
+  TileFrames frames_{*blueprint_, id_};
   mutable Pins pins_;
   std::atomic<std::uint64_t> list_bytes_ = 0;
 };

@@ -42,9 +42,10 @@ class Hasher {
   }
   void take(const grid::FieldSpec& field) {
     const auto& [name, type, cell, bytes, per_tile, outside, clear_padding, staggered, width,
-                 width_last, margin, has_fixed_layout] = field;
+                 width_last, margin, has_fixed_layout, frames] = field;
     add(name, type, bytes, per_tile, outside, staggered, width, width_last, margin.has_value(),
         margin.value_or(Halo{}), has_fixed_layout);
+    if (frames) add(*frames);
   }
   void take(const grid::EdgeSpec& edge) {
     const auto& [field, edges, kind, signs, function] = edge;

@@ -19,6 +19,7 @@
 
 #include "base/clock.hpp"
 #include "base/hash.hpp"
+#include "grid/frames.hpp"
 #include "grid/program.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "node/computation/arithmetic.hpp"
@@ -63,7 +64,7 @@ void make_up_cells(const grid::Definition& definition, grid::KernelContext& tile
   std::uint64_t state = 1;
   for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
     const grid::FieldSpec& spec = definition.fields[field];
-    if (spec.per_tile || !spec.type.starts_with('f')) continue;
+    if (spec.per_tile || spec.frames || !spec.type.starts_with('f')) continue;
     const grid::RawView view = tile.write(field);
     const grid::ArrayShape shape(spec, view.box, view.bounds);
     const auto fill = spec.type == "f32" ? make_up<float> : make_up<double>;
@@ -129,10 +130,12 @@ class LoneTile {
 
   std::uint64_t hash_cells(std::uint64_t hash) const {
     for (std::uint32_t field = 0; field < definition_.fields.size(); ++field) {
-      Bytes cells = tile_->pack(field);
-      if (definition_.fields[field].type == "f32") make_nans_alike<float>(cells);
-      if (definition_.fields[field].type == "f64") make_nans_alike<double>(cells);
-      hash = hash_bytes(cells, hash);
+      for (const std::uint32_t piece : grid::pieces_of(definition_, field)) {
+        Bytes cells = tile_->pack(piece);
+        if (definition_.fields[field].type == "f32") make_nans_alike<float>(cells);
+        if (definition_.fields[field].type == "f64") make_nans_alike<double>(cells);
+        hash = hash_bytes(cells, hash);
+      }
     }
     return hash;
   }

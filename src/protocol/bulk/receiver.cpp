@@ -112,7 +112,7 @@ bool Receiver::is_uplink_taken(const Queued& queued) const {
     const auto* source = context_.view().member(entry.second.queued.source());
     return !entry.second.verifying && source != nullptr && source->info().rack() == rack;
   });
-  const auto bytes = static_cast<double>(coming * context_.engine().packed_bytes(pull.tile()));
+  const auto bytes = static_cast<double>(coming * context_.engine().whole_bytes(pull.tile()));
   return std::cmp_greater_equal(coming, tuning::kFromOneSource) &&
          bytes > tuning::kSeedsAheadOfUplink * meter().recent_bytes_per_s();
 }
@@ -158,8 +158,9 @@ bool Receiver::has_memory_for_copy(wire::Purpose purpose) const {
     const auto& pull = entry.second.queued.errand.pull;
     return pull.has_step() && pull.purpose() <= purpose;
   });
-  return coming + delivering_ <
-         most_copies_coming(context_.config().info.memory_bytes(), tile_bytes_);
+  const std::uint64_t memory = context_.config().info.memory_bytes();
+  return coming + delivering_ < std::min(most_copies_coming(memory, tile_bytes_),
+                                         most_tiles_passing(memory, context_.engine()));
 }
 
 std::size_t Receiver::more_for_speed() const {

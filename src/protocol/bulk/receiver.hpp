@@ -90,7 +90,7 @@ class Receiver {
   Transfers::iterator drop(Transfers::iterator transfer);
 
   Context& context_;
-  const std::uint64_t tile_bytes_ = context_.engine().packed_bytes(0);
+  const std::uint64_t tile_bytes_ = context_.engine().whole_bytes(0);
   Pacer pacer_;
   Tasks tasks_;
   std::map<wire::Purpose, std::list<Queued>> queued_;  ///< At most one errand for each tile.

@@ -72,8 +72,10 @@ Seconds Sender::next_slot_for(wire::Purpose purpose, Restraint restraint) const 
     ++busy;
     first_idle = std::min(first_idle, idle_at);
   }
-  const auto slots = tuning::kTransfers + load_.tiles_in_a_moment(tile_bytes_);
-  const auto at_once = restraint == Restraint::kNone ? slots : tuning::kFromOneSource;
+  const auto slots = std::min<std::size_t>(
+      tuning::kTransfers + load_.tiles_in_a_moment(tile_bytes_), most_passing_);
+  const auto at_once =
+      restraint == Restraint::kNone ? slots : std::min<std::size_t>(slots, tuning::kFromOneSource);
   const bool has_slot = busy < at_once && transfers_.size() < 2 * slots;
   return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
 }

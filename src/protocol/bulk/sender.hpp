@@ -12,6 +12,7 @@
 #include "protocol/bulk/restraint.hpp"
 #include "protocol/bulk/right_of_way.hpp"
 #include "protocol/core/context.hpp"
+#include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {
 
@@ -66,7 +67,9 @@ class Sender {
   std::uint32_t receivers() const;
 
   Context& context_;
-  const std::uint64_t tile_bytes_ = context_.engine().packed_bytes(0);
+  const std::uint64_t tile_bytes_ = context_.engine().whole_bytes(0);
+  const std::uint64_t most_passing_ =
+      most_tiles_passing(context_.config().info.memory_bytes(), context_.engine());
   Supply& seeds_;
   Supply& saves_;
   Supply& specimens_;

@@ -268,6 +268,7 @@ void Work::reserve_memory() {
   if (lists >= tuning::kTrivialListBytes) live += lists;
   const auto for_audits = specimens_.claim_memory(live);
   const auto needed =
+      memory_to_pass_frames(context_.config().info.memory_bytes(), context_.engine()) +
       std::max({memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits,
                 memory_to_pass_copies(live, context_.engine().packed_bytes(0))});
   context_.config().shelf->reserve(needed);
@@ -348,8 +349,7 @@ void Work::count(TileId tile, const Computed& computed) {
 void Work::threw(TileId tile, const Run& run, const grid::Thrown& error) {
   const Step step = run.cursor->step() + 1;
   // A shadow that is at odds with itself may only be on a faulty newcomer, which has done no harm.
-  if (run.as_owner || error.kind == wire::Fault::SLIP || error.kind == wire::Fault::BREACH)
-    return failed(tile, step, error);
+  if (run.as_owner || grid::is_certain(error.kind)) return failed(tile, step, error);
   const auto what = fmt::format("a shadow failed ({})", error.what);
   context_.view().is_working(context_.self()) ? shadows_.diverged(tile, what)
                                               : context_.report_fault({what}, step, tile);

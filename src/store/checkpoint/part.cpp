@@ -11,7 +11,7 @@ constexpr std::uint64_t kLengthDigits = 10;
 constexpr std::uint64_t kUnpacedPieceBytes = 16 << 20;
 
 // A damaged length must not make us read a whole part into memory.
-constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{256} << 20;
+constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{1} << 30;
 
 /// A bit that has flipped in memory would otherwise be found only when the checkpoint is needed.
 Buffer fetch_verified(const Blob& blob) try {
@@ -127,12 +127,15 @@ const wire::PartIndex::Tile& PartFile::entry(TileId tile, Step step) const {
 }
 
 std::vector<grid::PackedField> PartFile::read(TileId tile, Step step) const {
-  const auto& listed = entry(tile, step).fields();
   std::vector<grid::PackedField> fields;
-  fields.reserve(listed.size());
-  for (int field = 0; field < listed.size(); ++field)
-    fields.push_back({listed[field].version(), read(tile, step, field)});
+  read_each(tile, step, [&](const grid::PackedField& field) { fields.push_back(field); });
   return fields;
+}
+
+void PartFile::read_each(TileId tile, Step step, const TakeField& take) const {
+  const auto& listed = entry(tile, step).fields();
+  for (int field = 0; field < listed.size(); ++field)
+    take({listed[field].version(), read(tile, step, field)});
 }
 
 SharedBytes PartFile::read(TileId tile, Step step, int field) const {

@@ -70,6 +70,8 @@ struct IndexPlace {
 /// Reads only the part's last bytes. Throws Damage if it is missing, or has been cut short.
 IndexPlace find_index(Disk& job, const std::string& path);
 
+using TakeField = std::function<void(const grid::PackedField&)>;
+
 /// Every call throws Error, naming the file, if it is not as it was written. Thread-safe.
 class PartFile {
  public:
@@ -77,6 +79,7 @@ class PartFile {
   PartFile(Disk& job, std::string path);
 
   std::vector<grid::PackedField> read(TileId tile, Step step) const;
+  void read_each(TileId tile, Step step, const TakeField& take) const;
   SharedBytes read(TileId tile, Step step, int field) const;
 
  private:

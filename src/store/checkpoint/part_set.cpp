@@ -22,6 +22,10 @@ class Reader final : public CheckpointReader {
     return part_with(tile).read(tile, manifest_.cursor().step());
   }
 
+  void read_each(TileId tile, const TakeField& take) override {
+    part_with(tile).read_each(tile, manifest_.cursor().step(), take);
+  }
+
   SharedBytes read_field(TileId tile, int field) override {
     return part_with(tile).read(tile, manifest_.cursor().step(), field);
   }

@@ -20,6 +20,11 @@ class CheckpointReader {
   /// Both throw Damage, naming the file, unless every byte is as it was written.
   virtual std::vector<grid::PackedField> read(TileId tile) = 0;
   virtual SharedBytes read_field(TileId tile, int field) = 0;
+
+  /// Gives `take` the same fields as read() does, but need not hold more than one in memory.
+  virtual void read_each(TileId tile, const TakeField& take) {
+    for (const grid::PackedField& field : read(tile)) take(field);
+  }
 };
 
 /// A folder with a part for each owner and, once they are all there, a manifest: a checkpoint, or a

@@ -333,7 +333,10 @@ class Shelf::Item final : public Blob {
 
   std::uint64_t size() const override { return size_; }
   std::uint64_t hash() const override { return hash_; }
-  Buffer fetch() const override { return store_->fetch(key_, hash_); }
+  Buffer fetch() const override try { return store_->fetch(key_, hash_); } catch (const Damage&) {
+    note_damage();
+    throw;
+  }
 
  private:
   std::shared_ptr<Store> store_;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/blob.hpp"
 #include "base/buffer.hpp"
 #include "base/buffer_pool.hpp"
 #include "base/hash.hpp"
@@ -20,20 +21,6 @@ class Unreadable : public Error {
   using Error::Error;
 };
 
-/// Immutable bytes, in memory or spilled to disk. Dropping a reference never blocks.
-class Blob {
- public:
-  virtual ~Blob() = default;
-  virtual std::uint64_t size() const = 0;
-  virtual std::uint64_t hash() const = 0;
-
-  /// May block. If the bytes were spilled, it may throw Damage or Unreadable.
-  virtual Buffer fetch() const = 0;
-
-  /// Whether what fetch() gave still has the hash, though it may never have left memory.
-  bool is_intact(const Buffer& fetched) const { return hash_bytes(fetched.text()) == hash(); }
-};
-
 /// One tile as of one superstep. Copies share the blobs of the fields that did not change.
 struct Copy {
   struct Field {
@@ -45,8 +32,8 @@ struct Copy {
   std::vector<Field> fields;
 };
 
-/// Where a node's saved copies live: in memory up to a budget, and on its own disk beyond that.
-/// Thread-safe. Blobs may outlive it.
+/// Where a node's saved copies and stored frames live: in memory up to a budget, and on its own
+/// disk beyond that. Thread-safe. Blobs may outlive it.
 class Shelf {
  public:
   /// Makes one use of the disk, and passes on what it throws. It may stop waiting and throw Error,

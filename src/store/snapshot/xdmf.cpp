@@ -54,7 +54,7 @@ std::string slowest_first(const Triple& triple, int dimensions = 3) {
 std::string attribute(const wire::FieldSchema& field, const Triple& extent, int dimensions,
                       const std::string& file) {
   const std::string& number = field.has_cell() ? field.cell().number() : field.type();
-  if (field.per_tile() || number == "opaque") return "";
+  if (field.per_tile() || field.frames() > 0 || number == "opaque") return "";
   const std::uint32_t bytes =
       field.has_cell() ? field.cell().bytes() : field.element_bytes() / std::max(1U, field.width());
   const std::uint32_t width = field.element_bytes() / bytes;

@@ -75,6 +75,14 @@ class Medleys(Varied):
         job.notes.add("reference", **job.program.reference(iterations))
 
 
+class LaterMedleys(Medleys):
+    """The same, with a program that also has stored frames."""
+
+    @staticmethod
+    def program(draw):
+        return Plain(f"medley {10**6 + draw.randrange(10**6)} {{steps}}", can_pace=False)
+
+
 class Languages(Varied):
     """A program in C is held to its twin in C++, and one in Fortran to one process, amid faults."""
 
@@ -148,4 +156,4 @@ class Kestrels(Varied):
             path.write_bytes(path.read_bytes()[: self._draw.randrange(path.stat().st_size)])
 
 
-SCENES = (Medleys, Languages, Slips, Kestrels)
+SCENES = (Medleys, LaterMedleys, Languages, Slips, Kestrels)

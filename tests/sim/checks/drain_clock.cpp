@@ -126,7 +126,7 @@ double DrainClock::seed_bytes(TileId tile) const {
   const Scenario& scenario = cluster_.scenario();
   const auto seen = seed_bytes_.find(tile);
   const auto bytes =
-      seen != seed_bytes_.end() ? seen->second : scenario.workload.engine().packed_bytes(tile);
+      seen != seed_bytes_.end() ? seen->second : scenario.workload.engine().whole_bytes(tile);
   return static_cast<double>(bytes) * scenario.fabric.chunk_scale;
 }
 

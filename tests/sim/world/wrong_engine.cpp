@@ -25,6 +25,9 @@ class WrongTile : public grid::Tile {
   Step step() const override { return tile_->step(); }
   Step version(std::uint32_t field) const override { return tile_->version(field); }
   grid::Partial take_start() override { return tile_->take_start(); }
+  void shelve_frames_by(grid::Shelver shelver) override {
+    tile_->shelve_frames_by(std::move(shelver));
+  }
   void absorb(const Face& face) override { tile_->absorb(face); }
   void absorb_in_place(grid::SideSet sides) override { tile_->absorb_in_place(sides); }
   Face halo(Side side) const override { return tile_->halo(side); }
@@ -65,6 +68,12 @@ class WrongEngine : public grid::Engine {
   }
   std::uint64_t packed_bytes(TileId tile) const override { return engine_->packed_bytes(tile); }
   std::uint64_t live_bytes(TileId tile) const override { return engine_->live_bytes(tile); }
+  std::uint64_t frame_bytes(TileId tile) const override { return engine_->frame_bytes(tile); }
+  bool is_frame(std::uint32_t field) const override { return engine_->is_frame(field); }
+  std::vector<std::uint32_t> frames_loaded(std::uint32_t phase,
+                                           std::string_view globals) const override {
+    return engine_->frames_loaded(phase, globals);
+  }
   std::uint64_t field_bytes(TileId tile, std::uint32_t field) const override {
     return engine_->field_bytes(tile, field);
   }

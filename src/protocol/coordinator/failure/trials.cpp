@@ -138,6 +138,7 @@ bool Trials::awaits_more_failures(const std::vector<Suspect>& suspects) {
 /// owners compute well. A call in a replay counts like any other, though it has passed once.
 std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) const {
   for (const Suspect& suspect : suspects) {
+    if (suspect.fault.kind() == wire::Fault::LIMIT) return suspect.fault.what();
     if (suspect.fault.kind() == wire::Fault::BREACH)
       return fmt::format("{}; the program is at fault", suspect.fault.what());
   }

@@ -80,7 +80,7 @@ void Survey::assume_lists(const std::vector<std::uint32_t>& units) {
 
 void Survey::set_size(TileId tile, std::uint32_t list_units) {
   const std::uint64_t list_bytes = list_units * tuning::kListUnitBytes;
-  bytes_[tile] = office_.context.engine().packed_bytes(tile) + list_bytes;
+  bytes_[tile] = office_.context.engine().whole_bytes(tile) + list_bytes;
   live_bytes_[tile] = office_.context.engine().live_bytes(tile) + list_bytes;
   list_units_[tile] = list_units;
 }
@@ -110,7 +110,8 @@ Situation Survey::situation(const std::function<bool(const wire::Member&)>& coun
     node.speed =
         node.threads * (handicap != handicaps_.end() ? handicap->second : prices_.speed(info.id()));
     node.is_timed = handicap != handicaps_.end();
-    node.capacity_bytes = capacity_of(info.memory_bytes());
+    node.capacity_bytes = std::min(capacity_of(info.memory_bytes()),
+                                   capacity_beside_frames(info, office_.context.engine()));
     node.host = number_of(hosts, info.host());
     node.rack = number_of(racks, info.rack());
     node.leaving = member.has_deadline();

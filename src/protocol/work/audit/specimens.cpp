@@ -163,6 +163,7 @@ void Specimens::computed(const Computed& computed) {
   specimen.set_took_s(computed.took);
   *specimen.mutable_cursor() = *computed.run.cursor;
   specimen.mutable_cursor()->clear_trail();
+  omit_idle_frames(context_.engine(), specimen.cursor(), *taking->seed);
   const auto work = [taking, specimen] {
     return pack_specimen(std::move(*taking->seed), std::move(taking->faces), specimen);
   };

@@ -127,7 +127,7 @@ Supply::Stock Feeds::stock_of(NodeId receiver, TileId tile) const {
 
 /// A seed that takes far longer than this link needs is held up at its receiver, which may be hung.
 void Feeds::review_admission(double link_bytes_per_s) {
-  const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
+  const auto bytes = static_cast<double>(context_.engine().whole_bytes(0));
   const Seconds age_s = context_.order().steering().seed_age_s();
   const Seconds crossing_s = link_bytes_per_s > 0 ? bytes / link_bytes_per_s : quickest_seed_s_;
   const Seconds patience = crossing_s < kNever

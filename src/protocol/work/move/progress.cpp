@@ -94,7 +94,7 @@ void Progress::describe_shadows(wire::Seeding& seeding) const {
   const Seconds of_late = std::min(previous_issued_at_, context_.job_time()) - tuning::kReportLife;
   seeding.set_caught_up(!replicas_.has_orphans());
   for (const auto& [tile, shadow] : shadows_) {
-    const auto bytes = context_.engine().packed_bytes(tile);
+    const auto bytes = context_.engine().whole_bytes(tile);
     const auto* replica = replicas_.find(tile);
     const auto& standing = comparisons_.of(tile);
     if (!standing.is_checked || standing.tried_at < of_late) seeding.set_checked(false);

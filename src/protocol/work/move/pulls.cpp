@@ -8,6 +8,7 @@
 #include "protocol/core/memory.hpp"
 #include "protocol/core/tuning.hpp"
 #include "protocol/work/move/seed.hpp"
+#include "protocol/work/save/frames.hpp"
 
 namespace bellows::protocol {
 
@@ -24,7 +25,7 @@ bool Pulls::may_start_afresh() const {
 Seconds Pulls::time_for(std::size_t seeds) const {
   if (!may_start_afresh()) return kNever;
   const double rate = link_rate(context_, receiver_);
-  const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
+  const auto bytes = static_cast<double>(context_.engine().whole_bytes(0));
   const Seconds as_seen = quickest_s_ / static_cast<double>(admission_.window());
   return static_cast<double>(seeds) * std::max(rate > 0 ? bytes / rate : 0, as_seen);
 }
@@ -56,7 +57,7 @@ bool Pulls::waits_for_memory() const {
 /// Nothing can slow a stretch, so a seed that was taken in one would owe all the rest of it.
 void Pulls::advance() {
   if (waiting_.empty() || !context_.order().ahead().empty()) return;
-  const auto bytes = static_cast<double>(context_.engine().packed_bytes(0));
+  const auto bytes = static_cast<double>(context_.engine().whole_bytes(0));
   const Seconds age_s = context_.order().steering().seed_age_s();
   admission_.review(context_.now(), age_s, link_rate(context_, receiver_) / bytes);
   // A source that is busy with others must not keep this node from those that are idle.
@@ -65,7 +66,9 @@ void Pulls::advance() {
     if (!asked.is_offered && context_.due(asked.at + stall_budget(context_.settings())))
       busy.insert(asked.source);
   }
-  while (admission_.has_room(asked_.size() - busy.size()) && !waits_for_memory()) {
+  const auto most = most_tiles_passing(context_.config().info.memory_bytes(), context_.engine());
+  while (admission_.has_room(asked_.size() - busy.size()) && asked_.size() - busy.size() < most &&
+         !waits_for_memory()) {
     const auto source = next_source(busy);
     if (!source) return;
     ask(*source);
@@ -110,8 +113,9 @@ void Pulls::ask(NodeId source) {
 }
 
 void Pulls::unpack(TileId tile, Cargo cargo, std::function<void()> done) {
-  auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo)]() mutable {
-    const auto unpacked = unpack_seed(*engine, tile, std::move(cargo));
+  auto work = [engine = context_.config().engine, tile, cargo = std::move(cargo),
+               shelf = context_.config().shelf]() mutable {
+    const auto unpacked = unpack_seed(*engine, tile, std::move(cargo), frames_on(shelf));
     return Unpacked{unpacked, unpacked->faces()};
   };
   const auto transfer = asked_.at(tile).transfer;

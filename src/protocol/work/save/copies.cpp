@@ -149,7 +149,9 @@ void Copies::measure_lists(const grid::Engine& engine, wire::Inventory& inventor
     std::uint64_t total = 0;
     for (const TileId tile : tiles_of(listed, engine.tiling().tile_count())) {
       std::uint64_t bytes = 0;
-      for (const auto& field : find(cut_of(listed), tile)->fields) bytes += field.blob->size();
+      const auto& fields = find(cut_of(listed), tile)->fields;
+      for (std::uint32_t field = 0; field < fields.size() && !engine.is_frame(field); ++field)
+        bytes += fields[field].blob->size();
       bytes -= std::min(bytes, engine.packed_bytes(tile));
       total += bytes;
       listed.add_list_units(bytes / tuning::kListUnitBytes);

@@ -155,7 +155,7 @@ void Duty::limit_waiting() {
   // and for the copies to cross. It doubles each time that it runs out, in case the wait is only
   // for a very slow link.
   const double rate = meter.bytes_per_s();
-  const auto left = static_cast<double>(missing_.size() * context_.engine().packed_bytes(0));
+  const auto left = static_cast<double>(missing_.size() * context_.engine().whole_bytes(0));
   const Seconds to_cross = rate > 0 ? left / rate : 0;
   const Seconds patience =
       std::ldexp(2 * (context_.failure_timeout() + to_cross) + 10 + context_.order().step_s(),

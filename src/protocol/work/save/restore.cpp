@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/work/save/frames.hpp"
 #include "protocol/work/save/shelving.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
@@ -29,9 +30,14 @@ Restore::Make Restore::from_memory(TileId tile) const {
   return [engine = context_.config().engine, tile, step, copy = held ? *held : store::Copy{}] {
     if (copy.fields.empty()) throw Damage("the saved copy of tile {} is gone", tile);
     // The tile gets memory of its own, so that the save stays good whatever befalls that.
+    // Frames are shared, since they may be many times the memory. Each is checked as it is loaded.
     std::vector<grid::FieldBuffer> fields;
     for (const auto& [version, blob] : copy.fields) {
-      fields.push_back({version, Buffer::copy_of(fetch_checked(tile, *blob).text())});
+      if (engine->is_frame(fields.size()) && !blob->is_known_damaged()) {
+        fields.push_back({.version = version, .blob = blob});
+      } else {
+        fields.push_back({version, Buffer::copy_of(fetch_checked(tile, *blob).text())});
+      }
     }
     return engine->adopt(tile, step, fields, {});
   };
@@ -47,16 +53,17 @@ void Restore::from_checkpoint() {
   tasks_.run(Pool::kCheckpoint, "open checkpoint", {}, open, [this](Result<Reader> reader) {
     if (!reader.value) return fail(reader.error, reader.is_damage, {});
     for (const TileId tile : awaited_) {
-      run(tile, [engine = context_.config().engine, reader = *reader.value, tile] {
-        return engine->unpack(tile, reader->manifest().cursor().step(), reader->read(tile), {});
-      });
+      run(tile,
+          [engine = context_.config().engine, shelver = frames_on(context_.config().shelf),
+           reader = *reader.value, tile] { return read_tile(*engine, *reader, tile, shelver); });
     }
   });
 }
 
 void Restore::run(TileId tile, Make make) {
-  const auto work = [tile, make = std::move(make)] {
+  const auto work = [tile, make = std::move(make), shelf = context_.config().shelf] {
     const std::shared_ptr<grid::Tile> made = make();
+    made->shelve_frames_by(frames_on(shelf));
     return Restored{tile, made, made->faces()};
   };
   const bool is_revived = context_.record().restore().source() == wire::Restore::MEMORY;
@@ -85,7 +92,7 @@ void Restore::not_made(TileId tile, const Result<Restored>& result) {
   const Step step = restore.cursor().step();
   const bool is_from_memory = restore.source() == wire::Restore::MEMORY;
   // A failed allocation, say, is this node's fault and not the copy's.
-  if (restore.source() == wire::Restore::START ||
+  if (restore.source() == wire::Restore::START || result.kind == wire::Fault::LIMIT ||
       (is_from_memory && !result.is_damage && !result.is_unreadable))
     return context_.report_fault(result.thrown(), step);
   if (is_from_memory) {

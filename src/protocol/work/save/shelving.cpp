@@ -14,7 +14,7 @@ bool has_version(const store::Copy& copy, std::size_t field, Step version) {
 }
 
 /// A field that is read from its tile whenever it is needed, and so takes up no room.
-class InPlace final : public store::Blob {
+class InPlace final : public Blob {
  public:
   explicit InPlace(std::shared_ptr<const LazyBuffer> pinned) : pinned_(std::move(pinned)) {
     const Buffer bytes = pinned_->peek();
@@ -38,12 +38,15 @@ Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
                    const store::Copy& earlier)
     : copy{id, tile.step()} {
   for (std::uint32_t field = 0; field < field_count; ++field) {
-    if (has_version(earlier, field, tile.version(field))) {
+    grid::PinnedField pinned = tile.pin(field);
+    if (pinned.blob) {
+      copy.fields.push_back({pinned.version, std::move(pinned.blob)});
+    } else if (has_version(earlier, field, pinned.version)) {
       copy.fields.push_back(earlier.fields[field]);
-      unchanged[field] = tile.pin(field);
+      unchanged[field] = std::move(pinned);
     } else {
-      copy.fields.push_back({tile.version(field), nullptr});
-      changed[field] = tile.pin(field);
+      copy.fields.push_back({pinned.version, nullptr});
+      changed[field] = std::move(pinned);
     }
   }
 }
@@ -52,7 +55,7 @@ void check_unchanged(const Snapshot& snapshot) {
   const store::Copy& copy = snapshot.copy;
   for (const auto& [field, pinned] : snapshot.unchanged) {
     const Buffer live = pinned.copy->peek();
-    const store::Blob& earlier = *copy.fields[field].blob;
+    const Blob& earlier = *copy.fields[field].blob;
     if (hash_bytes(live.text()) == earlier.hash()) continue;
     // Neither a damaged copy nor a wrong hash is the program's doing.
     if (fetch_checked(copy.tile, earlier).text() == live.text()) continue;
@@ -94,7 +97,7 @@ store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, st
   return copy;
 }
 
-Buffer fetch_checked(TileId tile, const store::Blob& blob) {
+Buffer fetch_checked(TileId tile, const Blob& blob) {
   auto bytes = blob.fetch();
   if (!blob.is_intact(bytes)) throw Damage("the saved copy of tile {} is damaged", tile);
   return bytes;

@@ -37,7 +37,7 @@ store::Copy leave_in_place(Snapshot snapshot);
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf);
 
 /// Checks the bytes even if they never left memory.
-Buffer fetch_checked(TileId tile, const store::Blob& blob);
+Buffer fetch_checked(TileId tile, const Blob& blob);
 
 /// Leaves out the fields that the pull says it has. The receiver checks the others, so they are
 /// checked here only once it has found damage.

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "base/buffer.hpp"
+
+namespace bellows {
+
+/// Immutable bytes, in memory or spilled to disk. Dropping a reference never blocks.
+class Blob {
+ public:
+  virtual ~Blob() = default;
+  virtual std::uint64_t size() const = 0;
+  virtual std::uint64_t hash() const = 0;
+
+  /// May block. If the bytes were spilled, it may throw Damage or store::Unreadable.
+  virtual Buffer fetch() const = 0;
+
+  /// Whether what fetch() gave still has the hash, though it may never have left memory.
+  bool is_intact(const Buffer& fetched) const;
+
+  /// Whether any of its holders has found that it no longer has its bytes.
+  bool is_known_damaged() const { return is_known_damaged_; }
+
+ protected:
+  void note_damage() const { is_known_damaged_ = true; }
+
+ private:
+  mutable std::atomic<bool> is_known_damaged_ = false;
+};
+
+using SharedBlob = std::shared_ptr<const Blob>;
+
+/// One that stays in memory. `hash` is hash_bytes() of the bytes.
+SharedBlob resident_blob(Buffer bytes, std::uint64_t hash);
+
+}  // namespace bellows
