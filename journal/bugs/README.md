@@ -19,7 +19,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [Nodes that each open one log with `"w"` or `"r+"` overwrite each other's lines](nodes-overwrite-each-others-log.md). Append instead.
-- [A checkpoint with a cut part can count as one of the two that are kept](pruning-counts-a-cut-checkpoint.md).
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 

@@ -1,13 +1,13 @@
-# Pruning counts a checkpoint with a cut part as one of the two
+# Pruning counted a checkpoint with a cut part as one of the two
 
-**Still open.**
+**How it showed.** A part of the newer checkpoint was cut short, and nothing had marked it as damaged yet. The next checkpoint kept that one, and deleted the older, sound one.
 
-**How it shows.** A part of the newer checkpoint is cut short, and nothing has marked it as damaged yet. The next checkpoint keeps that one, and deletes the older, sound one. The job has one usable checkpoint until it writes another.
+**Cause.** `Checkpoints::prune` asked `is_whole`, which goes by the names of the parts.
 
-**Cause.** `Checkpoints::prune` asks `is_whole`, which goes by the names of the parts.
+**Fix.** It reads the end of each part of the one that is to stay. One that fails, or cannot be read, takes no place. It is not deleted or marked either, since the coordinator may misread.
+At most two stay so, and they go once a newer one looks usable. A coordinator that misreads every part thus keeps three checkpoints.
+A damaged manifest is deleted at once, but only if it is found so twice, and the node's reading passes a test in between.
 
-**What to do.** After trouble with the disk, run `bellows verify`, which marks the damage.
+**Limit.** Bytes that change inside a part, after its writer has read it back, are not found. That would take the coordinator through 6 TB for each of Kestrel's checkpoints. The new checkpoint has just been read back, so one is sound.
 
-**Why it stands.** `looks_usable` would find the cut, but it has the coordinator read the end of every part. A coordinator that misreads must then neither delete a sound checkpoint nor keep them all.
-
-**Test.** `test_a_checkpoint_with_a_cut_part_does_not_push_out_a_sound_one`, in `tests/e2e/test_damage.py`, is expected to fail.
+**Tests.** `test_a_checkpoint_with_a_cut_part_does_not_push_out_a_sound_one`, in `tests/e2e/test_damage.py`; `OneWithACutPartTakesNoPlace` and `ANodeThatMisreadsEveryPartKeepsTheTwoBeforeItsOwnAndNoMore`, in `store_test`.

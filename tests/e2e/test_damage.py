@@ -7,7 +7,6 @@ import zlib
 import h5py
 import pytest
 from harness import GAUNTLET, KESTREL, program
-from harness.known import still_open
 
 
 def flip_a_bit(file):
@@ -174,7 +173,6 @@ def test_the_status_of_a_copy_needs_no_keys(stopped, new_job):
     assert copy.status()["checkpoint_step"] == newest
 
 
-@still_open("pruning-counts-a-cut-checkpoint.md")
 def test_a_checkpoint_with_a_cut_part_does_not_push_out_a_sound_one(running):
     job = running(2)
     oldest = checkpoint(job)

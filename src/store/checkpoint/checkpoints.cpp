@@ -17,6 +17,8 @@ constexpr const char* kCondemned = "condemned";
 constexpr const char* kAbandoned = "abandoned";
 constexpr const char* kDoubted = "doubted";
 constexpr int kKept = 2;
+/// How many more may stay that only the pruning node takes for damaged.
+constexpr int kMaxSpared = 2;
 constexpr std::size_t kTrialBytes = 4096;
 
 std::string folder_of(const std::string& name) {
@@ -154,16 +156,35 @@ std::vector<Step> Checkpoints::publish(const wire::Manifest& manifest, NodeId pu
   try {
     remove_drafts(*job_, name);
     if (job_->size(kStartAgain)) try_remove(*job_, kStartAgain);
-    return prune(name);
+    return prune(name, publisher);
   } catch (const Error&) {
     // The checkpoint stands, and the next one prunes what this one could not.
     return {};
   }
 }
 
+/// What one node reads proves nothing, unless it is a manifest that it finds damaged twice while
+/// its reading passes a test.
+Checkpoints::Condition Checkpoints::condition_of(const std::string& name, NodeId reader) const try {
+  if (job_->size(file_of(name, kDoubted))) return Condition::kUseless;
+  std::optional<wire::Manifest> manifest;
+  try {
+    manifest = parts(name).read_manifest();
+  } catch (const Damage&) {
+    prove_own_reading(reader);
+    manifest = parts(name).read_manifest();
+  }
+  if (manifest && store::is_disowned(*manifest, settings_)) return Condition::kUseless;
+  return manifest && looks_usable(*manifest) ? Condition::kUsable : Condition::kSuspect;
+} catch (const Damage&) {
+  return Condition::kUseless;
+} catch (const Error&) {
+  return Condition::kSuspect;
+}
+
 /// A deposed coordinator that finds a successor's checkpoint deletes nothing: its own may be going
 /// away as a leftover at this moment. A superstep that is written twice takes only one place.
-std::vector<Step> Checkpoints::prune(const std::string& published) const {
+std::vector<Step> Checkpoints::prune(const std::string& published, NodeId publisher) const {
   const auto attempts = list_attempts(*job_);
   const auto own = std::ranges::find(attempts, published, &Attempt::name);
   const auto is_successors = [&](const Attempt& other) {
@@ -172,6 +193,7 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
   if (own == attempts.end() || std::ranges::any_of(attempts, is_successors)) return {};
   std::vector<Step> others;
   int kept = 0;
+  int spared = 0;
   for (const auto& [step, begun, name] : attempts) {
     if (name == published) {
       ++kept;
@@ -179,14 +201,20 @@ std::vector<Step> Checkpoints::prune(const std::string& published) const {
       continue;
     } else if (!is_published(*job_, name)) {
       abandon(name);
-    } else if (kept < kKept && step != own->step && std::ranges::count(others, step) == 0 &&
-               is_whole(name) && !is_disowned(name)) {
-      sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before it could.
-      ++kept;
-      others.push_back(step);
-    } else if (step <= own->step || is_whole(name)) {
-      // One that has come further and looks damaged may look so only from this node.
-      erase(*job_, name);
+    } else {
+      const bool has_place =
+          kept < kKept && step != own->step && std::ranges::count(others, step) == 0;
+      const Condition condition = has_place ? condition_of(name, publisher) : Condition::kUseless;
+      if (condition == Condition::kUsable) {
+        sync_path(*job_, file_of(name, kManifest));  // Its coordinator may have died before that.
+        ++kept;
+        others.push_back(step);
+      } else if (condition == Condition::kSuspect) {
+        if (step <= own->step && ++spared > kMaxSpared) erase(*job_, name);
+      } else if (step <= own->step || is_whole(name)) {
+        // One that has come further and looks damaged may look so only from this node.
+        erase(*job_, name);
+      }
     }
   }
   return others;

@@ -45,7 +45,8 @@ class Checkpoints {
 
   /// Makes the checkpoint exist, atomically and durably, once all its parts are written. Then
   /// deletes all but it and the two newest, and what abandoned attempts before it left behind.
-  /// Gives the steps of the others that are kept, newest first.
+  /// One that does not look usable takes no place, but up to two such stay too: this node may
+  /// misread. Gives the steps of the others that count, newest first.
   std::vector<Step> publish(const wire::Manifest& manifest, NodeId publisher = 0) const;
 
   /// For a disk that has no room for a third: deletes all that is older than the newest checkpoint
@@ -95,8 +96,11 @@ class Checkpoints {
   std::shared_ptr<void> hold(const std::string& name) const;
 
  private:
+  enum class Condition : std::uint8_t { kUsable, kSuspect, kUseless };
+
   bool is_disowned(const std::string& name) const;
-  std::vector<Step> prune(const std::string& published) const;
+  Condition condition_of(const std::string& name, NodeId reader) const;
+  std::vector<Step> prune(const std::string& published, NodeId publisher) const;
 
   std::shared_ptr<Disk> job_;
   wire::Settings settings_;

@@ -200,6 +200,31 @@ TEST(Checkpoints, DamagedAndCondemnedOnesDoNotCountAsKept) {
   EXPECT_THAT(listed(disk), ElementsAre(40, 10));
 }
 
+Bytes& first_part(FakeDisk& disk, const std::string& name) {
+  return disk.contents("checkpoints/" + name + "/" + PartSet::part_name(100));
+}
+
+TEST(Checkpoints, OneWithACutPartTakesNoPlace) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const std::string sound = make(disk, 10);
+  first_part(*disk, make(disk, 20)).pop_back();
+  EXPECT_THAT(Checkpoints(disk).publish(write_parts(disk, 30)), ElementsAre(10));
+  EXPECT_EQ(verify(disk, sound), 10);
+  make(disk, 40);
+  EXPECT_THAT(listed(disk), ElementsAre(40, 30));
+}
+
+TEST(Checkpoints, ANodeThatMisreadsEveryPartKeepsTheTwoBeforeItsOwnAndNoMore) {
+  const auto disk = std::make_shared<FakeDisk>();
+  std::map<std::string, Bytes> truth;
+  for (Step step = 10; step <= 60; step += 10) {
+    const std::string name = make(disk, step);
+    truth[name] = std::exchange(first_part(*disk, name), Bytes(5, 'x'));
+  }
+  for (const std::string& name : disk->list("checkpoints")) first_part(*disk, name) = truth.at(name);
+  EXPECT_THAT(listed(disk), ElementsAre(60, 50, 40));
+}
+
 TEST(Checkpoints, ThoseMadeAfterARollbackNeverDisplaceOnesThatCameFurther) {
   const auto disk = std::make_shared<FakeDisk>();
   make(disk, 100, 1, 1);
