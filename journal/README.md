@@ -53,6 +53,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
 - [One rule for files](files.md): what replaced twins and first answers, and why the filter notifies and does not trap.
+- [Files that every process has open](open-files.md): positions, logs, and why every `main()` repeats the first.
 - [The time loop](time-loop.md): straight-line code that another node can take over, and amending a job.
 - [`amend` guesses nothing](amend-guesses-nothing.md): an exact replay and named reductions in place of probes.
 - [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.

@@ -23,7 +23,7 @@ The old check came only at the end of an iteration, by when supersteps that rest
 
 For that, `create` lists the working folder, the home folder (where NetCDF looks for settings), and those of the arguments, inputs and outputs: up to 5,000 names each, and about 20,000 in all. Elsewhere the only answer allowed is "a folder".
 So each name has one allowed answer at most, and no two calls can go on from different ones. Outputs are the exception, since a correct program asks for its own log.
-A program that uses its own output as a switch makes the same calls, so that is a line in the manual.
+A program that uses its own output as a switch makes the same calls, so `main()` [gets the first answer](open-files.md).
 
 The verdict waits for the call's end. So a question may be excused by a write that follows it, a scratch file may be read if it is then removed, and a kernel that crashes or hangs is judged for that.
 
@@ -47,8 +47,7 @@ They are looked at before each call that resets them, and at each verdict.
 
 A loop that reads the next record of a file that `main()` left open gets the first record again when another node takes over. Such a job finished with a wrong answer.
 So to read on in such a file stops the job, unless the program has moved to a place of its own choice in it since `run()`. gfortran serves `READ` and `REWIND` from a buffer, and skips a seek that it does not need, so those two statements have stand-ins.
-To ask for the position counts as a move, since NetCDF does that and then skips a needless seek. The first form of this rule stopped it.
-To demand a seek in every iteration would be stricter, and was not tried. So a program that seeks once, and then reads on, is missed. With a static libgfortran, direct access to such a file can be stopped though it is correct.
+One seek then let all later reads pass. [Open files](open-files.md) has the rule that replaced this.
 
 ## Trap or notify
 

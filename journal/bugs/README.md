@@ -13,12 +13,12 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if a kernel sets it for another node, or reads the loop's only briefly and later.
 - [A loop that seeks once in a file that `main()` left open, and then reads on, loses its place](a-loop-that-seeks-once-reads-on-unseen.md) when another node takes over.
 - [A result can depend on whether the program's own output exists](an-output-can-serve-as-a-switch.md).
+- [A value that the loop keeps in a variable can be lost](a-value-that-the-loop-set-once-was-lost.md), if it is set only once, and matters only on another node.
 
 ### Work or records can be lost
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [Nodes that each open one log with `"w"` or `"r+"` overwrite each other's lines](nodes-overwrite-each-others-log.md). Append instead.
 - [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 
@@ -41,7 +41,6 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 Nothing is lost.
 
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
-- [With `-static-libgfortran`, a correct program that leaves a deck open is stopped](a-static-libgfortran-stops-a-correct-program.md).
 - [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
 - [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
 - [Under Slurm, a job's only node is not replaced if it hangs](a-hung-core-of-one-suspended-the-job.md). Use `scancel`, and submit again.

@@ -1,14 +1,10 @@
-# A loop that seeks once, and then reads on, gets a wrong answer
+# A loop that sought once, and then read on, got a wrong answer
 
-**Still open.**
+**How it showed.** `main()` left a series open. The loop sought past its heading once, and then read the next record in each iteration.
+After a resume it started from the first record again, and the job finished with a wrong digest and no warning.
 
-**How it shows.** `main()` leaves a series open. The loop seeks past its heading once, and then reads the next record in each iteration.
-After a resume it starts from the first record again, and the job finishes with a wrong digest and no warning. It is caught only if an iteration that is replayed gets another value than it first did.
+**Cause.** No save holds a file's position, and `LeftOpen` forgot a file at its first seek. It also missed a file that the loop had opened, a kernel that read through stdio, and reads that a C++ stream served from its buffer.
 
-**Cause.** No save holds a file's position. [The rule for files](../files.md) stops a program that reads on in such a file, but `LeftOpen` forgets the file at the first seek.
+**Fix.** A seek lasts for one iteration, or one call of a kernel. Any other read stops the job: see [open files](../open-files.md), which also says what is still not seen.
 
-**What to do.** Work out the position from the step or the globals, and seek before every read.
-
-**Why it stands.** The fix is to demand a seek in every iteration. That would stop correct programs wherever a library serves a seek from its buffer unseen, and has not been tried.
-
-**Test.** `test_a_loop_that_seeks_once_and_reads_on_is_stopped_or_right`, in `tests/e2e/test_file_gaps.py`, is expected to fail.
+**Tests.** `test_a_loop_that_seeks_once_and_reads_on_is_stopped_or_right`, in `tests/e2e/test_file_gaps.py`; `test_to_read_on_stops_the_job` and `test_a_read_at_a_known_place_is_right`, in `test_open_files.py`.

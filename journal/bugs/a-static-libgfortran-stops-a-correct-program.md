@@ -1,13 +1,10 @@
-# With a static libgfortran, a correct program is stopped
+# With a static libgfortran, a correct program was stopped
 
-**Still open.**
+**How it showed.** A program linked with `-static-libgfortran` left a deck open, and its kernels read a record that they named. The job stopped, and said that the program "both reads and changes" the deck.
 
-**How it shows.** A program linked with `-static-libgfortran` leaves a deck open, and its kernels read a record that they name. The job stops, and says that the program "both reads and changes" the deck. Nothing is lost.
+**Cause.** A file that is opened both ways, and left untouched, is kept as an input only if libgfortran or libstdc++ has opened it. That was told from the caller's address, which for a static library is the program's. So the deck was taken for an output.
+The static library also displaces the stand-ins for `READ`, `WRITE` and `REWIND`.
 
-**Cause.** Not traced for that message. By a reading of the code, such a program can also be said to read "from where it left off". A node learns that a `READ` names its record from a stand-in for that statement, in `fortran_calls.cpp`. The static library's own definition takes the stand-in's place, so the node sees only a read with no seek before it.
+**Fix.** `Bellows::fortran` and `bellows-fortran.pc` have the linker wrap those statements, and `OPEN`. The stand-ins stay, for Fortran in shared libraries.
 
-**What to do.** Link libgfortran as a shared library, or read the deck in the main program.
-
-**Why it stands.** To keep the stand-in would take the linker's `--wrap` in every program's link line, which has not been tried. To let such reads pass would hide wrong answers.
-
-**Test.** `test_kernels_may_name_a_record_of_an_open_deck_with_a_static_libgfortran`, in `tests/e2e/test_file_gaps.py`, is expected to fail.
+**Tests.** `test_kernels_may_name_a_record_of_an_open_deck_with_a_static_libgfortran`, in `tests/e2e/test_file_gaps.py`, and `test_a_static_libgfortran_makes_no_difference`, in `test_open_files.py`.

@@ -1,14 +1,12 @@
-# An output that serves as a switch gives a wrong answer
+# An output that served as a switch gave a wrong answer
 
-**Still open.**
+**How it showed.** `main()` asked whether its output existed, and then made it. The answer bore on late supersteps, which the probe does not reach.
+The job finished with another digest than the program gave by itself, and no warning.
 
-**How it shows.** `main()` asks whether its output exists, and then makes it. The answer bears on late supersteps, which the probe does not reach.
-The job finishes with another digest than the program gives by itself, and no warning.
+**Cause.** `create` and every node run `main()`, so only the first found no file. Any question about an output passed, since a correct program that gives a new log a heading makes the same calls.
 
-**Cause.** `create` and every node run `main()`, so only the first finds no file. [The rule for files](../files.md) lets any question about an output pass.
+**Fix.** Every `main()` gets the first one's answers, and writes the heading to a draft: see [open files](../open-files.md).
 
-**What to do.** Let no result depend on whether an output exists. Use an argument or a global.
+**Limit.** After `run()` such a question gets the truth, which a rollback does not undo. The manual lists that among what no result may depend on.
 
-**Why it stands.** A correct program that gives a new log a heading makes the same calls.
-
-**Test.** `test_an_output_that_serves_as_a_switch_does_not_change_the_answer`, in `tests/e2e/test_file_gaps.py`, is expected to fail.
+**Tests.** `test_an_output_that_serves_as_a_switch_does_not_change_the_answer`, in `tests/e2e/test_file_gaps.py`; `test_main_finds_its_outputs_as_at_create`, in `test_open_files.py`.

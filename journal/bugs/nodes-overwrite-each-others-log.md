@@ -1,13 +1,9 @@
-# Nodes overwrite each other's lines in a log
+# Nodes overwrote each other's lines in a log
 
-**Still open.**
+**How it showed.** `main()` opened a log with `"w"`, or with `"r+"` and a seek to its end. Lines went missing with no warning: one `"r+"` log kept 189 of 301. The digest was right.
 
-**How it shows.** `main()` opens a log with `"w"`, or with `"r+"` and a seek to its end. Lines go missing with no warning: one `"r+"` log kept 189 of 301. The digest is right.
+**Cause.** Every node runs `main()`, and had a position of its own in the one file. With `"w"`, each new node also emptied it, and so did `amend`.
 
-**Cause.** Every node runs `main()`, and has a position of its own in the one file. With `"w"`, each new node also empties it.
+**Fix.** Only the job's first `main()` empties a file, and a write at the end goes to the true end: see [open files](../open-files.md), which also says what remains.
 
-**What to do.** Open a log for appending, and use `emit` for lines that matter.
-
-**Why it stands.** To force appending would spoil a file that is written at chosen places. To refuse these modes would stop programs whose answers are right. Neither has been tried.
-
-**Test.** `test_a_log_that_every_node_opens_keeps_all_lines`, in `tests/e2e/test_file_gaps.py`, is expected to fail.
+**Tests.** `test_a_log_that_every_node_opens_keeps_all_lines`, in `tests/e2e/test_file_gaps.py`, and most of `test_open_files.py`.

@@ -14,6 +14,12 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
                   OUTPUT_VARIABLE own_modules OUTPUT_STRIP_TRAILING_WHITESPACE)
   set(BELLOWS_FORTRAN_FLAGS -frecursive -nostdinc -fintrinsic-modules-path=${own_modules}
       CACHE INTERNAL "What every Fortran source of a program is compiled with")
+  # See node/computation/fortran_calls.cpp. A weak reference brings in nothing from a static library.
+  set(wraps -Wl,--undefined=_gfortran_st_open)
+  foreach(call st_open st_read st_write st_rewind fseek_sub)
+    string(APPEND wraps ,--wrap=_gfortran_${call})
+  endforeach()
+  set(BELLOWS_FORTRAN_LINK_FLAGS ${wraps} CACHE INTERNAL "What every Fortran program is linked with")
 endif()
 add_library(bellows_fortran STATIC bellows_c.f90 bellows_tiles.F90 bellows_loops.f90 bellows.f90)
 add_library(Bellows::fortran ALIAS bellows_fortran)
@@ -21,5 +27,6 @@ set_target_properties(bellows_fortran PROPERTIES EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
 target_include_directories(bellows_fortran INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
 target_link_libraries(bellows_fortran PUBLIC Bellows::bellows)
+target_link_options(bellows_fortran INTERFACE ${BELLOWS_FORTRAN_LINK_FLAGS})
 target_compile_options(bellows_fortran PUBLIC "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${BELLOWS_FORTRAN_FLAGS}>"
                        INTERFACE $<$<AND:$<CONFIG:Debug>,$<COMPILE_LANG_AND_ID:Fortran,GNU>>:-fcheck=bounds>)

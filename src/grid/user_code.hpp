@@ -26,6 +26,8 @@ class CallWatch {
   virtual void begin() = 0;
   /// Once the call has returned or thrown. What this throws is then what the call threw.
   virtual void end() = 0;
+  /// Within a call of the loop. Another node may be the one to run what follows.
+  virtual void begin_iteration() = 0;
 
  protected:
   ~CallWatch() = default;

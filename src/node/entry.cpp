@@ -186,6 +186,7 @@ int run_program(std::shared_ptr<const grid::Definition> definition) try {
   give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();
   unsetenv(kKeptInputsVariable);
+  unsetenv(kEarlierFolderVariable);
   if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
   if (inputs != nullptr) inputs->end_main();
   if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);

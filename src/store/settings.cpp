@@ -34,6 +34,7 @@ void check_not_newer(const std::string& text) {
 
 /// Keys that older formats had, and that nothing reads any more.
 constexpr std::array kRetiredKeys{"/computation/probe/reduced"};
+constexpr const char* kRetiredIngredientKey = "first_hash";
 
 std::string without_retired_keys(const std::string& text) {
   using Json = nlohmann::ordered_json;
@@ -44,6 +45,10 @@ std::string without_retired_keys(const std::string& text) {
     if (!settings.contains(key)) continue;
     settings[key.parent_pointer()].erase(key.back());
     has_changed = true;
+  }
+  if (const Json::json_pointer list("/computation/ingredients"); settings.contains(list)) {
+    for (Json& ingredient : settings[list])
+      has_changed |= ingredient.is_object() && ingredient.erase(kRetiredIngredientKey) > 0;
   }
   return has_changed ? settings.dump() : text;
 }

@@ -1,14 +1,12 @@
-"""What the rule for files misses, and what it stops though it is correct."""
+"""What the rule for files once missed, and what it stopped though it was correct."""
 
 from pathlib import Path
 
 import pytest
 from harness import program
-from harness.known import still_open
 from test_files import alone, breach, finish, home  # noqa: F401
 
 
-@still_open("a-loop-that-seeks-once-reads-on-unseen.md")
 def test_a_loop_that_seeks_once_and_reads_on_is_stopped_or_right(job):
     # A replay is compared with the first run, so the records differ only beyond the halt.
     Path("series").write_bytes(bytes(25) + bytes(range(100)))
@@ -24,7 +22,6 @@ def test_a_loop_that_seeks_once_and_reads_on_is_stopped_or_right(job):
         pytest.fail("the resumed job read the series from its start")
 
 
-@still_open("an-output-can-serve-as-a-switch.md")
 def test_an_output_that_serves_as_a_switch_does_not_change_the_answer(job):
     command = program("archivist", "switch", "output")
     expected = alone(command)
@@ -34,7 +31,6 @@ def test_an_output_that_serves_as_a_switch_does_not_change_the_answer(job):
         pytest.fail("the nodes found the output that `create` had made")
 
 
-@still_open("nodes-overwrite-each-others-log.md")
 @pytest.mark.parametrize("mode", ["w", "r+"])
 def test_a_log_that_every_node_opens_keeps_all_lines(job, mode, monkeypatch):
     monkeypatch.setenv("BELLOWS_TILE", "16")
@@ -50,7 +46,6 @@ def test_a_log_that_every_node_opens_keeps_all_lines(job, mode, monkeypatch):
         pytest.fail(f"{len(lost)} of {len(lines)} lines are lost")
 
 
-@still_open("a-static-libgfortran-stops-a-correct-program.md")
 def test_kernels_may_name_a_record_of_an_open_deck_with_a_static_libgfortran(job):
     Path("deck").write_text("3\n")
     command = program("logbook_static", 30, "kernel-record", "deck")

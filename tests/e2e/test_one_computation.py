@@ -499,11 +499,13 @@ def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, ste
 
 
 @pytest.mark.parametrize("call", ["", "-creat", "-renameat", "-link", "-symlink"])
-def test_main_hears_the_truth_of_a_log_that_the_loop_has_begun(job, tmp_path, call):
+def test_main_does_not_hear_of_a_log_that_the_loop_has_begun(job, tmp_path, call):
+    """The program by itself is the standard, and that never continues its log."""
+    expected = solo(program("recipe", 300, f"continued{call}", tmp_path / "alone"))
     suspend_midway(job, program("recipe", 300, f"continued{call}", tmp_path / "log"))
     job.run(2)
-    job.digest()
-    assert set((tmp_path / "log").read_text().split()) == {"begun", "continued"}
+    assert job.digest() == expected
+    assert (tmp_path / "log").read_text() == (tmp_path / "alone").read_text() == "begun\n"
 
 
 def test_a_file_that_main_asks_for_to_no_effect_may_appear(job, tmp_path, monkeypatch):

@@ -1,4 +1,4 @@
-// Keeps state in a file, in ways that the rule for files misses.
+// Keeps state in a file, in ways that are easy to miss.
 // Usage: archivist WAY FILE. The ways are
 //   seek-once: main() opens it, and the loop skips its first byte and then reads on;
 //   switch:    main() makes it, and whether it was there already bears on the late supersteps;

@@ -169,7 +169,7 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   }
   if (options.settings.portable_math()) amended.set_portable_math(true);
   amended.set_amendments(amended.amendments() + 1);
-  adopt_program(amended, {});
+  adopt_program(job.path, amended, {});
   check_state_fits(job.settings, amended);
   *amended.mutable_schema() = job.settings.schema();
   *amended.mutable_home() = home_of(job.path);

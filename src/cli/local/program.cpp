@@ -54,6 +54,25 @@ bool settle_as_output(const Ingredient& file, wire::Computation& computation) {
   return false;
 }
 
+void settle_main_files(wire::MainFiles& main_files, const auto& is_exempt) {
+  auto& files = *main_files.mutable_files();
+  const auto is_left_alone = [&](const auto& file) { return is_exempt(file.name()); };
+  files.erase(std::remove_if(files.begin(), files.end(), is_left_alone), files.end());
+  for (const wire::MainFiles::File& file : files) {
+    if (!file.is_held_by_library()) continue;
+    throw Error(
+        "main() creates {0} and leaves it open, so every node would write it and spoil it; close "
+        "it before run() and let the loop open it, or pass `--unchecked {0}`",
+        file.name());
+  }
+}
+
+/// What the job's processes have noted of its logs holds for the next program too.
+void keep_marks(const fs::path& earlier, const fs::path& folder) {
+  const fs::path marks = earlier / node::Outputs::kLastingFolder;
+  if (fs::exists(marks)) fs::copy(marks, folder / marks.filename());
+}
+
 /// One that the user may build again. The system's are the same on every node, or refused.
 bool is_users_own(const std::string& library) {
   struct stat file{};
@@ -214,12 +233,15 @@ void hash_large_inputs(const fs::path& job, const wire::Computation& computation
 }
 
 /// As it runs by itself, with one more variable: where it lies, and with its own input files.
-Launch plain_launch(const wire::Settings& settings, const std::string& name,
+/// `job` is empty if there is none yet.
+Launch plain_launch(const fs::path& job, const wire::Settings& settings, const std::string& name,
                     const std::string& value) {
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(name, value),
                 settings.directory()};
   launch.set(node::kKeptInputsVariable, "");
+  if (const std::string& folder = settings.computation().folder(); !job.empty() && !folder.empty())
+    launch.set(node::kEarlierFolderVariable, job / folder);
   forbid_teams(launch);
   if (settings.portable_math())
     launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
@@ -228,7 +250,8 @@ Launch plain_launch(const wire::Settings& settings, const std::string& name,
 
 /// What a node has not repeated may differ from one run to the next anyway, as when the first has
 /// left a cache. But if one process does repeat it, the job would compute something else than that.
-void check_node_is_like_one_process(const wire::Computation& as_node, wire::Candidacy asked) {
+void check_node_is_like_one_process(const fs::path& job, const wire::Computation& as_node,
+                                    wire::Candidacy asked) {
   const wire::Settings& settings = asked.settings();
   const auto counts = [&](const Ingredient& result) { return !node::is_exempt(result, settings); };
   if (as_node.sought_size() == settings.computation().sought_size() &&
@@ -236,7 +259,7 @@ void check_node_is_like_one_process(const wire::Computation& as_node, wire::Cand
     return;
   asked.set_is_plain(true);
   const wire::Computation plain =
-      verify_program(plain_launch(settings, node::kVerifyVariable, ""), asked);
+      verify_program(plain_launch(job, settings, node::kVerifyVariable, ""), asked);
   for (const std::string& name : plain.sought()) {
     if (std::ranges::count(as_node.sought(), name) == 0)
       throw Error("main() finds {} as one process, but not when it is started as a node", name);
@@ -259,7 +282,7 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
   asked.set_wants_repeat(true);
   wire::Computation repeated =
       verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
-  check_node_is_like_one_process(repeated, asked);
+  check_node_is_like_one_process(job.path(), repeated, asked);
   repeated.mutable_probe()->clear_unlike();
   *settings.mutable_computation()->mutable_probe() = repeated.probe();
   *settings.mutable_computation()->mutable_sought() = repeated.sought();
@@ -267,14 +290,14 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
 
 }  // namespace
 
-void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
-                   std::uint32_t max_nodes) {
+void adopt_program(const fs::path& job, wire::Settings& settings,
+                   const std::vector<std::int64_t>& tile, std::uint32_t max_nodes) {
   if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
   if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
   settings.set_command(0, find_program(settings.command(0)));
   settings.set_directory(fs::current_path());
   Launch launch =
-      plain_launch(settings, node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
+      plain_launch(job, settings, node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
   launch.set(node::kParentVariable, std::to_string(getpid()));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   const wire::Settings answer = describe_program(launch);
@@ -283,7 +306,9 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   settings.set_format(answer.format());
 
   wire::Computation& computation = *settings.mutable_computation();
+  const std::string earlier_folder = computation.folder();
   computation = answer.computation();
+  computation.set_folder(earlier_folder);  // Until keep_program() has made another.
   *computation.mutable_arguments() = settings.command();
   computation.clear_ingredients();
   for (const Ingredient& ingredient : answer.computation().ingredients()) {
@@ -297,6 +322,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   };
   for (auto* const names : {computation.mutable_sought(), computation.mutable_asked()})
     names->erase(std::remove_if(names->begin(), names->end(), is_exempt), names->end());
+  settle_main_files(*computation.mutable_main_files(), is_exempt);
   for (const Ingredient& result : computation.probe().unlike()) {
     if (!node::is_exempt(result, settings)) throw node::bound_to_main(result);
   }
@@ -305,6 +331,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
 void keep_program(const store::Folder& job, wire::Settings& settings) {
   wire::Computation& computation = *settings.mutable_computation();
   computation.set_schema_hash(node::hash_of(settings.schema()));
+  const std::string earlier_folder = computation.folder();
   // Nodes know the job's folder by this name: see node::JobFolder. Nobody else can guess it.
   computation.set_folder(fmt::format("{}/{}-{}", kFolder, settings.amendments(), unique_name()));
   const fs::path folder = computation.folder();
@@ -317,6 +344,9 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
   for (const auto& [name, path] : libraries_to_keep(settings))
     copy_into(job, path, folder / "lib" / name);
   node::write_real_names(*store::posix_disk(job), computation);
+  node::FirstMain::write(*store::posix_disk(job), computation);
+  computation.clear_main_files();
+  if (!earlier_folder.empty()) keep_marks(job.way() / earlier_folder, job.way() / folder);
   node::FileIndex::write(*store::posix_disk(job), settings);
   check_fit_for_loader(job.path() / folder / "lib");
   hash_large_inputs(job.way(), computation);

@@ -24,7 +24,9 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 
+#include "grid/call.hpp"
 #include "node/computation/call_filter.hpp"
 #include "node/computation/watched_call.hpp"
 
@@ -47,7 +49,9 @@ void before_reading(int descriptor) {
 
 void before_reading_on(int descriptor) {
   before_reading(descriptor);
-  if (Inputs* const inputs = programs_inputs()) inputs->reading_on(descriptor);
+  Inputs* const inputs = grid::own_call() ? Inputs::of_process() : nullptr;
+  if (inputs != nullptr && !inputs->is_in_main())
+    report([&] { inputs->left_open().reading_on(descriptor); });
 }
 
 [[maybe_unused]] void before_mapping(int descriptor) {
@@ -65,13 +69,45 @@ void before_writing(int descriptor) {
   inputs->writing(descriptor);
 }
 
+template <class Write>
+ssize_t write_watched(int descriptor, Write write) {
+  Inputs* const inputs = Inputs::of_process();
+  if (inputs == nullptr) return write();
+  before_writing(descriptor);
+  report([&] { inputs->logs().writing(descriptor); });
+  const ssize_t bytes = write();
+  report([&] { inputs->logs().wrote(descriptor, bytes); });
+  return bytes;
+}
+
+/// Linux sends even these to the end of a file that appends.
+template <class Write>
+ssize_t write_at_place(int descriptor, Write write) {
+  std::optional<int> other;
+  if (Inputs* const inputs = Inputs::of_process())
+    report([&] { other = inputs->logs().for_chosen_place(descriptor); });
+  const ssize_t bytes = write(other.value_or(descriptor));
+  if (other) report([&] { close(*other); });
+  return bytes;
+}
+
+template <class Truncate>
+int truncate_watched(int descriptor, off_t size, Truncate truncate) {
+  before_writing(descriptor);
+  Inputs* const inputs = Inputs::of_process();
+  return inputs == nullptr || inputs->truncating(descriptor, size) ? truncate() : 0;
+}
+
 template <class Seek>
 off_t seek_watched(int descriptor, off_t offset, int whence, Seek seek) {
   if (Inputs* const inputs = Inputs::of_process()) {
     inputs->streams().bypassed(descriptor);
-    if (whence == SEEK_SET) inputs->kept().seeking(descriptor);
-    // One who asks for the position may skip a seek that is not needed, as NetCDF does.
-    if (whence != SEEK_CUR || offset == 0) inputs->placing(descriptor);
+    report([&] {
+      inputs->logs().seeking(descriptor, offset, whence, nullptr);
+      // One who is told that a file is at its start may skip the seek there.
+      if (may_place(*inputs) && (whence != SEEK_CUR || (offset == 0 && seek() == 0)))
+        inputs->left_open().placing(descriptor);
+    });
   }
   // A search for a hole, or for data, has errors of its own.
   return whence <= SEEK_END ? read_watched(descriptor, seek) : seek();
@@ -90,6 +126,8 @@ template <class Detail, class Ask>
 int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return ask(path);
+  if (const char* const first = inputs->asking(folder, path))
+    return pass_on([&] { return ask(first); });
   const char* const place = place_to_ask(*inputs, folder, path);
   const int outcome =
       call_watched({folder, path, place, wants_more(detail)}, [&] { return ask(place); });
@@ -141,17 +179,32 @@ int tell_of_link(int outcome, int /*folder*/, const char* /*path*/, int /*rights
 
 template <class Call>
 int make_watched(int folder, const char* path, Call call) {
-  if (Inputs* const inputs = path == nullptr ? nullptr : programs_inputs())
-    inputs->making(folder, path, /*is_afresh=*/false);
-  return pass_on(call);
+  Inputs* const inputs = path == nullptr ? nullptr : programs_inputs();
+  const bool seems_absent = inputs != nullptr && inputs->making(folder, path, /*is_afresh=*/false);
+  const int outcome = pass_on(call);
+  return outcome != 0 && errno == EEXIST && seems_absent ? 0 : outcome;
 }
 
 template <class Call>
 int remove_watched(int folder, const char* path, Call call) {
-  const int outcome = call();
-  if (Inputs* const inputs = outcome != 0 ? nullptr : programs_inputs())
-    inputs->removed(folder, path);
+  Inputs* const inputs = path == nullptr ? nullptr : programs_inputs();
+  if (inputs == nullptr) return call();
+  const std::optional<int> spared = inputs->removing(folder, path);
+  if (spared && *spared != 0) errno = *spared;
+  const int outcome = !spared ? call() : *spared != 0 ? -1 : 0;
+  if (outcome == 0) inputs->removed(folder, path);
   return outcome;
+}
+
+template <class Call>
+int rename_watched(int source, const char* from, int folder, const char* to, Call call) {
+  Inputs* const inputs = to == nullptr ? nullptr : programs_inputs();
+  const bool may_replace = inputs == nullptr || inputs->replacing(folder, to);
+  return remove_watched(source, from, [&] {
+    if (may_replace) return pass_on(call);
+    pass_on([&] { unlinkat(source, from, 0); });
+    return 0;
+  });
 }
 
 struct ThreadStart {
@@ -190,14 +243,41 @@ FILE* discard(FILE* file) {
 
 [[gnu::alias("write")]] ssize_t our_write(int, const void*, std::size_t);
 
-/// These libraries write by write(), writev() and ftruncate() alone. That helps unless the program
-/// or a sanitizer has defined its own.
-bool shows_writes(const void* code) {
+thread_local bool is_in_fortran_open = false;
+
+/// libgfortran and libstdc++ write by write(), writev() and ftruncate() alone. That helps unless
+/// the program or a sanitizer has defined its own.
+Opener plain_writer() {
+  static const bool is_ours = dlsym(RTLD_DEFAULT, "write") == reinterpret_cast<void*>(our_write);
+  return is_ours ? Opener::kShowsWrites : Opener::kOther;
+}
+
+Opener find_opener(const void* code) {
   Dl_info place{};
-  if (code == nullptr || dladdr(code, &place) == 0 || place.dli_fname == nullptr) return false;
+  if (code == nullptr || dladdr(code, &place) == 0 || place.dli_fname == nullptr)
+    return Opener::kOther;
   const std::string library = std::filesystem::path(place.dli_fname).filename();
-  return (library.starts_with("libgfortran") || library.starts_with("libstdc++")) &&
-         dlsym(RTLD_DEFAULT, "write") == reinterpret_cast<void*>(our_write);
+  const auto is = [&](const char* name) { return library.starts_with(name); };
+  if (is("libhdf5") || is("libnetcdf") || is("libcfitsio")) return Opener::kKeepsPlaces;
+  return is("libgfortran") || is("libstdc++") ? plain_writer() : Opener::kOther;
+}
+
+/// The search is slow, and takes the loader's lock.
+Opener opener_of(const void* code) {
+  if (is_in_fortran_open) return plain_writer();
+  thread_local const void* last = nullptr;
+  thread_local Opener found = Opener::kOther;
+  if (std::exchange(last, code) != code) found = find_opener(code);
+  return found;
+}
+
+/// Whatever takes a file's place is there already, and may be a link.
+int flags_for(const char* place, const char* path, int flags) {
+  return place == path ? flags : flags & ~(O_EXCL | O_NOFOLLOW);
+}
+std::string mode_for(const char* place, const char* path, std::string mode) {
+  if (place != path) std::erase(mode, 'x');
+  return mode;
 }
 
 /// `open` takes the path to open.
@@ -208,13 +288,16 @@ auto open_watched(int folder, const char* path, int flags, Open open,
   if (inputs == nullptr) return open(path);
   const char* const place = inputs->opening(folder, path, flags);
   const bool wants_more = (flags & (O_ACCMODE | O_CREAT | O_NOATIME)) != O_RDONLY;
+  const bool is_programs = inputs->is_in_main() || own_work() == Work::kProgram;
   const auto call = [&] { return open(place); };
-  auto file =
-      only_writes(flags) ? pass_on(call) : call_watched({folder, path, place, wants_more}, call);
+  const bool is_answered = place == FirstMain::kNoFile;
+  auto file = only_writes(flags) || is_answered
+                  ? pass_on(call)
+                  : call_watched({folder, path, place, wants_more}, call);
   if (descriptor_of(file) < 0) {
-    if (!only_writes(flags)) inputs->could_not_open(folder, path, flags, errno);
+    if (!only_writes(flags) && !is_answered) inputs->could_not_open(folder, path, flags, errno);
   } else if (!inputs->opened({folder, path, flags, descriptor_of(file), stream_of(file),
-                              (flags & O_ACCMODE) == O_RDWR && shows_writes(caller)})) {
+                              is_programs ? opener_of(caller) : Opener::kOther})) {
     file = discard(file);
     errno = ESTALE;
   }
@@ -223,14 +306,15 @@ auto open_watched(int folder, const char* path, int flags, Open open,
 
 template <class Reopen>
 FILE* reopen_watched(const char* path, int flags, FILE* file, Reopen reopen) {
-  if (Inputs* const inputs = Inputs::of_process()) inputs->streams().take(file);
+  if (Inputs* const inputs = Inputs::of_process()) inputs->closing(file);
   return open_watched(AT_FDCWD, path, flags, reopen);
 }
 
 int flags_of(std::string_view mode) {
-  const int making = mode.starts_with('r')   ? 0
-                     : mode.starts_with('a') ? O_CREAT | O_APPEND
-                                             : O_CREAT | O_TRUNC;
+  const int making = mode.starts_with('r')                      ? 0
+                     : mode.starts_with('a')                    ? O_CREAT | O_APPEND
+                     : mode.find('x') != std::string_view::npos ? O_CREAT | O_EXCL
+                                                                : O_CREAT | O_TRUNC;
   if (mode.find('+') != std::string_view::npos) return making | O_RDWR;
   return making | (making == 0 ? O_RDONLY : O_WRONLY);
 }
@@ -253,18 +337,20 @@ bool takes_mode(int flags) {
     BELLOWS_TAKE_MODE;                                                                             \
     return open_watched(                                                                           \
         AT_FDCWD, path, flags,                                                                     \
-        [&](const char* at) { return next_open##suffix()(at, flags, mode); },                      \
+        [&](const char* at) { return next_open##suffix()(at, flags_for(at, path, flags), mode); }, \
         __builtin_return_address(0));                                                              \
   }                                                                                                \
   BELLOWS_STANDS_IN(openat##suffix, int, int folder, const char* path, int flags, ...) {           \
     BELLOWS_TAKE_MODE;                                                                             \
     return open_watched(folder, path, flags, [&](const char* at) {                                 \
-      return next_openat##suffix()(folder, at, flags, mode);                                       \
+      return next_openat##suffix()(folder, at, flags_for(at, path, flags), mode);                  \
     });                                                                                            \
   }                                                                                                \
   BELLOWS_STANDS_IN(__open##suffix##_2, int, const char* path, int flags) {                        \
-    return open_watched(AT_FDCWD, path, flags,                                                     \
-                        [&](const char* at) { return next___open##suffix##_2()(at, flags); });     \
+    return open_watched(                                                                           \
+        AT_FDCWD, path, flags,                                                                     \
+        [&](const char* at) { return next___open##suffix##_2()(at, flags); },                      \
+        __builtin_return_address(0));                                                              \
   }                                                                                                \
   BELLOWS_STANDS_IN(__openat##suffix##_2, int, int folder, const char* path, int flags) {          \
     return open_watched(folder, path, flags, [&](const char* at) {                                 \
@@ -274,12 +360,15 @@ bool takes_mode(int flags) {
   BELLOWS_ALWAYS_STANDS_IN(fopen##suffix, FILE*, const char* path, const char* mode) {             \
     return open_watched(                                                                           \
         AT_FDCWD, path, flags_of(mode),                                                            \
-        [&](const char* at) { return next_fopen##suffix()(at, mode); },                            \
+        [&](const char* at) {                                                                      \
+          return next_fopen##suffix()(at, mode_for(at, path, mode).c_str());                       \
+        },                                                                                         \
         __builtin_return_address(0));                                                              \
   }                                                                                                \
   BELLOWS_STANDS_IN(freopen##suffix, FILE*, const char* path, const char* mode, FILE* file) {      \
-    return reopen_watched(path, flags_of(mode), file,                                              \
-                          [&](const char* at) { return next_freopen##suffix()(at, mode, file); }); \
+    return reopen_watched(path, flags_of(mode), file, [&](const char* at) {                        \
+      return next_freopen##suffix()(at, mode_for(at, path, mode).c_str(), file);                   \
+    });                                                                                            \
   }                                                                                                \
   BELLOWS_STANDS_IN(creat##suffix, int, const char* path, mode_t mode) {                           \
     return open_watched(AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC,                              \
@@ -293,28 +382,29 @@ bool takes_mode(int flags) {
   }
 
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
-#define BELLOWS_ASKS(name, Detail, follows_links)                                               \
-  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                               \
-    const int outcome = ask_watched(AT_FDCWD, path, detail,                                     \
-                                    [&](const char* at) { return next_##name()(at, detail); }); \
-    return follows_links ? outcome : tell_of_link(outcome, AT_FDCWD, path, detail);             \
+#define BELLOWS_ASKS(name, following, Detail, follows_links)                        \
+  BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                   \
+    const int outcome = ask_watched(AT_FDCWD, path, detail, [&](const char* at) {   \
+      return (at == path ? next_##name() : next_##following())(at, detail);         \
+    });                                                                             \
+    return follows_links ? outcome : tell_of_link(outcome, AT_FDCWD, path, detail); \
   }
-#define BELLOWS_ASKS_AT(name, Detail)                                                        \
-  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) {     \
-    const int outcome = ask_watched(folder, path, detail, [&](const char* at) {              \
-      return next_##name()(folder, at, detail, flags);                                       \
-    });                                                                                      \
-    return (flags & AT_SYMLINK_NOFOLLOW) == 0 ? outcome                                      \
-                                              : tell_of_link(outcome, folder, path, detail); \
+#define BELLOWS_ASKS_AT(name, Detail)                                                              \
+  BELLOWS_STANDS_IN(name, int, int folder, const char* path, Detail detail, int flags) {           \
+    const int outcome = ask_watched(folder, path, detail, [&](const char* at) {                    \
+      return next_##name()(folder, at, detail, at == path ? flags : flags & ~AT_SYMLINK_NOFOLLOW); \
+    });                                                                                            \
+    return (flags & AT_SYMLINK_NOFOLLOW) == 0 ? outcome                                            \
+                                              : tell_of_link(outcome, folder, path, detail);       \
   }
 
 BELLOWS_OPENS()
 BELLOWS_OPENS(64)
-BELLOWS_ASKS(access, int, true)
-BELLOWS_ASKS(stat, void*, true)
-BELLOWS_ASKS(stat64, void*, true)
-BELLOWS_ASKS(lstat, void*, false)
-BELLOWS_ASKS(lstat64, void*, false)
+BELLOWS_ASKS(access, access, int, true)
+BELLOWS_ASKS(stat, stat, void*, true)
+BELLOWS_ASKS(stat64, stat64, void*, true)
+BELLOWS_ASKS(lstat, stat, void*, false)
+BELLOWS_ASKS(lstat64, stat64, void*, false)
 BELLOWS_ASKS_AT(faccessat, int)
 BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
@@ -385,15 +475,12 @@ BELLOWS_STANDS_IN(mkdirat, int, int folder, const char* path, mode_t mode) {
 }
 
 BELLOWS_STANDS_IN(rename, int, const char* from, const char* to) {
-  return remove_watched(AT_FDCWD, from, [&] {
-    return make_watched(AT_FDCWD, to, [&] { return next_rename()(from, to); });
-  });
+  return rename_watched(AT_FDCWD, from, AT_FDCWD, to, [&] { return next_rename()(from, to); });
 }
 
 BELLOWS_STANDS_IN(renameat, int, int source, const char* from, int folder, const char* to) {
-  return remove_watched(source, from, [&] {
-    return make_watched(folder, to, [&] { return next_renameat()(source, from, folder, to); });
-  });
+  return rename_watched(source, from, folder, to,
+                        [&] { return next_renameat()(source, from, folder, to); });
 }
 
 BELLOWS_STANDS_IN(unlink, int, const char* path) {
@@ -463,19 +550,31 @@ BELLOWS_READS()
 BELLOWS_READS(64)
 
 BELLOWS_STANDS_IN(write, ssize_t, int descriptor, const void* from, std::size_t bytes) {
-  before_writing(descriptor);
-  return next_write()(descriptor, from, bytes);
+  return write_watched(descriptor, [&] { return next_write()(descriptor, from, bytes); });
 }
 
 BELLOWS_STANDS_IN(writev, ssize_t, int descriptor, const void* parts, int count) {
-  before_writing(descriptor);
-  return next_writev()(descriptor, parts, count);
+  return write_watched(descriptor, [&] { return next_writev()(descriptor, parts, count); });
 }
 
-BELLOWS_STANDS_IN(ftruncate, int, int descriptor, off_t size) {
-  before_writing(descriptor);
-  return next_ftruncate()(descriptor, size);
-}
+#define BELLOWS_WRITES(suffix)                                                                     \
+  BELLOWS_STANDS_IN(pwrite##suffix, ssize_t, int descriptor, const void* from, std::size_t bytes,  \
+                    off_t at) {                                                                    \
+    return write_at_place(descriptor,                                                              \
+                          [&](int file) { return next_pwrite##suffix()(file, from, bytes, at); }); \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(pwritev##suffix, ssize_t, int descriptor, const void* parts, int count,        \
+                    off_t at) {                                                                    \
+    return write_at_place(                                                                         \
+        descriptor, [&](int file) { return next_pwritev##suffix()(file, parts, count, at); });     \
+  }                                                                                                \
+  BELLOWS_STANDS_IN(ftruncate##suffix, int, int descriptor, off_t size) {                          \
+    return truncate_watched(descriptor, size,                                                      \
+                            [&] { return next_ftruncate##suffix()(descriptor, size); });           \
+  }
+
+BELLOWS_WRITES()
+BELLOWS_WRITES(64)
 
 BELLOWS_STANDS_IN(lseek, off_t, int descriptor, off_t offset, int whence) {
   return seek_watched(descriptor, offset, whence,
@@ -500,8 +599,8 @@ BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* 
 
 BELLOWS_STANDS_IN(system, int, const char* command) {
   const int status = next_system()(command);
-  if (Inputs* const inputs = programs_inputs()) inputs->ran_command();
-  return status;
+  Inputs* const inputs = programs_inputs();
+  return inputs != nullptr && inputs->ran_command() ? 0 : status;
 }
 
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {
@@ -513,6 +612,10 @@ BELLOWS_STANDS_IN(dlclose, int, void* handle) {
   return next_dlclose()(handle);
 }
 // NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
+
+void set_in_fortran_open(bool is_in) {
+  is_in_fortran_open = is_in;
+}
 
 Inputs* watched_inputs() {
   link_listing_calls();

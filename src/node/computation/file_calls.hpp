@@ -8,6 +8,9 @@ namespace bellows::node {
 /// report to it, which nothing else may name.
 Inputs* watched_inputs();
 
+/// For this thread. A static libgfortran cannot be told from the program by its address.
+void set_in_fortran_open(bool is_in);
+
 /// These do nothing. They are how that reaches the other files of stand-ins.
 void link_listing_calls();
 void link_stream_calls();

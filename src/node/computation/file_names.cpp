@@ -78,10 +78,13 @@ std::vector<std::string> find_libc_folders() {
 std::string name_of(int folder, const char* path) {
   if (path[0] == '/') return normal(path);
   std::error_code ignored;
-  const fs::path base = folder == AT_FDCWD
-                            ? fs::current_path(ignored)
-                            : fs::read_symlink(fmt::format("/proc/self/fd/{}", folder), ignored);
+  const fs::path base =
+      folder == AT_FDCWD ? fs::current_path(ignored) : fs::read_symlink(path_of(folder), ignored);
   return normal(base / path);
+}
+
+std::string path_of(int descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor);
 }
 
 bool is_the_machines(const std::string& name) {

@@ -10,6 +10,9 @@ namespace bellows::node {
 /// Of `path`, which is relative to the descriptor `folder`. If it is empty, `folder` is the file.
 std::string name_of(int folder, const char* path);
 
+/// A path that leads to whatever the descriptor has open.
+std::string path_of(int descriptor);
+
 /// Such as /proc, /etc and time zones. They describe the machine, and rightly differ between nodes.
 bool is_the_machines(const std::string& name);
 

@@ -13,13 +13,21 @@
 
 namespace bellows::node {
 
+/// Whose code has opened a file.
+enum class Opener : std::uint8_t {
+  kOther,
+  kShowsWrites,  ///< A library that writes only through the stand-ins.
+  kKeepsPlaces,  ///< One that knows where its file stands, and lets the program count on nothing.
+};
+
 /// What the program has done with one name: in main(), or in one call of a kernel or the loop.
 struct FileUse {
   std::set<Answer> answers;     ///< To its questions. A failure to open the file is one too.
   std::optional<Version> read;  ///< As it first was. To open a file for reading only is to read it.
   bool has_read_original = false;  ///< And not only the job's copy.
   bool is_listed = false;
-  bool is_read_on = false;  ///< From where earlier code had left it. See LeftOpen.
+  bool is_read_on = false;    ///< From where earlier code had left it. See LeftOpen.
+  bool is_misplaced = false;  ///< The same for a write. See Logs.
   /// The openings for reading only, less those that are known to have been closed unread.
   int readers = 0;
 
@@ -34,6 +42,11 @@ struct FileUse {
   bool is_removed = false;  ///< And not written again.
   bool is_mixed = false;    ///< Written after it was read, or read back through the same opening.
   bool has_spoilt_copy = false;  ///< Its writes have gone to a private copy.
+
+  // Only as main() is described.
+  std::optional<Answer> first_answer;  ///< The last from before the program changed the file.
+  bool is_replaced = false;            ///< Emptied, removed or renamed over, or so it was meant.
+  bool is_written_by_library = false;  ///< By one of Opener::kKeepsPlaces.
 
   bool is_on_first_thread = false;
 };

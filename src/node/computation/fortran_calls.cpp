@@ -1,14 +1,17 @@
-// Stand-ins for gfortran's READ and REWIND, which its library often serves from a buffer: see
-// file_calls.cpp and LeftOpen. The linker takes this file only for a program that has such a
-// statement.
+// Stand-ins for gfortran's OPEN, READ, WRITE, REWIND and FSEEK, since its library often serves them
+// from a buffer: see file_calls.cpp, LeftOpen and Logs. The linker takes this file only for a
+// program that has such a statement.
 
 #include <cstdint>
 
+#include "grid/call.hpp"
+#include "node/computation/file_calls.hpp"
 #include "node/computation/watched_call.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" int _gfortran_fnum_i4(const std::int32_t* unit);
 extern "C" void _gfortran_st_backspace(void* statement);
+extern "C" void _gfortran_flush_i4(std::int32_t* unit);
 // NOLINTEND(readability-identifier-naming)
 
 namespace bellows::node {
@@ -25,25 +28,85 @@ constexpr std::uint32_t kHasRecord = 1 << 9;
 constexpr std::uint32_t kHasInternalUnit = 1 << 14;
 constexpr std::uint32_t kHasPosition = 1 << 17;
 
-/// A static libgfortran has REWIND beside this. It must be linked in, to take the place of ours.
+/// A static libgfortran has REWIND and FSEEK beside these. They must be linked in, to take the
+/// place of ours.
 [[gnu::used]] const auto kNeighbourOfRewind = _gfortran_st_backspace;
+[[gnu::used]] const auto kNeighbourOfSeek = _gfortran_flush_i4;
+
+bool names_place(const Statement& statement) {
+  return (statement.flags & (kHasRecord | kHasPosition)) != 0;
+}
+
+template <class Tell>
+void report_unit(std::int32_t unit, Tell tell) {
+  if (Inputs* const inputs = Inputs::of_process())
+    report([&] { tell(*inputs, _gfortran_fnum_i4(&unit)); });
+}
+
+void before_read(const Statement& statement) {
+  if ((statement.flags & kHasInternalUnit) != 0) return;
+  report_unit(statement.unit, [&](Inputs& inputs, int descriptor) {
+    if (names_place(statement) && may_place(inputs)) inputs.left_open().placing(descriptor);
+    if (grid::own_call() && !inputs.is_in_main()) inputs.left_open().reading_on(descriptor);
+    inputs.left_open().unit_moves(descriptor, /*is_to_start=*/false);
+  });
+}
+
+void before_write(const Statement& statement) {
+  if ((statement.flags & kHasInternalUnit) != 0) return;
+  report_unit(statement.unit, [&](Inputs& inputs, int descriptor) {
+    using enum Logs::Statement;
+    inputs.logs().unit_does(descriptor, names_place(statement) ? kWriteAt : kWriteOn);
+  });
+}
+
+void before_move(std::int32_t unit, bool is_to_start, Logs::Statement statement) {
+  report_unit(unit, [&](Inputs& inputs, int descriptor) {
+    if (may_place(inputs)) inputs.left_open().placing(descriptor);
+    inputs.left_open().unit_moves(descriptor, is_to_start);
+    inputs.logs().unit_does(descriptor, statement);
+  });
+}
+
+void before_rewind(const Statement& statement) {
+  before_move(statement.unit, /*is_to_start=*/true, Logs::Statement::kRewind);
+}
+
+void before_seek(std::int32_t unit, std::int64_t offset, int whence) {
+  if (whence == SEEK_SET) before_move(unit, offset == 0, Logs::Statement::kWriteAt);
+}
 
 }  // namespace
 
-BELLOWS_STANDS_IN(_gfortran_st_read, void, Statement* statement) {
-  Inputs* const inputs = programs_inputs();
-  if (inputs != nullptr && !inputs->is_in_main() && (statement->flags & kHasInternalUnit) == 0) {
-    const int descriptor = _gfortran_fnum_i4(&statement->unit);
-    if ((statement->flags & (kHasRecord | kHasPosition)) != 0) inputs->placing(descriptor);
-    inputs->reading_on(descriptor);
+// A static libgfortran displaces each stand-in, so the linker also wraps the program's own calls:
+// see src/bindings/CMakeLists.txt. A statement that is reported twice does no harm.
+// NOLINTBEGIN(bugprone-macro-parentheses, bugprone-reserved-identifier,
+// readability-identifier-naming)
+#define BELLOWS_PRECEDES(name, before, arguments, ...)      \
+  BELLOWS_STANDS_IN(name, void, __VA_ARGS__) {              \
+    before;                                                 \
+    next_##name() arguments;                                \
+  }                                                         \
+  extern "C" [[gnu::weak]] void __real_##name(__VA_ARGS__); \
+  extern "C" void __wrap_##name(__VA_ARGS__) {              \
+    before;                                                 \
+    __real_##name arguments;                                \
   }
-  next__gfortran_st_read()(statement);
-}
 
-BELLOWS_STANDS_IN(_gfortran_st_rewind, void, Statement* statement) {
-  if (Inputs* const inputs = programs_inputs())
-    inputs->placing(_gfortran_fnum_i4(&statement->unit));
-  next__gfortran_st_rewind()(statement);
+BELLOWS_PRECEDES(_gfortran_st_read, before_read(*what), (what), Statement* what)
+BELLOWS_PRECEDES(_gfortran_st_write, before_write(*what), (what), Statement* what)
+BELLOWS_PRECEDES(_gfortran_st_rewind, before_rewind(*what), (what), Statement* what)
+BELLOWS_PRECEDES(_gfortran_fseek_sub, before_seek(*unit, *offset, *whence),
+                 (unit, offset, whence, status), std::int32_t* unit, std::int64_t* offset,
+                 int* whence, int* status)
+
+extern "C" [[gnu::weak]] void __real__gfortran_st_open(Statement* what);
+extern "C" void __wrap__gfortran_st_open(Statement* what) {
+  set_in_fortran_open(true);
+  __real__gfortran_st_open(what);
+  set_in_fortran_open(false);
 }
+// NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier,
+// readability-identifier-naming)
 
 }  // namespace bellows::node

@@ -78,6 +78,10 @@ void InputWatch::end() {
     check(std::move(uses));
 }
 
+void InputWatch::begin_iteration() {
+  inputs_.begin_iteration();
+}
+
 void InputWatch::check(FileUses uses) {
   const std::uint64_t loadings = library_loadings();
   const std::lock_guard lock(mutex_);
@@ -98,6 +102,12 @@ void InputWatch::check(FileUses uses) {
 
 void InputWatch::judge(const std::string& name, const FileUse& use) {
   if (is_exempt(input_named(name), settings_)) return;
+  if (use.is_misplaced) {
+    fail_for_breach(fmt::format(
+        "the program writes {0} at a place that differs between nodes, which would spoil it; only "
+        "add to its end, or seek before every write, or pass `--unchecked {0}`",
+        name));
+  }
   if (const Ingredient* const input = find_input(name, settings_.computation()))
     return judge_input(*input, use);
   if (use.is_made && use.is_removed) return;  // A scratch file.
@@ -124,7 +134,8 @@ void InputWatch::judge_input(const Ingredient& input, const FileUse& use) {
   if (use.is_read_on) {
     fail_for_breach(fmt::format(
         "the program reads {0} from where it left off, which differs between nodes; seek, rewind "
-        "or open it again before reading, or pass `--unchecked {0}` if no result depends on it",
+        "or open it again in each iteration or kernel that reads it, or pass `--unchecked {0}` if "
+        "no result depends on it",
         name));
   }
   const auto is_as_then = [&](Answer answer) { return agrees(answer, input.size()); };

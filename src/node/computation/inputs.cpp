@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "grid/call.hpp"
 #include "node/computation/file_names.hpp"
 
@@ -68,17 +69,26 @@ Inputs* Inputs::of_process() {
   // Never destroyed: files are opened until the very end of a process.
   static Inputs* const inputs = []() -> Inputs* {
     const char* const kept_folder = std::getenv(kKeptInputsVariable);
-    return kept_folder == nullptr ? nullptr : new Inputs(kept_folder);
+    if (kept_folder == nullptr) return nullptr;
+    const std::string folder = fs::path(kept_folder).parent_path();
+    // What main() has logged must not be lost if it never gets to run().
+    std::atexit([] {
+      if (Inputs* const made = of_process()) made->leave_drafts();
+    });
+    return new Inputs(kept_folder, folder.empty() ? variable(kEarlierFolderVariable) : folder);
   }();
   return inputs;
 }
 
-Inputs::Inputs(const std::string& kept_folder)
+Inputs::Inputs(const std::string& kept_folder, const std::string& folder)
     : is_plain_(kept_folder.empty()),
       began_ns_(file_time_ns()),
       kept_(kept_folder),
-      outputs_(fs::path(kept_folder).parent_path()),
-      streams_(std::bind_front(&Inputs::note_stream, this)) {}
+      outputs_(folder),
+      streams_(std::bind_front(&Inputs::note_stream, this)),
+      first_main_(folder, is_plain_, outputs_),
+      logs_(outputs_, first_main_),
+      process_(getpid()) {}
 
 std::optional<std::string> Inputs::counted_name(int folder, const char* path) const {
   if (!is_in_main_ && own_work() == Work::kRuntime) return std::nullopt;
@@ -100,11 +110,26 @@ void Inputs::note(const std::string& name, const Edit& edit) {
 
 const char* Inputs::opening(int folder, const char* path, int flags) {
   const Reporting reporting;
-  if ((flags & O_ACCMODE) == O_RDONLY && !only_writes(flags)) return kept_.substitute(folder, path);
-  const std::optional<std::string> name = counted_name(folder, path);
-  if (!name || (flags & O_TMPFILE) == O_TMPFILE) return path;
+  const bool only_reads = (flags & O_ACCMODE) == O_RDONLY && !only_writes(flags);
+  const std::optional<std::string> name =
+      only_reads && !is_in_main_ ? std::nullopt : counted_name(folder, path);
+  if ((flags & O_TMPFILE) == O_TMPFILE) return path;
+  if (name && is_in_main_) {
+    note_first_answer(*name);
+    if (const char* const place = first_main_.place_to_open(*name, flags, kept_.has(*name))) {
+      outputs_.asking(*name);
+      note(*name, [](FileUse&) {});
+      if (!only_reads && place != FirstMain::kNoFile)
+        note_written(*name, (flags & (O_TRUNC | O_EXCL)) != 0);
+      return place;
+    }
+  }
+  if (only_reads) return kept_.substitute(folder, path);
+  if (!name) return path;
+  const bool is_resumed = !is_in_main_ && logs_.is_resumed(*name, flags);
   if (only_writes(flags)) {
     note_written(*name, (flags & (O_TRUNC | O_EXCL)) != 0);
+    if (is_resumed) return "/dev/null";
   } else if (kept_.has(*name)) {
     if (kept_.make_private(*name)) return kept_.substitute(folder, path);
     could_not_read(folder, path, errno);
@@ -123,7 +148,10 @@ bool Inputs::opened(const Opened& file) {
   const Reporting reporting;
   const std::optional<std::string> name = counted_name(file.folder, file.path);
   struct stat status{};
+  left_open_.remove(file.descriptor);
+  logs_.remove(file.descriptor);
   if (!name || fstat(file.descriptor, &status) != 0) return true;
+  note_opened(*name, file, status);
   if (has_open_both_ways_) {
     const std::lock_guard lock(mutex_);
     const auto earlier = open_both_ways_.find({status.st_dev, status.st_ino});
@@ -138,8 +166,6 @@ bool Inputs::opened(const Opened& file) {
     return true;
   }
   const bool is_writable = (file.flags & O_ACCMODE) != O_RDONLY;
-  if (is_in_main_) left_open_.add(file.descriptor, *name, status.st_ino);
-  placing(file.descriptor);
   if (is_writable) note_both_ways(*name, file, status);
   if (file.stream != nullptr) streams_.add({file.stream, *name, is_writable});
   const Version version = version_of(status);
@@ -152,9 +178,37 @@ bool Inputs::opened(const Opened& file) {
   return !has_changed;
 }
 
+void Inputs::note_first_answer(const std::string& name) {
+  if (!is_plain_ || !is_in_main_) return;
+  const Answer answer = answer_of(name);
+  note(name, [&](FileUse& use) {
+    if (!use.is_made && !use.is_written && !use.is_replaced) use.first_answer = answer;
+  });
+}
+
+/// Begins to follow its position.
+void Inputs::note_opened(const std::string& name, const Opened& file, const struct stat& status) {
+  const bool writes = (file.flags & O_ACCMODE) != O_RDONLY;
+  if (file.opener == Opener::kKeepsPlaces) {
+    if (is_in_main_ && writes) note(name, [](FileUse& use) { use.is_written_by_library = true; });
+    return;
+  }
+  if (writes && (file.flags & O_TMPFILE) != O_TMPFILE) {
+    logs_.opened(file.descriptor, name, file.flags, file.stream);
+    const std::lock_guard lock(mutex_);
+    if (is_plain_ && is_in_main_) written_by_main_[{status.st_dev, status.st_ino}] = name;
+  }
+  if (only_writes(file.flags) || !S_ISREG(status.st_mode)) return;
+  // Another thread of main()'s may be in the middle of a file as run() begins.
+  const bool is_threads = is_in_main_ && gettid() != getpid();
+  left_open_.add(file.descriptor, name, status.st_ino, is_threads ? nullptr : file.stream);
+  if (!is_in_main_) left_open_.placing(file.descriptor);
+}
+
 void Inputs::note_both_ways(const std::string& name, const Opened& file,
                             const struct stat& status) {
-  if (kept_.has(name)) kept_.opened_private(file.descriptor, name, file.shows_writes);
+  const bool shows_writes = file.opener == Opener::kShowsWrites;
+  if (kept_.has(name)) kept_.opened_private(file.descriptor, name, shows_writes);
   // Even if it is never read, such an opening has told the program that the file is there.
   if (!kept_.has(name) && (file.flags & O_CREAT) == 0) asked(file.folder, file.path, true);
   std::optional<std::uint64_t> hash;
@@ -165,7 +219,7 @@ void Inputs::note_both_ways(const std::string& name, const Opened& file,
   note(name, [&](FileUse& use) {
     if (use.opened_both_ways) return;
     use.opened_both_ways = version_of(status);
-    use.shows_writes = file.shows_writes;
+    use.shows_writes = shows_writes;
     use.first_hash = hash;
   });
   const std::lock_guard lock(mutex_);
@@ -183,6 +237,8 @@ void Inputs::could_not_open(int folder, const char* path, int flags, int error) 
 
 void Inputs::wrapped(FILE* stream) {
   const Reporting reporting;
+  left_open_.wrapped(stream);
+  logs_.wrapped(stream);
   struct stat status{};
   if (__freadable(stream) != 0 && fstat(fileno(stream), &status) == 0 && S_ISREG(status.st_mode))
     streams_.add({stream, name_of(fileno(stream), ""), __fwritable(stream) != 0});
@@ -211,16 +267,22 @@ void Inputs::reading(int descriptor) {
   });
 }
 
-void Inputs::reading_on(int descriptor) {
-  if (!is_in_main_ && grid::own_call()) left_open_.reading_on(descriptor);
-}
-
-void Inputs::placing(int descriptor) {
-  if (!is_in_main_) left_open_.remove(descriptor);
+bool Inputs::truncating(int descriptor, off_t size) {
+  const Reporting reporting;
+  struct stat status{};
+  if (is_plain_ && is_in_main_ && fstat(descriptor, &status) == 0) {
+    const std::lock_guard lock(mutex_);
+    const auto file = written_by_main_.find({status.st_dev, status.st_ino});
+    if (file != written_by_main_.end()) uses_by_main_[file->second].is_replaced = true;
+  }
+  return logs_.truncating(descriptor, size);
 }
 
 void Inputs::closing(FILE* stream) {
   const Reporting reporting;
+  if (stream == nullptr) return;
+  left_open_.remove(fileno(stream));
+  logs_.remove(fileno(stream));
   const std::optional<Streams::Stream> closed = streams_.take(stream);
   if (closed && !closed->is_writable && !closed->may_have_been_read && feof(stream) == 0 &&
       ftello(stream) == 0)
@@ -230,6 +292,8 @@ void Inputs::closing(FILE* stream) {
 void Inputs::writing(int descriptor) {
   const Reporting reporting;
   const std::optional<std::string> original = kept_.writing(descriptor);
+  if (original) logs_.switched(descriptor);
+  left_open_.remove(descriptor);  // To read it now is worse than to read on.
   struct stat status{};
   if (!has_open_both_ways_ || own_work() == Work::kRuntime || fstat(descriptor, &status) != 0)
     return;
@@ -244,6 +308,7 @@ void Inputs::writing(int descriptor) {
 }
 
 void Inputs::note_written(const std::string& name, bool is_afresh) {
+  if (is_in_main_) first_main_.making(name);
   // What main() makes and then reads is an input, which it may make again on every node.
   if (!is_in_main_ || !kept_.has(name)) outputs_.writing(name);
   // Any node that reads an input has to know that it has been written.
@@ -260,6 +325,19 @@ void Inputs::note_written(const std::string& name, bool is_afresh) {
     use.is_written = true;
     use.is_removed = false;
   });
+}
+
+const char* Inputs::asking(int folder, const char* path) {
+  if (!is_in_main_ || path[0] == '\0') return nullptr;
+  const Reporting reporting;
+  const std::optional<std::string> name = counted_name(folder, path);
+  if (!name) return nullptr;
+  note_first_answer(*name);
+  const char* const place = first_main_.place_to_ask(*name);
+  if (place == nullptr || (kept_.has(*name) && place != FirstMain::kNoFile)) return nullptr;
+  outputs_.asking(*name);
+  note(*name, [](FileUse&) {});
+  return place;
 }
 
 void Inputs::asked(int folder, const char* path, bool is_found, bool sees_size) {
@@ -296,9 +374,35 @@ void Inputs::listing(int folder, const char* path) {
     note(*name, [](FileUse& use) { use.is_listed = true; });
 }
 
-void Inputs::making(int folder, const char* path, bool is_afresh) {
+bool Inputs::making(int folder, const char* path, bool is_afresh) {
   const Reporting reporting;
-  if (const auto name = counted_name(folder, path)) note_written(*name, is_afresh);
+  const std::optional<std::string> name = counted_name(folder, path);
+  if (!name) return false;
+  note_first_answer(*name);
+  const bool seems_absent = first_main_.making(*name);
+  note_written(*name, is_afresh);
+  return seems_absent;
+}
+
+std::optional<int> Inputs::removing(int folder, const char* path) {
+  const Reporting reporting;
+  const auto name = is_in_main_ ? counted_name(folder, path) : std::nullopt;
+  if (!name) return std::nullopt;
+  note_first_answer(*name);
+  note(*name, [](FileUse& use) { use.is_replaced = true; });
+  outputs_.asking(*name);
+  const std::optional<int> outcome = first_main_.spare(*name);
+  if (!outcome) first_main_.making(*name);
+  return outcome;
+}
+
+bool Inputs::replacing(int folder, const char* path) {
+  const Reporting reporting;
+  const auto name = is_in_main_ ? counted_name(folder, path) : std::nullopt;
+  const bool stays = name && first_main_.is_irreplaceable(*name);
+  making(folder, path, /*is_afresh=*/false);
+  if (name) note(*name, [](FileUse& use) { use.is_replaced = true; });
+  return !stays;
 }
 
 void Inputs::removed(int folder, const char* path) {
@@ -307,12 +411,13 @@ void Inputs::removed(int folder, const char* path) {
     note(*name, [](FileUse& use) { use.is_removed = true; });
 }
 
-void Inputs::ran_command() {
+bool Inputs::ran_command() {
   const Reporting reporting;
   for (const auto& [name, use] : is_in_main_ ? uses_by_main() : uses_by_call) {
     if (use.answers.contains(kNotFound) && answer_of(name) == kFoundFolder)
       note_written(name, false);
   }
+  return first_main_.ran_command();
 }
 
 void Inputs::note_caught(const call_filter::Call& call, FileUses& uses) {
@@ -376,10 +481,33 @@ void Inputs::closing_library(const char* path) {
   closed_libraries_.insert(name);
 }
 
+void Inputs::leave_drafts() {
+  if (getpid() != process_ || has_left_drafts_.exchange(true)) return;
+  logs_.flush_all();
+  const Reporting reporting;
+  for (const auto& [descriptor, name] : logs_.end_main()) {
+    struct stat status{};
+    fstat(descriptor, &status);
+    const std::lock_guard lock(mutex_);
+    if (uses_by_main_[name].opened_both_ways)
+      open_both_ways_[{status.st_dev, status.st_ino}] = {name};
+  }
+}
+
+void Inputs::begin_iteration() {
+  const Reporting reporting;
+  left_open_.begin_iteration();
+  logs_.begin_iteration();
+}
+
 void Inputs::end_main() {
   if (!is_in_main_) return;
   streams_.report_all();
-  streams_.take_moved();
+  leave_drafts();
+  {
+    const Inside inside;
+    left_open_.end_main();
+  }
   call_filter::take_threads();  // main()'s own bare calls are not seen either.
   const std::lock_guard lock(mutex_);
   is_in_main_ = false;
@@ -416,10 +544,7 @@ std::optional<Version> Inputs::find_not_kept(const std::string& name) {
 FileUses Inputs::take_uses_by_call() {
   streams_.report_all();
   for (const call_filter::Call& call : call_filter::take_own()) note_caught(call, uses_by_call);
-  // A look at a stream's position takes a system call, so kernels are spared that.
-  if (!grid::own_call()->tile) {
-    for (const int descriptor : streams_.take_moved()) left_open_.reading_on(descriptor);
-  }
+  for (const std::string& name : logs_.take_misplaced()) uses_by_call[name].is_misplaced = true;
   for (const std::string& name : left_open_.take_read_on()) uses_by_call[name].is_read_on = true;
   return without_idle_reads(std::exchange(uses_by_call, {}));
 }

@@ -14,8 +14,10 @@
 #include "node/computation/call_filter.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/file_use.hpp"
+#include "node/computation/first_main.hpp"
 #include "node/computation/kept_inputs.hpp"
 #include "node/computation/left_open.hpp"
+#include "node/computation/logs.hpp"
 #include "node/computation/outputs.hpp"
 #include "node/computation/streams.hpp"
 
@@ -37,18 +39,21 @@ class Inputs {
   KeptInputs& kept() { return kept_; }
   Streams& streams() { return streams_; }
   Outputs& outputs() { return outputs_; }
+  FirstMain& first_main() { return first_main_; }
+  LeftOpen& left_open() { return left_open_; }
+  Logs& logs() { return logs_; }
 
   // ---- Reports
 
-  /// Gives the path to open: the job's copy, or else `path` itself.
+  /// Gives the path to open: the job's copy, a draft, or else `path` itself.
   const char* opening(int folder, const char* path, int flags);
   struct Opened {
     int folder;
     const char* path;
     int flags;
     int descriptor;
-    FILE* stream;       ///< Or null.
-    bool shows_writes;  ///< See FileUse.
+    FILE* stream;  ///< Or null.
+    Opener opener;
   };
   /// Gives false for an input that has changed since this node was let in, and may not be read.
   bool opened(const Opened& file);
@@ -57,21 +62,27 @@ class Inputs {
   void wrapped(FILE* stream);
   void reading(int descriptor);
   void writing(int descriptor);
-  /// The read is from wherever the file stands.
-  void reading_on(int descriptor);
-  /// The program moves to a position that does not depend on that.
-  void placing(int descriptor);
+  /// False if the call is to be left out.
+  bool truncating(int descriptor, off_t size);
   void closing(FILE* stream);
 
+  /// What main() is to ask about in place of `path`, to get the job's first answer. Or null.
+  const char* asking(int folder, const char* path);
   void asked(int folder, const char* path, bool is_found, bool sees_size = false);
-  /// A question that one of the job's copies has answered, as it always will.
+  /// A question that a copy or a draft has answered, as it always will.
   void found_copy(int folder, const char* path);
   void listing(int folder, const char* path);
-  /// Before the program makes or writes a file or a folder.
-  void making(int folder, const char* path, bool is_afresh);
+  /// Before the program makes or writes a file or a folder. Gives true if it has been told that
+  /// there is none, and so must not hear otherwise.
+  bool making(int folder, const char* path, bool is_afresh);
+  /// Before it removes one. Gives the outcome, as errno or zero, if that is not to be done.
+  std::optional<int> removing(int folder, const char* path);
+  /// Before it renames another over it. False if that is not to be done.
+  bool replacing(int folder, const char* path);
   void removed(int folder, const char* path);
   /// A command may have made a folder that the program has just missed. Fortran has no other way.
-  void ran_command();
+  /// Gives true if that was there already, so that the command's failure means nothing.
+  bool ran_command();
 
   /// Null unless the job has a copy, or main() has come to one by following this name.
   const RealName* real_name(int folder, const char* path);
@@ -92,6 +103,7 @@ class Inputs {
   bool is_in_main() const { return is_in_main_; }
   /// main() has called run(), and its thread is the runtime's from now on.
   void end_main();
+  void begin_iteration();
   FileUses uses_by_main();
   std::set<std::string> followed_by_main();
   std::int64_t began_ns() const { return began_ns_; }
@@ -120,7 +132,11 @@ class Inputs {
     bool is_written = false;  ///< Since it was last opened.
   };
 
-  explicit Inputs(const std::string& kept_folder);
+  /// `folder` is the computation's, or the one's before it while an amendment is described.
+  Inputs(const std::string& kept_folder, const std::string& folder);
+  void note_first_answer(const std::string& name);
+  void note_opened(const std::string& name, const Opened& file, const struct stat& status);
+  void leave_drafts();
   /// Nothing if the call is not the program's, or the file is the machine's.
   std::optional<std::string> counted_name(int folder, const char* path) const;
   template <class Edit>
@@ -137,6 +153,10 @@ class Inputs {
   Outputs outputs_;
   Streams streams_;
   LeftOpen left_open_;
+  FirstMain first_main_;
+  Logs logs_;
+  const pid_t process_;
+  std::atomic<bool> has_left_drafts_ = false;
   std::atomic<bool> is_in_main_ = true;
 
   // For a look with no lock.
@@ -151,6 +171,7 @@ class Inputs {
   /// waiting to see that it removes the file again.
   std::set<std::pair<pid_t, std::string>> scratch_of_threads_;
   std::set<std::string> followed_by_main_;
+  std::map<Inode, std::string> written_by_main_;
   std::map<Inode, OpenBothWays> open_both_ways_;  ///< They may have been closed since.
   std::map<std::string, Version> not_kept_;
   std::map<std::string, int> unreadable_;

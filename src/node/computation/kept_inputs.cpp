@@ -1,7 +1,6 @@
 #include "node/computation/kept_inputs.hpp"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -28,10 +27,6 @@ const typename Map::value_type* find_name(const Map& map, int folder, const char
   const Inside inside;
   const auto found = map.find(name_of(folder, path));
   return found == map.end() ? nullptr : &*found;
-}
-
-std::string path_of(int descriptor) {
-  return fmt::format("/proc/self/fd/{}", descriptor);
 }
 
 bool leads_to(int descriptor, const std::string& path) {
@@ -111,25 +106,11 @@ std::optional<std::string> KeptInputs::writing(int descriptor) {
   const std::string name = opening->second.name;
   const Copy& copy = copies_.at(name);
   if (is_rewritten(name) || !leads_to(descriptor, copy.in_memory)) {
-    if (opening->second.shows_writes && !opening->second.is_made_to_append) forget(opening);
+    if (opening->second.shows_writes) forget(opening);
     return std::nullopt;
   }
-  // Other processes may have added to the original, so a write at the copy's end goes after that.
-  const bool is_at_end =
-      static_cast<std::uint64_t>(lseek(descriptor, 0, SEEK_CUR)) == copy.version.size;
-  opening->second.is_made_to_append = is_at_end && (fcntl(descriptor, F_GETFL) & O_APPEND) == 0;
-  switch_to_original(descriptor, name, O_CREAT | (is_at_end ? O_APPEND : 0));
+  switch_to_original(descriptor, name, O_CREAT);
   return name;
-}
-
-void KeptInputs::seeking(int descriptor) {
-  if (!hint_.may_contain(descriptor)) return;
-  const Inside inside;
-  const std::lock_guard lock(mutex_);
-  const auto opening = openings_.find(descriptor);
-  if (opening != openings_.end() && std::exchange(opening->second.is_made_to_append, false) &&
-      leads_to(descriptor, opening->second.name))
-    fcntl(descriptor, F_SETFL, fcntl(descriptor, F_GETFL) & ~O_APPEND);
 }
 
 std::optional<std::string> KeptInputs::find_changed() {
@@ -138,7 +119,7 @@ std::optional<std::string> KeptInputs::find_changed() {
   const std::lock_guard lock(mutex_);
   std::map<std::string, bool> is_open;
   for (auto at = openings_.begin(); at != openings_.end();) {
-    const auto& [name, shows_writes, unused] = at->second;
+    const auto& [name, shows_writes] = at->second;
     const bool stays = shows_writes || leads_to(at->first, copies_.at(name).in_memory);
     if (!shows_writes) is_open[name] |= stays;
     at = stays ? std::next(at) : forget(at);

@@ -38,8 +38,6 @@ class KeptInputs {
   /// Anyone is about to write. That belongs in the original, which takes a private copy's place.
   /// Gives its name if so.
   std::optional<std::string> writing(int descriptor);
-  /// Anyone is about to move in a file, which is then no log whose lines all go at the end.
-  void seeking(int descriptor);
 
   /// An input whose private copy has been changed by writes that did not come to writing().
   std::optional<std::string> find_changed();
@@ -56,7 +54,6 @@ class KeptInputs {
   struct Opening {
     std::string name;
     bool shows_writes = false;
-    bool is_made_to_append = false;  ///< It leads to the original by now.
   };
   using Openings = std::map<int, Opening>;  ///< By descriptor, which may have been closed since.
 

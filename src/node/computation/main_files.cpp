@@ -50,12 +50,29 @@ Ingredient describe_input(Inputs& inputs, const std::string& name, const FileUse
   return input;
 }
 
+/// Gives whether an earlier computation of the job has had it as an output.
+bool describe_main_file(Inputs& inputs, const std::string& name, const FileUse& use,
+                        wire::MainFiles& found) {
+  if (!use.first_answer) return false;
+  wire::MainFiles::File file;
+  file.set_name(name);
+  file.set_first_answer(*use.first_answer);
+  file.set_is_begun(use.is_made || use.is_replaced);
+  file.set_is_written(use.is_written);
+  file.set_is_held_by_library(use.is_written_by_library && use.is_made && !is_closed(name));
+  const bool was_output = inputs.first_main().carry_on(file);
+  const bool is_scratch = use.is_written && use.is_removed;
+  if (!is_scratch) *found.add_files() = file;
+  return was_output;
+}
+
 void describe_new_files(Inputs& inputs, const FileUses& uses, wire::Computation& found) {
   if (uses.size() > kMaxFiles)
     throw Error("the program uses over {} files before run(); put them into fewer", kMaxFiles);
   std::uint64_t room = kMaxKeptBytes;
   for (const auto& [name, use] : uses) {
     const Version now = version_of(name);
+    const bool was_output = describe_main_file(inputs, name, use, *found.mutable_main_files());
     if (now != kAbsent && (use.read || may_be_read_later(name, use))) {
       const bool is_kept = now.size <= std::min(room, kMaxKeptFileBytes);
       if (is_kept) room -= now.size;
@@ -65,7 +82,7 @@ void describe_new_files(Inputs& inputs, const FileUses& uses, wire::Computation&
                use.read->modified_ns < inputs.began_ns()) {
       // It was no scratch file, and no node would find it.
       (*found.add_ingredients() = input_named(name)).set_writable(true);
-    } else if (use.is_made || use.is_written || use.is_removed) {
+    } else if (use.is_made || use.is_written || use.is_removed || was_output) {
       found.add_outputs(name);
     } else {
       if (use.opened_both_ways) found.add_outputs(name);

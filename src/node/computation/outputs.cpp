@@ -26,10 +26,23 @@ bool Outputs::has(const std::string& name) {
 
 void Outputs::note(const std::string& name, std::uint8_t use) {
   const std::uint8_t before = add_uses(name, use);
-  if (folder_.empty() || before == kMarked || (before | use) != kMarked) return;
+  if (before != kMarked && (before | use) == kMarked) make(mark_of(name));
+}
+
+void Outputs::mark(const std::string& name, Mark mark) {
+  if (!is_marked(name, mark)) make(mark_of(name, mark));
+}
+
+bool Outputs::is_marked(const std::string& name, Mark mark) const {
+  std::error_code unknown;
+  return !folder_.empty() && std::filesystem::exists(mark_of(name, mark), unknown);
+}
+
+void Outputs::make(const std::filesystem::path& mark) const {
+  if (folder_.empty()) return;
   std::error_code ignored;
-  std::filesystem::create_directory(folder_ + kMarksFolder, folder_, ignored);
-  const std::ofstream mark(mark_of(name));
+  std::filesystem::create_directory(mark.parent_path(), folder_, ignored);
+  const std::ofstream file(mark);
 }
 
 std::uint8_t Outputs::add_uses(const std::string& name, std::uint8_t uses) {
@@ -41,6 +54,11 @@ std::uint8_t Outputs::add_uses(const std::string& name, std::uint8_t uses) {
 
 std::string Outputs::mark_of(const std::string& name) const {
   return fmt::format("{}{}/{:016x}", folder_, kMarksFolder, hash_bytes(name));
+}
+
+std::string Outputs::mark_of(const std::string& name, Mark mark) const {
+  return fmt::format("{}/{}/{:016x}.{}", folder_, kLastingFolder, hash_bytes(name),
+                     mark == Mark::kLog ? "log" : "placed");
 }
 
 }  // namespace bellows::node

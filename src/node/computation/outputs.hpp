@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <mutex>
 #include <string>
 #include <unordered_map>
@@ -23,6 +24,12 @@ class Outputs {
 
   bool has(const std::string& name);
 
+  /// What any process has done with a file that it holds open. These outlast an `amend`.
+  enum class Mark : std::uint8_t { kLog, kPlaced };
+  static constexpr const char* kLastingFolder = "logs";
+  void mark(const std::string& name, Mark mark);
+  bool is_marked(const std::string& name, Mark mark) const;
+
  private:
   static constexpr std::uint8_t kWritten = 1;
   static constexpr std::uint8_t kAsked = 2;
@@ -32,6 +39,8 @@ class Outputs {
   /// Gives those that it had before.
   std::uint8_t add_uses(const std::string& name, std::uint8_t uses);
   std::string mark_of(const std::string& name) const;
+  std::string mark_of(const std::string& name, Mark mark) const;
+  void make(const std::filesystem::path& mark) const;
 
   const std::string folder_;
   std::mutex mutex_;

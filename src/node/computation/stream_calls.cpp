@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <optional>
 
 #include "node/computation/file_calls.hpp"
 #include "node/computation/watched_call.hpp"
@@ -11,11 +12,21 @@
 namespace bellows::node {
 namespace {
 
+struct Move {
+  off_t offset;
+  int whence;
+};
+
 template <class Call>
-int reset_watched(FILE* file, bool places, Call call) {
+int reset_watched(FILE* file, std::optional<Move> move, Call call) {
   Inputs* const inputs = Inputs::of_process();
   auto stream = inputs == nullptr ? std::nullopt : inputs->streams().take(file);
-  if (stream && places) inputs->placing(fileno(file));
+  if (inputs != nullptr && move) {
+    report([&] {
+      if (move->whence != SEEK_CUR && may_place(*inputs)) inputs->left_open().placing(fileno(file));
+      inputs->logs().seeking(fileno(file), move->offset, move->whence, file);
+    });
+  }
   const int outcome = call();
   if (!stream) return outcome;
   const int error = errno;
@@ -31,16 +42,17 @@ int reset_watched(FILE* file, bool places, Call call) {
 
 #define BELLOWS_SEEKS(name)                                                    \
   BELLOWS_STANDS_IN(name, int, FILE* file, off_t offset, int whence) {         \
-    return reset_watched(file, whence != SEEK_CUR,                             \
+    return reset_watched(file, Move{offset, whence},                           \
                          [&] { return next_##name()(file, offset, whence); }); \
   }
-#define BELLOWS_PLACES(name)                                                         \
-  BELLOWS_STANDS_IN(name, int, FILE* file, const void* position) {                   \
-    return reset_watched(file, true, [&] { return next_##name()(file, position); }); \
+#define BELLOWS_PLACES(name)                                             \
+  BELLOWS_STANDS_IN(name, int, FILE* file, const fpos_t* position) {     \
+    return reset_watched(file, Move{position->__pos, SEEK_SET},          \
+                         [&] { return next_##name()(file, position); }); \
   }
-#define BELLOWS_CLEARS(name, places)                                     \
-  BELLOWS_STANDS_IN(name, void, FILE* file) {                            \
-    reset_watched(file, places, [&] { return next_##name()(file), 0; }); \
+#define BELLOWS_CLEARS(name, ...)                                             \
+  BELLOWS_STANDS_IN(name, void, FILE* file) {                                 \
+    reset_watched(file, __VA_ARGS__, [&] { return next_##name()(file), 0; }); \
   }
 
 BELLOWS_SEEKS(fseek)
@@ -48,8 +60,8 @@ BELLOWS_SEEKS(fseeko)
 BELLOWS_SEEKS(fseeko64)
 BELLOWS_PLACES(fsetpos)
 BELLOWS_PLACES(fsetpos64)
-BELLOWS_CLEARS(rewind, true)
-BELLOWS_CLEARS(clearerr, false)
+BELLOWS_CLEARS(rewind, Move{0, SEEK_SET})
+BELLOWS_CLEARS(clearerr, std::nullopt)
 
 BELLOWS_ALWAYS_STANDS_IN(fclose, int, FILE* file) {
   if (Inputs* const inputs = Inputs::of_process()) inputs->closing(file);

@@ -53,19 +53,6 @@ void Streams::report_all() {
   for (auto& [descriptor, stream] : streams_) report(stream);
 }
 
-std::vector<int> Streams::take_moved() {
-  std::vector<int> moved;
-  if (is_empty_) return moved;
-  const std::lock_guard lock(mutex_);
-  for (auto& [descriptor, stream] : streams_) {
-    if (ftrylockfile(stream.file) != 0) continue;  // Its reader may hang.
-    const off_t position = ftello(stream.file);
-    funlockfile(stream.file);
-    if (std::exchange(stream.last_position, position) != position) moved.push_back(descriptor);
-  }
-  return moved;
-}
-
 void Streams::report(Stream& stream) const {
   const std::optional<Event> event = last_event(stream);
   if (event && std::exchange(stream.reported, event) != event) report_(stream, *event);

@@ -10,7 +10,6 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "node/computation/descriptor_hint.hpp"
 
@@ -28,7 +27,6 @@ class Streams {
     bool is_writable;
     off_t position = 0;                  ///< When it was added.
     std::optional<Event> reported = {};  ///< The last since then.
-    off_t last_position = 0;             ///< As take_moved() saw it.
     bool may_have_been_read = false;     ///< Whatever its position says.
   };
   using Report = std::function<void(const Stream&, Event)>;
@@ -43,8 +41,6 @@ class Streams {
   /// Its file may be read through memory, though the stream does not move.
   void mapped(int descriptor);
   void report_all();
-  /// The descriptors of those whose position has changed since the last time.
-  std::vector<int> take_moved();
 
  private:
   void report(Stream& stream) const;

@@ -77,6 +77,19 @@ auto pass_on(Call call) {
   return call();
 }
 
+/// For a report that makes calls of its own. It leaves errno as it was.
+template <class Report>
+void report(Report make) {
+  const int error = errno;
+  pass_on(make);
+  errno = error;
+}
+
+/// Whether a seek on this thread is one that LeftOpen has to hear of.
+inline bool may_place(const Inputs& inputs) {
+  return !inputs.is_in_main() && own_work() == Work::kProgram;
+}
+
 template <class Call>
 auto call_watched(const Subject& file, Call call) {
   constexpr int kMostRetries = 100;

@@ -221,7 +221,8 @@ TEST(Checkpoints, ANodeThatMisreadsEveryPartKeepsTheTwoBeforeItsOwnAndNoMore) {
     const std::string name = make(disk, step);
     truth[name] = std::exchange(first_part(*disk, name), Bytes(5, 'x'));
   }
-  for (const std::string& name : disk->list("checkpoints")) first_part(*disk, name) = truth.at(name);
+  for (const std::string& name : disk->list("checkpoints"))
+    first_part(*disk, name) = truth.at(name);
   EXPECT_THAT(listed(disk), ElementsAre(60, 50, 40));
 }
 

@@ -1,0 +1,248 @@
+#include "node/computation/first_main.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <ranges>
+#include <utility>
+
+#include "node/computation/file_names.hpp"
+#include "node/computation/file_use.hpp"
+#include "node/computation/main_files.hpp"
+#include "store/disk/files.hpp"
+
+namespace bellows::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kFile = "/main-files";
+constexpr const char* kAFolder = "/proc/self/";
+
+/// The lines of `draft`, from the first that `log` does not have in the same place. None if it is
+/// no text.
+std::string new_lines(const std::string& draft, const std::string& log) {
+  std::ifstream ours(draft);
+  std::ifstream theirs(log);
+  std::string lines;
+  for (std::string line, old; std::getline(ours, line);) {
+    if (ours.eof() || line.find('\0') != std::string::npos) return "";
+    if (!lines.empty() || !std::getline(theirs, old) || old != line) lines += line + '\n';
+  }
+  return lines;
+}
+
+}  // namespace
+
+const char* const FirstMain::kNoFile = "/proc/self/absent";
+
+void FirstMain::write(store::Disk& job, const wire::Computation& computation) {
+  std::string text;
+  for (const wire::MainFiles::File& file : computation.main_files().files()) {
+    const std::string& name = file.name();
+    text += fmt::format("{} {:d} {:d} {:d} {} {}{}", file.first_answer(), file.is_begun(),
+                        file.is_written(), find_input(name, computation) != nullptr,
+                        file.has_grown() ? 0 : version_of(name).modified_ns, name, '\0');
+  }
+  if (!text.empty()) store::replace_file(job, computation.folder() + kFile, "new", text);
+}
+
+FirstMain::FirstMain(const std::string& folder, bool is_amended, Outputs& outputs)
+    : outputs_(outputs) {
+  if (folder.empty()) return;
+  std::ifstream text(folder + kFile);
+  File file;
+  bool is_input = false;
+  std::int64_t modified_ns = 0;
+  for (std::string name; std::getline(text >> file.first_answer >> file.is_begun >>
+                                          file.is_written >> is_input >> modified_ns >> std::ws,
+                                      name, '\0');) {
+    // `amend` adopts inputs as they are now.
+    if (is_amended && is_input && !outputs.has(name)) continue;
+    file.has_grown = !is_amended || version_of(name).modified_ns != modified_ns;
+    files_[name] = file;
+  }
+}
+
+/// For any other name, a node that gets another answer is refused.
+FirstMain::File* FirstMain::find_output(const std::string& name) {
+  const auto found = files_.find(name);
+  if (found == files_.end()) return nullptr;
+  File& file = found->second;
+  return file.is_written || file.is_begun || outputs_.has(name) ? &file : nullptr;
+}
+
+/// Whether what is there has to stay.
+bool FirstMain::is_settled(const std::string& name, const File& file) {
+  const Answer now = answer_of(name);
+  return file.state != File::State::kReal && now != kNotFound &&
+         (file.has_grown || now == kFoundFolder);
+}
+
+/// If no draft can be made, the path fails to open, and the original is spared all the same.
+const char* FirstMain::draft_of(File& file) {
+  if (file.draft.empty()) file.draft = path_of(memfd_create("draft", MFD_CLOEXEC));
+  return file.draft.c_str();
+}
+
+const char* FirstMain::place_to_ask(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  File* const file = find_output(name);
+  if (file == nullptr || file->state == File::State::kReal) return nullptr;
+  if (file->state == File::State::kDrafted) return draft_of(*file);
+  if (file->seems_absent()) {
+    file->is_denied = true;
+    return kNoFile;
+  }
+  if (file->first_answer == kFound || file->first_answer == answer_of(name)) return nullptr;
+  std::error_code ignored;
+  if (file->first_answer == kFoundFolder) {
+    if (file->is_written) fs::create_directories(name, ignored);
+    if (!file->is_begun) return nullptr;
+    return kAFolder;
+  }
+  fs::resize_file(draft_of(*file), file->first_answer, ignored);
+  return draft_of(*file);
+}
+
+const char* FirstMain::place_to_open(const std::string& name, int flags, bool is_kept) {
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
+  if (is_kept && !only_writes(flags)) {
+    if ((flags & O_CREAT) != 0) making(name);
+    return place_to_ask(name) == kNoFile ? kNoFile : nullptr;
+  }
+  if ((flags & O_CREAT) == 0) {
+    const char* const place = place_to_ask(name);
+    if (place == kNoFile || !writes) return place == kAFolder ? nullptr : place;
+  }
+  const std::lock_guard lock(mutex_);
+  File* const file = find_output(name);
+  if (file == nullptr) return nullptr;
+  if (file->state != File::State::kDrafted) {
+    const bool is_untouched = file->state == File::State::kUntouched;
+    if ((flags & O_EXCL) != 0 && is_untouched && file->first_answer != kNotFound) return nullptr;
+    const bool begins = file->first_answer == kNotFound || file->first_answer == 0 ||
+                        file->state == File::State::kRemoved ||
+                        (file->is_begun && (flags & O_APPEND) == 0);
+    if (!begins || answer_of(name) < 0 || !is_settled(name, *file)) {
+      // It was said to be there, though it has been cleared away.
+      if (file->first_answer >= 0 && answer_of(name) == kNotFound)
+        std::ofstream(name, std::ios::app);
+      if ((flags & O_EXCL) != 0 && !file->has_grown) unlink(name.c_str());
+      if (begins) file->state = File::State::kReal;
+      return nullptr;
+    }
+    std::error_code ignored;
+    fs::resize_file(draft_of(*file), 0, ignored);
+    file->state = File::State::kDrafted;
+  }
+  file->is_appended_to |= (flags & O_APPEND) != 0;
+  return draft_of(*file);
+}
+
+std::optional<int> FirstMain::spare(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = files_.find(name);
+  if (found != files_.end() && (found->second.is_written || outputs_.has(name))) {
+    File& file = found->second;
+    if (!is_settled(name, file)) return std::nullopt;
+    const int outcome = file.seems_absent() ? ENOENT : 0;
+    file.state = File::State::kRemoved;
+    return outcome;
+  }
+  if (made_here_.contains(name)) return std::nullopt;
+  // main() clears out a folder of its own, which by now holds the job's work.
+  for (fs::path folder = fs::path(name).parent_path(); folder.has_relative_path();
+       folder = folder.parent_path()) {
+    if (files_.contains(folder) && files_.at(folder).is_written) return 0;
+  }
+  return std::nullopt;
+}
+
+bool FirstMain::is_irreplaceable(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const File* const file = find_output(name);
+  return file != nullptr && file->is_begun && is_settled(name, *file);
+}
+
+bool FirstMain::making(const std::string& name) {
+  if (files_.empty()) return false;
+  constexpr std::size_t kMaxNames = 20'000;
+  const std::lock_guard lock(mutex_);
+  if (made_here_.size() < kMaxNames) made_here_.insert(name);
+  const auto found = files_.find(name);
+  if (found == files_.end() || found->second.state == File::State::kDrafted) return false;
+  const bool was_absent = found->second.seems_absent();
+  found->second.state = File::State::kReal;
+  return was_absent;
+}
+
+bool FirstMain::ran_command() {
+  const std::lock_guard lock(mutex_);
+  bool has_met_folder = false;
+  for (auto& [name, file] : files_) {
+    if (!file.is_denied || file.state == File::State::kReal || answer_of(name) != kFoundFolder)
+      continue;
+    file.state = File::State::kReal;
+    has_met_folder = true;
+  }
+  return has_met_folder;
+}
+
+bool FirstMain::has_drafts() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(files_, [](const auto& entry) { return !entry.second.draft.empty(); });
+}
+
+bool FirstMain::was_absent(const std::string& name) const {
+  return files_.contains(name) && files_.at(name).first_answer == kNotFound;
+}
+
+std::map<int, std::string> FirstMain::open_drafts() {
+  const std::lock_guard lock(mutex_);
+  std::map<int, std::string> open;
+  std::error_code error;
+  for (fs::directory_iterator at("/proc/self/fd", error), end; !error && at != end;
+       at.increment(error)) {
+    for (const auto& [name, file] : files_) {
+      std::error_code closed;
+      if (!file.draft.empty() && at->path() != file.draft &&
+          fs::equivalent(*at, file.draft, closed))
+        open[std::stoi(at->path().filename())] = name;
+    }
+  }
+  return open;
+}
+
+void FirstMain::hand_in_drafts(const std::map<int, std::string>& still_open) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [name, file] : files_) {
+    if (file.draft.empty()) continue;
+    const bool is_open = std::ranges::count(std::views::values(still_open), name) > 0;
+    const bool is_log = file.state == File::State::kDrafted && (file.is_appended_to || is_open) &&
+                        !outputs_.is_marked(name, Outputs::Mark::kPlaced);
+    if (const std::string lines = is_log ? new_lines(file.draft, name) : ""; !lines.empty())
+      std::ofstream(name, std::ios::app) << lines;
+    close(std::stoi(fs::path(std::exchange(file.draft, {})).filename()));
+    if (file.state == File::State::kDrafted) file.state = File::State::kReal;
+  }
+}
+
+bool FirstMain::carry_on(wire::MainFiles::File& file) {
+  const std::lock_guard lock(mutex_);
+  const File* const earlier = find_output(file.name());
+  if (earlier == nullptr) return false;
+  file.set_first_answer(earlier->first_answer);
+  file.set_is_begun(file.is_begun() || earlier->is_begun);
+  file.set_has_grown(earlier->has_grown);
+  file.set_is_written(file.is_written() || earlier->is_written || outputs_.has(file.name()));
+  return true;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "node/computation/file_index.hpp"
+#include "node/computation/outputs.hpp"
+#include "store/disk/disk.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::node {
+
+/// Set for the program that `amend` describes, to the folder of the computation before it.
+inline constexpr const char* kEarlierFolderVariable = "BELLOWS_EARLIER_FOLDER";
+
+/// Makes every main() of a job a repeat of the first, which `create` ran. It finds the program's
+/// outputs as that one did, so they cannot steer it otherwise. And what that one has emptied,
+/// removed or begun is not so again: this one gets a *draft* in memory in the file's place.
+///
+/// Calls are for main() unless they say otherwise. Thread-safe.
+class FirstMain {
+ public:
+  /// The place of a file that is said to be absent.
+  static const char* const kNoFile;
+
+  /// Once, when the process that has described it has ended. Throws Error.
+  static void write(store::Disk& job, const wire::Computation& computation);
+
+  /// `folder` is the computation's, as a whole path, or empty. A main() that `is_amended` does
+  /// write afresh what the job has not added to.
+  FirstMain(const std::string& folder, bool is_amended, Outputs& outputs);
+
+  /// What to ask about in place of `name`, or null.
+  const char* place_to_ask(const std::string& name);
+  /// What to open in its place, or null. `is_kept` if the job has a copy, which serves for reading.
+  const char* place_to_open(const std::string& name, int flags, bool is_kept);
+  /// The outcome to give, as errno or zero, if the file is not really to be removed.
+  std::optional<int> spare(const std::string& name);
+  /// Whether another file is not really to take its place.
+  bool is_irreplaceable(const std::string& name);
+  /// Whether it was said to be absent, and is still so for all that the program knows. It is made
+  /// now. For any code.
+  bool making(const std::string& name);
+  /// The same for all folders, which a command may have made.
+  bool ran_command();
+  bool has_drafts();
+  bool was_absent(const std::string& name) const;
+
+  /// The program's descriptors that lead to drafts, each with the file's name.
+  std::map<int, std::string> open_drafts();
+  /// Adds to each log the lines of its draft that it does not begin with, and ends all drafts.
+  void hand_in_drafts(const std::map<int, std::string>& still_open);
+
+  /// Gives `file` what the job's earlier computation knew of it. False if it was no output then.
+  bool carry_on(wire::MainFiles::File& file);
+
+ private:
+  struct File {
+    Answer first_answer = kFound;  ///< kFound if that is not known.
+    bool is_begun = false;
+    bool is_written = false;
+    bool has_grown = true;  ///< Or may do so at any moment.
+
+    enum class State : std::uint8_t { kUntouched, kRemoved, kDrafted, kReal };
+    State state = State::kUntouched;
+    bool is_denied = false;  ///< It has been said to be absent.
+    bool is_appended_to = false;
+    std::string draft = {};  ///< Its path. Until it is drafted, it only has the first size.
+
+    bool seems_absent() const {
+      return state == State::kRemoved || (state == State::kUntouched && first_answer == kNotFound);
+    }
+  };
+
+  File* find_output(const std::string& name);
+  static bool is_settled(const std::string& name, const File& file);
+  static const char* draft_of(File& file);
+
+  Outputs& outputs_;
+  std::mutex mutex_;
+  std::map<std::string, File> files_;  ///< Its keys are constant.
+  std::set<std::string> made_here_;
+};
+
+}  // namespace bellows::node

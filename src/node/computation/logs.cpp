@@ -1,0 +1,402 @@
+#include "node/computation/logs.hpp"
+
+#include <fcntl.h>
+#include <stdio_ext.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <tuple>
+#include <utility>
+
+#include "grid/call.hpp"
+#include "node/computation/file_buffers.hpp"
+#include "node/computation/file_names.hpp"
+
+// Null unless the program links libgfortran. With no unit, it flushes all.
+extern "C" [[gnu::weak]] void _gfortran_flush_i4(int* unit);  // NOLINT
+
+namespace bellows::node {
+namespace {
+
+using enum Outputs::Mark;
+
+constexpr std::size_t kMaxNames = 20'000;
+constexpr std::streamsize kTextSampleBytes = 4096;
+constexpr pid_t kTheLoop = -1;
+constexpr pid_t kAThread = 0;  ///< Of the program's own, whose work has no end that could be seen.
+
+pid_t own_caller() {
+  const auto call = grid::own_call();
+  if (!call) return kAThread;
+  return call->tile ? gettid() : kTheLoop;
+}
+
+Step own_step() {
+  return grid::own_call().value_or(grid::Call()).step;
+}
+
+off_t size_of(int descriptor) {
+  struct stat status{};
+  fstat(descriptor, &status);
+  return status.st_size;
+}
+
+/// Going by its first bytes.
+bool is_text(int descriptor) {
+  std::string start(kTextSampleBytes, '\0');
+  std::ifstream file(path_of(descriptor), std::ios::binary);
+  start.resize(file.read(start.data(), kTextSampleBytes).gcount());
+  return start.find('\n') != std::string::npos && start.find('\0') == std::string::npos;
+}
+
+/// Gives `descriptor` another file, with the same flags and position.
+void reopen(int descriptor, const std::string& name) {
+  const int flags = fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND);
+  const int file = open(name.c_str(), flags | O_CREAT | O_CLOEXEC, 0666);
+  lseek(file, lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
+  dup3(file, descriptor, (fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
+  close(file);
+}
+
+}  // namespace
+
+struct Logs::Log {
+  int descriptor = -1;
+  std::string name;
+  FILE* stream = nullptr;
+  std::atomic<ino_t> inode = 0;
+  std::mutex mutex;
+
+  /// It has outlasted the code that opened it, so every process is taken to have it open.
+  bool is_shared = false;
+  pid_t opener = 0;
+  std::optional<off_t> first_seen_at;  ///< When the iteration that opened it was over.
+
+  bool appends = false;
+  bool is_placed = false;  ///< The program has chosen a place since run().
+  bool is_unit = false;    ///< Fortran writes it in sequence.
+  bool is_rewound = false;
+  bool has_written = false;   ///< As far as that is seen, which it is not for stdio.
+  off_t heading = 0;          ///< Up to here, all processes agree on what lies where.
+  off_t own_end = 0;          ///< The file's size, as the program's library reckons it.
+  off_t resting = 0;          ///< The position, as appending began or main() ended.
+  std::optional<off_t> tail;  ///< Where its appending had got to, when it chose another place.
+  bool is_displaced = false;  ///< Some of its bytes may lie elsewhere than it reckons.
+  bool is_misplaced = false;
+  std::set<Outputs::Mark> marks;
+
+  off_t offset() const { return lseek(descriptor, 0, SEEK_CUR); }
+
+  /// With what waits in stdio's buffer, unless another thread holds that.
+  off_t position() const {
+    if (stream == nullptr || ftrylockfile(stream) != 0) return offset();
+    const auto waiting = static_cast<off_t>(__fwriting(stream) != 0 ? __fpending(stream) : 0);
+    funlockfile(stream);
+    return offset() + waiting;
+  }
+
+  void set_appends(bool on) {
+    if (std::exchange(appends, on) != on)
+      fcntl(descriptor, F_SETFL, (fcntl(descriptor, F_GETFL) & ~O_APPEND) | (on ? O_APPEND : 0));
+  }
+
+  /// The descriptor is at `end`, or is about to be.
+  void append_from(off_t end) {
+    set_appends(true);
+    own_end = resting = end;
+  }
+};
+
+Logs::Held Logs::hold(int descriptor) {
+  if (!hint_.may_contain(descriptor)) return {};
+  std::unique_lock lock(mutex_);
+  const auto found = logs_.find(descriptor);
+  if (found == logs_.end()) return {};
+  const std::shared_ptr<Log> log = found->second;
+  lock.unlock();
+  struct stat status{};
+  if (fstat(descriptor, &status) == 0 && status.st_ino == log->inode)
+    return {log, std::unique_lock(log->mutex)};
+  lock.lock();
+  if (logs_.contains(descriptor) && logs_.at(descriptor) == log) {
+    logs_.erase(descriptor);
+    hint_.remove(descriptor);
+  }
+  return {};
+}
+
+void Logs::add(std::shared_ptr<Log> log) {
+  const int descriptor = log->descriptor;
+  const std::lock_guard lock(mutex_);
+  if (logs_.insert_or_assign(descriptor, std::move(log)).second) hint_.add(descriptor);
+  needs_look_ = true;
+}
+
+void Logs::remove(int descriptor) {
+  if (is_in_main_) {
+    const std::lock_guard lock(mutex_);
+    streams_of_main_.erase(descriptor);
+  }
+  if (!hint_.may_contain(descriptor)) return;
+  std::unique_lock lock(mutex_);
+  const auto entry = logs_.extract(descriptor);
+  if (!entry) return;
+  hint_.remove(descriptor);
+  lock.unlock();
+  const std::lock_guard in_use(entry.mapped()->mutex);
+  entry.mapped()->stream = nullptr;
+}
+
+std::vector<int> Logs::descriptors() {
+  const std::lock_guard lock(mutex_);
+  std::vector<int> all;
+  all.reserve(logs_.size());
+  for (const auto& [descriptor, log] : logs_) all.push_back(descriptor);
+  return all;
+}
+
+void Logs::mark(Log& log, Outputs::Mark mark) {
+  if (log.marks.insert(mark).second) outputs_.mark(log.name, mark);
+}
+
+bool Logs::is_first_beginning(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  if (begun_at_.size() >= kMaxNames) begun_at_.clear();
+  return begun_at_.insert_or_assign(name, own_step()).second;
+}
+
+bool Logs::is_resumed(const std::string& name, int flags) {
+  if ((flags & (O_TRUNC | O_EXCL)) != 0)
+    return is_first_beginning(name) && outputs_.is_marked(name, kLog) && answer_of(name) >= 0;
+  if ((flags & O_APPEND) == 0 || !first_main_.was_absent(name)) return false;
+  // The next process will be told by its main() that this log has yet to be begun.
+  std::unique_lock lock(mutex_);
+  const bool is_later = begun_at_.contains(name) && begun_at_.at(name) != own_step();
+  lock.unlock();
+  if (is_later) outputs_.mark(name, kLog);
+  return false;
+}
+
+void Logs::opened(int descriptor, const std::string& name, int flags, FILE* stream) {
+  struct stat status{};
+  fstat(descriptor, &status);
+  const bool is_resumed = S_ISCHR(status.st_mode) && answer_of(name) >= 0;
+  if (is_resumed) reopen(descriptor, name);
+  if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return;
+  if (stream != nullptr) wrapped(stream);
+  if ((flags & O_APPEND) != 0) return;
+  auto log = std::make_shared<Log>();
+  log->descriptor = descriptor;
+  log->name = name;
+  log->stream = stream;
+  log->inode = status.st_ino;
+  log->is_shared = is_in_main_ || is_resumed;
+  log->opener = own_caller();
+  log->heading = log->own_end = is_resumed ? 0 : status.st_size;
+  // What is written afresh may be written whole by two processes at once, as in an audit.
+  const bool is_afresh = (flags & (O_TRUNC | O_EXCL)) != 0;
+  if (is_resumed || (status.st_size == 0 && !is_afresh)) log->append_from(0);
+  add(std::move(log));
+}
+
+void Logs::wrapped(FILE* stream) {
+  if (const auto [log, lock] = hold(fileno(stream)); log) log->stream = stream;
+  const std::lock_guard lock(mutex_);
+  if (is_in_main_) streams_of_main_[fileno(stream)] = stream;
+}
+
+void Logs::switched(int descriptor) {
+  struct stat status{};
+  fstat(descriptor, &status);
+  const std::lock_guard lock(mutex_);
+  if (logs_.contains(descriptor)) logs_.at(descriptor)->inode = status.st_ino;
+}
+
+void Logs::seeking(int descriptor, off_t offset, int whence, FILE* stream) {
+  if ((whence == SEEK_CUR && offset == 0) || !hint_.may_contain(descriptor)) return;
+  // What waits there belongs where the stream is now.
+  if (stream != nullptr && __fwriting(stream) != 0) std::fflush(stream);
+  const auto [log, lock] = hold(descriptor);
+  if (!log) return;
+  const off_t now = log->offset();
+  if (log->appends && now != log->resting) {
+    log->tail = now;
+    log->is_displaced |= log->has_written ? now != log->own_end : log->is_shared && !is_in_main_;
+  }
+  if (whence == SEEK_END) {
+    log->is_placed = true;
+    return offset == 0 ? log->append_from(size_of(descriptor)) : log->set_appends(false);
+  }
+  const off_t place = whence == SEEK_CUR ? now + offset : offset;
+  const bool is_back_at_end = log->is_unit ? place >= log->own_end : place == log->tail;
+  is_back_at_end ? log->append_from(place) : choose_place(*log, place);
+}
+
+void Logs::choose_place(Log& log, off_t place) {
+  log.set_appends(false);
+  log.is_placed = true;
+  if (is_in_main_) return;
+  if (log.is_shared) mark(log, kPlaced);
+  if (!log.is_displaced || place <= log.heading) return;
+  log.is_misplaced = true;
+  needs_look_ = true;
+}
+
+void Logs::unit_does(int descriptor, Statement statement) {
+  const auto [log, lock] = hold(descriptor);
+  if (!log) return;
+  if (statement == Statement::kWriteAt) {
+    log->is_unit = false;
+    return choose_place(*log, 0);
+  }
+  if (statement == Statement::kRewind) {
+    log->is_rewound = !is_in_main_;
+  } else if (!log->is_placed || log->appends) {
+    log->is_unit = true;
+    if (log->first_seen_at && !log->is_shared) share(*log);
+  }
+}
+
+/// Fortran drops all that follows a record. For a log, only the job's first record may do that.
+void Logs::begin_unit(Log& log) {
+  flock(log.descriptor, LOCK_EX);
+  const bool is_rewound = std::exchange(log.is_rewound, false);
+  const bool is_turn = !is_rewound && (log.is_shared || is_first_beginning(log.name)) &&
+                       outputs_.is_marked(log.name, kLog);
+  log.is_shared |= is_turn;
+  if (log.is_shared) {
+    if (is_rewound || (!is_turn && log.heading > 0)) std::ignore = ftruncate(log.descriptor, 0);
+    mark(log, kLog);
+    log.append_from(0);
+  }
+  flock(log.descriptor, LOCK_UN);
+}
+
+void Logs::writing(int descriptor) {
+  const auto [log, lock] = hold(descriptor);
+  if (!log || is_in_main_) return;
+  if (log->is_unit && (log->is_rewound || !log->has_written) && log->offset() == 0) {
+    begin_unit(*log);
+  } else if (log->is_shared && !log->appends && !log->is_placed) {
+    log->is_misplaced = true;
+    needs_look_ = true;
+  }
+}
+
+void Logs::wrote(int descriptor, ssize_t bytes) {
+  const auto [log, lock] = hold(descriptor);
+  if (!log || bytes <= 0) return;
+  log->has_written = true;
+  log->own_end = log->appends ? log->own_end + bytes : std::max(log->own_end, log->offset());
+}
+
+bool Logs::truncating(int descriptor, off_t size) {
+  const auto [log, lock] = hold(descriptor);
+  if (!log) return true;
+  if (log->appends && size == log->own_end) return false;
+  log->own_end = size;
+  log->heading = std::min(log->heading, size);
+  return true;
+}
+
+std::optional<int> Logs::for_chosen_place(int descriptor) {
+  const auto [log, lock] = hold(descriptor);
+  if (!log) return std::nullopt;
+  if (log->is_shared && !is_in_main_) mark(*log, kPlaced);
+  if (!log->appends) return std::nullopt;
+  return open(path_of(descriptor).c_str(), O_WRONLY | O_CLOEXEC);
+}
+
+void Logs::flush_all() {
+  if (!first_main_.has_drafts() && descriptors().empty()) return;
+  std::unique_lock lock(mutex_);
+  const std::map<int, FILE*> streams = streams_of_main_;
+  lock.unlock();
+  for (const auto& [descriptor, stream] : streams) file_buffers::flush(stream);
+  std::fflush(stdout);
+  std::fflush(stderr);
+  if (_gfortran_flush_i4 != nullptr) _gfortran_flush_i4(nullptr);
+}
+
+void Logs::leave_draft(int descriptor, const std::string& name) {
+  // It may have been made by dup().
+  if (hold(descriptor).first == nullptr)
+    opened(descriptor, name, fcntl(descriptor, F_GETFL), nullptr);
+  const auto [log, lock] = hold(descriptor);
+  if (log) log->own_end = size_of(descriptor);
+  reopen(descriptor, name);
+  switched(descriptor);
+}
+
+std::map<int, std::string> Logs::end_main() {
+  std::map<int, std::string> drafted;
+  for (const int descriptor : descriptors()) {
+    if (const auto [log, lock] = hold(descriptor); log && log->is_placed && !log->appends)
+      log->own_end = size_of(descriptor);
+  }
+  if (first_main_.has_drafts()) {
+    drafted = first_main_.open_drafts();
+    first_main_.hand_in_drafts(drafted);
+    for (const auto& [descriptor, name] : drafted) leave_draft(descriptor, name);
+  }
+  for (const int descriptor : descriptors()) {
+    const auto [log, lock] = hold(descriptor);
+    if (!log) continue;
+    log->resting = log->offset();
+    if (!log->appends && log->resting >= log->own_end) log->append_from(log->resting);
+    log->heading = log->own_end;
+    // Were it to write over an earlier run's lines, each process would over the others' too.
+    if (!log->appends && log->resting == 0 && !log->is_placed && is_text(descriptor))
+      log->append_from(0);
+    log->is_placed = log->is_displaced = false;
+    log->tail.reset();
+  }
+  is_in_main_ = false;
+  return drafted;
+}
+
+void Logs::share(Log& log) {
+  log.is_shared = true;
+  mark(log, kLog);
+  if (log.is_placed || log.appends) return;
+  const off_t now = log.offset();
+  log.resting = now;
+  if (now < log.own_end && !log.is_unit) return;
+  log.heading = now;
+  log.append_from(now);
+}
+
+/// A file that the loop has only forgotten to close is no log, so that has to go on writing.
+void Logs::outlast_call(Log& log) {
+  if (log.is_shared || log.opener != own_caller()) return;
+  const off_t now = log.position();
+  if (log.opener != kTheLoop || log.first_seen_at.value_or(now) != now) share(log);
+  log.first_seen_at = now;
+}
+
+void Logs::begin_iteration() {
+  for (const int descriptor : needs_look_ ? descriptors() : std::vector<int>()) {
+    if (const auto [log, lock] = hold(descriptor); log) outlast_call(*log);
+  }
+}
+
+std::vector<std::string> Logs::take_misplaced() {
+  if (!needs_look_ || !needs_look_.exchange(false)) return {};
+  std::vector<std::string> names;
+  for (const int descriptor : descriptors()) {
+    const auto [log, lock] = hold(descriptor);
+    if (!log) continue;
+    if (log->opener != kTheLoop) outlast_call(*log);
+    const bool may_write_on =
+        log->is_shared && !log->appends && !log->is_placed && log->stream != nullptr;
+    if (std::exchange(log->is_misplaced, false) ||
+        (may_write_on && __fwriting(log->stream) != 0 && log->position() != log->resting))
+      names.push_back(log->name);
+    if (may_write_on || (!log->is_shared && log->opener != kAThread)) needs_look_ = true;
+  }
+  return names;
+}
+
+}  // namespace bellows::node

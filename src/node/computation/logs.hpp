@@ -1,0 +1,90 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <atomic>
+#include <cstdio>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+#include "node/computation/descriptor_hint.hpp"
+#include "node/computation/first_main.hpp"
+#include "node/computation/outputs.hpp"
+
+namespace bellows::node {
+
+/// The files that the program has open for writing, and that other processes of the job may write
+/// too. Each process has a position of its own. So what one writes at the end, as it knows the
+/// file, is made to go to the true end, and only a place that it has chosen is taken at its word.
+///
+/// Any thread may report, since libraries empty their buffers as the process ends. Thread-safe.
+class Logs {
+ public:
+  Logs(Outputs& outputs, FirstMain& first_main) : outputs_(outputs), first_main_(first_main) {}
+
+  /// After run(): whether this opening is only another process's turn at a log, and must not empty
+  /// it. The program then opens /dev/null, and opened() puts the log in its place.
+  bool is_resumed(const std::string& name, int flags);
+  void opened(int descriptor, const std::string& name, int flags, FILE* stream);
+  void wrapped(FILE* stream);
+  void remove(int descriptor);
+  /// The original has taken the place of the job's copy.
+  void switched(int descriptor);
+
+  /// Before the call. `stream` is null unless the call is one of stdio's.
+  void seeking(int descriptor, off_t offset, int whence, FILE* stream);
+  void writing(int descriptor);
+  void wrote(int descriptor, ssize_t bytes);
+  /// False if the call is to be left out, since it would only cut off what others have added.
+  bool truncating(int descriptor, off_t size);
+  /// A descriptor that pwrite() can use in its place, and that the caller then closes. Or nothing.
+  std::optional<int> for_chosen_place(int descriptor);
+
+  /// Fortran's statements. Its library seeks when it need not, and skips a seek when it can.
+  enum class Statement : std::uint8_t { kWriteOn, kWriteAt, kRewind };
+  void unit_does(int descriptor, Statement statement);
+
+  /// Before end_main(), and outside any report, since the writes are the program's.
+  void flush_all();
+  /// Puts the files in the place of their drafts. Gives the names of those, by descriptor.
+  std::map<int, std::string> end_main();
+  void begin_iteration();
+  /// As a call ends: the names of those that have been written at a place that is not the same in
+  /// every process.
+  std::vector<std::string> take_misplaced();
+
+ private:
+  struct Log;
+  using Held = std::pair<std::shared_ptr<Log>, std::unique_lock<std::mutex>>;
+
+  /// Null if the descriptor is none of these, or is another file's by now.
+  Held hold(int descriptor);
+  void add(std::shared_ptr<Log> log);
+  std::vector<int> descriptors();
+  void choose_place(Log& log, off_t place);
+  void begin_unit(Log& log);
+  void outlast_call(Log& log);
+  void share(Log& log);
+  void mark(Log& log, Outputs::Mark mark);
+  bool is_first_beginning(const std::string& name);
+  void leave_draft(int descriptor, const std::string& name);
+
+  Outputs& outputs_;
+  FirstMain& first_main_;
+  DescriptorHint hint_;
+  std::atomic<bool> is_in_main_ = true;
+  std::atomic<bool> needs_look_ = false;
+
+  std::mutex mutex_;  ///< No file is touched under it.
+  std::map<int, std::shared_ptr<Log>> logs_;
+  std::map<int, FILE*> streams_of_main_;  ///< Also those that append by themselves.
+  std::map<std::string, Step> begun_at_;  ///< When this process last began each, after run().
+};
+
+}  // namespace bellows::node
