@@ -42,6 +42,9 @@ The likeliest slip was in Kestrel itself: a kernel that serves the tile's whole 
 a source is no longer zero. Samples, at a thousandth of a thread, would need hours to visit 512 tiles. So a call with items is checked in the phase's
 supersteps 1, 4, 16 and so on.
 
+A slip that no sample meets makes two nodes differ when a tile moves, since each chooses its own boxes. That would be laid at a node's door. So whoever
+judges a specimen also compares one call with calls on parts, which triples the cost of that one tile.
+
 Check mode first gave each sampled box every poison in each field, as it does a tile. Kestrel, with eleven fields, then took about four times as long.
 Now all fields get it at once, and one by one only to name the culprit.
 

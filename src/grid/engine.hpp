@@ -97,6 +97,8 @@ class Tile {
   /// Runs superstep step() + 1. Every face of step() must have been absorbed. Throws Error, naming
   /// the tile and the superstep, if the kernel throws.
   virtual Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut = false) = 0;
+  /// Says that this is a copy, made to compute another node's superstep again.
+  virtual void mark_as_specimen() {}
 
   /// One face for each neighbour, with the fields that changed in the last superstep; or with all
   /// that any phase reads through a halo, if the tile has not computed since it was made.

@@ -56,6 +56,7 @@ class SpotChecker {
         suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
       check(real);
     if (phase_.any_box && list_rota_.is_due(real)) check(real);
+    if (phase_.any_box && real.is_specimen) compare_boxes(real);
     if (!(sampler_.looks_at(real.step) && stands_for_its_tile(real)) && !real.is_debut)
       return run_for_real(real);
     const auto reserved =
@@ -149,6 +150,13 @@ class SpotChecker {
     check_call(real, until);
     if (!phase_.any_box) return;
     check_boxes(definition_, phase_, real, 1, [&](auto& box) { check_call(box, until); });
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
+  }
+
+  /// Nodes choose their own boxes, so a false any_box() makes healthy ones differ. Every such
+  /// dispute is audited, and the audit then blames the program.
+  void compare_boxes(grid::KernelContext& real) const try {
+    check_boxes(definition_, phase_, real, 0, nullptr);
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 

@@ -120,6 +120,23 @@ TEST(AnyBox, SpotChecksSeekOutTheOneTileThatHasASource) {
               throws_error("tile 0", "superstep 4", "any_box()"));
 }
 
+TEST(AnyBox, AnAuditComparesBoxesThoughNoSampleIsDue) {
+  Program<> program({.extent = {8, 8}});
+  const auto u = program.field<double>("u");
+  Seconds now = 0;
+  program.phase("p").any_box().updates(u).kernel([&, u](auto& tile) {
+    now += 1;
+    *tile.write(u).at(0, 0) += 1;
+  });
+  const auto engine =
+      engine_of(node::with_spot_checks(repeated(program, 1), [&] { return now; }), Triple{8, 8, 1});
+  const auto tile = engine->start(0);
+  EXPECT_NO_THROW(tile->compute(0, program.definition()->first_globals));
+  tile->mark_as_specimen();
+  EXPECT_THAT([&] { tile->compute(0, program.definition()->first_globals); },
+              throws_error("superstep 2", "differ from one call in 'u'"));
+}
+
 TEST(AnyBox, AReceiverOrALineForEachCallIsCaught) {
   expect_caught([](Wave& wave, auto& tile) { tile.append(wave.heard, 7); }, "in 'heard'");
   expect_caught([](Wave&, auto& tile) { tile.emit("done"); }, "in its output");

@@ -60,6 +60,7 @@ wire::Comparison compute_again(const UnpackedSpecimen& unpacked) {
   for (const auto& [side, cells] : unpacked.faces)
     tile->absorb({specimen.tile(), side, tile->step(), cells});
   const auto& cursor = specimen.cursor();
+  tile->mark_as_specimen();
   const auto partial = tile->compute(cursor.phase(), cursor.globals(), cursor.is_debut());
   wire::Comparison comparison;
   comparison.set_tile(specimen.tile());
