@@ -10,6 +10,8 @@ function(bellows_layer name)
   target_link_libraries(bellows_${name} PUBLIC ${ARGN})
   set_property(GLOBAL APPEND PROPERTY BELLOWS_LAYER_TARGETS bellows_${name})
   if(NOT name STREQUAL cli)
+    # So that the shared library can be made of the same objects.
+    target_compile_options(bellows_${name} PRIVATE -fPIC -fno-semantic-interposition)
     cmake_language(EVAL CODE "cmake_language(DEFER CALL bellows_note_dependencies bellows_${name})")
   endif()
 endfunction()

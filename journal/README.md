@@ -46,6 +46,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [The time of each phase](phase-times.md): a first attempt, and the three tests that it upset.
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
+- [Python](python.md): a shared library, a loop that waits inside an interpreter, and state that lies on the heap.
 - [Values that are set once](values-set-once.md): three tests that tell one from a table, and why none is enough alone.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
 - [Stored frames](frames.md): one blob for the live tile and its saves, and what that costs when it is damaged.

@@ -187,6 +187,10 @@ void bellows_stop_after(bellows_program* program, int64_t steps);
 void bellows_return_on_failure(bellows_program* program);
 bool bellows_must_return(void);
 
+/* For an interpreter that finds its frames by a pthread_key_t. Several bodies of the loop may be
+ * waiting in one thread. So each gets a value of its own for that key, which is null at first. */
+void bellows_keep_with_loop(bellows_program* program, unsigned key);
+
 /* Runs `body` for as long as it returns true. Frees the program, and gives the exit status. */
 int bellows_run(bellows_program* program, bellows_body* body, void* data);
 
@@ -225,6 +229,10 @@ void bellows_tile_emit(const bellows_tile* tile, const char* line);
 
 /* Fails the job with this message, from a kernel or the loop, as a mistake does. */
 void bellows_fail(const char* message);
+
+/* For an interpreter, whose variables Bellows cannot see: the call has left a value in this one.
+ * That fails the job and blames no node, unless the job has `--unchecked statics`. */
+void bellows_note_state(const char* variable);
 
 /* ---- In the loop. */
 

@@ -1,6 +1,17 @@
 bellows_layer(bindings bellows_node bellows_hdf5)
 target_link_libraries(bellows_program INTERFACE bellows_bindings)
 
+# The C interface, for interpreters. A sanitizer's runtime would have to be in the interpreter.
+if(NOT BELLOWS_SANITIZE)
+  set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  add_library(bellows_shared SHARED EXCLUDE_FROM_ALL main.cpp)
+  set_target_properties(bellows_shared PROPERTIES OUTPUT_NAME bellows LINK_DEPENDS ${exports})
+  target_link_libraries(bellows_shared PRIVATE
+                        -Wl,--whole-archive bellows_bindings -Wl,--no-whole-archive)
+  target_link_options(bellows_shared PRIVATE LINKER:--version-script=${exports} LINKER:-z,defs
+                      LINKER:--wrap=__cpu_indicator_init)
+endif()
+
 if(NOT CMAKE_Fortran_COMPILER)
   return()
 endif()

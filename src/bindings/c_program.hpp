@@ -1,8 +1,12 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "bellows/bellows.h"
@@ -57,6 +61,29 @@ struct KernelCall {
   ForeignCall foreign;
 };
 
+/// What one body of the loop has under a thread's key, or while it runs, what the thread had.
+struct KeptValue {
+  std::optional<pthread_key_t> key;
+  void* value = nullptr;
+};
+
+/// Swaps that with the thread's value, and swaps back at its end, in whichever thread that is.
+class Swapped {
+ public:
+  explicit Swapped(KeptValue& kept) : kept_(kept) { swap(); }
+  Swapped(const Swapped&) = delete;
+  Swapped& operator=(const Swapped&) = delete;
+  ~Swapped() { swap(); }
+
+ private:
+  void swap() {
+    if (kept_.key)
+      pthread_setspecific(*kept_.key, std::exchange(kept_.value, pthread_getspecific(*kept_.key)));
+  }
+
+  KeptValue& kept_;
+};
+
 bellows_box to_c(const Box& box);
 
 /// Throws Error unless the program has that element, and of that type.
@@ -70,6 +97,7 @@ struct bellows_program {
   bellows::bindings::Globals globals;
   std::string mistake;  ///< The first that could not be put into the definition.
   bool returns_on_failure = false;
+  std::optional<pthread_key_t> key_of_loop;
 };
 
 struct bellows_loop {
@@ -77,4 +105,5 @@ struct bellows_loop {
   bellows::grid::LoopContext& context;
   bellows::bindings::Globals globals;
   bellows::bindings::ForeignCall foreign;
+  bellows::bindings::KeptValue kept;
 };

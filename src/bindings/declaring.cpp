@@ -260,6 +260,10 @@ void bellows_return_on_failure(bellows_program* program) {
   program->returns_on_failure = true;
 }
 
+void bellows_keep_with_loop(bellows_program* program, unsigned key) {
+  program->key_of_loop = key;
+}
+
 int bellows_run(bellows_program* program, bellows_body* body, void* data) {
   const std::shared_ptr<bellows_program> owner(program);
   require(program, body != nullptr, "the loop's body is null");
@@ -269,8 +273,12 @@ int bellows_run(bellows_program* program, bellows_body* body, void* data) {
   }
   program->definition.first_globals = program->globals.bytes();
   program->definition.loop = [=](grid::LoopContext& context) {
-    bellows_loop loop{program->definition, context, Globals(context.globals),
-                      ForeignCall(program->returns_on_failure)};
+    bellows_loop loop{program->definition,
+                      context,
+                      Globals(context.globals),
+                      ForeignCall(program->returns_on_failure),
+                      {program->key_of_loop}};
+    const Swapped while_running(loop.kept);
     bool goes_on = false;
     loop.foreign.run([&] { goes_on = body(&loop, data); });
     context.globals = loop.globals.bytes();

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "bellows/bellows.h"
+#include "node/state/verdicts.hpp"
 
 namespace bellows::bindings {
 namespace {
@@ -38,6 +39,13 @@ void bellows_fail(const char* message) {
     return call->serve([&] { throw bellows::Error("{}", message); });
   fmt::print(stderr, "bellows: {}\n", message);
   std::exit(EXIT_FAILURE);
+}
+
+void bellows_note_state(const char* variable) {
+  ForeignCall* const call = ForeignCall::current();
+  if (call == nullptr || bellows::node::are_statics_unchecked()) return;
+  call->serve(
+      [&] { throw bellows::node::remembered_value({.name = fmt::format("'{}'", variable)}); });
 }
 
 bool bellows_must_return() {

@@ -15,6 +15,7 @@ template <class Action>
 void in_superstep(bellows_loop* loop, const Action& action) {
   loop->context.globals = loop->globals.bytes();
   ForeignCall::set_current(nullptr);
+  const Swapped while_waiting(loop->kept);
   action();
   ForeignCall::set_current(&loop->foreign);
   loop->globals.assign(loop->context.globals);

@@ -20,7 +20,7 @@
 #include "grid/loop/takeover.hpp"
 #include "grid/program.hpp"
 #include "node/amended_deposits.hpp"
-#include "node/binding.hpp"
+#include "node/before_libraries.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/main_files.hpp"
@@ -43,17 +43,8 @@ namespace {
 [[gnu::constructor(101)]] void forbid_teams_before_main() {
   for (const char* name : kTeamSizeVariables) setenv(name, "1", 1);
   grid::forbid_teams_of_threads();
+  link_before_libraries();
 }
-
-/// An OpenMP runtime binds the first thread as it is loaded, and so before any constructor of ours.
-__attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_binding(
-    int /*argc*/, char** /*argv*/, char** environment) {
-  for (char** entry = environment; *entry != nullptr; ++entry) {
-    if (binds_threads(*entry)) *entry = const_cast<char*>("OMP_PROC_BIND=false");
-  }
-}
-
-[[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
 
 std::terminate_handler usual_terminate = nullptr;
 

@@ -144,6 +144,12 @@ def test_a_correct_program_is_left_alone_through_a_grow_a_crash_and_a_release(jo
     assert not job.events.all("fault")
 
 
+def test_threads_are_given_a_plain_thread_local_value_of_main_in_place_of_comparisons(job):
+    command = program("keeper", "late-constant-of-main", 1100)
+    job.run(1, command, threads=3, tile=TILE)
+    assert job.digest() == digest_alone(command)
+
+
 def test_a_stripped_program_is_judged_alike(stripped):
     for name, way in CORRECT:
         assert digest_alone([stripped / name, way, str(STEPS)]), way

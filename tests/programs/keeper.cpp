@@ -227,6 +227,9 @@ void add_state_of_threads(Ways& ways) {
     thread_local double previous = 0;
     return tile.step() == kRareStep ? std::exchange(previous, 1 + place_of(tile)) : 0;
   };
+  ways["late-constant-of-main"].kernel = [](Tile& tile) {
+    return tile.step() == 10 * kRareStep ? constant : 0;
+  };
   ways["constant-of-main"].kernel = [](Tile& tile) {
     return tile.step() == kRareStep && is_last(tile) ? constant : 0;
   };
@@ -352,7 +355,7 @@ int main(int argc, char** argv) {
   add_state_of_loop(ways, of_main);
   add_harmless_settings(ways);
   add_values_set_once(ways, of_main);
-  if (argv[1] == std::string("constant-of-main")) constant = 2;
+  if (std::string(argv[1]).ends_with("constant-of-main")) constant = 2;
   read_number("deck");  // So that it is an input.
   const Way way = ways.at(argv[1]);
   const bool checks_input = argv[1] == std::string("checked-input");

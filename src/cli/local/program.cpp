@@ -18,6 +18,7 @@
 #include "cli/client/home.hpp"
 #include "cli/client/ownership.hpp"
 #include "cli/local/describe.hpp"
+#include "cli/local/preload.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/contents.hpp"
@@ -400,6 +401,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());
+    preload_runtime(launch, computation);
     return launch;
   }
   check_fit_for_loader(job.path() / folder / "lib");
@@ -413,6 +415,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
     const std::string others = variable(kLibraryPath);
     launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));
   }
+  preload_runtime(launch, computation);
   return launch;
 }
 

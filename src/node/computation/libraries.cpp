@@ -133,7 +133,8 @@ Libraries find_libraries(const std::vector<std::string>& closed) {
     const auto is_overridden = [&](const Object& library) {
       return library.counts && takes_over_computing(preloaded, library);
     };
-    if (std::any_of(first_needed, objects.end(), is_overridden))
+    if (preloaded.name() == kSharedRuntime ||
+        std::any_of(first_needed, objects.end(), is_overridden))
       count_with_needs(preloaded, objects);
   }
 

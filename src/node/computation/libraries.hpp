@@ -9,6 +9,9 @@
 
 namespace bellows::node {
 
+/// Bellows itself, for a program that does not have it linked in.
+inline constexpr const char* kSharedRuntime = "libbellows.so";
+
 struct Libraries {
   std::vector<wire::Ingredient> counted;
   /// The names of what is known to pick an algorithm to suit the processor.

@@ -13,11 +13,13 @@ namespace {
 
 /// The first call may set something up, and the second find it set up.
 constexpr int kCalls = 4;
+constexpr int kAddressBits = 56;
 
 bool is_in_address(const Piece& byte) {
   if (byte.variable->bytes < sizeof(void*)) return false;
   // It may point just past the end of something.
   const std::uintptr_t target = word_at(byte.address()) - 1;
+  if (target >> kAddressBits != 0) return false;
   unsigned char is_resident = 0;
   return mincore(reinterpret_cast<void*>(target - target % getpagesize()), 1, &is_resident) == 0;
 }
@@ -53,6 +55,13 @@ Content content_of(const Piece& byte) {
 }
 
 }  // namespace
+
+bool holds_address(const Variable& variable) {
+  for (Piece byte{&variable, 0, 1}; byte.offset < variable.bytes; byte.offset += sizeof(void*)) {
+    if (is_in_address(byte)) return true;
+  }
+  return false;
+}
 
 std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
                                     const std::function<void()>& call) {

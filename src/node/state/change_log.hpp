@@ -22,6 +22,7 @@ class ChangeLog {
   explicit ChangeLog(MemoryWatch watch) : watch_(std::move(watch)) {}
 
   const MemoryWatch& watch() const { return watch_; }
+  void accept(const Variable& variable) { watch_.accept(variable); }
 
   /// At all words, and at blocks for so long. Gives whether anything has changed.
   bool look(Seconds for_blocks);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <ctime>
 #include <future>
 #include <limits>
@@ -11,6 +12,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "node/state/verdicts.hpp"
 
 namespace bellows::node {
 namespace {
@@ -48,14 +50,32 @@ Changes::Changes(const void* frame)
   unclaimed_ = by_main.changed_variables();
   std::erase_if(unclaimed_, [](const Variable* variable) { return variable->is_librarys; });
   has_unclaimed_ = !unclaimed_.empty();
+  for (const Variable* const variable : unclaimed_) {
+    if (!variable->is_several && !holds_address(*variable))
+      plain_values_of_main_[variable] = Piece{variable, 0, variable->bytes}.read();
+  }
+}
+
+bool Changes::take_values_of_main() {
+  Thread& thread = own_thread();
+  const std::lock_guard lock(mutex_);
+  const auto is_plain = [&](const Variable* one) { return plain_values_of_main_.contains(one); };
+  if (!std::ranges::all_of(unclaimed_, is_plain)) return false;
+  for (const Variable* const variable : unclaimed_) {
+    const Bytes& value = plain_values_of_main_[variable];
+    std::memcpy(const_cast<std::byte*>(variable->address()), value.data(), value.size());
+    thread.log.accept(*variable);
+  }
+  thread.count = ~std::uint64_t{0};  // Its image is out of date.
+  return thread.has_values_of_main = true;
 }
 
 Changes::Thread& Changes::own_thread() {
   thread_local std::unique_ptr<Thread> thread;
   if (!thread) {
     const bool is_main = gettid() == getpid();
-    thread.reset(
-        new Thread{is_main, is_main ? mains_ : ChangeLog(new_threads_), new_threads_.has_blocks()});
+    thread.reset(new Thread{is_main, is_main, is_main ? mains_ : ChangeLog(new_threads_),
+                            new_threads_.has_blocks()});
   }
   return *thread;
 }
@@ -105,7 +125,7 @@ void Changes::look_closely(Thread& thread, bool at_shared_blocks, bool at_own_bl
 }
 
 void Changes::take_stock(Thread& thread) {
-  const bool is_too_dear = charged_ > kMostCharged || allows_state_;
+  const bool is_too_dear = charged_ > kMostCharged || are_statics_unchecked();
   shared_.prune(is_too_dear);
   thread.log.prune(is_too_dear);
   thread.has_blocks = thread.log.watch().has_blocks();
@@ -131,7 +151,7 @@ std::vector<const Variable*> Changes::changed_variables() {
   const std::lock_guard lock(mutex_);
   std::vector<const Variable*> variables = shared_.changed_variables();
   variables.insert(variables.end(), own.begin(), own.end());
-  if (!own_thread().is_main)
+  if (!own_thread().has_values_of_main)
     variables.insert(variables.begin(), unclaimed_.begin(), unclaimed_.end());
   return variables;
 }
@@ -158,14 +178,14 @@ const Variable* Changes::find_state(const std::vector<Piece>& suspects,
   for (std::size_t nth = 0; nth < suspects.size(); ++nth) {
     const Variable* const variable = suspects[nth].variable;
     ChangeLog& log = variable->is_thread_local() ? own : shared_;
-    if (log.is_state(suspects[nth], traces[nth], caller) && !allows_state_) return variable;
+    if (log.is_state(suspects[nth], traces[nth], caller) && !are_statics_unchecked())
+      return variable;
   }
   return nullptr;
 }
 
-void Changes::allow_state() {
+void Changes::forget_values_of_main() {
   const std::lock_guard lock(mutex_);
-  allows_state_ = true;
   unclaimed_.clear();
   has_unclaimed_ = false;
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -36,7 +37,9 @@ class Changes {
   bool has_main_set_thread_locals() const { return has_main_set_any_; }
   /// Whether main() has set one that no other thread has, and so may be no scratch but a constant,
   /// which the calling thread lacks.
-  bool lacks_values_of_main() { return has_unclaimed_ && !own_thread().is_main; }
+  bool lacks_values_of_main() { return has_unclaimed_ && !own_thread().has_values_of_main; }
+  /// Gives it those values, unless one has an address: threads would then share what that leads to.
+  bool take_values_of_main();
 
   /// See ChangeLog.
   std::vector<Piece> changed_pieces(bool with_own);
@@ -44,8 +47,7 @@ class Changes {
   /// Gives the variable that the traces of `suspects` show to hold state, if any.
   const Variable* find_state(const std::vector<Piece>& suspects,
                              const std::vector<ByteTrace>& traces, const ChangeLog::Caller& caller);
-  void allow_state();
-  bool allows_state() const { return allows_state_; }
+  void forget_values_of_main();
 
   /// Comparisons that changes have caused have taken so much longer. Once that is too long in all,
   /// whatever keeps changing and has never been shown to matter is watched no more.
@@ -67,6 +69,7 @@ class Changes {
 
   struct Thread {
     bool is_main = false;
+    bool has_values_of_main = false;
     ChangeLog log;
     bool has_blocks = false;
     Ration ration;
@@ -93,7 +96,7 @@ class Changes {
   ChangeLog shared_;
   Ration ration_;
   std::vector<const Variable*> unclaimed_;  ///< See lacks_values_of_main().
-  std::atomic<bool> allows_state_ = false;
+  std::map<const Variable*, Bytes> plain_values_of_main_;
   Seconds charged_ = 0;
   std::uint64_t looks_in_copy_ = 0;
 };

@@ -26,7 +26,7 @@ constexpr double kRunsInACopy = 8;
 /// After so many, a function is taken to emit timings, and its lines are compared no more.
 constexpr int kMostFalseAlarms = 3;
 /// By then kernels have set whatever is only scratch.
-constexpr std::uint64_t kCallsBeforeWarning = 500;
+constexpr std::uint64_t kCallsToClaim = 1000;
 constexpr double kShareForSamples = 0.002;
 constexpr Seconds kOverdraftForSamples = 0.2;
 constexpr double kShareForUnanswered = 0.02;
@@ -44,20 +44,17 @@ StateGuard::StateGuard(std::shared_ptr<const grid::Definition> definition, const
       reference_(std::move(definition), [this] { return changes_.look_in_copy(); }),
       functions_(reference_.loop() + 1) {}
 
+void StateGuard::let_variables_change() {
+  leave_statics_unchecked();
+  changes_.forget_values_of_main();
+}
+
 // A call that saw a change may have read what another thread had just written.
 void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
   set_once_.note_call(kernel, [&] { return real.step; });
   if (setters_.comes_into_force(real.step)) compare_all_tiles_again();
-  if (changes_.lacks_values_of_main()) {
-    if (++calls_without_mains_values_ == kCallsBeforeWarning) {
-      fmt::print(stderr,
-                 "bellows: warning: main() has set {}, which is thread-local, so every kernel call "
-                 "is checked, at many times its cost: make it an ordinary variable, or if no "
-                 "kernel reads it, give `--unchecked {}`\n",
-                 list_of(changes_.changed_variables()), kUncheckedStatics);
-    }
+  if (changes_.lacks_values_of_main() && !takes_values_of_main())
     return compare_real(kernel, real, run);
-  }
   const std::uint64_t changes = changes_.count();
   if (changes != functions_[kernel].settled &&
       compare_if_due(kernel, real, [&] { compare_real(kernel, real, run); }))
@@ -66,6 +63,20 @@ void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const 
   changes_.look(real.step);
   if (changes_.count() != changes)
     compare_if_due(kernel, real, [&] { compare_afterwards(kernel, real); });
+}
+
+// A thread must not be given what is its own to set, such as its slot in a pool. So that is done
+// only once kernels have long left the variables alone.
+bool StateGuard::takes_values_of_main() {
+  if (++calls_without_mains_values_ < kCallsToClaim) return false;
+  if (changes_.take_values_of_main()) return true;
+  if (has_warned_.exchange(true)) return false;
+  fmt::print(stderr,
+             "bellows: warning: main() has set {}, which is thread-local, so every kernel call is "
+             "checked, at many times its cost: make it an ordinary variable, or if no kernel "
+             "reads it, give `--unchecked {}`\n",
+             list_of(changes_.changed_variables()), kUncheckedStatics);
+  return false;
 }
 
 // The last decision is always compared, which finds a count of iterations on the heap too.
@@ -298,7 +309,7 @@ std::optional<Results> StateGuard::ask(const Call& call) {
 void StateGuard::judge_settings(const Call& call, const SetOnce::Call& judged,
                                 const std::vector<SetByte>& set, const Reference::Copy& copy) {
   if (call.function == reference_.loop()) setters_.add(call.step, call.input, judged.asked, set);
-  if (!changes_.allows_state()) set_once_.judge(judged, set, copy);
+  if (!are_statics_unchecked()) set_once_.judge(judged, set, copy);
 }
 
 std::optional<Results> StateGuard::ask_with_setters(const Call& call) {

@@ -38,7 +38,7 @@ class StateGuard {
   StateGuard(std::shared_ptr<const grid::Definition> definition, const void* frame);
 
   /// See kUncheckedStatics.
-  void let_variables_change() { changes_.allow_state(); }
+  void let_variables_change();
 
   bool has_main_set_thread_locals() const { return changes_.has_main_set_thread_locals(); }
 
@@ -120,6 +120,7 @@ class StateGuard {
 
   bool has_any_change() const { return changes_.has_any() || setters_.has_any(); }
   bool is_due(FunctionId kernel, const grid::KernelContext& real);
+  bool takes_values_of_main();
   void compare_all_tiles_again();
   void compare_real(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
   void compare_rehearsal(FunctionId kernel, grid::KernelContext& real, Seconds to_set_up);
@@ -144,6 +145,7 @@ class StateGuard {
   std::atomic<bool> loop_saw_change_ = false;
   std::atomic<std::uint64_t> changes_at_decision_ = 0;
   std::atomic<std::uint64_t> calls_without_mains_values_ = 0;
+  std::atomic<bool> has_warned_ = false;
   std::mutex mutex_;
   std::vector<Function> functions_;
   std::vector<IdleCopy> idle_for_kernels_;

@@ -34,7 +34,7 @@ extern void* __libc_stack_end;
 namespace bellows::node {
 namespace {
 
-constexpr std::array kSystemFolders{"/lib*", "/usr/lib*"};
+constexpr std::array kSystemFolders{"/lib*", "/usr/lib*", "*/lib*/python3*/*"};
 /// Wherever they are installed.
 constexpr std::array kRuntimeLibraries{
     "ld-*",        "libc.so*",       "libm.so*", "libstdc++*",   "libc++*",      "libgcc_s*",

@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 namespace bellows::node {
 namespace {
 
 constexpr const char* kCure = "keep that in the globals or in a field";
+
+std::atomic<bool> statics_are_unchecked = false;
 
 grid::ProgramError unseen_by_others(const std::string& deed) {
   return grid::slip(
@@ -17,6 +20,14 @@ grid::ProgramError unseen_by_others(const std::string& deed) {
 }
 
 }  // namespace
+
+void leave_statics_unchecked() {
+  statics_are_unchecked = true;
+}
+
+bool are_statics_unchecked() {
+  return statics_are_unchecked;
+}
 
 std::string list_of(const std::vector<std::string>& names) {
   constexpr std::size_t kMostNames = 4;

@@ -15,6 +15,9 @@ namespace bellows::node {
 /// that matters only on another node then gives a wrong answer unseen. Give it when no result
 /// depends on any variable that changes. See journal/hidden-state.md.
 inline constexpr const char* kUncheckedStatics = "statics";
+/// For the whole process.
+void leave_statics_unchecked();
+bool are_statics_unchecked();
 
 /// The first few, with no name twice.
 std::string list_of(const std::vector<std::string>& names);

@@ -1,0 +1,39 @@
+"""Gets the runtime into the interpreter before that opens its first file.
+
+Only then can a job hold the script and its modules fixed. Nodes are started so. At first,
+`bellows create` does not know what the program is, and so the interpreter starts itself again.
+"""
+
+import ctypes
+import os
+import sys
+
+_NAME = "libbellows.so"
+_FOLDER = os.path.dirname(os.path.abspath(__file__))
+_IS_PRELOADED = hasattr(ctypes.CDLL(None), "bellows_run")
+_ENVIRONMENT = dict(os.environ)
+_DIRECTORY = os.getcwd()
+
+LIBRARY = _NAME if _IS_PRELOADED else os.path.join(_FOLDER, _NAME)
+IS_FOR_JOB = "BELLOWS_KEPT_INPUTS" in _ENVIRONMENT
+
+if _IS_PRELOADED:  # The program's own commands have no use for it.
+    os.environ["LD_PRELOAD"] = _ENVIRONMENT.get("LD_PRELOAD", "").replace(_NAME, "").strip(":")
+
+
+def start_again_if_unwatched() -> None:
+    """Call it as late as possible: all caches that this run has filled become the job's inputs."""
+    if _IS_PRELOADED or not IS_FOR_JOB:
+        return
+    if _NAME in _ENVIRONMENT.get("LD_PRELOAD", ""):
+        sys.exit(f"bellows: {sys.executable} does not load {_NAME} from LD_PRELOAD")
+    # The same as preload_runtime() in src/cli/local/preload.cpp.
+    environment = _ENVIRONMENT | {
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "PYTHONHASHSEED": "0",
+        "NUMBA_NUM_THREADS": "1",
+    }
+    for name, value in (("LD_PRELOAD", _NAME), ("LD_LIBRARY_PATH", _FOLDER)):
+        environment[name] = ":".join(filter(None, (_ENVIRONMENT.get(name), value)))
+    os.chdir(_DIRECTORY)
+    os.execve(sys.executable, sys.orig_argv, environment)

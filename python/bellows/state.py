@@ -1,0 +1,198 @@
+"""Holds a program's own objects to what they were at run().
+
+Each node has its own interpreter, so what one call leaves in an object reaches no other node and no
+save. The guard on variables cannot see the heap. So all that the program's modules and functions
+refer to is looked at after every call, and its arrays are read-only. See journal/python.md.
+"""
+
+import argparse
+import array
+import collections
+import contextlib
+import functools
+import gc
+import operator
+import os
+import pickle
+import random
+import sys
+import sysconfig
+import threading
+import types
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from bellows import native
+
+_ATOMS = frozenset({int, float, complex, bool, str, bytes, type(None)})
+_CONSTANT = (tuple, frozenset, functools.partial, types.MethodType, staticmethod, classmethod)
+_CONTAINERS = (list, set, dict, collections.deque, types.CellType, types.GeneratorType)
+_NAMESPACES = (
+    types.SimpleNamespace,
+    argparse.Namespace,
+    collections.UserDict,
+    collections.UserList,
+    collections.ChainMap,
+)
+_GENERATORS = (random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
+_LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep)
+
+
+def _is_own(module: object) -> bool:
+    """Whether it is the program's, and not an installed library's."""
+    if module is sys.modules["__main__"]:
+        return True
+    path = vars(module).get("__file__") if isinstance(module, types.ModuleType) else None
+    return isinstance(path, str) and not path.startswith(_LIBRARIES) and "-packages/" not in path
+
+
+def own_modules() -> list[types.ModuleType]:
+    return [module for module in list(sys.modules.values()) if _is_own(module)]
+
+
+def _are_same(now: list[Any], before: list[Any]) -> bool:
+    return len(now) == len(before) and all(map(operator.is_, now, before))
+
+
+class Watch:
+    """From its making until release(). The insides of libraries' objects are not watched."""
+
+    def __init__(self, functions: Iterable[Callable[..., Any]]) -> None:
+        self.compiled: list[Any] = []
+        """The Numba functions that were found."""
+        self._names: list[str] = []
+        self._containers: list[Any] = []
+        self._namespaces: dict[int, dict[str, Any]] = {}  # Copies, by the originals' ids.
+        self._arrays: list[NDArray[Any]] = []
+        self._gauges: list[tuple[str, Callable[[], Any], Any]] = []
+        self._is_excused = False
+        # A kernel that draws is found by spot checks, at less cost.
+        self._of_loop = [
+            self._gauge(name, functools.partial(pickle.dumps, vars(module)[member]))
+            for name, module, member in (
+                ("random", random, "_inst"),
+                ("numpy.random", np.random.mtrand, "_rand"),
+            )
+        ]
+        roots: list[Any] = [*own_modules(), *functions]
+        queue = collections.deque((getattr(root, "__name__", "a kernel"), root) for root in roots)
+        seen: dict[int, Any] = {}
+        while queue:
+            name, value = queue.popleft()
+            if id(value) not in seen:
+                seen[id(value)] = value
+                queue.extend(part for part in self._add(name, value) if type(part[1]) not in _ATOMS)
+        self._contents = [gc.get_referents(container) for container in self._containers]
+        self._all_contents = gc.get_referents(*self._containers)
+
+    def check(self, is_loop: bool = False) -> None:
+        """Fails the calling kernel or loop, if anything has changed."""
+        if self._is_excused:
+            return
+        changed = None
+        if not _are_same(gc.get_referents(*self._containers), self._all_contents):
+            changed = self._find_change()
+        for name, read, first in self._gauges + self._of_loop if is_loop else self._gauges:
+            changed = changed or (name if read() != first else None)
+        if changed:
+            native.note_state(changed.encode())
+            native.check()
+            self._is_excused = True
+
+    def release(self) -> None:
+        for frozen in sorted(self._arrays, key=lambda one: one.base is not None):
+            with contextlib.suppress(ValueError):  # Its base was read-only from the start.
+                frozen.flags.writeable = True
+
+    def _find_change(self) -> str:
+        for name, container, contents in zip(self._names, self._containers, self._contents):
+            if _are_same(gc.get_referents(container), contents):
+                continue
+            if (before := self._namespaces.get(id(container))) is not None:
+                for key in [*container, *before]:
+                    if container.get(key, self) is not before.get(key, self):
+                        return f"{name}.{key}".removeprefix("__main__.")
+            return name.removeprefix("__main__.")
+        return "a variable"
+
+    @staticmethod
+    def _gauge(name: str, read: Callable[[], Any]) -> tuple[str, Callable[[], Any], Any]:
+        return name.removeprefix("__main__."), read, read()
+
+    def _watch(self, name: str, container: Any) -> Iterator[tuple[str, Any]]:
+        self._names.append(name)
+        self._containers.append(container)
+        return ((name, part) for part in gc.get_referents(container))
+
+    def _add_namespace(self, name: str, members: dict[str, Any]) -> Iterator[tuple[str, Any]]:
+        if id(members) in self._namespaces:
+            return
+        self._watch(name, members)
+        self._namespaces[id(members)] = before = dict(members)
+        for key, value in before.items():
+            if not key.startswith("__") or isinstance(value, types.FunctionType):
+                yield f"{name}.{key}", value
+
+    def _add_function(self, function: types.FunctionType) -> Iterator[tuple[str, Any]]:
+        yield function.__name__, vars(function).get("__wrapped__")
+        if not _is_own(sys.modules.get(function.__globals__.get("__name__", ""))):
+            return
+        yield from zip(function.__code__.co_freevars, function.__closure__ or ())
+        for defaults in (function.__defaults__, function.__kwdefaults__):
+            yield f"a default of {function.__name__}", defaults
+        yield from self._add_namespace(function.__name__, vars(function))
+
+    def _add_object(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
+        is_own = _is_own(sys.modules.get(type(value).__module__))
+        if (is_own or isinstance(value, _NAMESPACES)) and hasattr(value, "__dict__"):
+            yield from self._add_namespace(name, vars(value))
+        if isinstance(value, _CONSTANT):
+            yield from ((name, part) for part in gc.get_referents(value))
+        elif is_own or isinstance(value, _CONTAINERS):
+            yield from self._watch(name, value)
+
+    def _add(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
+        """Watches `value`, and gives what that refers to."""
+        if isinstance(value, types.ModuleType):
+            if _is_own(value):
+                vars(value).setdefault("__warningregistry__", {})
+                yield from self._add_namespace(value.__name__, vars(value))
+        elif isinstance(value, type):
+            if _is_own(sys.modules.get(value.__module__)):
+                yield from self._add_namespace(value.__name__, gc.get_referents(vars(value))[0])
+                yield from ((name, base) for base in value.__bases__)
+        elif isinstance(value, types.FunctionType):
+            yield from self._add_function(value)
+        elif isinstance(value, np.ndarray):
+            if value.flags.writeable:
+                value.flags.writeable = False
+                self._arrays.append(value)
+            yield name, value.base
+        elif isinstance(value, functools._lru_cache_wrapper):
+            yield name, value.__wrapped__
+        elif type(value).__name__ == "CPUDispatcher":
+            self.compiled.append(value)
+        else:
+            if (read := _reader_of(value)) is not None:
+                self._gauges.append(self._gauge(name, read))
+            yield from self._add_object(name, value)
+
+
+def _reader_of(value: Any) -> Callable[[], Any] | None:
+    """For an object whose state is no other object."""
+    if isinstance(value, _GENERATORS) and not isinstance(value, random.SystemRandom):
+        return functools.partial(pickle.dumps, value)
+    if isinstance(value, (bytearray, array.array)):
+        return functools.partial(bytes, value)
+    if isinstance(value, threading.local):
+        return lambda: [(key, id(member)) for key, member in vars(value).items()]
+    if isinstance(value, types.GeneratorType):
+        return lambda: value.gi_frame and value.gi_frame.f_lasti
+    if type(value).__module__ in ("builtins", "itertools") and isinstance(value, Iterator):
+        with contextlib.suppress(TypeError):
+            value.__reduce__()
+            return lambda: [part for part in value.__reduce__()[1:]]
+    return None

@@ -1,0 +1,135 @@
+"""What a kernel is given."""
+
+import ctypes
+import operator
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from bellows import native
+from bellows.handles import Box, Field, Reduction, TileList, box_of
+from bellows.values import Globals, array_at
+
+Halos = dict[Field, tuple[list[int], list[int]]]
+
+
+class Tile:
+    """It and its arrays are valid until the kernel returns. No array is a copy."""
+
+    __slots__ = ("_address", "_tile", "_dimensions", "_globals_type", "_halos")
+
+    def __init__(
+        self, address: int, dimensions: int, globals_type: np.dtype[Any], halos: Halos
+    ) -> None:
+        self._address = address
+        self._tile = native.Tile.from_address(address)
+        self._dimensions = dimensions
+        self._globals_type = globals_type
+        self._halos = halos
+
+    @property
+    def box(self) -> Box:
+        """The cells that this call computes."""
+        return box_of(self._tile.box, self._dimensions)
+
+    @property
+    def whole(self) -> Box:
+        """The tile, of which `box` is a part if the phase has `any_box`."""
+        return box_of(self._tile.whole, self._dimensions)
+
+    @property
+    def step(self) -> int:
+        return int(self._tile.step)
+
+    @property
+    def globals(self) -> Globals:
+        return Globals(array_at(self._tile.globals, (), self._globals_type, False))
+
+    def read(self, field: Field | TileList, box: Box | None = None) -> NDArray[Any]:
+        """By default the call's cells, with the halo that the phase declared. It is read-only."""
+        if isinstance(field, Field):
+            return self._array(field, box, False)
+        count = ctypes.c_int64()
+        address = native.read_list(self._address, field.id, ctypes.byref(count))
+        native.check()
+        return array_at(address, (count.value,), field.dtype, False)
+
+    def write(self, field: Field, box: Box | None = None) -> NDArray[Any]:
+        """By default the call's cells, with no halo."""
+        return self._array(field, box, True)
+
+    def read_whole(self, field: Field) -> NDArray[Any]:
+        """The tile with the field's margin. It has no gaps, so a compiler can vectorise."""
+        return self._whole_array(field, False)
+
+    def write_whole(self, field: Field) -> NDArray[Any]:
+        """Likewise. Nothing that is written in the margin is kept."""
+        return self._whole_array(field, True)
+
+    def replace(self, items: TileList, values: ArrayLike) -> None:
+        """Gives a list these items. What read() gave for it is no longer valid."""
+        copy = np.array(values, items.dtype, ndmin=1)
+        address = native.write_list(self._address, items.id, len(copy))
+        native.check()
+        array_at(address, (len(copy),), items.dtype, True)[...] = copy
+
+    def append(self, items: TileList, value: ArrayLike, order: int = 0) -> None:
+        item = np.array(value, items.dtype).reshape(())
+        native.append(self._address, items.id, item.tobytes(), order)
+        native.check()
+
+    def reduce(self, reduction: Reduction, value: ArrayLike) -> None:
+        """Combines a number, or for a reduction with a size as many, into the tile's partial."""
+        values = np.asarray(value)
+        shape = () if reduction.size is None else (reduction.size,)
+        if values.shape != shape:
+            raise ValueError(f"a reduction of shape {shape} is given one of shape {values.shape}")
+        combine = native.reduce_integer if reduction.is_integer else native.reduce
+        for element, number in enumerate(values.ravel().tolist()):
+            combine(self._address, reduction.id, element, number)
+        native.check()
+
+    def emit(self, line: str) -> None:
+        native.tile_emit(self._address, line.encode())
+        native.check()
+
+    def _view(self, field: Field, is_writable: bool) -> native.View:
+        fetch = native.write if is_writable else native.read
+        view: native.View = fetch(self._address, field.id, native.TYPES[field.dtype])
+        if not view.data:
+            native.check()
+        return view
+
+    def _whole_array(self, field: Field, is_writable: bool) -> NDArray[Any]:
+        if not field.has_margin:
+            raise ValueError(f"the field '{field.name}' declares no margin")
+        view = self._view(field, is_writable)
+        shape = box_of(view.bounds, self._dimensions).shape
+        width = () if field.width is None else (field.width,)
+        return array_at(view.array, shape + width, field.dtype, is_writable)
+
+    def _array(self, field: Field, box: Box | None, is_writable: bool) -> NDArray[Any]:
+        view = self._view(field, is_writable)
+        last = self._dimensions - 1
+        first = view.box.lower[last::-1]
+        if box is None:
+            lower, upper = first, view.box.upper[last::-1]
+            if not is_writable and field in self._halos:
+                below, above = self._halos[field]
+                lower = list(map(operator.sub, lower, below))
+                upper = list(map(operator.add, upper, above))
+        else:
+            lower, upper = box
+            bounds = box_of(view.bounds, self._dimensions)
+            ends = zip(bounds.lower, lower, upper, bounds.upper, strict=True)
+            if not all(least <= low <= high <= most for least, low, high, most in ends):
+                raise IndexError(f"{box} is not within the array of '{field.name}', {bounds}")
+        size = field.dtype.itemsize
+        strides = [size * stride for stride in view.stride[last::-1]]
+        address = view.data + sum(map(operator.mul, map(operator.sub, lower, first), strides))
+        shape = list(map(operator.sub, upper, lower))
+        if field.width is not None:
+            shape.append(field.width)
+            strides.append(size)
+        return array_at(address, tuple(shape), field.dtype, is_writable, tuple(strides))

@@ -1,0 +1,25 @@
+// Only a program may have a .preinit_array. So the shared library has its own
+// link_before_libraries(), and this file is left out of it.
+
+#include "node/before_libraries.hpp"
+
+#include "node/binding.hpp"
+
+namespace bellows::node {
+namespace {
+
+/// An OpenMP runtime binds the first thread as it is loaded, and so before any constructor of ours.
+__attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_binding(
+    int /*argc*/, char** /*argv*/, char** environment) {
+  for (char** entry = environment; *entry != nullptr; ++entry) {
+    if (binds_threads(*entry)) *entry = const_cast<char*>("OMP_PROC_BIND=false");
+  }
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
+
+}  // namespace
+
+void link_before_libraries() {}
+
+}  // namespace bellows::node

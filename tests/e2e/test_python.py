@@ -1,0 +1,190 @@
+"""Programs in Python."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import h5py
+import pytest
+from harness import BIN, program
+
+ROOT = Path(__file__).parents[2]
+PACKAGE = BIN.parent / "python"
+TILE = "8,8,6"
+ENDLESS = 10**9
+
+
+@pytest.fixture(autouse=True)
+def home(tmp_path, monkeypatch):
+    """The scripts are copies, so that their caches are new."""
+    folder = tmp_path / "home"
+    folder.mkdir()
+    for script in (*ROOT.glob("examples/*.py"), *ROOT.glob("tests/programs/*.py")):
+        shutil.copy(script, folder)
+    monkeypatch.chdir(folder)
+    monkeypatch.setenv("PYTHONPATH", str(PACKAGE))
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    return folder
+
+
+def python(*words):
+    return [sys.executable, *map(str, words)]
+
+
+def alone(command, tile=TILE, **env):
+    env = {**os.environ, "BELLOWS_TILE": tile, **env}
+    return subprocess.run(command, env=env, capture_output=True, text=True)
+
+
+def digest_alone(command, tile=TILE, **env):
+    run = alone(command, tile, **env)
+    assert run.returncode == 0, run.stderr[-1000:]
+    return run.stdout.split()[-1]
+
+
+def last_digest(job):
+    assert job.runner.wait() == 0, job.runner.stderr
+    return job.events.all("finished")[-1]["digest"]
+
+
+def assert_no_node_was_blamed(job):
+    assert not any(job.events.all(event) for event in ("sick", "set_aside", "refused"))
+
+
+@pytest.mark.parametrize("script", ["heat.py", "heat_numba.py"])
+def test_the_example_gives_the_bits_of_its_twin(job, script):
+    job.run(2, python(script, 64, 40), threads=2, tile="16,16")
+    assert job.digest() == digest_alone(program("heat", 64, 40), "16,16")
+
+
+def test_arrays_and_snapshots_have_the_same_order_of_axes(home):
+    run = alone(python("tour.py", 5), BELLOWS_CHECK="1")
+    assert run.returncode == 0, run.stderr
+    total, cell = map(float, run.stdout.split()[:2])
+    (snapshot,) = home.glob("snapshots/*.h5")
+    with h5py.File(snapshot) as file:
+        assert file["u"].shape == (12, 16, 24) and file["u"][3, 4, 5] == cell
+        assert file["u"][...].sum() == pytest.approx(total)
+        assert (file["visits"][...] == 4).all()
+
+
+@pytest.mark.parametrize("kernel", ["numpy", "numba"])
+def test_the_bits_stay_through_a_grow_a_crash_a_release_and_amend(job, monkeypatch, kernel):
+    if kernel == "numba":
+        monkeypatch.setenv("NUMBA", "1")
+        digest_alone(python("tour.py", 1))
+    job.start("abc", python("tour.py", ENDLESS), tile=TILE, save_every=20)
+    job.events.wait("saved")
+    job.node("d", threads=2)
+    coordinator = job.wait_steady(4)["coordinator"]
+    # The loop is waiting when the job rolls back, and then goes on in another process.
+    job.nodes[next(name for name in "abc" if name != coordinator)].kill()
+    job.wait_steady(3)
+    job.release(job.status()["coordinator"])
+    job.command("suspend")
+    command = python("tour.py", job.status()["checkpoint_step"] // 3 + 10)
+    job.command("amend", "--", *command)
+    job.run(2)
+    assert job.digest() == digest_alone(command, NUMBA="1")
+    assert not job.events.all("fault")
+    assert_no_node_was_blamed(job)
+
+
+@pytest.mark.parametrize("kernel", ["numpy", "numba"])
+def test_the_script_its_modules_and_their_caches_are_held_fixed(job, home, monkeypatch, kernel):
+    if kernel == "numba":
+        monkeypatch.setenv("NUMBA", "1")
+    command = python("tour.py", 8)
+    expected = digest_alone(command)
+    job.create(2, command, tile=TILE)
+    physics = home / "tour_physics.py"
+    physics.write_text(physics.read_text().replace("6 * here", "6.5 * here"))
+    assert digest_alone(command) != expected
+    (home / "tour.py").write_text("this is no Python")
+    job.run(2)
+    assert job.digest() == expected
+    kept = {path.suffix for path in job.path.glob("program/*/inputs/**/tour_physics*")}
+    assert kept >= ({".py", ".nbi", ".nbc"} if kernel == "numba" else {".py"})
+
+
+def test_amend_takes_up_an_edited_module(job, home):
+    job.run(1, python("tour.py", 6), tile=TILE)
+    assert job.runner.wait() == 0
+    physics = home / "tour_physics.py"
+    physics.write_text(physics.read_text().replace("6 * here", "6.5 * here"))
+    assert "tour_physics.py" in job.command("amend", "--", *python("tour.py", 6))
+
+
+HARMLESS = ["cached-table", "lock", "logging", "warning", "own-generator"]
+STATE = {
+    "global": "'time'",
+    "closure": "'is_on'",
+    "default": "remember",
+    "list": "'history'",
+    "deque": "'recent'",
+    "nested": "'nested'",
+    "attribute": "'model.rate'",
+    "class": "'Model.made'",
+    "options": "'options.rate'",
+    "generator": "'generator'",
+    "counter": "'counter'",
+    "iterator": "'series'",
+    "thread-local": "'own'",
+    "random": "'random'",
+    "array": "read-only",
+}
+MISTAKES = {
+    "exception": "ZeroDivisionError: division by zero, at keeper.py:",
+    "exit": "SystemExit",
+    "undeclared-global-loop": "no global 'cuont'",
+    "set-global": "only the loop may change",
+    "fraction-loop": "Cannot cast",
+    "beyond": "is not within the array of 'u'",
+    "write-input": "read-only",
+}
+
+
+@pytest.mark.parametrize("place", ["", "-loop"])
+def test_state_stops_one_process_and_harmless_use_does_not(place):
+    for way in HARMLESS:
+        assert digest_alone(python("keeper.py", way + place), "8,16")
+    for way, words in STATE.items():
+        run = alone(python("keeper.py", way + place), "8,16")
+        assert run.returncode == 1 and words in run.stderr, (way, run.stderr)
+
+
+def test_a_mistake_is_named():
+    for way, words in MISTAKES.items():
+        run = alone(python("keeper.py", way), "8,16")
+        assert run.returncode == 1 and words in run.stderr, (way, run.stderr)
+
+
+@pytest.mark.parametrize("way", ["global", "global-loop", "exception"])
+def test_a_fault_of_the_program_stops_a_job_and_blames_no_node(job, way):
+    job.run(3, python("keeper.py", way), threads=2, tile="8,16", save_every=5)
+    assert job.runner.wait() == 1
+    why = job.events.wait("failed")["why"]
+    assert ("in helper `return 1 /" if way == "exception" else "'time'") in why
+    assert_no_node_was_blamed(job)
+
+
+@pytest.mark.parametrize("way, unchecked", [("warning", None), ("list-loop", "statics")])
+def test_a_job_may_warn_and_may_be_excused(job, way, unchecked):
+    command = python("keeper.py", way)
+    job.run(2, command, tile="8,16", unchecked=unchecked)
+    assert job.digest() == digest_alone(command, "8,16", BELLOWS_UNCHECKED="statics")
+
+
+def test_the_wheel_installs_with_pip(job, tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONPATH")
+    venv = tmp_path / "venv"
+    subprocess.run(
+        python("-m", "venv", "--system-site-packages", "--without-pip", venv), check=True
+    )
+    (wheel,) = PACKAGE.glob("dist/bellows-*-linux_x86_64.whl")
+    interpreter = venv / "bin/python3"
+    subprocess.run([interpreter, "-m", "pip", "install", "--no-index", wheel], check=True)
+    job.run(2, [interpreter, "heat.py", "64", "40"], tile="16,16")
+    assert job.digest() == digest_alone(program("heat", 64, 40), "16,16")

@@ -1,0 +1,123 @@
+"""As keeper.cpp, with Python's objects. Usage: keeper.py WAY"""
+
+import argparse
+import collections
+import dataclasses
+import functools
+import itertools
+import logging
+import random
+import sys
+import threading
+import warnings
+
+import bellows
+import numpy as np
+
+RARE_STEP = 17
+
+program = bellows.Program((32, 32), globals={"count": 0})
+u = program.field("u")
+
+time = 0.0
+history = []
+recent = collections.deque([1.0], maxlen=1)
+nested = {"inner": [{"calls": 0}]}
+table = np.arange(10.0)
+options = argparse.Namespace(rate=1.0)
+generator = np.random.default_rng(1)
+counter = itertools.count()
+series = iter([1.0, 2.0])
+own = threading.local()
+lock = threading.Lock()
+
+
+@dataclasses.dataclass
+class Model:
+    rate: float = 1.0
+    made = 0
+
+
+model = Model()
+
+
+@functools.cache
+def weights():
+    return np.sqrt(np.arange(100.0))
+
+
+def set_time(*_):
+    global time
+    time = 1.0
+
+
+def make_latch():
+    is_on = False
+
+    def latch(*_):
+        nonlocal is_on
+        is_on = True
+
+    return latch
+
+
+def remember(_, seen=[]):
+    seen.append(1)
+
+
+def use_lock(_):
+    with lock:
+        return model.rate + table[3]
+
+
+def helper(tile):
+    return 1 / (tile.step - RARE_STEP)
+
+
+# Each is called in one superstep: by the last tile's kernel, or if the way ends in "-loop" by that.
+WAYS = {
+    "cached-table": lambda _: weights()[5],
+    "lock": use_lock,
+    "logging": lambda _: logging.getLogger("keeper").warning("late"),
+    "warning": lambda _: warnings.warn("late"),
+    "own-generator": lambda call: np.random.default_rng(call.step).random(),
+    "global": set_time,
+    "closure": make_latch(),
+    "default": remember,
+    "list": lambda _: history.append(1),
+    "deque": lambda _: recent.append(2.0),
+    "nested": lambda _: nested["inner"][0].update(calls=1),
+    "attribute": lambda _: setattr(model, "rate", 2.0),
+    "class": lambda _: setattr(Model, "made", 1),
+    "options": lambda _: setattr(options, "rate", 2.0),
+    "generator": lambda _: generator.random(),
+    "counter": lambda _: next(counter),
+    "iterator": lambda _: next(series),
+    "thread-local": lambda _: setattr(own, "last", 1),
+    "random": lambda _: random.random(),
+    "array": lambda _: table.fill(1),
+    "exception": helper,
+    "exit": lambda _: sys.exit(0),
+    "undeclared-global": lambda call: setattr(call.globals, "cuont", 1),
+    "set-global": lambda call: setattr(call.globals, "count", 1),
+    "fraction": lambda call: setattr(call.globals, "count", 0.5),
+    "beyond": lambda tile: tile.read(u, tile.box.shifted(0, 99)),
+    "write-input": lambda tile: tile.read(u).fill(0),
+}
+way = WAYS[sys.argv[1].removesuffix("-loop")]
+is_in_loop = sys.argv[1].endswith("-loop")
+
+
+@program.phase(updates=u)
+def add(tile):
+    is_time = not is_in_loop and tile.step == RARE_STEP and tile.box.contains(31, 31)
+    tile.write(u)[...] += (way(tile) or 0) if is_time else 1
+
+
+def iterate(loop):
+    if loop.run(add).step == RARE_STEP and is_in_loop:
+        way(loop)
+    return loop.step < 30
+
+
+program.run(iterate)
