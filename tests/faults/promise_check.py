@@ -23,7 +23,7 @@ import strict
 from rig.job import Job
 from rig.network import why_no_namespaces
 from rig.processes import spawn
-from rig.programs import ROOT, Program
+from rig.programs import PROGRAMS, ROOT, Program
 from scenes import SCENES
 
 CRASH = re.compile(r".*(broken invariant|terminate called).*")
@@ -33,7 +33,7 @@ def play(name, seed, folder, line=None):
     kind, draw = SCENES[name], random.Random(f"site {seed}")
     site = {"failure_timeout": kind.failure_timeout, "can_sicken": kind.can_sicken}
     program, mbit = kind.program(draw), draw.choice(kind.links)
-    program = Program(line, can_pace=False) if line else program
+    program = PROGRAMS.get(line, Program(line, can_pace=False)) if line else program
     job = Job(folder, program, pace=draw.choice(kind.paces), mbit=mbit, **site)
     scene = kind(job, seed)
     try:
@@ -103,7 +103,7 @@ def parse_options():
     add = parser.add_argument
     add("--seed", type=int, default=1, help="of the first round")
     add("--scenes", nargs="+", choices=SCENES, default=usual, metavar="SCENE")
-    add("--program", metavar="LINE", help="in place of the scene's, as 'kestrel --steps {steps}'")
+    add("--program", help="another: a name in rig/programs.py, or 'kestrel --steps {steps}'")
     add("--rounds", type=int, help="default: one of each scene")
     add("--minutes", type=float, default=float("inf"), help="begin no round after so long")
     add("--jobs", type=int, default=4, help="rounds at once")

@@ -108,6 +108,19 @@ class Marsh(Program):
         return {"digest": digest, "output": patch.output, "fields": fields, "snapshots": snapshots}
 
 
+class Rtm(Program):
+    """It counts shots of 122 supersteps. Its twin in OpenMP gives each one's line."""
+
+    def command(self, steps=ENDLESS, pace=0):
+        return super().command(steps // 122 + 2)
+
+    def reference(self, steps, exported=()):
+        twin = [BIN / "rtm-omp", *super().command(steps // 122)[1:]]
+        env = os.environ | {"OMP_NUM_THREADS": "1"}
+        output = subprocess.check_output(twin, env=env, text=True).splitlines()
+        return {"digest": None, "output": output, "fields": {}}
+
+
 PROGRAMS = {
     # Dense, incompressible state that all changes in every superstep.
     "kestrel": Program("kestrel --state-mib 12 --noise 7 --steps {steps}"),
@@ -125,5 +138,7 @@ PROGRAMS = {
     "reef": Reef.of(63, tight_memory="4M"),
     # The same, but with a time loop that branches, phases with no barrier, and snapshots.
     "marsh": Marsh.of(30, snapshot_every=100, thin=3, tight_memory="4M"),
+    # Most of its state is in stored frames.
+    "rtm": Rtm("rtm 48 60 {steps} 3", can_pace=False),
     "four-tiles": Program("kestrel --grid 32,32,64 --noise 7 --steps {steps}", tile="32,32,16"),
 }
