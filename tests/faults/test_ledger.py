@@ -120,3 +120,18 @@ def test_three_members_outlive_a_lost_disk(new_job):
     job.faults.kill(job.coordinator())
     job.settle()
     restart()
+
+
+def test_a_member_comes_back_with_the_disk_that_it_had_before_it_was_replaced(new_job, tmp_path):
+    job = new_job(pace=1).start(3, members=("first", "second", "third"))
+    replace = job.faults.kill_ledger("first")
+    shutil.move(data_of(job), tmp_path / "old")
+    replace()
+    restart = job.faults.kill_ledger("first")
+    shutil.rmtree(data_of(job))
+    shutil.move(tmp_path / "old", data_of(job))
+    restart()
+    # Only if it votes is there now a majority.
+    restart = job.faults.kill_ledger("second")
+    job.release(job.followers()[:1], "--wait")
+    restart()

@@ -44,6 +44,11 @@ fs::path log_of(const ledger::MemberOptions& member) {
   return fs::path(kLogFolder) / fmt::format("ledger-{}.log", member.name);
 }
 
+bool is_sole_member(const ledger::MemberOptions& member) {
+  return std::ranges::all_of(ledger::read_members(member.job),
+                             [&](const auto& other) { return other.name == member.name; });
+}
+
 }  // namespace
 
 LocalLedger::LocalLedger(const Job& job, ledger::MemberOptions options, std::string scratch)
@@ -89,8 +94,7 @@ bool LocalLedger::is_running() {
 /// Returns false if etcd has exited, or has been ended for another try. One that was killed while
 /// it made its data finds no members there, not even itself, and waits for ever.
 bool LocalLedger::start_and_wait() {
-  const bool is_alone = std::ranges::all_of(
-      ledger::read_members(options_.job), [&](auto& other) { return other.name == options_.name; });
+  const bool is_alone = is_sole_member(options_);
   std::error_code ignored;
   const bool doubts_data = is_alone && fs::exists(ledger::data_folder(options_), ignored);
   start();
@@ -128,9 +132,10 @@ std::optional<std::string> LocalLedger::revive() {
 }
 
 /// etcd gives up when its disk is full or fails, or its data is damaged. A full disk takes its last
-/// words too, so we do not ask which: we try another disk first, and then no data.
+/// words too, so we do not ask which: we try another disk first, and then no data. It exits with
+/// 0 if its data is that of a member whom the others have replaced.
 void LocalLedger::retreat() {
-  if (!process_->gave_up()) return;
+  if (process_->was_killed() || (!process_->gave_up() && is_sole_member(options_))) return;
   // Another process can take a port before etcd listens on it. etcd has no exit code for that.
   if (why_it_stopped().find("address already in use") != std::string::npos) return;
   if (!scratch_) return move_to_scratch();
