@@ -43,10 +43,26 @@ a source is no longer zero. Samples, at a thousandth of a thread, would need hou
 supersteps 1, 4, 16 and so on.
 
 A slip that no sample meets makes two nodes differ when a tile moves, since each chooses its own boxes. That would be laid at a node's door. So whoever
-judges a specimen also compares one call with calls on parts, which triples the cost of that one tile.
+judges a specimen also compares one call with calls on parts, which adds three rehearsals to the cost of that one tile.
 
 Check mode first gave each sampled box every poison in each field, as it does a tile. Kestrel, with eleven fields, then took about four times as long.
 Now all fields get it at once, and one by one only to name the culprit.
 
 `tests/programs/lottery` draws programs with edge rules, periodic edges, corners, staggering, widths, swaps, chains, sources and receivers. Its oracle is
 the same program with no declaration, which sorts its own samples.
+
+## What a call costs
+
+A call on 116 x 12 x 2 cells computes for 2 to 3 µs. One core of a busy Zen 5 ran Kestrel on a tile in the cache, cut into single rows and not cut, and the
+difference for each call was 1.07 to 1.4 µs. By the profile:
+
+| | Share | Change |
+|---|---|---|
+| Working out the phasors | a quarter | A table, built in `main()`. The globals were the obvious place, but they are in the digest |
+| Nine views, each narrowed by copies of boxes | a third | Narrowed in place, and handed to the loops as a pointer and two strides |
+| Looking at the program's variables after each call | a sixth | Once for each tile and superstep |
+| `observe`'s row of velocities, on the heap | | Computed in the stencil's loop |
+
+That left 0.45 to 0.55 µs, with the set-up of one row in it. The plain loop and the MPI twin link the same objects, and so have the same changes.
+
+The checks of tiles with lists were first full spot checks, of a dozen rehearsals. They took 40% of a run of 8,000 small supersteps, mostly in page faults. They now have three.

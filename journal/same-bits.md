@@ -2,7 +2,7 @@
 
 Two nodes that compute the same tile must get the same bits, and four things in ordinary C++ can break that: cells left
 unwritten, fused multiply-adds, padding in structs, and the order of a sum. We clear buffers before a kernel writes them,
-which costs 2-4% on the lightest stencil, build no version for AVX-512, clear padding, and add exactly across tiles. This
+which costs 2-4% on the lightest stencil, build a version for AVX-512 only on request, clear padding, and add exactly across tiles. This
 still stands. Libraries and processors that differ are [a later entry](one-computation.md).
 
 A shadow must match its owner, and a replay the first run. Four things could break that in a program
@@ -25,6 +25,16 @@ The plan was three versions of each kernel: plain, AVX2 and AVX-512, with `-ffp-
 complex multiply showed g++ 12.2 emitting `vfmaddsub231pd` for AVX-512 in spite of that flag. Nodes with
 and without AVX-512 would have disagreed. The AVX2 target has no fused instructions for the compiler to
 pick, so there are two versions, plain and AVX2.
+
+Once skewing kept cells in the cache, the width began to matter, and `BELLOWS_VECTORISED_512` was added for single functions. There were three ways to choose it:
+
+| Who chooses | |
+|---|---|
+| The job, as for AVX2 | A job that was created on a machine with AVX-512 would refuse the older nodes that it takes today |
+| Each node, for every kernel | Fused complex products would change the digests of programs that work today |
+| **Each node, for marked functions** | The author vouches for them, and the door's probe tile and the audits compare the versions |
+
+Kestrel keeps real and imaginary parts in fields of their own, and its three versions give one digest.
 
 ## Padding
 

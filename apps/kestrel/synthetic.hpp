@@ -16,8 +16,17 @@ class SyntheticEarth {
   /// The earth without its anomaly, which is where an inversion starts.
   float background(Index k) const { return background_[k]; }
 
-  float velocity(Index i, Index j, Index k) const {
-    return background_[k] + contrast_ * bump_[0][i] * bump_[1][j] * bump_[2][k];
+  /// The velocities along one row.
+  struct Row {
+    float operator[](Index i) const { return background + contrast * bump_x[i] * bump_y * bump_z; }
+
+    const float* bump_x;
+    float background, contrast, bump_y, bump_z;
+  };
+
+  /// Its index 0 is the cell (i, j, k).
+  Row row(Index i, Index j, Index k) const {
+    return {&bump_[0][i], background_[k], contrast_, bump_[1][j], bump_[2][k]};
   }
 
   /// One line, from which plot.py draws the true and the starting model.

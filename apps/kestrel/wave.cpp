@@ -1,7 +1,7 @@
 #include "wave.hpp"
 
+#include <algorithm>
 #include <cmath>
-#include <vector>
 
 namespace kestrel {
 namespace {
@@ -12,160 +12,195 @@ using bellows::View;
 // is many times slower. Dropping them here needs no processor flag.
 constexpr float kFaintest = 1e-18F;
 
-/// What a time step needs of a tile. Passed by value, so that no store to a field can alias it.
-struct Leapfrog {
-  Leapfrog(const Scheme& scheme, const Fields& fields, Tile& tile, View<const float> model)
-      : box(tile.box()),
-        velocity(model),
-        pressure(tile.read(fields.pressure)),
-        previous(tile.write(fields.previous)),
-        damping{scheme.damping(0), scheme.damping(1), scheme.damping(2)},
-        courant_per_velocity(scheme.courant_per_velocity()) {}
+constexpr Index kMostTabledSteps = 1 << 17;
 
-  [[gnu::always_inline]] float courant_squared(Index i, Index j, Index k) const {
-    const float courant = velocity(i, j, k) * courant_per_velocity;
-    return courant * courant;
-  }
+/// The rows of one field on a box. It is all that a loop needs of a view, in a tenth of the bytes.
+template <class T>
+struct Rows {
+  Rows() = default;
+  explicit Rows(const View<T>& view) : first(view.data()), dj(view.stride(1)), dk(view.stride(2)) {}
 
-  [[gnu::always_inline]] void step(Index i, Index j, Index k) const {
-    const auto& u = pressure;
-    const auto ring = [&](Index r) {
-      return (u(i - r, j, k) + u(i + r, j, k)) + (u(i, j - r, k) + u(i, j + r, k)) +
-             (u(i, j, k - r) + u(i, j, k + r));
-    };
-    const float laplacian = 3 * (-205.0F / 72) * u(i, j, k) + (8.0F / 5) * ring(1) -
-                            (1.0F / 5) * ring(2) + (8.0F / 315) * ring(3) - (1.0F / 560) * ring(4);
-    const float loss = damping[0][i] + (damping[1][j] + damping[2][k]);
-    const float next =
-        (2 * u(i, j, k) - (1 - loss) * previous(i, j, k) + courant_squared(i, j, k) * laplacian) /
-        (1 + loss);
-    previous(i, j, k) = std::abs(next) < kFaintest ? 0 : next;
-  }
+  /// `j` and `k` count from the box's corner, here and in all that follows.
+  T* operator()(Index j, Index k) const { return first + j * dj + k * dk; }
 
-  Box box;
-  View<const float> velocity;
-  View<const float> pressure;
-  View<float> previous;
-  std::array<const float*, 3> damping;
-  float courant_per_velocity;
+  T* first = nullptr;
+  Index dj = 0;
+  Index dk = 0;
 };
+
+/// The running sums. They have no ghost cells, and so all the same strides.
+template <class T>
+using Sums = std::array<Rows<T>, Fields::kSpectrumFields>;
 
 /// Calls `visit(i)` along a row, for a stencil too wide for the compiler to prove free of overlaps.
 template <class Visit>
-[[gnu::always_inline]] inline void along_row(const Box& box, Visit visit) {
-  const Index end = box.upper[0];  // g++ drops the annotation if the condition holds a call.
+[[gnu::always_inline]] inline void along_row(Index cells, Visit visit) {
   BELLOWS_INDEPENDENT
-  for (Index i = box.lower[0]; i < end; ++i) visit(i);
+  for (Index i = 0; i < cells; ++i) visit(i);
 }
 
-/// The running sum for one frequency, and what a time step multiplies by.
-template <class T>
-struct Mode {
-  View<T> real;
-  View<T> imaginary;
-  float cosine;
-  float sine;
+/// What a time step needs of a box. Passed by value, so that no store to a field can alias it.
+struct Leapfrog {
+  Leapfrog(const Scheme& scheme, const Fields& fields, Tile& tile)
+      : size{tile.box().size(0), tile.box().size(1), tile.box().size(2)},
+        pressure(tile.read(fields.pressure)),
+        previous(tile.write(fields.previous)),
+        courant_per_velocity(scheme.courant_per_velocity()) {
+    for (int d = 0; d < 3; ++d) damping[d] = scheme.damping(d) + tile.box().lower[d];
+  }
+
+  [[gnu::always_inline]] float courant_squared(float velocity) const {
+    const float courant = velocity * courant_per_velocity;
+    return courant * courant;
+  }
+
+  template <class Row>
+  [[gnu::always_inline]] void step_row(Index j, Index k, const Row velocity) const {
+    const float* const u = pressure(j, k);
+    float* const before = previous(j, k);
+    const float damping_across = damping[1][j] + damping[2][k];
+    along_row(size[0], [&](Index i) __attribute__((always_inline)) {
+      const auto ring = [&](Index r) __attribute__((always_inline)) {
+        return (u[i - r] + u[i + r]) + (u[i - r * pressure.dj] + u[i + r * pressure.dj]) +
+               (u[i - r * pressure.dk] + u[i + r * pressure.dk]);
+      };
+      const float laplacian = 3 * (-205.0F / 72) * u[i] + (8.0F / 5) * ring(1) -
+                              (1.0F / 5) * ring(2) + (8.0F / 315) * ring(3) -
+                              (1.0F / 560) * ring(4);
+      const float loss = damping[0][i] + damping_across;
+      const float next =
+          (2 * u[i] - (1 - loss) * before[i] + courant_squared(velocity[i]) * laplacian) /
+          (1 + loss);
+      before[i] = std::abs(next) < kFaintest ? 0 : next;
+    });
+  }
+
+  Triple size;
+  Rows<const float> pressure;
+  Rows<float> previous;
+  std::array<const float*, 3> damping{};
+  float courant_per_velocity;
 };
-template <class T>
-using Modes = std::array<Mode<T>, kFrequencies>;
-
-template <class T, class ViewOf>
-Modes<T> modes_of(const Spectrum& factors, ViewOf view_of) {
-  const auto mode = [&](std::size_t f) {
-    return Mode<T>{view_of(2 * f), view_of(2 * f + 1), static_cast<float>(factors[f].real()),
-                   static_cast<float>(factors[f].imag())};
-  };
-  return {mode(0), mode(1), mode(2)};
-}
 
 // Both passes do all their work on a row before the next, while its pressure is in the cache. One
 // loop over all the sums also keeps several streams from memory going at once.
 
-[[gnu::always_inline]] inline void shoot_row(const Leapfrog& leapfrog, const Modes<float>& modes,
-                                             Index j, Index k) {
-  along_row(leapfrog.box, [&](Index i) __attribute__((always_inline)) { leapfrog.step(i, j, k); });
-  along_row(leapfrog.box, [&](Index i) __attribute__((always_inline)) {
-    const float pressure = leapfrog.pressure(i, j, k);
-    for (const Mode<float>& mode : modes) {
-      mode.real(i, j, k) += mode.cosine * pressure;
-      mode.imaginary(i, j, k) += mode.sine * pressure;
-    }
-  });
-}
-
-BELLOWS_VECTORISED void shoot_through_model(const Leapfrog leapfrog, const Modes<float> modes) {
-  const Box& box = leapfrog.box;
-  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
-    for (Index j = box.lower[1]; j < box.upper[1]; ++j) shoot_row(leapfrog, modes, j, k);
-  }
-}
-
-/// The leapfrog's velocity is `row`, whatever its j and k.
-BELLOWS_VECTORISED void shoot_through_earth(const Leapfrog leapfrog, const Modes<float> modes,
-                                            const SyntheticEarth& earth, const View<float> row) {
-  const Box& box = leapfrog.box;
-  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
-    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
-      along_row(box,
-                [&](Index i) __attribute__((always_inline)) { row(i) = earth.velocity(i, j, k); });
-      shoot_row(leapfrog, modes, j, k);
-    }
-  }
-}
-
-BELLOWS_VECTORISED void step_back(const Leapfrog leapfrog, const Modes<const float> modes,
-                                  const View<float> gradient) {
-  const Box& box = leapfrog.box;
-  for (Index k = box.lower[2]; k < box.upper[2]; ++k) {
-    for (Index j = box.lower[1]; j < box.upper[1]; ++j) {
-      along_row(box, [&](Index i) __attribute__((always_inline)) { leapfrog.step(i, j, k); });
-      along_row(box, [&](Index i) __attribute__((always_inline)) {
-        const float inertia = leapfrog.courant_squared(i, j, k) * leapfrog.velocity(i, j, k);
-        float sum = gradient(i, j, k);
-        for (const Mode<const float>& mode : modes) {
-          const float acceleration =
-              mode.cosine * mode.real(i, j, k) - mode.sine * mode.imaginary(i, j, k);
-          sum += acceleration * leapfrog.pressure(i, j, k) / inertia;
-        }
-        gradient(i, j, k) = sum;
+template <class Velocities>
+[[gnu::always_inline]] inline void shoot(const Leapfrog& leapfrog, const Sums<float>& sums,
+                                         const Weights& weights, const Velocities& velocities) {
+  for (Index k = 0; k < leapfrog.size[2]; ++k) {
+    for (Index j = 0; j < leapfrog.size[1]; ++j) {
+      leapfrog.step_row(j, k, velocities(j, k));
+      const float* const u = leapfrog.pressure(j, k);
+      const Index row = j * sums[0].dj + k * sums[0].dk;
+      along_row(leapfrog.size[0], [&](Index i) __attribute__((always_inline)) {
+        const float pressure = u[i];
+        for (std::size_t n = 0; n < sums.size(); ++n)
+          sums[n].first[row + i] += weights[n] * pressure;
       });
     }
   }
 }
 
-Modes<float> running_sums(const Scheme& scheme, const Fields& fields, Tile& tile) {
-  return modes_of<float>(scheme.phasors(static_cast<double>(tile.globals().time)),
-                         [&](std::size_t n) { return tile.write(fields.spectrum[n]); });
+BELLOWS_VECTORISED_512 void shoot_through_model(const Leapfrog leapfrog, const Sums<float> sums,
+                                                const Weights weights,
+                                                const Rows<const float> model) {
+  shoot(leapfrog, sums, weights, model);
+}
+
+BELLOWS_VECTORISED_512 void shoot_through_earth(const Leapfrog leapfrog, const Sums<float> sums,
+                                                const Weights weights, const SyntheticEarth& earth,
+                                                const Triple corner) {
+  shoot(leapfrog, sums, weights, [&](Index j, Index k) __attribute__((always_inline)) {
+    return earth.row(corner[0], corner[1] + j, corner[2] + k);
+  });
+}
+
+BELLOWS_VECTORISED_512 void step_back(const Leapfrog leapfrog, const Sums<const float> sums,
+                                      const Weights weights, const Rows<const float> model,
+                                      const Rows<float> gradients) {
+  for (Index k = 0; k < leapfrog.size[2]; ++k) {
+    for (Index j = 0; j < leapfrog.size[1]; ++j) {
+      const float* const velocity = model(j, k);
+      leapfrog.step_row(j, k, velocity);
+      const float* const u = leapfrog.pressure(j, k);
+      float* const gradient = gradients(j, k);
+      const Index row = j * sums[0].dj + k * sums[0].dk;
+      along_row(leapfrog.size[0], [&](Index i) __attribute__((always_inline)) {
+        const float inertia = leapfrog.courant_squared(velocity[i]) * velocity[i];
+        float sum = gradient[i];
+        for (std::size_t n = 0; n < sums.size(); n += 2) {
+          const float acceleration =
+              weights[n] * sums[n].first[row + i] - weights[n + 1] * sums[n + 1].first[row + i];
+          sum += acceleration * u[i] / inertia;
+        }
+        gradient[i] = sum;
+      });
+    }
+  }
+}
+
+template <class T, class ViewOf>
+Sums<T> sums_of(const Fields& fields, ViewOf view_of) {
+  Sums<T> sums;
+  for (std::size_t n = 0; n < sums.size(); ++n) sums[n] = Rows<T>(view_of(fields.spectrum[n]));
+  return sums;
+}
+
+Sums<float> running_sums(const Fields& fields, Tile& tile) {
+  return sums_of<float>(fields, [&](Field field) { return tile.write(field); });
+}
+
+Weights weights_of(const Spectrum& spectrum) {
+  Weights weights{};
+  for (std::size_t f = 0; f < spectrum.size(); ++f) {
+    weights[2 * f] = static_cast<float>(spectrum[f].real());
+    weights[2 * f + 1] = static_cast<float>(spectrum[f].imag());
+  }
+  return weights;
 }
 
 }  // namespace
 
+Wave::Wave(const Scheme& scheme, const Fields& fields) : scheme_(scheme), fields_(fields) {
+  for (Index time = 0; time < std::min(scheme.steps_per_pass(), kMostTabledSteps); ++time)
+    factors_.push_back(work_out_factors(time));
+}
+
+Wave::Factors Wave::work_out_factors(Index time) const {
+  const Spectrum phasors = scheme_.phasors(static_cast<double>(time));
+  Spectrum adjoint = scheme_.second_difference();
+  for (std::size_t f = 0; f < adjoint.size(); ++f) adjoint[f] = 2.0 * (phasors[f] * adjoint[f]);
+  return {weights_of(phasors), weights_of(adjoint)};
+}
+
+Wave::Factors Wave::factors(const Tile& tile) const {
+  const Index time = tile.globals().time;
+  return time < std::ssize(factors_) ? factors_[time] : work_out_factors(time);
+}
+
 void Wave::forward(Tile& tile, const Triple& source) const {
   const View<const float> velocity = tile.read(fields_.velocity);
-  shoot_through_model({scheme_, fields_, tile, velocity}, running_sums(scheme_, fields_, tile));
+  shoot_through_model({scheme_, fields_, tile}, running_sums(fields_, tile), factors(tile).forward,
+                      Rows(velocity));
   const auto [i, j, k] = source;
   if (tile.box().contains(i, j, k))
     inject(tile, source, velocity(i, j, k), scheme_.wavelet(tile.globals().time));
 }
 
 void Wave::observe(Tile& tile, const Triple& source, const SyntheticEarth& earth) const {
-  std::vector<float> cells(tile.box().size(0));
-  const View<float> row(cells.data(), tile.box().lower, 0, 0);
-  shoot_through_earth({scheme_, fields_, tile, row}, running_sums(scheme_, fields_, tile), earth,
-                      row);
+  shoot_through_earth({scheme_, fields_, tile}, running_sums(fields_, tile), factors(tile).forward,
+                      earth, tile.box().lower);
   const auto [i, j, k] = source;
   if (tile.box().contains(i, j, k))
-    inject(tile, source, earth.velocity(i, j, k), scheme_.wavelet(tile.globals().time));
+    inject(tile, source, earth.row(i, j, k)[0], scheme_.wavelet(tile.globals().time));
 }
 
 void Wave::adjoint(Tile& tile) const {
-  Spectrum factors = scheme_.phasors(static_cast<double>(tile.globals().time));
-  const Spectrum difference = scheme_.second_difference();
-  for (std::size_t f = 0; f < factors.size(); ++f) factors[f] = 2.0 * (factors[f] * difference[f]);
-  step_back(
-      {scheme_, fields_, tile, tile.read(fields_.velocity)},
-      modes_of<const float>(factors, [&](std::size_t n) { return tile.read(fields_.spectrum[n]); }),
-      tile.write(fields_.gradient));
+  step_back({scheme_, fields_, tile},
+            sums_of<const float>(fields_, [&](Field field) { return tile.read(field); }),
+            factors(tile).adjoint, Rows(tile.read(fields_.velocity)),
+            Rows(tile.write(fields_.gradient)));
 }
 
 void Wave::inject(Tile& tile, const Triple& cell, float velocity, double amplitude) const {

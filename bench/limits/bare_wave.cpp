@@ -9,8 +9,8 @@ namespace {
 using bellows::Index;
 using bellows::View;
 
-BELLOWS_VECTORISED void step(const View<const float>& pressure, const View<const float>& courant,
-                             const View<float>& previous) {
+BELLOWS_VECTORISED_512 void step(const View<const float>& pressure,
+                                 const View<const float>& courant, const View<float>& previous) {
   const bellows::Box box = previous.box();
   const Index dj = pressure.stride(1);
   const Index dk = pressure.stride(2);

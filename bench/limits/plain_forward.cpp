@@ -28,8 +28,8 @@ struct Row {
   std::array<float*, kSums> sums;
 };
 
-BELLOWS_VECTORISED void step_row(const Row row, Index cells, Index dj, Index dk,
-                                 float damping_across, const std::array<float, kSums> phasors) {
+BELLOWS_VECTORISED_512 void step_row(const Row row, Index cells, Index dj, Index dk,
+                                     float damping_across, const std::array<float, kSums> phasors) {
   const float* const u = row.pressure;
   BELLOWS_INDEPENDENT
   for (Index i = 0; i < cells; ++i) {

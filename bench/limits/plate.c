@@ -20,7 +20,7 @@ static void set_up(const bellows_tile* tile, void* data) {
   FOR_EACH_CELL(tile->box) BELLOWS_AT(double, out, i, j, 0) = (i * 7919 + j * 104729) % 1009;
 }
 
-BELLOWS_VECTORISED static void diffuse_box(const bellows_tile* tile, void* data) {
+BELLOWS_VECTORISED_512 static void diffuse_box(const bellows_tile* tile, void* data) {
   const bellows_view view = bellows_read(tile, u, BELLOWS_DOUBLE);
   const double* in = view.data;
   double* out = bellows_write(tile, next, BELLOWS_DOUBLE).data;

@@ -16,8 +16,8 @@ inline double first_value(Index i, Index j) {
 }
 
 /// Both arrays begin at their first own cell, and have the same stride.
-BELLOWS_VECTORISED inline void diffuse(const double* in, double* out, Index nx, Index ny,
-                                       Index stride) {
+BELLOWS_VECTORISED_512 inline void diffuse(const double* in, double* out, Index nx, Index ny,
+                                           Index stride) {
   for (Index j = 0; j < ny; ++j, in += stride, out += stride) {
     BELLOWS_INDEPENDENT
     for (Index i = 0; i < nx; ++i) {

@@ -25,6 +25,17 @@
 #define BELLOWS_VECTORISED
 #endif
 
+/// The same, with a third version for AVX-512, which each node runs if it can. It gained 15 to 25%
+/// on Kestrel from the cache. It is not what BELLOWS_VECTORISED does, as there g++ 12 fuses the
+/// multiplies and adds of interleaved complex numbers, and two NaNs may combine otherwise. Use it
+/// for stencils on real numbers. See journal/same-bits.md.
+#if defined(BELLOWS_HAS_TWO_VERSIONS) && !defined(__SANITIZE_ADDRESS__) && \
+    !defined(__SANITIZE_THREAD__)
+#define BELLOWS_VECTORISED_512 __attribute__((target_clones("avx512f", "avx2", "default")))
+#else
+#define BELLOWS_VECTORISED_512
+#endif
+
 /// Put before a loop in which no iteration reads what another writes. A wide stencil needs it: the
 /// compiler gives up on vectorising when there are more than ten possible overlaps to rule out.
 /// Without it Kestrel's stencil ran three times slower. It is not automatic, as on a loop that does

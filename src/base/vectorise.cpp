@@ -36,11 +36,14 @@ extern struct {
 [[gnu::visibility("hidden"), gnu::no_sanitize("address", "thread", "undefined")]] int
 __wrap___cpu_indicator_init() {
   constexpr unsigned kAvx2 = 1U << 10;
+  constexpr unsigned kAvx512 = 1U << 15;
   constexpr unsigned kAvx2InCpuid = 1U << 5;
+  constexpr unsigned kAvx512InCpuid = 1U << 16;
   const int result = __real___cpu_indicator_init();
   const cpuid_feature* const leaf = __x86_get_cpuid_feature_leaf(CPUID_INDEX_7);
-  if ((leaf->active_array[cpuid_register_index_ebx] & kAvx2InCpuid) == 0)
-    __cpu_model.features &= ~kAvx2;
+  const unsigned active = leaf->active_array[cpuid_register_index_ebx];
+  if ((active & kAvx2InCpuid) == 0) __cpu_model.features &= ~(kAvx2 | kAvx512);
+  if ((active & kAvx512InCpuid) == 0) __cpu_model.features &= ~kAvx512;
   return result;
 }
 }

@@ -60,3 +60,11 @@ def test_the_code_in_the_docs_is_code_that_is_built(page):
     assert blocks
     for block in blocks:
         assert any(block in source for source in sources), block
+
+
+@pytest.mark.parametrize("without", ["-AVX512F", "-AVX2"])
+def test_kestrel_has_the_same_bits_with_narrower_vectors(without):
+    """Through all three passes, with rows that end in a part of a vector."""
+    command = ("kestrel", "--grid", "45,16,16", "--shots", 1, "--steps", 800)
+    narrower = {"GLIBC_TUNABLES": f"glibc.cpu.hwcaps={without}"}
+    assert digest(*command, BELLOWS_TILE="45", **narrower) == digest(*command, BELLOWS_TILE="45")

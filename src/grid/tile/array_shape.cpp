@@ -101,7 +101,10 @@ RawView ArrayShape::view(std::byte* array, const Halo* halo) const {
   RawView view = view_;
   view.first = array + first_;
   if (halo == nullptr) return view;
-  view.allowed = grown(view.box, *halo);
+  for (int d = 0; d < 3; ++d) {
+    view.allowed.lower[d] = view_.box.lower[d] - halo->reach(d, -1);
+    view.allowed.upper[d] = view_.box.upper[d] + halo->reach(d, 1);
+  }
   view.allows_corners = halo->corners || halo->depth == 0;
   return view;
 }

@@ -7,7 +7,6 @@
 
 #include "base/check.hpp"
 #include "bellows/tile.hpp"
-#include "grid/tile/array_shape.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -91,12 +90,20 @@ BoxCall::BoxCall(const BoxPlan& plan, KernelContext& tile, const Box& part, BoxR
   results.fold();
 }
 
+// In place and with no division, since this is a good part of what a small call costs.
 void BoxCall::narrow(RawView& view, std::uint32_t field, bool is_destination) const {
   const FieldSpec& spec = plan_.definition.fields[field];
-  view.first += view.offset(box.lower) * static_cast<Index>(spec.value_bytes());
-  view.box = points_of(spec, box, whole);
+  const std::size_t bytes = spec.width == 1 ? spec.element_bytes : spec.value_bytes();
+  view.first += view.offset(box.lower) * static_cast<Index>(bytes);
   const Halo& halo = plan_.halos[field];
-  view.allowed = is_destination ? view.box : grown(points_of(spec, box), halo);
+  for (int d = 0; d < 3; ++d) {
+    const Index last_point = box.upper[d] + (spec.staggered[d] ? 1 : 0);
+    const Index upper = box.upper[d] == whole.upper[d] ? last_point : box.upper[d];
+    view.box.lower[d] = box.lower[d];
+    view.box.upper[d] = upper;
+    view.allowed.lower[d] = box.lower[d] - (is_destination ? 0 : halo.below[d]);
+    view.allowed.upper[d] = is_destination ? upper : last_point + halo.above[d];
+  }
   view.allows_corners = halo.corners || halo.depth == 0;
 }
 

@@ -60,6 +60,7 @@ void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const 
       compare_if_due(kernel, real, [&] { compare_real(kernel, real, run); }))
     return;
   run(real);
+  if (real.box.upper != real.whole.upper) return;  // One look serves all the boxes of a tile.
   changes_.look(real.step);
   if (changes_.count() != changes)
     compare_if_due(kernel, real, [&] { compare_afterwards(kernel, real); });

@@ -134,7 +134,7 @@ TEST(AnyBox, AnAuditComparesBoxesThoughNoSampleIsDue) {
   EXPECT_NO_THROW(tile->compute(0, program.definition()->first_globals));
   tile->mark_as_specimen();
   EXPECT_THAT([&] { tile->compute(0, program.definition()->first_globals); },
-              throws_error("superstep 2", "differ from one call in 'u'"));
+              throws_error("superstep 2", "'u'", "any_box()"));
 }
 
 TEST(AnyBox, AReceiverOrALineForEachCallIsCaught) {
