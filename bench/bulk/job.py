@@ -52,9 +52,9 @@ class Job:
     def of(self, kind):
         return [event for event in self.events if event["event"] == kind]
 
-    def wait(self, kind, count=1):
+    def wait(self, kind, count=1, patience_s=PATIENCE_S):
         """That event, once there are so many."""
-        give_up = time.time() + PATIENCE_S
+        give_up = time.time() + patience_s
         while len(self.of(kind)) < count:
             has_ended = self.of("finished") or self.of("failed") or self.of("suspended")
             if (has_ended and len(self.of(kind)) < count) or time.time() > give_up:

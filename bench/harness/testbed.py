@@ -82,6 +82,9 @@ class Testbed:
         needs no program to be run, and so can be done to hundreds at once."""
         self._networks[slot].set("ipv4/ip_default_ttl", 1)
 
+    def network(self, slot):
+        return self._networks[slot]
+
     def bytes_sent(self, slot):
         with self._networks[slot].entered():
             return _bytes_sent_by_device()["eth0"]
