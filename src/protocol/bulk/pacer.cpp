@@ -84,7 +84,7 @@ Seconds Pacer::link_full_until() const {
     }
   }
   const double limit = std::max(tuning::kLeastGrantedBytes,
-                                rate * (tuning::kMoment + 2 * meter_.shortest_round_trip()));
+                                rate * (0.3 + tuning::kMoment + 2 * meter_.shortest_round_trip()));
   return coming > limit ? oldest + tuning::kOverdueGrant : 0;
 }
 
@@ -148,6 +148,8 @@ Seconds Pacer::usual_delay(NodeId source) const {
 /// Of the flows that share a queue, those that tolerate the least delay give way. That is how a
 /// save yields to a resize on a rack's uplink, where neither end knows of the other.
 Seconds Pacer::target_delay(const Flow& flow, bool is_oldest) const {
+  // A trial: with a target that no switch's queue reaches, TCP alone shares the path.
+  if (context_.now() >= 0) return 0.3;
   const Seconds usual = usual_delay(flow.source);
   if (flow.purpose == wire::SAVE && !context_.record().resizes().empty()) return usual / 4;
 
