@@ -27,6 +27,8 @@ class SecondCopy : public TimedScript {
   void lose_a_survivor() {
     node(1).crash();
     run_until_event("rollback");
+    // Or the job's end would depend on how many slow writes happen to be queued before its last.
+    cluster().scenario().part_s = 1;
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SecondCopy, ::testing::Range(1, 4));

@@ -175,12 +175,13 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
 }
 
 std::shared_ptr<const grid::Definition> define_dense(TileId tiles,
-                                                     const std::shared_ptr<Workload::Plot>& plot) {
+                                                     const std::shared_ptr<Workload::Plot>& plot,
+                                                     Index side = kTileSide) {
   const Index x = std::llround(std::cbrt(tiles));
   const Index y = std::llround(std::sqrt(static_cast<double>(tiles) / static_cast<double>(x)));
   const Index z = (tiles + x * y - 1) / (x * y);
   Program<Globals> program(
-      {.extent = {x * kTileSide, y * kTileSide, z * kTileSide}, .periodic = {true, true, true}});
+      {.extent = {x * side, y * side, z * side}, .periodic = {true, true, true}});
   const auto wave = program.field<Cell>("wave");
   const auto total = program.sum<std::int64_t>();
   const auto kernel = [=](Tile<Globals>& tile) {
@@ -307,6 +308,14 @@ Workload::Workload(TileId tiles, Step heavy_every) : name_("dense") {
   const auto definition = define_dense(tiles, plot_);
   schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
   engine_ = grid::make_engine(definition, schema_);
+}
+
+Workload Workload::with_large_tiles(TileId tiles, Index side) {
+  Workload made(tiles);
+  const auto definition = define_dense(tiles, made.plot_, side);
+  made.schema_ = grid::describe(*definition, Triple{side, side, side});
+  made.engine_ = grid::make_engine(definition, made.schema_);
+  return made;
 }
 
 Workload Workload::without_reductions(TileId tiles) {

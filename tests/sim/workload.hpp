@@ -50,6 +50,8 @@ class Workload {
   /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
   /// With `heavy_every`, all but one superstep in so many are of a second phase, a light one.
   explicit Workload(TileId tiles, Step heavy_every = 0);
+  /// The same with tiles of this side, for what shows only when a tile is many chunks.
+  static Workload with_large_tiles(TileId tiles, Index side);
   /// A ring of tiles, through which nodes can run ahead of the barrier.
   static Workload without_reductions(TileId tiles);
   /// A ring of tiles, whose loop reads so many cells after each superstep of its only kernel.

@@ -34,6 +34,7 @@ void Pacer::view_changed() {
 
 /// A node is taken to receive as many faces as it sends.
 void Pacer::advance() {
+  right_of_way_.set_deadline(context_.order().release_by() > 0);
   halos_.note(context_.sent().halo_bytes(), context_.now());
   load_.note(meter_.bytes() + context_.sent().halo_bytes(), context_.now());
 }
@@ -42,7 +43,9 @@ Window& Pacer::window_of(const Flow& flow) {
   using enum Window::Path;
   const auto across_racks = flow.purpose == wire::SAVE ? kUplinkLeftovers : kUplink;
   const auto path = is_in_other_rack(context_, flow.source) ? across_racks : kLinks;
-  return windows_.try_emplace(flow, path).first->second;
+  Window& window = windows_.try_emplace(flow, path).first->second;
+  window.set_looking(time_in_look() < tuning::kLook);
+  return window;
 }
 
 std::uint64_t Pacer::window_bytes() const {
@@ -58,10 +61,13 @@ std::uint64_t Pacer::window_bytes() const {
 std::uint64_t Pacer::grant(std::uint64_t transfer, std::uint64_t most_bytes) {
   auto& [flow, grants, granted_bytes] = transfers_.at(transfer);
   auto& window = window_of(flow);
-  if (!context_.due(window.resting_until())) return 0;
+  if (!context_.due(std::max(window.resting_until(), right_of_way_.waits_until(flow.purpose))))
+    return 0;
   const auto bytes = std::min(most_bytes, window.room(window_bytes(), meter_.bytes_per_s()));
-  if (bytes == 0 || (!window.is_below_floor() && !context_.due(link_full_until()))) return 0;
+  const bool yields = !window.is_below_floor() && window.tolerated(context_.now()) == 0;
+  if (bytes == 0 || (yields && !context_.due(link_full_until()))) return 0;
   window.granted(bytes, context_.now());
+  right_of_way_.carried(flow.purpose, bytes, context_.now());
   grants.push_back({granted_bytes, bytes, context_.now()});
   granted_bytes += bytes;
   return bytes;
@@ -84,7 +90,7 @@ Seconds Pacer::link_full_until() const {
     }
   }
   const double limit = std::max(tuning::kLeastGrantedBytes,
-                                rate * (0.3 + tuning::kMoment + 2 * meter_.shortest_round_trip()));
+                                rate * (tuning::kMoment + 2 * meter_.shortest_round_trip()));
   return coming > limit ? oldest + tuning::kOverdueGrant : 0;
 }
 
@@ -99,16 +105,23 @@ bool Pacer::arrived(std::uint64_t transfer, const wire::Chunk& chunk) {
   const Seconds now = context_.now();
   auto& window = window_of(flow);
   if (window.is_new()) window.assume_queue(common_queue());
-  window.arrived({bytes, granted_at, chunk.sent_at(), now, now - chunk.began_at()},
+  window.arrived({bytes, granted_at, chunk.sent_at(), now, now - chunk.began_at(), chunk.held_s(),
+                  time_in_look()},
                  aim_of(flow, transfer == transfers_.begin()->first, chunk));
   meter_.arrived(bytes, granted_at, now);
   return true;
 }
 
-/// A save that gives way to a resize keeps none. If it has waited too long, it is ordered again as
-/// an urgent one.
-double Pacer::floor_share(wire::Purpose purpose) const {
-  if (purpose == wire::SAVE && !context_.record().resizes().empty()) return 0;
+/// On a node's own link the right of way shares it out. On an uplink, neither end of a save knows
+/// of the seeds that it meets.
+bool Pacer::gives_way_on_uplink(const Flow& flow) const {
+  return flow.purpose == wire::SAVE && !context_.record().resizes().empty() &&
+         is_in_other_rack(context_, flow.source);
+}
+
+double Pacer::floor_share(const Flow& flow) const {
+  if (gives_way_on_uplink(flow))
+    return tuning::kFloor * right_of_way_.ratio(flow.purpose, wire::RECLAIM);
   const Seconds deadline = context_.order().release_by();
   if (deadline == 0) return tuning::kFloor;
   const double left = (deadline - context_.job_time()) / release_within(context_.settings());
@@ -128,13 +141,21 @@ Window::Aim Pacer::aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& c
   const double sharing =
       std::max<double>({1.0, static_cast<double>(flows), static_cast<double>(chunk.receivers())});
   const Seconds delay = target_delay(flow, is_oldest);
-  const double share = floor_share(flow.purpose) / sharing;
+  const double share = floor_share(flow) / sharing;
+  const ForeignQueue::Terms foreign{
+      usual_delay(flow.source),
+      std::min<Seconds>(context_.order().step_s(), stall_budget(context_.settings()))};
   if (!is_in_other_rack(context_, flow.source))
-    return {delay, share * capacity, capacity > 0 ? load / capacity : 0};
+    return {delay, share * capacity, capacity > 0 ? load / capacity : 0, foreign};
   // A whole rack's floors meet on its uplink, which may be no wider than one link. Only what this
   // node's halos are seen to get shows that there is more.
   return {delay,
-          share * std::max(capacity / static_cast<double>(largest_rack_), halos_.bytes_per_s())};
+          share * std::max(capacity / static_cast<double>(largest_rack_), halos_.bytes_per_s()), 0,
+          foreign, gives_way_on_uplink(flow)};
+}
+
+Seconds Pacer::time_in_look() const {
+  return ForeignQueue::time_in_look(context_.world().unix_time());
 }
 
 /// On a slow link a few small chunks are a longer queue than the target, and to stay below that it
@@ -145,13 +166,10 @@ Seconds Pacer::usual_delay(NodeId source) const {
                     tuning::kSlowLinkDelay);
 }
 
-/// Of the flows that share a queue, those that tolerate the least delay give way. That is how a
-/// save yields to a resize on a rack's uplink, where neither end knows of the other.
+/// Of the flows that share a queue, those that tolerate the least delay give way.
 Seconds Pacer::target_delay(const Flow& flow, bool is_oldest) const {
-  // A trial: with a target that no switch's queue reaches, TCP alone shares the path.
-  if (context_.now() >= 0) return 0.3;
   const Seconds usual = usual_delay(flow.source);
-  if (flow.purpose == wire::SAVE && !context_.record().resizes().empty()) return usual / 4;
+  if (gives_way_on_uplink(flow)) return usual / 4;
 
   // A flow that began behind a queue takes that for the empty path, and would starve older ones.
   // On an uplink each receiver has an oldest, and their windows see to that.

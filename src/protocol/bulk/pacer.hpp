@@ -7,6 +7,7 @@
 
 #include "protocol/bulk/link_load.hpp"
 #include "protocol/bulk/link_meter.hpp"
+#include "protocol/bulk/right_of_way.hpp"
 #include "protocol/bulk/window.hpp"
 #include "protocol/core/context.hpp"
 
@@ -14,7 +15,7 @@ namespace bellows::protocol {
 
 /// Says when a receiver may grant each transfer's next chunk, and how large. It keeps a window for
 /// each flow, chooses the delay that each may cause and the floor that it keeps, and holds them all
-/// to what the link carries.
+/// to what the link carries, and each purpose to its share of that.
 class Pacer {
  public:
   explicit Pacer(Context& context) : context_(context) {}
@@ -36,6 +37,7 @@ class Pacer {
 
   const LinkMeter& meter() const { return meter_; }
   const LinkLoad& load() const { return load_; }
+  const RightOfWay& right_of_way() const { return right_of_way_; }
   std::uint64_t window_bytes() const;
 
  private:
@@ -59,13 +61,16 @@ class Pacer {
   Window& window_of(const Flow& flow);
   Seconds usual_delay(NodeId source) const;
   Seconds target_delay(const Flow& flow, bool is_oldest) const;
-  double floor_share(wire::Purpose purpose) const;
+  bool gives_way_on_uplink(const Flow& flow) const;
+  double floor_share(const Flow& flow) const;
+  Seconds time_in_look() const;
   Window::Aim aim_of(const Flow& flow, bool is_oldest, const wire::Chunk& chunk) const;
   Seconds common_queue() const;
   Seconds link_full_until() const;
 
   Context& context_;
   LinkMeter meter_;
+  RightOfWay right_of_way_;
   LinkLoad halos_{0};
   std::size_t largest_rack_ = 1;  ///< In members.
   LinkLoad load_{context_.config().info.link_bytes_per_s()};

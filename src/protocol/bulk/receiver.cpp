@@ -65,30 +65,54 @@ void Receiver::advance(Restraint restraint) {
 
 void Receiver::start_pulls() {
   next_start_ = kNever;
+  std::optional<wire::Purpose> waiting;  // The most urgent that has errands left.
   for (auto& [purpose, queue] : queued_) {
     if (holds_back(restraint_, purpose)) continue;
     // The queue is long and its sources are few, so each is found to be full only once.
     std::vector<NodeId> full;
-    for (auto next = queue.begin(); next != queue.end();) {
+    auto slots = free_slots(purpose, waiting);
+    for (auto next = queue.begin(); next != queue.end() && slots > 0;) {
       const auto verdict = judge(*next, full);
-      if (verdict == Verdict::kAllWait) return;
+      if (verdict == Verdict::kAllWait) break;
       if (verdict == Verdict::kSourceIsFull) full.push_back(next->source());
-      if (verdict == Verdict::kStarts) pull(std::move(*next));
-      next = verdict == Verdict::kStarts ? queue.erase(next) : std::next(next);
+      if (verdict != Verdict::kStarts) {
+        ++next;
+        continue;
+      }
+      pull(std::move(*next));
+      next = queue.erase(next);
+      --slots;
     }
-    // Whatever is less urgent waits until these are all under way.
-    if (!queue.empty()) return;
+    if (!queue.empty() && !waiting) waiting = purpose;
   }
+}
+
+/// A purpose has its share. Once the more urgent ones are all under way, it also has what they
+/// leave.
+std::size_t Receiver::free_slots(wire::Purpose purpose,
+                                 std::optional<wire::Purpose> waiting) const {
+  std::size_t own = 0;
+  std::size_t ahead = 0;
+  wire::Purpose most_urgent = waiting.value_or(purpose);
+  for (const auto& [id, transfer] : transfers_) {
+    const auto other = transfer.queued.errand.pull.purpose();
+    if (other == purpose) ++own;
+    if (other < purpose) ++ahead;
+    most_urgent = std::min(most_urgent, other);
+  }
+  const auto less = [](std::size_t from, std::size_t used) { return from - std::min(from, used); };
+  const auto slots = less(tuning::kTransfers + 2 * more_for_speed(), delivering_);
+  const auto share =
+      std::min(slots, pacer_.right_of_way().slots_beside(purpose, most_urgent, slots));
+  return less(std::max(share, waiting ? 0 : less(slots, ahead)), own);
 }
 
 /// Also moves the errand on from any source that has left.
 Receiver::Verdict Receiver::judge(Queued& queued, const std::vector<NodeId>& full) {
   const Errand& errand = queued.errand;
-  if (transfers_.size() + delivering_ >= tuning::kTransfers + 2 * more_for_speed())
-    return Verdict::kAllWait;
   if (std::ranges::find(full, queued.source()) != full.end()) return Verdict::kWaits;
   // Those that free their sources come last, but for any that are being tried again.
-  const bool must_wait = errand.frees_source && !has_room_to_free_sources();
+  const bool must_wait = errand.frees_source && !has_room_to_free_sources(errand.pull.purpose());
   if (must_wait && queued.attempts == 0) return Verdict::kAllWait;
   for (std::size_t i = 0; i < errand.sources.size(); ++i) {
     if (context_.view().member(queued.source()) == nullptr) ++queued.attempts;
@@ -119,11 +143,11 @@ bool Receiver::is_uplink_taken(const Queued& queued) const {
 
 /// While others are under way, one is enough to fill the gaps that they leave. Even that would take
 /// half the link, as it comes from an idle node, so there must be a gap.
-bool Receiver::has_room_to_free_sources() const {
+bool Receiver::has_room_to_free_sources(wire::Purpose purpose) const {
   std::size_t freeing = 0;
   bool any_other = false;
   for (const auto& [id, transfer] : transfers_) {
-    if (transfer.verifying) continue;
+    if (transfer.verifying || transfer.queued.errand.pull.purpose() > purpose) continue;
     const bool frees = transfer.queued.errand.frees_source;
     // Its tile has yet to be computed, which may take the rest of a long superstep.
     if (!frees && !transfer.is_offered &&
@@ -144,7 +168,7 @@ bool Receiver::has_room_at(const Queued& next) const {
   if (!has_memory_for_copy(purpose)) return false;
   const auto count = std::ranges::count_if(transfers_, [&](const auto& entry) {
     const auto& queued = entry.second.queued;
-    return queued.source() == source && queued.errand.pull.purpose() <= purpose &&
+    return queued.source() == source && queued.errand.pull.purpose() == purpose &&
            !entry.second.verifying;
   });
   // What is on the wire cannot give way to a seed, so a save keeps less there while tiles move.
@@ -152,15 +176,21 @@ bool Receiver::has_room_at(const Queued& next) const {
   return std::cmp_less(count, (yields ? 1 : tuning::kFromOneSource) + more_for_speed());
 }
 
-/// Those that are less urgent do not count, since their senders may be holding them back.
+/// Those that are less urgent do not count, since their senders may be holding them back. Nor do
+/// the more urgent keep a purpose from having one.
 bool Receiver::has_memory_for_copy(wire::Purpose purpose) const {
-  const auto coming = std::ranges::count_if(transfers_, [&](const auto& entry) {
-    const auto& pull = entry.second.queued.errand.pull;
-    return pull.has_step() && pull.purpose() <= purpose;
-  });
+  std::ptrdiff_t coming = 0;
+  bool has_any = false;
+  for (const auto& [id, transfer] : transfers_) {
+    const auto& pull = transfer.queued.errand.pull;
+    if (!pull.has_step() || pull.purpose() > purpose) continue;
+    ++coming;
+    has_any = has_any || pull.purpose() == purpose;
+  }
   const std::uint64_t memory = context_.config().info.memory_bytes();
-  return coming + delivering_ < std::min(most_copies_coming(memory, tile_bytes_),
-                                         most_tiles_passing(memory, context_.engine()));
+  return (has_any ? coming : 0) + delivering_ <
+         std::min(most_copies_coming(memory, tile_bytes_),
+                  most_tiles_passing(memory, context_.engine()));
 }
 
 std::size_t Receiver::more_for_speed() const {
@@ -218,7 +248,7 @@ bool Receiver::pull_again_from(NodeId source) {
   return was_any_hit;
 }
 
-/// A sender serves what is more urgent first.
+/// A sender gives what is more urgent nearly all of its link.
 bool Receiver::may_be_held_back(wire::Purpose purpose) const {
   const auto& order = context_.order();
   const bool drains = order.release_by() > 0 && !context_.record().suspending();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "protocol/bulk/cargo.hpp"
@@ -29,7 +30,7 @@ struct Errand {
 };
 
 /// The receiving half of the bulk lane. It runs errands a few at a time, most urgent first and
-/// otherwise in order, and grants their chunks as the pacer allows.
+/// otherwise in order, and grants their chunks as the pacer allows. Each purpose keeps its share.
 class Receiver {
  public:
   explicit Receiver(Context& context)
@@ -71,9 +72,10 @@ class Receiver {
   enum class Verdict : std::uint8_t { kStarts, kWaits, kSourceIsFull, kAllWait };
 
   void start_pulls();
+  std::size_t free_slots(wire::Purpose purpose, std::optional<wire::Purpose> waiting) const;
   Verdict judge(Queued& queued, const std::vector<NodeId>& full);
   bool is_uplink_taken(const Queued& queued) const;
-  bool has_room_to_free_sources() const;
+  bool has_room_to_free_sources(wire::Purpose purpose) const;
   bool has_room_at(const Queued& next) const;
   bool has_memory_for_copy(wire::Purpose purpose) const;
   std::size_t more_for_speed() const;

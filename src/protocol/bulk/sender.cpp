@@ -37,15 +37,22 @@ void Sender::chunks_lost(NodeId receiver) {
 }
 
 void Sender::advance(Restraint restraint) {
+  right_of_way_.set_deadline(context_.order().release_by() > 0);
   const auto& sent = context_.sent();
   load_.note(sent.halo_bytes() + sent.follow_bytes() + sent.seed_bytes() + sent.save_bytes(),
              context_.now());
   for (auto next = transfers_.begin(); next != transfers_.end();) {
     next = serve_grants(next->first, next->second) ? std::next(next) : transfers_.erase(next);
   }
-  for (auto next = waiting_.begin();
-       next != waiting_.end() && context_.due(next_slot_for(next->second.purpose(), restraint));) {
+  std::optional<wire::Purpose> full;  // The list is long, so each is found to be so only once.
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto& [receiver, pull] = *next;
+    if (full == pull.purpose() || !context_.due(next_slot_for(pull.purpose(), restraint))) {
+      full = pull.purpose();
+      if (full == waiting_.back().second.purpose()) return;
+      ++next;
+      continue;
+    }
     const auto stock = supply(pull).stock(receiver, pull);
     if (stock == Supply::Stock::kComing) {
       ++next;
@@ -65,19 +72,26 @@ Seconds Sender::next_slot_for(wire::Purpose purpose, Restraint restraint) const 
   if (purpose == wire::REPAIR) restraint = Restraint::kNone;
   if (holds_back(restraint, purpose)) return kNever;
   std::size_t busy = 0;
+  std::size_t own = 0;
+  wire::Purpose most_urgent = purpose;
   Seconds first_idle = kNever;
   for (const auto& [key, transfer] : transfers_) {
     const Seconds idle_at = transfer.active_at + tuning::kIdleTransfer;
-    if (transfer.pull.purpose() > purpose || context_.has_passed(idle_at)) continue;
+    const bool is_idle = context_.has_passed(idle_at);
+    if (transfer.pull.purpose() == purpose && (!is_idle || !transfer.grants.empty())) ++own;
+    if (transfer.pull.purpose() > purpose || is_idle) continue;
     ++busy;
+    most_urgent = std::min(most_urgent, transfer.pull.purpose());
     first_idle = std::min(first_idle, idle_at);
   }
   const auto slots = std::min<std::size_t>(
       tuning::kTransfers + load_.tiles_in_a_moment(tile_bytes_), most_passing_);
   const auto at_once =
       restraint == Restraint::kNone ? slots : std::min<std::size_t>(slots, tuning::kFromOneSource);
-  const bool has_slot = busy < at_once && transfers_.size() < 2 * slots;
-  return std::max(right_of_way_.waits_until(purpose), has_slot ? 0 : first_idle);
+  if (transfers_.size() >= 2 * slots) return first_idle;
+  if (most_urgent < purpose && own < right_of_way_.slots_beside(purpose, most_urgent, at_once))
+    return 0;
+  return std::max(right_of_way_.outranked_until(purpose), busy < at_once ? 0 : first_idle);
 }
 
 void Sender::start(NodeId receiver, const wire::Pull& pull) {
@@ -114,7 +128,7 @@ void Sender::receive(NodeId from, const wire::Grant& grant) {
   }
   const auto found = transfers_.find({from, grant.transfer()});
   if (found != transfers_.end() && found->second.size > 0)
-    found->second.grants.push_back(grant.bytes());
+    found->second.grants.push_back({grant.bytes(), context_.now()});
 }
 
 /// Returns whether anything is left.
@@ -126,7 +140,7 @@ bool Sender::serve_grants(const Key& key, Transfer& transfer) {
       context_.send(key.first, wire::Lane::kBulk, missing(key.second));
       return false;
     }
-    send_chunk(key, transfer, std::min(transfer.grants.front(), transfer.size - transfer.sent));
+    send_chunk(key, transfer, transfer.grants.front());
     if (transfer.sent == transfer.size) return false;
   }
   return true;
@@ -144,8 +158,8 @@ std::uint32_t Sender::receivers() const {
   return count;
 }
 
-void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) {
-  BELLOWS_CHECK(transfer.sent + size <= transfer.size);
+void Sender::send_chunk(const Key& key, Transfer& transfer, const Grant& grant) {
+  const auto size = std::min(grant.bytes, transfer.size - transfer.sent);
   wire::Message header;
   header.set_era(context_.record().era());
   auto& chunk = *header.mutable_chunk();
@@ -153,6 +167,7 @@ void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) 
   chunk.set_offset(transfer.sent);
   chunk.set_size(size);
   chunk.set_sent_at(context_.now());
+  chunk.set_held_s(static_cast<float>(context_.now() - grant.at));
   chunk.set_load_bytes_per_s(static_cast<float>(load_.bytes_per_s()));
   chunk.set_capacity_bytes_per_s(static_cast<float>(load_.capacity_bytes_per_s()));
   chunk.set_receivers(receivers());
@@ -170,7 +185,7 @@ void Sender::send_chunk(const Key& key, Transfer& transfer, std::uint64_t size) 
     sent.set_seed_bytes(sent.seed_bytes() + size);
   }
   transfer.active_at = context_.now();
-  right_of_way_.sent(transfer.pull.purpose(), size, context_.now());
+  right_of_way_.carried(transfer.pull.purpose(), size, context_.now());
 }
 
 }  // namespace bellows::protocol

@@ -29,8 +29,8 @@ class Supply {
   virtual bool has_grown_old(const wire::Pull&) { return false; }
 };
 
-/// The sending half of the bulk lane. It serves a few pulls at a time, the most urgent first, which
-/// bounds both its memory and the queue on its link.
+/// The sending half of the bulk lane. It serves a few pulls at a time, which bounds both its memory
+/// and the queue on its link. The most urgent go first, but each purpose keeps its share.
 class Sender {
  public:
   Sender(Context& context, Supply& seeds, Supply& saves, Supply& specimens)
@@ -47,13 +47,17 @@ class Sender {
  private:
   using Key = std::pair<NodeId, std::uint64_t>;
 
+  struct Grant {
+    std::uint64_t bytes = 0;
+    Seconds at = 0;
+  };
   struct Transfer {
     wire::Pull pull;
     Seconds active_at = 0;
     std::vector<Buffer> buffers;  ///< Once it has been offered.
     std::uint64_t size = 0;
     std::uint64_t sent = 0;
-    std::deque<std::uint64_t> grants;  ///< Not served yet. The receiver's window bounds them.
+    std::deque<Grant> grants;  ///< Not served yet. The receiver's window bounds them.
   };
 
   Supply& supply(const wire::Pull& pull) const {
@@ -63,7 +67,7 @@ class Sender {
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
   bool serve_grants(const Key& key, Transfer& transfer);
-  void send_chunk(const Key& key, Transfer& transfer, std::uint64_t size);
+  void send_chunk(const Key& key, Transfer& transfer, const Grant& grant);
   std::uint32_t receivers() const;
 
   Context& context_;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
+#include "protocol/bulk/foreign_queue.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -11,7 +13,8 @@ namespace bellows::protocol {
 /// Delay counts wherever it arises: at either end, on a rack's uplink, or behind another job.
 ///
 /// Delay alone would starve it, since halos' own bursts make a queue whether or not the link has
-/// room. So it has a *floor*: a rate that it keeps whatever the delay.
+/// room. So it has a *floor*: a rate that it keeps whatever the delay. Nor does it give way to a
+/// ForeignQueue.
 class Window {
  public:
   struct Arrival {
@@ -20,12 +23,16 @@ class Window {
     Seconds sent_at = 0;  ///< By the sender's clock, which has another origin.
     Seconds now = 0;
     Seconds crossing_s = 0;  ///< From its first byte to its last, which is no delay.
+    Seconds held_s = 0;      ///< At the sender, which is none either.
+    Seconds in_look = 0;     ///< See ForeignQueue::time_in_look(). As of `now`.
   };
 
   struct Aim {
     Seconds delay = 0;
     double floor_bytes_per_s = 0;
     double links_use = 0;  ///< From 0 to 1: how busy the busier of the two ends' links is.
+    ForeignQueue::Terms foreign;
+    bool is_leftover = false;  ///< It may all but stop, for more urgent flows on an uplink.
   };
 
   enum class Path : std::uint8_t {
@@ -48,20 +55,25 @@ class Window {
   /// No grant may be made before this.
   Seconds resting_until() const { return resting_until_; }
 
+  Seconds tolerated(Seconds now) const { return foreign_.tolerated(now); }
+
   bool is_new() const { return base_transit_ == kNever; }
   Seconds queueing() const { return queueing_; }
   /// The first chunk will have met a queue of this length.
   void assume_queue(Seconds delay) { queueing_ = delay; }
 
+  /// While it looks for a ForeignQueue, it is smaller, has no floor, and learns nothing else.
+  void set_looking(bool looks);
   void granted(std::uint64_t bytes, Seconds now);
   void arrived(const Arrival& chunk, const Aim& aim);
   void cancelled(std::uint64_t bytes) { in_flight_ -= bytes; }
 
  private:
-  void end_round(Seconds now, Seconds target_delay);
+  void end_round(Seconds now, const Aim& aim);
   void keep_floor(const Aim& aim, Seconds passed);
 
   Path path_;
+  ForeignQueue foreign_;
   double bytes_ = tuning::kMinChunkBytes;
   std::uint64_t in_flight_ = 0;
   Seconds base_round_trip_ = kNever;
@@ -70,6 +82,8 @@ class Window {
   Seconds mean_round_trip_ = 0;    ///< Zero after a pause.
   double reach_ = 1;  ///< From 0 to 1: how much of its floor the path is taken to allow.
   double floor_bytes_ = 0;
+  double queued_share_ = 0;  ///< Of the last round trip: the wait for the first byte.
+  std::optional<double> bytes_before_look_;
   Seconds last_arrival_ = 0;
   Seconds resting_until_ = 0;
   // A round ends when a chunk arrives that was granted after it began.
@@ -78,6 +92,7 @@ class Window {
   Seconds wait_ = kNever;  ///< For the first byte.
   Seconds transit_ = kNever;
   bool was_full_ = false;
+  bool was_held_ = false;
 };
 
 }  // namespace bellows::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <limits>
 
 #include "base/types.hpp"
@@ -538,6 +539,8 @@ inline constexpr Seconds kIdleTransfer = 0.5;
 inline constexpr Seconds kOverdueGrant = 0.3;
 /// Damage may come from anywhere on the way. Only after so many times is the receiver suspect.
 inline constexpr int kBadLuck = 10;
+/// By wire::Purpose: how a link is shared among those that want all of it.
+inline constexpr std::array<double, 4> kWeights = {2048, 128, 4, 1};
 /// An urgent transfer keeps its right of way for this long after it starts or sends.
 inline constexpr Seconds kRightOfWay = 0.1;
 /// Of what the link can carry: one that sends less only trickles, and holds nothing up.
@@ -569,6 +572,16 @@ inline constexpr Seconds kToGiveWay = 0.2;
 inline constexpr double kLeastReach = 0.01;
 /// No more than this much of the floor is kept in flight, or it would feed its own queue.
 inline constexpr Seconds kLongestRoundTrip = 0.25;
+/// Tiles look for others' queues this often, and for this long: far longer than clocks differ. They
+/// then keep this share of their own queue, which still leaves no link idle.
+inline constexpr Seconds kBetweenLooks = 2;
+inline constexpr Seconds kLook = 0.25;
+inline constexpr double kQueueInLook = 1.0 / 8;
+/// Times others' queue: what tiles tolerate, so they take two thirds of a path at most. Times
+/// kQueueInLook it must be well under one, or a queue of their own would feed itself.
+inline constexpr double kTimesForeignQueue = 3;
+/// As much as any switch of a cluster holds, and no more than drains in a look.
+inline constexpr Seconds kMostTolerated = 0.2;
 /// A page. And the most that a chunk takes: a time, so that a faster link has larger ones, not
 /// more.
 inline constexpr double kMinChunkBytes = 4 << 10;

@@ -169,8 +169,9 @@ double Network::wire_bytes(const wire::Message& message) const {
 /// buffers, so the other lanes meet only as much of it as the link's own queue holds.
 Seconds Network::cross(Link& link, double bytes_per_s, double bytes, wire::Lane lane,
                        Seconds start) const {
+  start += link.foreign_queue;
   const Seconds turn = std::max(link.free_at, start);
-  link.free_at = turn + bytes / bytes_per_s;
+  link.free_at = turn + bytes / (link.share * bytes_per_s);
   return lane == wire::Lane::kBulk ? turn : std::min(turn, start + fabric_.queue);
 }
 

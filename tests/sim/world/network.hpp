@@ -105,12 +105,20 @@ class Network {
   /// So many of the next chunks arrive with a bit flipped.
   void corrupt_chunks(int count) { chunks_to_corrupt_ = count; }
 
+  /// From now on others' TCP keeps a queue this long on the rack's uplink, both ways. It takes all
+  /// that the job leaves, and leaves it `share` at most. Zero and one end that.
+  void share_uplink(std::uint32_t rack, Seconds queue, double share) {
+    for (Link* link : {&racks_[rack].out, &racks_[rack].in}) *link = {link->free_at, queue, share};
+  }
+
   void set_chunk_scale(double scale) { fabric_.chunk_scale = scale; }
 
  private:
   /// One direction of a cable. Everything that crosses it queues up, in order.
   struct Link {
     Seconds free_at = 0;
+    Seconds foreign_queue = 0;
+    double share = 1;
   };
   struct Socket {
     std::uint32_t rack = 0;

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
+#include <functional>
 
 namespace bellows::protocol {
 namespace {
@@ -113,13 +115,17 @@ std::pair<double, Seconds> behind_a_standing_queue(Seconds queue, const Window::
   double bytes = 0;
   Seconds longest = 0;
   for (Seconds now = 0; now < 10;) {
+    window.set_looking(aim.foreign.negligible < kNever &&
+                       ForeignQueue::time_in_look(now) < tuning::kLook);
+    window.set_looking(aim.foreign.negligible < kNever &&
+                       ForeignQueue::time_in_look(now) < tuning::kLook);
     while (now >= window.resting_until() && window.room(window.bytes(), 1e8) > 0) {
       const auto size = window.room(window.bytes(), 1e8);
       window.granted(size, now);
       // The first chunk meets no queue, so the window knows that the rest do.
       free_at = std::max(free_at, now + (window.is_new() ? 1e-4 : queue)) +
                 static_cast<double>(size) / narrows;
-      in_flight.push_back({size, now, now, free_at});
+      in_flight.push_back({size, now, now, free_at, 0, 0, ForeignQueue::time_in_look(free_at)});
     }
     if (in_flight.empty()) {
       now = window.resting_until();
@@ -141,6 +147,35 @@ TEST(Window, KeepsItsFloorBehindAQueueThatNeverEmpties) {
     EXPECT_LT(behind_a_standing_queue(queue, {kTarget, 0, 1}, 1e8).first, 1e6) << queue;
     EXPECT_NEAR(behind_a_standing_queue(queue, {kTarget, 4e7, 1}, 1e8).first, 4e7, 8e6) << queue;
   }
+}
+
+TEST(Window, DoesNotGiveWayToAQueueThatOthersKeep) {
+  for (const Seconds queue : {0.01, 0.02, 0.05}) {
+    const auto [rate, longest] = behind_a_standing_queue(queue, {kTarget, 0, 0, {kTarget}}, 1e7);
+    EXPECT_GT(rate, 8e6) << queue;
+    EXPECT_LT(longest, 10 * queue) << queue;
+  }
+}
+
+/// What is tolerated after ten seconds of chunks that each wait so long.
+Seconds tolerated_after(const std::function<Seconds(Seconds now)>& wait) {
+  ForeignQueue queue;
+  for (int chunk = 0; chunk < 1000; ++chunk) {
+    const Seconds now = 0.01 * chunk;
+    queue.note(wait(now), ForeignQueue::time_in_look(now), now, {kTarget, 1});
+  }
+  return queue.tolerated(10);
+}
+
+TEST(ForeignQueue, IsOneThatNeitherALookNorASuperstepsEndEmpties) {
+  EXPECT_GT(tolerated_after([](Seconds) { return 0.02; }), 0.04);
+  const auto of_tiles = [](Seconds now) {
+    return std::fmod(now, 2) < tuning::kLook ? 0.003 : 0.02;
+  };
+  EXPECT_EQ(tolerated_after(of_tiles), 0);
+  const auto of_halos = [](Seconds now) { return std::fmod(now, 1) < 0.9 ? 0.1 : 0.001; };
+  EXPECT_EQ(tolerated_after(of_halos), 0);
+  EXPECT_EQ(tolerated_after([](Seconds now) { return now < 6 ? 0.02 : 0.001; }), 0);
 }
 
 TEST(Window, GivesUpAFloorThatThePathCannotCarry) {
