@@ -68,7 +68,10 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   const Seconds now = office_.context.job_time();
   const Seconds budget = stall_budget(office_.context.settings());
   auto& race = races_[resize.id()];
-  race.longest_step_s = std::max(race.longest_step_s, ruling.longest_step_s);
+  // Only the race's own supersteps: an earlier one, or a ruling, may be of a node that crawled.
+  const auto& order = office_.order();
+  if (order.cursor().issued_at() - order.step_s() > resize.began_at())
+    race.longest_step_s = std::max(race.longest_step_s, order.step_s());
   auto& best = race.best;
   const auto& all = ruling.followers;
   if (std::ranges::count(all, Verdict::kSeeding, &Ruling::Each::verdict) > 0) best = {kNever, now};
@@ -81,7 +84,7 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   const bool is_timed = office_.seeding_of(resize, node).checked();
   if (best.at == 0 || (is_timed && worst->debt_s < best.debt_s - tuning::kUnnoticed * budget))
     best = {is_timed ? worst->debt_s : kNever, now};
-  const Seconds step_s = std::max(office_.order().step_s(), race.longest_step_s);
+  const Seconds step_s = std::max({order.step_s(), ruling.longest_step_s, race.longest_step_s});
   const Seconds patience = tuning::kStepsWithoutGain * (step_s + budget);
   return now > best.at + patience ? std::optional(node) : std::nullopt;
 }
