@@ -20,6 +20,7 @@ from harness.testbed import Testbed
 NODES = 6  # Of each job, half in each of two racks.
 PATIENCE_S = 60
 BLOCK_BYTES = 1 << 18
+TCP_CONGESTION = 13  # Which the types of `socket` lack.
 
 
 class Copy:
@@ -32,7 +33,7 @@ class Copy:
         with listener, testbed.network(source).entered():
             sender = socket.create_connection(listener.getsockname())
             receiver = listener.accept()[0]
-        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, tcp.encode())
+        sender.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, tcp.encode())
         threading.Thread(target=self._send, args=(sender,), daemon=True).start()
         threading.Thread(target=self._receive, args=(receiver,), daemon=True).start()
 
