@@ -67,6 +67,11 @@ class Network {
   /// At the node that has the most, whichever end opened them.
   std::size_t most_open_connections(NodeId apart_from = 0) const;
 
+  /// From a message's first byte to its last, on a link that is free.
+  Seconds crossing_s(const wire::Message& message) const {
+    return wire_bytes(message) / fabric_.link_bytes_per_s;
+  }
+
   /// When all that has been sent will have crossed.
   Seconds busy_until() const;
 

@@ -245,7 +245,7 @@ void Process::receive(const wire::Peer& from, wire::Message message) {
 
 void Process::land(const wire::Peer& from, wire::Message header, Bytes bytes) {
   if (!alive_ || !carrier_->land(from.id, header.chunk(), bytes)) return;
-  header.mutable_chunk()->set_began_at(now());
+  header.mutable_chunk()->set_began_at(now() - cluster_.network().crossing_s(header));
   receive(from, std::move(header));
 }
 
