@@ -118,7 +118,23 @@ void Detector::open(NodeId node, Seconds patience) {
   open_case.verdict_at = std::min(open_case.verdict_at, now + patience);
 }
 
+/// Nobody suspects a node whose heartbeats pass, though its link may crawl too badly for its
+/// report.
+void Detector::probe_those_awaited() {
+  auto& context = office_.context;
+  const auto& draft = office_.draft();
+  if (draft.has_restore() || !draft.has_layout()) return void(next_probing_ = kNever);
+  next_probing_ = std::min(next_probing_, context.now() + tuning::kProbePatience);
+  if (!context.due(next_probing_)) return;
+  next_probing_ = context.after(context.failure_timeout());
+  for (const auto& member : draft.members()) {
+    const NodeId node = member.info().id();
+    if (member.working() && !office_.report_of(node).has_inventory()) probe(node);
+  }
+}
+
 void Detector::review() {
+  probe_those_awaited();
   if (office_.draft().has_restore()) awaited_until_.clear();
   const auto is_ripe = [&](const auto& entry) {
     return is_refused(entry.first) ||

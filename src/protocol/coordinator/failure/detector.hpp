@@ -54,6 +54,7 @@ class Detector {
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
   void note_the_silent();
+  void probe_those_awaited();
   bool is_refused(NodeId node) const;
   const char* sign_of_loss(NodeId node) const;
   bool may_believe_refusal(const wire::Member& member, const Case& open_case) const;
@@ -84,6 +85,7 @@ class Detector {
   RollCall roll_call_{office_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
+  Seconds next_probing_ = kNever;
   std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
