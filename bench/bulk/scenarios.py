@@ -141,6 +141,7 @@ def reclaim(site):
     arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 160]
     lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
     digest = _answer(site, 9, *arguments)
+    limit = site.carried(8)["gbit_per_s"] / 2
     with Job(site.programs, 9, arguments) as job:
         job.start(9, "--threads", site.threads, *lanes)
         job.wait("saved")
@@ -153,12 +154,21 @@ def reclaim(site):
     steps = steps[: 1 + sum(step["t"] < released["t"] for step in steps)]
     taken_in = sum(step["seed_bytes"] + step["save_bytes"] for step in steps) / 2
     rate = taken_in / (released["t"] - began["t"])
+    seeded = [step for step in steps if step["seed_bytes"]][-1]
     # At full size each of 56 survivors takes in its part of 200 shares, and then of all 256.
     full_bytes = (200 + 256) / 56 * 6e12 / 256
     full_s = full_bytes / min(rate, 0.85 * link_bytes_per_s)
     return [
         Row("release_s", "the release, s", released["t"] - job.wait("release_requested")["t"]),
-        Row("gbit_per_s", "into each survivor, pauses included, Gbit/s", 8e-9 * rate),
+        Row(
+            "gbit_per_s",
+            "into each survivor, pauses included, Gbit/s",
+            8e-9 * rate,
+            limit,
+            at_least=min(25, 0.7 * limit),
+        ),
+        Row("seeded_s", "until the last seed had crossed, s", seeded["t"] - began["t"]),
+        Row("commit_s", "until the commit, s", job.wait("resize_commit")["t"] - began["t"]),
         Row(
             "full_size_s",
             "200 of 256 at that rate or 25 Gbit/s, s",
