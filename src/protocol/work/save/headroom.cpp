@@ -10,19 +10,24 @@ namespace bellows::protocol {
 void Headroom::advance(bool awaits_copies) {
   const auto& order = context_.order();
   const auto& shelf = context_.config().shelf;
-  const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().cut());
+  const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().cut(),
+                           order.release_by() > 0);
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
   const std::uint32_t threads = context_.threads();
-  shelf->keep_room(order.save_is_near() || awaits_copies);
+  // A drain ends in a save, so idle cores make its room while the seeds cross. Seeds land in that
+  // memory too, which spares the lanes its first touch.
+  const bool drains = order.release_by() > 0 && has_target(context_.record());
+  shelf->keep_room(order.save_is_near() || awaits_copies || drains);
   // What is a trifle in fresh memory may take a slow disk seconds.
   const bool must_spill = order.release_by() > 0 && shelf->bytes_to_spill() > 0;
   is_lacking_ =
       !has_failed_ && (must_spill || shelf->lacking_bytes() > threads * tuning::kRoomAtOnceBytes);
 
   if (std::exchange(step_, order.cursor().step()) != step_) spent_ = 0;
-  if (!is_lacking_ || !order.save_is_near()) return;
+  if (!is_lacking_ || !(order.save_is_near() || (drains && !must_spill && !awaits_copies))) return;
   const double share = order.release_by() > 0 ? tuning::kMakingRoomInDrain : tuning::kMakingRoom;
-  const bool may_delay = spent_ < threads * share * stall_budget(context_.settings());
+  const bool may_delay =
+      order.save_is_near() && spent_ < threads * share * stall_budget(context_.settings());
   for (; running_ < threads; ++running_) {
     tasks_.run(
         may_delay ? Pool::kPin : Pool::kIdle, "headroom", {}, [shelf] { shelf->make_some_room(); },
@@ -42,6 +47,7 @@ bool Headroom::lacks_room_for_drain() const {
 }
 
 /// In a drain the next save is of the layout to come. A field that has never changed is saved once.
+/// Leavers do not wait for the room of what a keeper pulls: it is touched as that crosses.
 void Headroom::expect_copies() {
   const auto& record = context_.record();
   if (!record.has_restore()) return;
@@ -51,12 +57,13 @@ void Headroom::expect_copies() {
   const NodeId self = context_.self();
   const auto& settings = context_.settings();
   const bool are_saves_on = !settings.has_save_every() || settings.save_every() > 0;
+  const bool counts_kept = are_saves_on && context_.order().release_by() == 0;
   BlockCounts copies;
   std::uint64_t pin_bytes = 0;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     const bool is_pinned_here =
         owner_of(next, tile) == self || (in_force && owner_of(*in_force, tile) == self);
-    if (!is_pinned_here && !(are_saves_on && keeper_of(next, tile) == self)) continue;
+    if (!is_pinned_here && !(counts_kept && keeper_of(next, tile) == self)) continue;
     if (is_pinned_here) pin_bytes += context_.engine().packed_bytes(tile);
     const auto earlier = copies_.newest(tile).fields;
     for (std::uint32_t field = 0; field < context_.engine().field_count(); ++field) {

@@ -30,7 +30,7 @@ class Headroom {
   Context& context_;
   const Copies& copies_;
   Tasks tasks_;
-  std::tuple<std::shared_ptr<const View>, std::uint64_t, std::uint64_t> expected_for_;
+  std::tuple<std::shared_ptr<const View>, std::uint64_t, std::uint64_t, bool> expected_for_;
   std::uint64_t pin_bytes_ = 0;
   bool is_lacking_ = false;
   bool has_failed_ = false;  ///< Then the pins will too, and the save will say so.
