@@ -90,7 +90,9 @@ void Context::remember(const wire::Layout& layout) {
 
 void Context::set_order(wire::Order order) {
   order_ = std::move(order);
-  for_each_cursor(order_, [&](const auto& cursor) { engine().hear_of(cursor.setters()); });
+  for_each_cursor(order_, [&](const auto& cursor) {
+    if (!cursor.setters().empty()) engine().hear_of(cursor.setters());
+  });
   if (is_stepping()) {
     forget_old_layouts();
     places_.retire_before(order_.shape());
