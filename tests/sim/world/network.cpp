@@ -314,8 +314,16 @@ void Network::fail(Connection& connection, wire::Suspicion::Sign sign) {
 std::vector<NodeId> Network::senders_in_mid_chunk(NodeId to) const {
   std::vector<NodeId> senders;
   for (const Key& key : stations_.at(to).connections) {
-    if (std::get<1>(key) != to || std::get<2>(key) != wire::Lane::kBulk) continue;
+    if (std::get<2>(key) != wire::Lane::kBulk) continue;
     const Connection& connection = connections_.at(key);
+    if (std::get<1>(key) != to) {
+      // A real grant has a connection of its own, and would not wait for its node's own chunks.
+      const auto is_grant = [](const wire::Message& message) { return message.has_grant(); };
+      if (ports_[connection.from->port].out.free_at > timeline_.now() + fabric_.timeout &&
+          std::ranges::any_of(connection.queue, is_grant))
+        senders.push_back(std::get<1>(key));
+      continue;
+    }
     if (!connection.chunks.empty() && connection.last_arrival > timeline_.now() &&
         !are_parted(connection.from->port, connection.to->port))
       senders.push_back(std::get<0>(key));
