@@ -150,6 +150,14 @@ def test_threads_are_given_a_plain_thread_local_value_of_main_in_place_of_compar
     assert job.digest() == digest_alone(command)
 
 
+def test_a_main_program_that_contains_its_loop_is_judged_alike():
+    for way in ("internal", "log", "print", "table", "nsub"):
+        assert digest_alone(program("host", way)), way
+    for way, variable in (("first-sum", "'r0'"), ("kick", "'amp'"), ("latch", "'on'")):
+        run = alone(program("host", way))
+        assert run.returncode == 1 and variable in run.stderr, (way, run.stderr)
+
+
 def test_a_stripped_program_is_judged_alike(stripped):
     for name, way in CORRECT:
         assert digest_alone([stripped / name, way, str(STEPS)]), way

@@ -59,19 +59,24 @@ struct Trace {
   char stack[1 << 18]{};
 };
 
-[[BELLOWS_BARE]] void call_system(long number, std::uintptr_t first, long second, long third) {
+[[BELLOWS_BARE]] long call_system(long number, std::uintptr_t first, long second, long third) {
   asm volatile("syscall"
                : "+a"(number)
                : "D"(first), "S"(second), "d"(third)
                : "rcx", "r11", "memory");
+  return number;
 }
 
+/// gfortran puts code on the stack, to call a procedure that the main program contains.
 [[BELLOWS_BARE]] void protect(const Trace& trace, int protection) {
   std::uintptr_t last = 0;
   for (const Watched* byte = trace.begin; byte != trace.end; ++byte) {
     const std::uintptr_t page = reinterpret_cast<std::uintptr_t>(byte->at) & -kPageBytes;
-    if (page != last) call_system(SYS_mprotect, page, kPageBytes, protection);
+    if (page == last) continue;
     last = page;
+    if ((protection & PROT_WRITE) == 0 ||
+        call_system(SYS_mprotect, page, kPageBytes, protection | PROT_EXEC) != 0)
+      call_system(SYS_mprotect, page, kPageBytes, protection);
   }
 }
 

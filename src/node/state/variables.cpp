@@ -48,6 +48,8 @@ constexpr std::array kRuntimeNamespaces{"7bellows*",  "St*",      "4asio*",
 constexpr std::array kRuntimeSymbols{
     "_Z[GT]*", "*_2eproto*", ".*",      "DW.ref.*",   "__bellows*", "*_MOD___*",   "__gcov*",
     "__llvm*", "__prof*",    "__*san*", "*__ubsan_*", "__cpu_*",    "__tls_guard", "_gfortran*"};
+/// Private to a static libgfortran, after the name of their source or object.
+constexpr std::array kRuntimeLocals{"unit.[co]:x0.*", "unit.[co]:unit_cache", "unit.[co]:newunit*"};
 
 bool matches_any(std::span<const char* const> patterns, const std::string& text) {
   return std::ranges::any_of(
@@ -155,12 +157,16 @@ void read_section(Elf* file, Elf_Scn* section, Contents& contents) {
       contents.copied.push_back(GELF_R_SYM(relocation.r_info));
   }
   GElf_Sym entry{};
+  std::string source;
   for (int nth = 0; gelf_getsym(data, nth, &entry) != nullptr; ++nth) {
     const int type = GELF_ST_TYPE(entry.st_info);
     if (header.sh_type == SHT_DYNSYM) {
       contents.dynamic.push_back({text(header.sh_link, entry.st_name), entry});
+    } else if (type == STT_FILE) {
+      source = text(header.sh_link, entry.st_name) + ":";
     } else if (type == STT_OBJECT || type == STT_TLS) {
-      contents.variables.push_back({text(header.sh_link, entry.st_name), entry});
+      const std::string name = text(header.sh_link, entry.st_name);
+      if (!matches_any(kRuntimeLocals, source + name)) contents.variables.push_back({name, entry});
     }
   }
 }
