@@ -39,6 +39,7 @@ def spread(old: Array, new: Array) -> None:
 
 
 @program.phase(reads={u: 1}, writes=u)
+@numba.njit  # type: ignore[misc]
 def diffuse(tile: bellows.Tile) -> None:
     spread(tile.read_whole(u), tile.write_whole(u))
 

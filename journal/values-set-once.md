@@ -23,6 +23,7 @@ Each of the first two stops correct programs, and none catches all. So the first
 
 **A blind store** (`blind_stores.cpp`). A copy repeats the call with the page protected, and steps through each access. It counts only a store with no read before or after: a flag or a key is read first, and scratch is read back.
 An atomic store and an exchange are the same instruction, so the next 24 instructions are followed with the old value and the new. If they differ, the value was looked at.
+Fortran's I/O stores blindly, into an `iostat=` that nobody reads. That is excused if the variable's address lies on the stack nearby, as it does in the statement's parameters.
 An optimised loop stores its index blindly too. That is excused if the function's first calls stored it, and later ones in new copies store the same.
 
 **Another build** (`set_once.cpp`). Two calls in new copies both set a byte, to different values. One that does not set it proves nothing. Both inputs are then tried twice more, which excuses a clock or a process's id.
@@ -43,6 +44,8 @@ It cannot stop a correct program. A program that sets nothing pays nothing.
 ## Wrong guesses
 
 "The handler touches nothing that is protected." Its record of the byte lay on the stack, at times in one page with the variables of `main()`. The copy then died, which gives no verdict: 25 of 152 jobs finished, and none of 100 runs alone.
+
+"A data page needs no right to execute." gfortran calls a contained procedure through code on the stack, so those programs had no verdict either.
 
 "Two supersteps of comparisons cover every tile." They stop after half a second, so on a large node the source's tile would mostly be passed over. After a setter they now go on until each tile has had two.
 

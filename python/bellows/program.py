@@ -196,17 +196,14 @@ class Program:
             raise TypeError("@program.phase needs brackets, with the fields that it uses")
 
         def declare(kernel: Kernel) -> Phase:
-            halos: Halos = {}
+            depths: Mapping[Any, int | Halo] = reads if isinstance(reads, Mapping) else {}
+            c_halos = {field: self._halo(depths.get(field, 0)) for field in _all_of(reads, Data)}
+            axes = slice(self._dimensions - 1, None, -1)
+            halos = {field: (halo.below[axes], halo.above[axes]) for field, halo in c_halos.items()}
             label = name or kernel.__name__
             program = self._program
             id = native.add_phase(program, label.encode(), self._callback(kernel, halos), None)
-            depths: Mapping[Any, int | Halo] = reads if isinstance(reads, Mapping) else {}
-            for field in _all_of(reads, Data):
-                halo = self._halo(depths.get(field, 0))
-                halos[field] = (
-                    halo.below[self._dimensions - 1 :: -1],
-                    halo.above[self._dimensions - 1 :: -1],
-                )
+            for field, halo in c_halos.items():
                 native.reads(program, id, field.id, halo)
             for access, fields in (
                 (native.UPDATES, updates),
@@ -290,7 +287,20 @@ class Program:
         return callback
 
     def _callback(self, kernel: Kernel, halos: Halos) -> Any:
-        return self._keep(kernel, native.Kernel(lambda tile, _: self._serve(tile, halos, kernel)))
+        if not state.is_compiled(kernel):
+            call = native.Kernel(lambda tile, _: self._serve(tile, halos, kernel))
+            return self._keep(kernel, call)
+        from bellows.compiled_tile import TileType, compile_kernel
+
+        # Compiled code tells neither what it has raised nor where, so the interpreter repeats it.
+        def repeat(tile: Tile) -> None:
+            getattr(kernel, "py_func")(tile)
+            raise RuntimeError(f"{kernel.__name__} has raised an exception, but only when compiled")
+
+        after_failure = self._callback(repeat, halos)
+        tile_type = TileType(self._dimensions, self._globals_type, halos)
+        compiled = self._keep(kernel, compile_kernel(kernel, tile_type, after_failure))
+        return native.Kernel(compiled.address)
 
     def _serve(self, address: int, halos: Halos, kernel: Kernel) -> None:
         def call() -> None:

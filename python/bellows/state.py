@@ -49,6 +49,11 @@ def _is_own(module: object) -> bool:
     return isinstance(path, str) and not path.startswith(_LIBRARIES) and "-packages/" not in path
 
 
+def is_compiled(function: object) -> bool:
+    """By Numba, which need not be installed."""
+    return type(function).__name__ == "CPUDispatcher"
+
+
 def own_modules() -> list[types.ModuleType]:
     return [module for module in list(sys.modules.values()) if _is_own(module)]
 
@@ -173,7 +178,7 @@ class Watch:
             yield name, value.base
         elif isinstance(value, functools._lru_cache_wrapper):
             yield name, value.__wrapped__
-        elif type(value).__name__ == "CPUDispatcher":
+        elif is_compiled(value):
             self.compiled.append(value)
         else:
             if (read := _reader_of(value)) is not None:

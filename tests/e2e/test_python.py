@@ -109,6 +109,19 @@ def test_the_script_its_modules_and_their_caches_are_held_fixed(job, home, monke
     assert kept >= ({".py", ".nbi", ".nbc"} if kernel == "numba" else {".py"})
 
 
+def test_a_compiled_kernel_sees_what_another_does(job):
+    job.run(2, python("twins.py", "numba"), threads=2, tile=TILE)
+    assert job.digest() == digest_alone(python("twins.py", "numpy"))
+
+
+@pytest.mark.parametrize(
+    "mistake, words", [("raise", "ValueError: too hot, at twins.py:"), ("trespass", "'marks'")]
+)
+def test_a_compiled_kernel_fails_as_another_does(mistake, words):
+    run = alone(python("twins.py", "numba", mistake))
+    assert run.returncode == 1 and words in run.stderr, run.stderr
+
+
 def test_amend_takes_up_an_edited_module(job, home):
     job.run(1, python("tour.py", 6), tile=TILE)
     assert job.runner.wait() == 0

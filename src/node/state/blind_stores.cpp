@@ -3,8 +3,10 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <csignal>
 #include <cstdint>
 #include <memory>
@@ -14,6 +16,9 @@
 // While pages are protected, the handlers must touch no static variable, nor call into a library:
 // the table of such calls lies beside the program's variables.
 #define BELLOWS_BARE gnu::no_sanitize("address", "thread", "undefined")
+
+// NOLINTNEXTLINE(readability-identifier-naming): only a Fortran main program has it.
+extern "C" [[gnu::weak]] void _gfortran_set_args(int, char**);
 
 namespace bellows::node {
 namespace {
@@ -27,6 +32,8 @@ constexpr int kMostFaults = 10'000;
 /// Enough to get from an exchange to the branch on what it gave.
 constexpr int kInstructionsInPath = 24;
 constexpr std::size_t kMostStores = 8;
+/// Room for the parameters of a Fortran statement, and the frames of its library below them.
+constexpr int kWordsOfStatement = 256;
 
 struct Watched {
   volatile char* at = nullptr;
@@ -41,6 +48,7 @@ struct Watched {
 struct Use {
   bool is_stored = false;
   bool is_looked_at = false;  ///< It is read, or holds another value for a while.
+  bool is_lent = false;       ///< Its address lies on the stack at about the time of the store.
   std::uint64_t path = 0;     ///< A hash of the instructions that follow the first store.
 };
 
@@ -51,6 +59,7 @@ struct Trace {
   /// Each store finds the bytes as they were at first, which shows whether it covers them.
   bool resets = false;
   const Watched* focus = nullptr;
+  bool is_fortran = &_gfortran_set_args != nullptr;
   Use use;
   int protection = PROT_READ;
   int faults = 0;
@@ -114,6 +123,17 @@ struct Trace {
   protect(trace, trace.protection);
 }
 
+[[BELLOWS_BARE]] void look_for_address(Trace& trace, greg_t stack_pointer) {
+  const auto* word = reinterpret_cast<const std::uintptr_t*>(stack_pointer);
+  for (int nth = 0; nth < kWordsOfStatement; ++nth, ++word) {
+    const auto address = reinterpret_cast<std::uintptr_t>(word);
+    const bool is_past_stack =
+        address % kPageBytes == 0 && call_system(SYS_access, address, F_OK, 0) == -EFAULT;
+    if (is_past_stack) return;
+    trace.use.is_lent |= *word == trace.focus->store;
+  }
+}
+
 /// An instruction that faults is let through, with the processor set to trap after it.
 [[BELLOWS_BARE]] void on_signal(int signal, siginfo_t* info, void* context) {
   auto& state = *static_cast<ucontext_t*>(context);
@@ -132,6 +152,7 @@ struct Trace {
   if (trace.instructions_left == 0) {
     registers[REG_EFL] &= ~kTrapFlag;
   } else {
+    if (trace.is_fortran) look_for_address(trace, registers[REG_RSP]);
     --trace.instructions_left;
     trace.use.path = trace.use.path * 31 + registers[REG_RIP];
   }
@@ -173,10 +194,11 @@ Use follow(const std::function<void()>& call, std::span<Watched> bytes, const Ma
 }
 
 /// An exchange faults as a store does. Only the course that the call then takes tells them apart.
+/// And what a Fortran statement is lent for `iostat=` or `exist=` is scratch, even if never read.
 /// `byte` must not lie on the stack, which may be protected.
 bool is_blind(const std::function<void()>& call, Watched& byte) {
   const Use use = follow(call, {&byte, 1}, {.protection = PROT_NONE}, &byte);
-  return use.is_stored && !use.is_looked_at &&
+  return use.is_stored && !use.is_looked_at && !use.is_lent &&
          follow(call, {&byte, 1}, {.resets = true}, &byte).path == use.path;
 }
 
