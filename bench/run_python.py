@@ -1,6 +1,7 @@
 """Times the examples in Python against heat.cpp, as jobs. See docs/python.md.
 
-Usage: run_python.py [BUILD]. It prints the median superstep of each run in milliseconds.
+Usage: run_python.py [BUILD [C++|Numba|NumPy...]].
+It prints the median superstep of each run in milliseconds.
 """
 
 import json
@@ -58,7 +59,7 @@ def main() -> None:
     os.environ["PYTHONPATH"] = str(BUILD / "python")
     subprocess.run([*PROGRAMS["Numba"], "64", "1"], check=True, capture_output=True)
     for case in CASES:
-        results = {name: run(program, *case) for name, program in PROGRAMS.items()}
+        results = {name: run(PROGRAMS[name], *case) for name in sys.argv[2:] or PROGRAMS}
         if len({digest for _, digest in results.values()}) != 1:
             sys.exit(f"the digests differ: {results}")
         times = ", ".join(f"{name} {1e3 * time:.2f}" for name, (time, _) in results.items())

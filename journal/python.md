@@ -20,6 +20,8 @@ An exempt cache would be unsound: Numba bakes global constants into its code and
 
 Hash randomisation is off in jobs, or a sum over a set of strings would differ between nodes.
 
+A preloaded runtime loads the system's libstdc++, which was too old for conda's LLVM. So the one that the first run used is preloaded as well.
+
 The layers are now compiled with `-fPIC`, so that one set of objects serves both libraries.
 
 ## The loop
@@ -45,7 +47,18 @@ Libraries' objects are not entered, since a `Path` or a logger caches freely.
 
 ## Speed
 
-A Numba `cfunc` could be the kernel itself, with no lock at all. But it swallows exceptions, and its wrapper could not be cached. So a kernel is always Python, and calls compiled code.
+At first every kernel was Python, and called a function with `nogil`. The guess was that 15 µs under the lock would not matter for tiles of 2 MiB. On one thread it did not. But each call waits for the lock twice, and a thread that waits
+goes to sleep. Milliseconds a superstep at c7562589, in three runs on a quiet 32-core EPYC:
+
+| Grid, nodes × threads | C++ | Python that calls Numba | NumPy |
+|---|--:|--:|--:|
+| 2,048², 1 × 1 | 3.8 to 4.2 | 6.6 to 7.0 | 25 to 27 |
+| 8,192², 1 × 1 | 55 to 67 | 65 to 68 | 294 to 320 |
+| 8,192², 1 × 8 | 15 to 19 | 55 to 59 | 209 to 282 |
+| 8,192², 8 × 1 | 13 to 15 | 14 to 20 | 56 to 73 |
+| 16,384², 1 × 24 | 65 to 84 | 122 to 133 | 596 to 624 |
+
+So the kernel itself can now be compiled, as a `cfunc` with a Numba type for the tile. Compiled code cannot say what it has raised, so the interpreter repeats a call that fails, for its traceback.
 
 The first example was 2.2 times slower than C++, and the guess was that its views had gaps. Contiguous arrays changed nothing. Numba 0.56 does not vectorise a loop whose index might be negative, and it cannot see that `i - 1` is not.
 In nanoseconds a cell, on 64 rows of 1,024 in the cache, on a busy machine:

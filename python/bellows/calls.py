@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import importlib
 import linecache
 import os
 import threading
@@ -55,6 +56,12 @@ def serve(code: Callable[[], Any]) -> Any:
         message = describe(error)
     native.fail(message.encode(errors="replace"))
     return None
+
+
+def import_rest_of_numpy() -> None:
+    """It imports these at their first use, when they could no longer become inputs."""
+    for name in ("fft", "linalg", "ma", "polynomial", "random"):
+        importlib.import_module(f"numpy.{name}")
 
 
 @contextlib.contextmanager

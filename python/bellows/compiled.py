@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import numba
+import numpy as np
 
 from bellows import launch
 
@@ -21,8 +22,8 @@ def prepare(functions: Iterable[Any]) -> None:
         if launch.IS_FOR_JOB and function.stats.cache_path is not None:
             _load_all(function)
             function._cache.disable()
-    if launch.IS_FOR_JOB:  # The first compilation imports most of Numba.
-        numba.njit("float64(float64[:])")(lambda values: values.sum())
+    if launch.IS_FOR_JOB:  # The first call imports most of Numba.
+        numba.njit(lambda values: values.sum())(np.zeros((2, 3))[:, 1:])
 
 
 def _load_all(function: Any) -> None:

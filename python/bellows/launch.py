@@ -21,6 +21,18 @@ if _IS_PRELOADED:  # The program's own commands have no use for it.
     os.environ["LD_PRELOAD"] = _ENVIRONMENT.get("LD_PRELOAD", "").replace(_NAME, "").strip(":")
 
 
+def _compilers_libraries() -> list[str]:
+    """Those that are in use. The runtime would load the system's, which may be too old for conda."""
+    with open("/proc/self/maps") as maps:
+        paths = {line.split()[-1] for line in maps}
+    return [
+        os.path.join(os.path.dirname(path), name)
+        for name in ("libstdc++.so.6", "libgcc_s.so.1")
+        for path in paths
+        if os.path.basename(path).startswith(name)
+    ]
+
+
 def start_again_if_unwatched() -> None:
     """Call it as late as possible: all caches that this run has filled become the job's inputs."""
     if _IS_PRELOADED or not IS_FOR_JOB:
@@ -33,7 +45,10 @@ def start_again_if_unwatched() -> None:
         "PYTHONHASHSEED": "0",
         "NUMBA_NUM_THREADS": "1",
     }
-    for name, value in (("LD_PRELOAD", _NAME), ("LD_LIBRARY_PATH", _FOLDER)):
+    for name, value in (
+        ("LD_PRELOAD", ":".join([_NAME, *_compilers_libraries()])),
+        ("LD_LIBRARY_PATH", _FOLDER),
+    ):
         environment[name] = ":".join(filter(None, (_ENVIRONMENT.get(name), value)))
     os.chdir(_DIRECTORY)
     os.execve(sys.executable, sys.orig_argv, environment)

@@ -238,7 +238,7 @@ class Program:
         program, self._address = self._program, None
         for stream in (sys.stdout, sys.stderr):
             stream.flush()
-        launch.start_again_if_unwatched()
+        calls.import_rest_of_numpy()
         native.return_on_failure(program)
         native.keep_with_loop(program, calls.thread_state_key())
         callback = native.Body(lambda loop, _: bool(calls.serve(lambda: self._iterate(body, loop))))
@@ -249,6 +249,7 @@ class Program:
                     from bellows import compiled
 
                     compiled.prepare(self._watch.compiled)
+                launch.start_again_if_unwatched()
                 status = native.run(program, callback, None)
             finally:
                 self._watch.release()

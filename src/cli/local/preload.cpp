@@ -26,6 +26,11 @@ void preload_runtime(Launch& launch, const wire::Computation& computation) {
       std::ranges::find(ingredients, node::kSharedRuntime, &wire::Ingredient::name);
   if (runtime == ingredients.end()) return;
   append(launch, "LD_PRELOAD", node::kSharedRuntime);
+  // The runtime would load the system's, which may be too old for the program's other libraries.
+  for (const wire::Ingredient& library : ingredients) {
+    if (library.name() == "libstdc++.so.6" || library.name() == "libgcc_s.so.1")
+      append(launch, "LD_PRELOAD", library.path());
+  }
   append(launch, "LD_LIBRARY_PATH", std::filesystem::path(runtime->path()).parent_path());
   launch.set("PYTHONDONTWRITEBYTECODE", "1");
   launch.set("PYTHONHASHSEED", "0");  // The order of a set of strings depends on it.
