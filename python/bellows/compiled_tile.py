@@ -42,7 +42,7 @@ numba.core.imputils.lower_constant(HandleType)(lambda context, *_: context.get_d
 
 def _function(bound: Any, result: Any, *arguments: Any) -> Any:
     """Numba passes addresses and handles as plain integers."""
-    return ctypes.CFUNCTYPE(result, *arguments)(ctypes.cast(bound, ctypes.c_void_p).value)
+    return ctypes.CFUNCTYPE(result, *arguments)(ctypes.cast(bound, ctypes.c_void_p).value or 0)
 
 
 # A large struct is returned through a first argument.

@@ -22,7 +22,7 @@ if _IS_PRELOADED:  # The program's own commands have no use for it.
 
 
 def _compilers_libraries() -> list[str]:
-    """Those that are in use. The runtime would load the system's, which may be too old for conda."""
+    """Those in use. The runtime would load the system's, which may be too old for conda."""
     with open("/proc/self/maps") as maps:
         paths = {line.split()[-1] for line in maps}
     return [

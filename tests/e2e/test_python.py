@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -55,7 +56,8 @@ def assert_no_node_was_blamed(job):
 
 @pytest.mark.parametrize("script", ["heat.py", "heat_numba.py"])
 def test_the_example_gives_the_bits_of_its_twin(job, script):
-    job.run(2, python(script, 64, 40), threads=2, tile="16,16")
+    job.create(2, python(script, 64, 40), tile="16,16")
+    job.run(2, threads=2)
     assert job.digest() == digest_alone(program("heat", 64, 40), "16,16")
 
 
@@ -92,6 +94,25 @@ def test_the_bits_stay_through_a_grow_a_crash_a_release_and_amend(job, monkeypat
     assert_no_node_was_blamed(job)
 
 
+def test_a_loop_that_was_waiting_in_a_node_that_was_given_up_does_no_harm(job):
+    job.start("abc", python("tour.py", ENDLESS), tile=TILE, save_every=20)
+    job.events.wait("saved")
+    first = job.wait_steady(3)["coordinator"]
+    job.nodes[first].signal(signal.SIGSTOP)
+    job.events.wait("lost")
+    job.nodes[first].signal(signal.SIGCONT)
+    job.wait_steady(3)
+    job.release(*set("abc") - {first})
+    job.wait_steady(1)
+    job.command("suspend")
+    assert job.nodes[first].wait() == 0, job.nodes[first].stderr
+    command = python("tour.py", job.status()["checkpoint_step"] // 3 + 10)
+    job.command("amend", "--", *command)
+    job.run(1)
+    assert job.digest() == digest_alone(command)
+    assert not job.events.all("fault")
+
+
 @pytest.mark.parametrize("kernel", ["numpy", "numba"])
 def test_the_script_its_modules_and_their_caches_are_held_fixed(job, home, monkeypatch, kernel):
     if kernel == "numba":
@@ -110,7 +131,8 @@ def test_the_script_its_modules_and_their_caches_are_held_fixed(job, home, monke
 
 
 def test_a_compiled_kernel_sees_what_another_does(job):
-    job.run(2, python("twins.py", "numba"), threads=2, tile=TILE)
+    job.create(2, python("twins.py", "numba"), tile=TILE)
+    job.run(2, threads=2)
     assert job.digest() == digest_alone(python("twins.py", "numpy"))
 
 
