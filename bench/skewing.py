@@ -138,7 +138,7 @@ def wave(rig: Rig, size: Size) -> Iterator[str]:
     rivals = {"plain": plain.step_s["advance"], "mpi": mpi.step_s["advance"]}
     for name, setup, job in jobs(rig, size, ["bare-wave", side, last]):
         check("the wave", checksum(setup, job, "pressure"), plain.checksums["pressure"])
-        yield f"{name} {against(f'{side}^3', mean_s(job, size.steps // 2, last), **rivals)}"
+        yield f"{name} {against(f'{side}^3', mean_s(job, size.steps, last), **rivals)}"
 
 
 def heat(rig: Rig, size: Size) -> Iterator[str]:
@@ -148,7 +148,7 @@ def heat(rig: Rig, size: Size) -> Iterator[str]:
     for command in (["plate", *arguments, "swapping"], ["plate-c", *arguments]):
         for name, _, job in jobs(rig, size, command):
             check("the plate", job.all("output", "text"), [expected])
-            own_s = mean_s(job, size.steps // 2, 2 * size.steps + 1)
+            own_s = mean_s(job, size.steps, 2 * size.steps + 1)
             yield f"{name} {against(str(command[0]), own_s, mpi=float(seconds))}"
 
 
@@ -163,7 +163,7 @@ def elastic(rig: Rig, size: Size) -> Iterator[str]:
         with h5py.File(max(job.folder.glob("snapshots/*.h5"))) as file:
             expected = (rig.folder / f"vz-{size.steps}.raw").read_bytes()
             check("elastic", file["vz"][...].tobytes(), expected)
-        own_s = mean_s(job, size.steps // 2, 2 * size.steps + 1)
+        own_s = mean_s(job, size.steps, 2 * size.steps + 1)
         yield f"{name} {against('elastic', own_s, mpi=mpi_s)}"
 
 

@@ -79,8 +79,8 @@ program main
 
   call set_up()
   p = bellows_program(n)
-  ! Ten fields with two ghost cells each make small tiles dear.
-  if (all(n >= 192)) call p%tiles(least=[256, 24, 48])
+  ! Ten fields with two ghost cells each make small tiles dear, but skewing wants short rows.
+  if (all(n >= 192)) call p%tiles(least=[128, 24, 48])
   call c_f_pointer(p%globals(zero), source)
   mu = p%field('mu', 1._wp, margin=bellows_halo(2))
   do a = 1, 9
