@@ -31,7 +31,10 @@ const wire::Member* choose_successor(const Office& office) {
   const bool is_leaving = find_member(record, self)->has_deadline();
   // A coordinator that has been drained must not wait for the drain of those who took its tiles.
   const bool is_drained = is_leaving && office.is_running() && !takes_part(record.layout(), self);
-  const bool anyone_will_do = stands_still && must_yield(office);
+  // If no node stays, the job can end only with a checkpoint, which a leaver must then publish.
+  const bool anyone_will_do =
+      must_yield(office) &&
+      (stands_still || std::ranges::all_of(record.members(), &wire::Member::has_deadline));
   const auto is_fit = [&](const wire::Member& member) {
     const NodeId node = member.info().id();
     if (node == self || is_to_be_lost(record, node)) return false;

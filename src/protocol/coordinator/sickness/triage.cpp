@@ -108,7 +108,7 @@ void Triage::review_parts() {
   });
 }
 
-/// A job that is ending has deputies for its parts. Only a coordinator that is to write a manifest,
+/// A job that is ending has other writers for its parts. Only a coordinator that is to write a manifest,
 /// or a judge that is to read a specimen, can be in its way.
 bool Triage::is_to_be_tried(NodeId node) const {
   const auto& record = office_.draft();
