@@ -43,6 +43,8 @@ class KeeperPlan {
     const bool recovering = std::ranges::count(problem_.owners, kNobody) > 0;
     if (recovering && !problem_.keepers.empty()) {
       for (const NodeIndex owner : rules_.ring()) keep_all_copies(owner);
+    } else if (is_shallow_drain()) {
+      for (const NodeIndex owner : rules_.ring()) keep_copies_in_drain(owner);
     }
     for (const bool preemptible : {true, false}) {
       std::vector<NodeIndex> group;
@@ -107,6 +109,30 @@ class KeeperPlan {
     close_kept(owner);
   }
 
+  bool is_shallow_drain() const {
+    const auto is_leavers = [&](NodeIndex owner) { return problem_.nodes[owner].leaving; };
+    const auto drained = std::ranges::count_if(problem_.owners, is_leavers);
+    return !problem_.keepers.empty() && drained > 0 && 2 * drained < std::ssize(owner_of_);
+  }
+
+  /// Its leavers go once their copies of the kept save are elsewhere, so no other copy should move.
+  /// Only the smallest pieces do, so that the tiles that need a new keeper can have one.
+  void keep_copies_in_drain(NodeIndex owner) {
+    std::map<NodeIndex, std::vector<TileId>> pieces;
+    for (const TileId tile : owners_[owner].open) {
+      const NodeIndex keeper = problem_.keepers[tile];
+      if (keeper != kNobody && rules_.allows(owner, keeper)) pieces[keeper].push_back(tile);
+    }
+    while (pieces.size() > kMostKeepers - 2) {
+      pieces.erase(
+          std::ranges::min_element(pieces, {}, [](const auto& it) { return it.second.size(); }));
+    }
+    for (const auto& [keeper, tiles] : pieces) {
+      for (const TileId tile : tiles) keep(owner, tile);
+    }
+    close_kept(owner);
+  }
+
   /// Keeping every scrap would give an owner more keepers with each resize, so where some of its
   /// tiles need a new keeper anyway, the small pieces are dealt again with them.
   void keep_good_pieces(NodeIndex index) {
@@ -146,6 +172,7 @@ class KeeperPlan {
       const NodeIndex keeper = ring[i < ring.size() ? i : i - ring.size()];
       double score = excess(keeper);
       if (score >= least || !rules_.allows(owner, keeper)) continue;
+      if (it.keepers.size() >= kMostKeepers && !uses(owner, keeper)) continue;
       if (uses(owner, keeper)) {
         score = std::max(score, std::min(score + repeat_bytes, -it.tile_bytes));
       } else if (mate_uses(owner, keeper)) {

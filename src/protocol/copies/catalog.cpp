@@ -144,6 +144,21 @@ std::vector<std::vector<NodeId>> Catalog::holders(Cut cut) const {
   return holders;
 }
 
+std::vector<std::vector<NodeId>> Catalog::holders_of_tiles_on(NodeId node, Cut cut) const {
+  const auto tiles = tiles_on(node, cut);
+  std::vector<std::vector<NodeId>> holders(tiles.size());
+  if (tiles.empty()) return holders;
+  for (const auto& [other, held] : cuts_.at(cut).holders) {
+    auto own = tiles.begin();
+    for (const TileId tile : held.tiles) {
+      own = std::lower_bound(own, tiles.end(), tile);
+      if (own == tiles.end()) break;
+      if (*own == tile) holders[own - tiles.begin()].push_back(other);
+    }
+  }
+  return holders;
+}
+
 std::vector<Cut> Catalog::cuts_on(NodeId node) const {
   std::vector<Cut> cuts;
   for (const auto& [cut, entry] : cuts_) {

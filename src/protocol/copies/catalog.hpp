@@ -46,6 +46,8 @@ class Catalog {
 
   /// For each tile, in rising order.
   std::vector<std::vector<NodeId>> holders(Cut cut) const;
+  /// The same, only for the tiles that this node holds.
+  std::vector<std::vector<NodeId>> holders_of_tiles_on(NodeId node, Cut cut) const;
   /// Those that the node holds any tile of, the oldest first.
   std::vector<Cut> cuts_on(NodeId node) const;
   /// For a successor to hear.

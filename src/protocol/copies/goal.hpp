@@ -33,7 +33,7 @@ inline bool is_repair(const wire::Goal& goal) {
 /// Whether nodes list their copies of it for the catalog. They need not if it is a new cut on the
 /// layout that computes it, since the tally then says just who holds what.
 inline bool is_itemised(const wire::Goal& goal) {
-  return is_repair(goal) || goal.layout() != goal.source_layout();
+  return is_repair(goal) || goal.is_moving() || goal.layout() != goal.source_layout();
 }
 
 /// Some cut is being pinned or copied.

@@ -41,7 +41,8 @@ class Reconciler {
     return goal.cut() == facts_.checkpoint.cut || goal.cut() == result_.checkpoints_cut;
   }
   bool is_hopeless(const Goal& goal) const {
-    return facts_.failed.contains(goal.cut()) || layout(goal.layout()).has_lost_a_node ||
+    return facts_.failed.contains(goal.cut()) || layout(goal.layout()).is_aborted ||
+ layout(goal.layout()).has_lost_a_node ||
            layout(goal.source_layout()).has_lost_a_node;
   }
   /// The newest cut that is on its way to keepers.
@@ -59,15 +60,44 @@ class Reconciler {
 
   void review_kept() {
     if (!kept_) return;
+    if (layout(kept_->layout()).is_aborted) stop_moving_kept();
     if (layout(kept_->layout()).has_lost_a_node) kept_->set_is_met(false);
     if (layout(kept_->layout()).has_lost_a_node || facts_.failed.contains(kept_->cut())) {
       kept_->set_is_open(false);
     } else if (!facts_.has_live_tiles && kept_->revision() == 0 && facts_.saves.is_exposed &&
                should_save_while_stopped()) {
       // With no live tile the links are the checkpoint's, until that has failed.
-      kept_->set_is_open(true);
-      kept_->set_revision(1);
+      revise_kept(false);
     }
+  }
+
+  /// A drain that moves the kept cut needs no new one, and so neither pins nor waits for its seeds.
+  /// But it does not renew the save either.
+  bool moves_kept_for_drain() {
+    const auto& target = facts_.drain.cheaper_by_repair;
+    if (kept_ && kept_->is_open() && kept_->is_moving()) return true;
+    if (!target || !kept_ || !kept_->is_met() || facts_.saves.is_kept_flawed ||
+        facts_.saves.is_overdue || layout(*target).has_one_node ||
+        (next_ && next_->layout() == *target))
+      return false;
+    kept_->set_source_layout(kept_->layout());
+    kept_->set_layout(*target);
+    kept_->set_is_moving(true);
+    kept_->set_purpose(wire::SAVE);
+    revise_kept(false);
+    return true;
+  }
+
+  /// Its earlier holders have dropped nothing, and none has been let go.
+  void stop_moving_kept() {
+    kept_->set_layout(kept_->source_layout());
+    revise_kept(true);
+  }
+
+  void revise_kept(bool is_met) {
+    kept_->set_is_met(is_met);
+    kept_->set_is_open(!is_met);
+    kept_->set_revision(kept_->revision() + 1);
   }
 
   // ---- Rule 2: a goal that cannot be met is withdrawn.
@@ -145,7 +175,7 @@ class Reconciler {
   /// by the time that it was done, and the links are needed.
   void review_next_in_drain() {
     const Goal* save = under_way();
-    const auto& [target, cannot_commit, are_earlier_leavers_due] = facts_.drain;
+    const auto& [target, by_repair, cannot_commit, are_earlier_leavers_due] = facts_.drain;
     const bool is_saving_as_it_is = save != nullptr && save->layout() <= facts_.in_force;
     if ((facts_.saves.is_starved || cannot_commit) && !in_force().would_expose) {
       if (!is_saving_as_it_is &&
@@ -159,11 +189,13 @@ class Reconciler {
         begin_save(facts_.in_force);
       return;
     }
-    // Room is made while the seeds cross, and kept until they have.
-    if (!target && facts_.is_resizing) result_.wants_room = true;
-    if (target && (save == nullptr || save->layout() != *target) && !layout(*target).would_expose &&
-        !waits_for_room())
-      return begin_save(*target);
+    if (!moves_kept_for_drain()) {
+      // Room is made while the seeds cross, and kept until they have.
+      if (!target && facts_.is_resizing) result_.wants_room = true;
+      if (target && (save == nullptr || save->layout() != *target) &&
+          !layout(*target).would_expose && !waits_for_room())
+        return begin_save(*target);
+    }
     const bool is_for_checkpoint =
         next_ && is_being_written(*next_) && facts_.checkpoint.is_worth_keepers;
     if (is_saving_as_it_is && !facts_.saves.is_exposed && !is_for_checkpoint) withdraw_next();
@@ -224,6 +256,7 @@ class Reconciler {
   /// their seeds.
   bool is_urgent(const Goal& goal) const {
     if (facts_.saves.is_starved) return true;
+    if (goal.is_moving()) return goal.layout() <= facts_.in_force || facts_.drain.target;
     if (in_force().has_leavers) return goal.layout() != facts_.in_force;
     if (kept_ && layout(kept_->layout()).has_leavers) return true;
     return facts_.is_resizing && facts_.saves.is_overdue;

@@ -22,6 +22,7 @@ struct Goals {
 
 struct Facts {
   struct Layout {
+    bool is_aborted = false;  ///< It was planned, and will never be in force.
     bool has_lost_a_node = false;
     bool has_leavers = false;
     bool has_one_node = false;
@@ -55,6 +56,9 @@ struct Facts {
   struct Drain {
     /// The layout that takes the leavers' tiles, once its seeds have crossed.
     std::optional<std::uint64_t> target;
+    /// That layout from the start, if the kept cut can be moved to it with fewer bytes than a new
+    /// cut would take.
+    std::optional<std::uint64_t> cheaper_by_repair;
     bool cannot_commit = false;
     bool are_earlier_leavers_due = false;  ///< They cannot wait for this drain's cut.
   } drain;

@@ -500,6 +500,9 @@ inline constexpr double kGrowthWorthASave = 1.25;
 inline constexpr double kSavesInADrain = 3;
 /// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
 inline constexpr Seconds kLongestGivingWay = 120;
+/// Of the bytes that a new cut would send to the busiest node: a drain moves the kept cut instead if
+/// that takes no more. It can begin at once, where a new cut waits for the seeds and a boundary.
+inline constexpr double kRepairWorthUpTo = 1.25;
 /// However cheap saves are, they are no closer than this, nor than so many supersteps.
 inline constexpr Seconds kLeastSaveInterval = 0.5;
 inline constexpr double kLeastStepsBetweenSaves = 4;

@@ -5,6 +5,20 @@
 #include <utility>
 
 namespace bellows::protocol {
+namespace {
+
+bool are_two_apart(const View& view, const std::vector<NodeId>& holders,
+                   const Catalog::Counts& counts, wire::Separation least) {
+  const auto are_apart = [&](NodeId a, NodeId b) {
+    return a < b && counts(a) && counts(b) && view.is_working(a) && view.is_working(b) &&
+           separation(view.member(a)->info(), view.member(b)->info()) >= least;
+  };
+  return std::ranges::any_of(holders, [&](NodeId a) {
+    return std::ranges::any_of(holders, [&](NodeId b) { return are_apart(a, b); });
+  });
+}
+
+}  // namespace
 
 Cut kept_cut(const Office& office) {
   return office.order().has_kept() ? cut_of(office.order().kept())
@@ -12,17 +26,20 @@ Cut kept_cut(const Office& office) {
 }
 
 bool are_copies_apart(const Office& office, Cut cut, wire::Separation least) {
-  const auto& view = office.context.view();
   const auto works = working_members(office.draft());
-  const auto are_apart = [&](NodeId a, NodeId b) {
-    return a < b && works(a) && works(b) && view.is_working(a) && view.is_working(b) &&
-           separation(view.member(a)->info(), view.member(b)->info()) >= least;
-  };
   return std::ranges::all_of(office.catalog.holders(cut), [&](const std::vector<NodeId>& holders) {
-    return std::ranges::any_of(holders, [&](NodeId a) {
-      return std::ranges::any_of(holders, [&](NodeId b) { return are_apart(a, b); });
-    });
+    return are_two_apart(office.context.view(), holders, works, least);
   });
+}
+
+bool are_copies_apart_without(const Office& office, Cut cut, wire::Separation least, NodeId node) {
+  const auto counts = [&, works = working_members(office.draft())](NodeId other) {
+    return other != node && works(other);
+  };
+  return std::ranges::all_of(office.catalog.holders_of_tiles_on(node, cut),
+                             [&](const std::vector<NodeId>& holders) {
+                               return are_two_apart(office.context.view(), holders, counts, least);
+                             });
 }
 
 Catalog::Counts working_members(const wire::Record& record) {

@@ -4,6 +4,7 @@
 
 #include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
+#include <set>
 
 namespace bellows::protocol {
 namespace {
@@ -31,6 +32,44 @@ std::optional<std::uint64_t> layout_to_drain_into(const Office& office) {
   return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
 }
 
+/// Those that come in to the busiest node, if each holder in `to` gets the tiles that it lacks in
+/// `from`. Without `from`, a new cut: only keepers get any.
+std::uint64_t most_bytes_in(const Office& office, const wire::Layout* from, const wire::Layout& to) {
+  std::vector<std::uint64_t> bytes(to.nodes_size());
+  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+    const auto lacks = [&](NodeId node) {
+      return from == nullptr || (node != owner_of(*from, tile) && node != keeper_of(*from, tile));
+    };
+    const auto size = office.context.engine().packed_bytes(tile);
+    const int index = static_cast<int>(tile);
+    if (from != nullptr && lacks(owner_of(to, tile))) bytes[to.owners(index)] += size;
+    if (lacks(keeper_of(to, tile))) bytes[to.keepers(index)] += size;
+  }
+  return std::ranges::max(bytes);
+}
+
+std::optional<std::uint64_t> layout_to_repair_into(const Office& office) {
+  const auto& record = office.context.record();
+  const auto& kept = office.order().kept();
+  const bool is_aborted = is_aborted_plan(office, kept.layout());
+  if (!office.do_all_know_the_layouts() || !office.has_switched() || !has_target(record) ||
+      !(kept.is_met() || is_aborted))
+    return std::nullopt;
+  const auto& to = record.resizes(0).target();
+  const auto from = office.context.layout(is_aborted ? kept.source_layout() : kept.layout());
+  if (!from || has_leavers(office, to.number())) return std::nullopt;
+  // A node that came after a layout was out of force does not know it, and so whom to ask.
+  const std::set<NodeId> holders(from->nodes().begin(), from->nodes().end());
+  const bool do_all_know_it =
+      from->number() == record.layout().number() ||
+      std::ranges::all_of(to.nodes(), [&](NodeId node) { return holders.contains(node); });
+  const auto for_new_cut = static_cast<double>(most_bytes_in(office, nullptr, to));
+  if (!do_all_know_it || static_cast<double>(most_bytes_in(office, from.get(), to)) >
+                             tuning::kRepairWorthUpTo * for_new_cut)
+    return std::nullopt;
+  return to.number();
+}
+
 /// Those of an earlier drain, who wait only for a save.
 bool are_earlier_leavers_due(const Office& office) {
   const auto& order = office.order();
@@ -49,6 +88,14 @@ bool are_earlier_leavers_due(const Office& office) {
 }
 
 }  // namespace
+
+bool is_aborted_plan(const Office& office, std::uint64_t layout) {
+  const auto& record = office.context.record();
+  return layout > office.order().cursor().layout() && layout != record.layout().number() &&
+         std::ranges::none_of(record.resizes(), [&](const wire::Resize& resize) {
+           return resize.target().number() == layout;
+         });
+}
 
 Facts facts_of(const Office& office) {
   const auto& order = office.order();
@@ -72,6 +119,7 @@ Facts facts_of(const Office& office) {
     // The receivers of a plan may be newcomers.
     const bool is_in_use = layout && number <= facts.in_force;
     facts.layouts[number] = {
+.is_aborted = is_aborted_plan(office, number),
         .has_lost_a_node = is_in_use && !std::ranges::all_of(layout->nodes(), works),
         .has_leavers = has_leavers(office, number),
         .has_one_node = !is_on_two_nodes(office, number),
@@ -84,9 +132,11 @@ Facts facts_of(const Office& office) {
   }
   if (facts.layouts.at(facts.in_force).has_leavers) {
     facts.drain = {.target = layout_to_drain_into(office),
-                   .cannot_commit = office.scribe.is_ledger_away() && office.has_switched(),
+                   .cheaper_by_repair = layout_to_repair_into(office),
+.cannot_commit = office.scribe.is_ledger_away() && office.has_switched(),
                    .are_earlier_leavers_due = are_earlier_leavers_due(office)};
     describe(facts.drain.target.value_or(0));
+    describe(facts.drain.cheaper_by_repair.value_or(0));
   }
   return facts;
 }

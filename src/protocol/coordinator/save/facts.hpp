@@ -5,6 +5,9 @@
 
 namespace bellows::protocol {
 
+/// It was planned, and will never be in force.
+bool is_aborted_plan(const Office& office, std::uint64_t layout);
+
 /// What the reconciler needs to know of the job, its layouts and its leavers.
 Facts facts_of(const Office& office);
 

@@ -175,7 +175,7 @@ void Saver::follow() {
   schedule_.watch();
   if (office_.total != nullptr && office_.total->has_flaw()) note_flaw(office_.total->flaw());
   // Its copies of shadows will never be checked, so it may not wait for a review.
-  if (order.has_next() && is_for_aborted_plan(order.next()))
+  if (order.has_next() && is_aborted_plan(office_, order.next().layout()))
     set_goals({.kept = goal_if_any(order.kept()), .for_disk = goal_if_any(order.for_disk())});
   if (!failed_.empty() && office_.context.due(retry_at_)) office_.needs_review = true;
   if (order.for_disk().is_open()) follow(order.for_disk());
@@ -192,14 +192,6 @@ void Saver::note_flaw(const wire::Flaw& flaw) {
   office_.needs_review = true;
 }
 
-bool Saver::is_for_aborted_plan(const wire::Goal& goal) const {
-  const auto& record = office_.context.record();
-  return goal.layout() > office_.order().cursor().layout() &&
-         goal.layout() != record.layout().number() &&
-         std::ranges::none_of(record.resizes(), [&](const wire::Resize& resize) {
-           return resize.target().number() == goal.layout();
-         });
-}
 
 void Saver::follow(const wire::Goal& goal) {
   const auto& order = office_.order();

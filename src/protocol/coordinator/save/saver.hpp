@@ -56,7 +56,6 @@ class Saver {
   wire::Goal& edit(const wire::Goal& goal);
 
   void note_flaw(const wire::Flaw& flaw);
-  bool is_for_aborted_plan(const wire::Goal& goal) const;
   void follow(const wire::Goal& goal);
   void failed(const wire::Goal& goal, const std::string& error);
   void owners_hold(const wire::Goal& goal, const wire::GoalTally& tally);

@@ -212,7 +212,7 @@ void Checkpointer::write_kept(Seconds within) {
       !office_.context.every(tuning::kProbeInterval, next_kept_at_))
     return;
   auto order = writing_of(kept, within);
-  if (office_.catalog.cover(cut_of(kept)) < Cover::kTwo ||
+  if (!kept.is_met() || office_.catalog.cover(cut_of(kept)) < Cover::kTwo ||
       !std::ranges::all_of(layout->nodes(), [&](NodeId node) { return works(office_, node); })) {
     auto writers = writers_of_kept(office_, *layout);
     if (!writers) return;

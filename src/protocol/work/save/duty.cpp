@@ -31,6 +31,10 @@ void Duty::follow(const wire::Goal& goal, const wire::Writing& writing) {
 std::optional<Duty::Need> Duty::need_for(TileId tile) const {
   const NodeId self = context_.self();
   if (!is_open()) return std::nullopt;
+  if (goal_.is_moving()) {
+    const bool holds = owner_of(*target_, tile) == self || keeper_of(*target_, tile) == self;
+    return holds ? std::optional(Need::kFreesLeaver) : std::nullopt;
+  }
   if (owner_of(*target_, tile) == self)
     return !selection_ || selection_->takes_from(tile) ? std::optional(Need::kOwner) : std::nullopt;
   if (!goal_.keepers_too()) return std::nullopt;
@@ -47,6 +51,11 @@ void Duty::take_share() {
   source_ = context_.layout(goal_.source_layout());
   if (!source_) source_ = target_;
   losses_before_ = copies_.losses(cut_);
+  // What troubled an earlier revision may have passed.
+  if (goal_.is_moving()) {
+    error_.clear();
+    troubles_.clear();
+  }
   progressed_at_ = context_.now();
 
   std::set<TileId> unwanted;
@@ -72,7 +81,7 @@ void Duty::take_share() {
       lacks_own_tile_ = true;
       cross_off(tile);
       give_up(fmt::format("its copy of tile {} was damaged, and no tile is live", tile));
-    } else if (need == Need::kOwner || computes(tile)) {
+    } else if (!goal_.is_moving() && (need == Need::kOwner || computes(tile))) {
       to_pin_.insert(tile);
     } else {
       to_pull.push_back(tile);
@@ -174,7 +183,8 @@ void Duty::pull_in_order(std::vector<TileId> tiles) {
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const Need need = missing_.at(tile);
     const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);
-    return std::tuple(need, need == Need::kFreesLeaver ? -std::ptrdiff_t(source) : 0, tile);
+    const bool goes_by_leaver = need == Need::kFreesLeaver && !goal_.is_moving();
+    return std::tuple(need, goes_by_leaver ? -std::ptrdiff_t(source) : 0, tile);
   });
   for (const TileId tile : tiles) pull_for_goal(tile);
 }
@@ -184,10 +194,22 @@ void Duty::pull_in_order(std::vector<TileId> tiles) {
 void Duty::pull_for_goal(TileId tile) {
   const bool frees_leaver = missing_.at(tile) == Need::kFreesLeaver;
   std::vector<NodeId> sources(frees_leaver ? tuning::kTriesToFree : 1, owner_of(*source_, tile));
+  if (goal_.is_moving()) sources = holders_before(tile);
   sources.push_back(owner_of(*target_, tile));
   std::erase(sources, context_.self());
   if (sources.empty()) return give_up(fmt::format("the only copy of tile {} is damaged", tile));
   pull(tile, std::move(sources));
+}
+
+/// A leaver's link is busy with its seeds, so one that stays comes first, and then the keeper.
+std::vector<NodeId> Duty::holders_before(TileId tile) const {
+  std::vector holders{keeper_of(*source_, tile), owner_of(*source_, tile)};
+  const auto stays = [&](NodeId node) {
+    const auto* member = context_.view().member(node);
+    return member != nullptr && !is_draining(*member);
+  };
+  std::ranges::stable_partition(holders, stays);
+  return holders;
 }
 
 void Duty::pull(TileId tile, std::vector<NodeId> sources) {

@@ -65,7 +65,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
     kOwner,
     kSecondCopy,
     kStandIn,      ///< It computes the tile, and holds it until the new keeper does.
-    kFreesLeaver,  ///< It is the keeper, and the old owner stands in meanwhile.
+    kFreesLeaver,  ///< A leaver has the copy meanwhile, so it can wait for seeds.
     kExtra,        ///< Only to write it.
   };
 
@@ -80,6 +80,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
   void stop_getting(const std::set<TileId>& tiles);
   void pull_in_order(std::vector<TileId> tiles);
   void pull_for_goal(TileId tile);
+  std::vector<NodeId> holders_before(TileId tile) const;
   void pull(TileId tile, std::vector<NodeId> sources);
   std::optional<Replicas::Visit> pin(TileId tile, const Replica* at_rest);
   bool should_pull_instead(TileId tile) const;
