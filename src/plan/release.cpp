@@ -12,6 +12,8 @@ namespace {
 
 /// For planning, writes to the ledger, and messages up and down the tree.
 constexpr Seconds kAllowance = 0.5;
+/// A leaver's copies go to about this many nodes.
+constexpr double kPiecesOfANode = 3;
 
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
@@ -188,7 +190,14 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
     drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);
   }
+  
   allow_for_shared_links(problem, pulse.save_s, drain);
+  // A repair sends only the leavers' two copies, but less evenly than a save would.
+  const double repaired = 2 * kUneven * burden.drained / burden.total;
+  if (pulse.can_repair && repaired < 1) {
+    const double one_piece = burden.most_sent / kPiecesOfANode / link;
+    drain.saving_s = std::min(drain.saving_s, std::max(repaired * drain.saving_s, one_piece));
+  }
   return estimate_release(drain);
 }
 

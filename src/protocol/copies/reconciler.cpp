@@ -164,9 +164,12 @@ class Reconciler {
     const bool holds_up_leavers = save != nullptr && save->layout() != facts_.in_force &&
                                   save->layout() == save->source_layout() &&
                                   layout(save->layout()).has_leavers && !facts_.saves.is_starved;
-    if (save != nullptr && !holds_up_leavers) return;
-    if (!holds_up_leavers && is_checkpoint_worth_saving()) return save_for_disks_cut();
-    if (!holds_up_leavers && !is_due()) return;
+    const bool is_outrun = next_ && next_->layout() < facts_.in_force && facts_.saves.is_next_outrun;
+    if (!holds_up_leavers && !is_outrun) {
+      if (save != nullptr) return;
+      if (is_checkpoint_worth_saving()) return save_for_disks_cut();
+      if (!is_due()) return;
+    }
     if (!in_force().would_expose && (is_of_now(for_disk_) || !waits_for_room()))
       begin_save(facts_.in_force);
   }
@@ -259,7 +262,7 @@ class Reconciler {
     if (goal.is_moving()) return goal.layout() <= facts_.in_force || facts_.drain.target;
     if (in_force().has_leavers) return goal.layout() != facts_.in_force;
     if (kept_ && layout(kept_->layout()).has_leavers) return true;
-    return facts_.is_resizing && facts_.saves.is_overdue;
+    return facts_.is_resizing && facts_.saves.goes_before_seeds;
   }
 
   void check() const {

@@ -45,6 +45,10 @@ struct Scene {
     facts.layouts[kInForce].has_leavers = facts.is_resizing = true;
     if (is_seeded) facts.drain.target = kTarget;
   }
+  void draining_few(bool is_seeded) {
+    draining(is_seeded);
+    facts.drain.cheaper_by_repair = kTarget;
+  }
   void writing_from_owners() {
     goals.for_disk = goal(kForDisk, 7);
     goals.for_disk->set_digest(1);
@@ -90,7 +94,8 @@ const Row kRows[] = {
     {"a save has failed", [](Scene& s) { s.saving(); s.facts.failed = {kNext}; }, ""},
     {"nodes lack room", [](Scene& s) { s.facts.saves.is_time = s.facts.should_wait_for_room = true; }, "room"},
     {"a save meets a grow", [](Scene& s) { s.saving(); s.facts.is_resizing = true; }, "next 5@2"},
-    {"an overdue one does", [](Scene& s) { s.saving(); s.facts.is_resizing = s.facts.saves.is_overdue = true; }, "next 5@2!"},
+    {"an overdue one does", [](Scene& s) { s.saving(); s.facts.is_resizing = s.facts.saves.goes_before_seeds = true; }, "next 5@2!"},
+    {"the job has doubled since it was ordered", [](Scene& s) { s.saving(kOld); s.facts.saves.is_next_outrun = true; }, "next 9@2"},
 
     {"a checkpoint at rest", [](Scene& s) { s.checkpoint_is_due(true); }, "next 9@2 writes 9"},
     {"one that is worth no keepers", [](Scene& s) { s.checkpoint_is_due(false); }, "disk 9@2 writes 9"},
@@ -107,6 +112,11 @@ const Row kRows[] = {
     {"and the job is exposed", [](Scene& s) { s.saving(); s.draining(false); s.facts.saves.is_exposed = true; }, "next 5@2 room"},
     {"and the save is of a checkpoint", [](Scene& s) { s.saving(); s.draining(false); s.facts.checkpoint.cut = kNext; }, "disk 5@2 room"},
     {"they have crossed", [](Scene& s) { s.saving(); s.draining(true); }, "next 9@3!"},
+    {"few nodes leave", [](Scene& s) { s.saving(); s.draining_few(false); }, "repair 2@3"},
+    {"and their seeds have crossed", [](Scene& s) { s.draining_few(true); }, "repair 2@3!"},
+    {"but the save is old", [](Scene& s) { s.draining_few(true); s.facts.saves.is_overdue = true; }, "next 9@3!"},
+    {"or is damaged", [](Scene& s) { s.draining_few(true); s.facts.saves.is_kept_flawed = true; }, "next 9@3!"},
+    {"their drain is aborted", [](Scene& s) { s.draining_few(false); s.goals = reconcile(s.facts, s.goals).goals; s.facts.drain = {}; s.facts.layouts[kTarget].is_aborted = true; }, "room"},
     {"a drain displaces no repair", [](Scene& s) { s.repairing(); s.draining(true); }, "repair 2@2 next 9@3!"},
     {"nor a save that has been accepted", [](Scene& s) { s.saving(); s.draining(true); s.facts.saves.is_next_accepted = true; }, "next 5@2"},
     {"drains have starved saves", [](Scene& s) { s.draining(true); s.facts.saves.is_starved = true; }, "next 9@2!"},
@@ -136,7 +146,7 @@ Scene random_scene(std::mt19937& random) {
   auto& facts = scene.facts;
   if (chance(4)) scene.repairing();
   if (chance(2)) scene.saving(1 + random() % 3);
-  if (chance(3)) scene.draining(chance(2));
+  if (chance(3)) chance(2) ? scene.draining(chance(2)) : scene.draining_few(chance(2));
   if (chance(3)) {
     scene.writing_from_owners();
   } else {
@@ -145,7 +155,7 @@ Scene random_scene(std::mt19937& random) {
   for (bool* fact :
        {&facts.has_stopped, &facts.is_pausing, &facts.is_held_back, &facts.should_wait_for_room,
         &facts.saves.keep_failing, &facts.saves.is_time, &facts.saves.is_overdue,
-        &facts.saves.is_starved, &facts.saves.is_kept_flawed, &facts.saves.is_exposed,
+        &facts.saves.is_starved, &facts.saves.is_next_outrun, &facts.saves.is_kept_flawed, &facts.saves.is_exposed,
         &facts.drain.cannot_commit, &facts.drain.are_earlier_leavers_due,
         &facts.checkpoint.is_worth_keepers, &facts.checkpoint.has_failed,
         &facts.checkpoint.must_be_in_place, &facts.layouts[kOld].has_leavers,

@@ -111,6 +111,10 @@ Facts facts_of(const Office& office) {
   facts.saves.is_kept_flawed = office.has_flawed_save();
   facts.saves.is_kept_outgrown = office.has_outgrown_save();
   facts.saves.is_exposed = office.is_exposed();
+  if (const auto saving = office.context.layout(order.next().layout())) {
+    facts.saves.is_next_outrun = office.context.layout_in_force()->nodes_size() >=
+                                 tuning::kGrowthThatOutrunsASave * saving->nodes_size();
+  }
 
   const auto works = working_members(office.draft());
   const auto describe = [&](std::uint64_t number) {

@@ -7,6 +7,8 @@ namespace bellows::protocol {
 
 void SaveSchedule::watch() {
   budget_.watch();
+  if (!office_.context.record().resizes().empty())
+    resizing_since_ = std::min(resizing_since_, office_.context.now());
   const bool lacks_room = office_.total != nullptr && office_.total->lacks_room();
   if (std::exchange(lacks_room_, lacks_room) && !lacks_room && office_.order().save_is_near())
     office_.needs_review = true;
@@ -16,6 +18,7 @@ void SaveSchedule::describe(Facts& facts) const {
   facts.saves.is_time = is_time_for_one();
   facts.saves.is_overdue = budget_.is_overdue();
   facts.saves.is_starved = is_starved();
+  facts.saves.goes_before_seeds = budget_.is_overdue() && have_seeds_had_their_turn();
   facts.should_wait_for_room = should_wait_for_room();
 }
 
@@ -34,6 +37,7 @@ void SaveSchedule::note(const Facts& facts, const Reconciled& result) {
 
 void SaveSchedule::succeeded() {
   budget_.succeeded();
+  resizing_since_ = kNever;
   stop_giving_way();
 }
 
@@ -58,7 +62,14 @@ bool SaveSchedule::is_time_for_one() const {
   // save's layout, so one made just before a switch would undo the whole resize.
   const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
   if (!is_moving && would_a_loss_undo_a_grow()) return true;
+  if (is_moving && !have_seeds_had_their_turn()) return false;
   return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
+}
+
+/// Where saves are slow, one is always overdue, and would stop the very grow that makes them quick.
+bool SaveSchedule::have_seeds_had_their_turn() const {
+  const Seconds turn = std::min(tuning::kSavesInSeedsTurn * budget_.last_took(), tuning::kMostAtRisk);
+  return !office_.order().has_kept() || office_.context.has_passed(resizing_since_ + turn);
 }
 
 bool SaveSchedule::would_a_loss_undo_a_grow() const {

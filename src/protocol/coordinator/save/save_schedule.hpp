@@ -28,6 +28,7 @@ class SaveSchedule {
 
  private:
   bool is_time_for_one() const;
+  bool have_seeds_had_their_turn() const;
   bool would_a_loss_undo_a_grow() const;
   bool is_starved() const;
   Seconds waited_for_room() const;
@@ -38,6 +39,7 @@ class SaveSchedule {
   SaveBudget budget_{office_};
   bool lacks_room_ = false;
   Seconds near_since_ = 0;
+  Seconds resizing_since_ = kNever;  ///< The first resize since the last save.
   Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
   int given_up_for_drains_ = 0;
 };
