@@ -12,8 +12,11 @@ namespace {
 
 /// For planning, writes to the ledger, and messages up and down the tree.
 constexpr Seconds kAllowance = 0.5;
-/// A leaver's copies go to about this many nodes.
-constexpr double kPiecesOfANode = 3;
+/// Of a new save's time: what it takes to move the leavers' copies, for each share of the state that
+/// they own. They hold twice as much as that, and it is not spread evenly.
+constexpr double kRepairOfShare = 2.7;
+/// The kept save is moved only if the leavers own less than this share.
+constexpr double kMostRepaired = 0.3;
 
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
@@ -155,8 +158,10 @@ ReleaseEstimate estimate_release(const Drain& drain) {
   constexpr Seconds kTolerated = 2;
   constexpr Seconds kPaidEachStep = 1.7;
   switched += std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s;
-  // The save is ordered when the seeds have crossed, and counts from the switch on.
-  const Seconds saved = kAllowance + drain.seeding_s + drain.saving_s;
+  // Copies cross once the seeds have, and count from the switch on.
+  const bool repairs = drain.leaving < kMostRepaired;
+  const Seconds copying_s = (repairs ? kRepairOfShare * drain.leaving : 1) * drain.saving_s;
+  const Seconds saved = kAllowance + drain.seeding_s + copying_s;
   return {switched, std::max(switched, saved) + kAllowance};
 }
 
@@ -185,19 +190,18 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
   drain.seeding_s =
       seeds / link + (seeds < burden.most_owned ? seeds / burden.most_owned : 1) * hindrance;
   // A save under way is dropped, but what it has queued at the uplinks crosses before any seed.
-  if (pulse.is_saving && has_racks) drain.seeding_s += bare_save_s / 2;
+  if (pulse.is_saving && has_racks)
+ drain.seeding_s += std::min(1.0, kRepairOfShare * burden.drained / burden.total) * bare_save_s / 2;
   if (pulse.saves && burden.survivors > 1) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
     drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);
   }
   
   allow_for_shared_links(problem, pulse.save_s, drain);
-  // A repair sends only the leavers' two copies, but less evenly than a save would.
-  const double repaired = 2 * kUneven * burden.drained / burden.total;
-  if (pulse.can_repair && repaired < 1) {
-    const double one_piece = burden.most_sent / kPiecesOfANode / link;
-    drain.saving_s = std::min(drain.saving_s, std::max(repaired * drain.saving_s, one_piece));
-  }
+  // They keep as many tiles as others, whatever they own.
+  const double of_nodes = 1 - std::min(1.0, 1.0 * burden.survivors / std::max(burden.owners, 1));
+  const double of_state = burden.drained / burden.total;
+  if (pulse.can_repair) drain.leaving = (of_state + std::max(of_state, of_nodes)) / 2;
   return estimate_release(drain);
 }
 

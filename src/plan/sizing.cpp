@@ -64,6 +64,7 @@ Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
     drain.saving_s =
         std::max(crossing_s(job, saved, job.nodes, survivors) + hindrance, save_s(job, saved));
   }
+  drain.leaving = static_cast<double>(leavers) / job.nodes;
   reclaim.time = estimate_release(drain);
   return reclaim;
 }

@@ -8,13 +8,13 @@ void Ending::review() {
   const bool has_finished = office_.order().cursor().finished();
   const auto era = office_.draft().era();
   if (waiting_in_ == era || (!has_finished && !office_.context.record().suspending())) return;
-  if (written_at_ == place()) return end_if_audited();
+  if (written_at_ == place() && is_save_written()) return end_if_audited();
   if (!office_.context.due(next_try_)) return;
   office_.changes.abort_resizes(has_finished ? "the job has finished"
                                              : "the job is being suspended");
   waiting_in_ = era;
   const auto& order = office_.order();
-  const Step least = has_finished ? order.cursor().step() : order.kept().step();
+  const Step least = has_finished ? order.cursor().step() : last_saved_step();
   checkpointer_.request_last(least, [this, era](Step step, const std::string& error) {
     if (waiting_in_ == era) waiting_in_.reset();
     office_.needs_review = true;
@@ -23,7 +23,7 @@ void Ending::review() {
     if (cursor.finished() && (!error.empty() || step == cursor.step())) {
       finished(error);
     } else if (!cursor.finished() && office_.draft().suspending()) {
-      if (!error.empty() || step >= office_.order().kept().step()) suspended(error);
+      if (!error.empty() || step >= last_saved_step()) suspended(error);
     }
   });
 }
@@ -31,6 +31,15 @@ void Ending::review() {
 void Ending::finished(const std::string& error) {
   if (!error.empty()) return try_again(error);
   if (saver_.final_digest()) end_if_audited();
+}
+
+/// Saves go on while the disk refuses a checkpoint, and so can overtake one.
+Step Ending::last_saved_step() const {
+  return std::max(office_.order().kept().step(), office_.saved_step);
+}
+
+bool Ending::is_save_written() const {
+  return last_saved_step() <= office_.order().checkpoint_step();
 }
 
 Ending::Place Ending::place() const {

@@ -23,6 +23,8 @@ class Ending {
   using Place = std::pair<std::uint64_t, Step>;  ///< An era, and the last cursor issued in it.
 
   Place place() const;
+  Step last_saved_step() const;
+  bool is_save_written() const;
   void end_if_audited();
   void finished(const std::string& error);
   void try_again(const std::string& error);

@@ -501,11 +501,8 @@ inline constexpr double kSavesInADrain = 3;
 /// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
 inline constexpr Seconds kLongestGivingWay = 120;
 /// Of the bytes that a new cut would send to the busiest node: a drain moves the kept cut instead if
-/// that takes no more. It can begin at once, where a new cut waits for the seeds and a boundary.
-inline constexpr double kRepairWorthUpTo = 1.25;
-/// Between two saves, a resize has the links for as long as so many saves take. That is enough to
-/// send all of the state once, with a few supersteps to spare.
-inline constexpr double kSavesInSeedsTurn = 2;
+/// that takes no more. With as many bytes it is slower, as journal/drains-by-repair.md shows.
+inline constexpr double kRepairWorth = 0.75;
 /// In nodes: a save under way is begun again if the job has grown so much, as that is sooner done.
 inline constexpr double kGrowthThatOutrunsASave = 2;
 /// However cheap saves are, they are no closer than this, nor than so many supersteps.

@@ -64,8 +64,8 @@ std::optional<std::uint64_t> layout_to_repair_into(const Office& office) {
       from->number() == record.layout().number() ||
       std::ranges::all_of(to.nodes(), [&](NodeId node) { return holders.contains(node); });
   const auto for_new_cut = static_cast<double>(most_bytes_in(office, nullptr, to));
-  if (!do_all_know_it || static_cast<double>(most_bytes_in(office, from.get(), to)) >
-                             tuning::kRepairWorthUpTo * for_new_cut)
+  if (!do_all_know_it ||
+      static_cast<double>(most_bytes_in(office, from.get(), to)) > tuning::kRepairWorth * for_new_cut)
     return std::nullopt;
   return to.number();
 }

@@ -66,10 +66,11 @@ bool SaveSchedule::is_time_for_one() const {
   return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
 }
 
-/// Where saves are slow, one is always overdue, and would stop the very grow that makes them quick.
+/// Seeds have the links for as long as a save takes, which is enough to send all of the state once.
+/// Otherwise slow saves, of which one is always overdue, would stop the grow that makes them quick.
 bool SaveSchedule::have_seeds_had_their_turn() const {
-  const Seconds turn = std::min(tuning::kSavesInSeedsTurn * budget_.last_took(), tuning::kMostAtRisk);
-  return !office_.order().has_kept() || office_.context.has_passed(resizing_since_ + turn);
+  return !office_.order().has_kept() ||
+         office_.context.has_passed(resizing_since_ + budget_.last_took());
 }
 
 bool SaveSchedule::would_a_loss_undo_a_grow() const {

@@ -22,6 +22,8 @@ class SaveSchedule {
   /// A new cut has two copies.
   void succeeded();
   void repaired() { stop_giving_way(); }
+  /// A loss has aborted the resizes, whose seeds begin their turn again.
+  void new_era() { resizing_since_ = kNever; }
 
   /// A checkpoint should not wait in vain for a save that the user has not asked for.
   bool are_saves_too_slow_to_spare() const;

@@ -42,6 +42,7 @@ bool has_lost_a_node(const Office& office, std::uint64_t number) {
 }  // namespace
 
 void Saver::new_era() {
+  schedule_.new_era();
   final_digest_.reset();
   failed_.clear();
   in_catalog_.clear();
@@ -103,8 +104,10 @@ Facts Saver::gather_facts() {
           order.checkpoint_was_lost() || (may_risk_keepers && checkpointer_.is_at_rest() &&
                                           !schedule_.are_saves_too_slow_to_spare()),
       // Without a halt, an era with no live tiles is about to give way to one that repairs.
-      .has_failed = (checkpointer_.has_last_failed() || order.checkpoint().is_carried_over()) &&
-                    (facts.has_live_tiles || office_.draft().has_halt()),
+      .has_failed = facts.has_live_tiles ? checkpointer_.has_last_failed()
+                                         : office_.draft().has_halt() &&
+                                               (checkpointer_.has_last_failed() ||
+                                                order.checkpoint().is_carried_over()),
       // If no node can be blamed for the failures, the last one must do without the shelves.
       .must_be_in_place = is_ending && facts.saves.keep_failing};
   return facts;

@@ -33,7 +33,7 @@ std::optional<Duty::Need> Duty::need_for(TileId tile) const {
   if (!is_open()) return std::nullopt;
   if (goal_.is_moving()) {
     const bool holds = owner_of(*target_, tile) == self || keeper_of(*target_, tile) == self;
-    return holds ? std::optional(Need::kFreesLeaver) : std::nullopt;
+    return holds ? std::optional(Need::kSecondCopy) : std::nullopt;
   }
   if (owner_of(*target_, tile) == self)
     return !selection_ || selection_->takes_from(tile) ? std::optional(Need::kOwner) : std::nullopt;
@@ -64,10 +64,10 @@ void Duty::take_share() {
   }
   stop_getting(unwanted);
   extras_from_.clear();
+  std::erase_if(put_off_, [&](TileId tile) { return !awaits(tile); });
   if (!is_open()) return;
 
   digest_ = 0;
-  std::vector<TileId> to_pull;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     const auto need = need_for(tile);
     owns_any_ = owns_any_ || need == Need::kOwner;
@@ -84,10 +84,10 @@ void Duty::take_share() {
     } else if (!goal_.is_moving() && (need == Need::kOwner || computes(tile))) {
       to_pin_.insert(tile);
     } else {
-      to_pull.push_back(tile);
+      put_off_.push_back(tile);
     }
   }
-  pull_in_order(std::move(to_pull));
+  if (!awaits_seeds()) pull_in_order(std::exchange(put_off_, {}));
   shared_.replicas.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
 }
 
@@ -141,6 +141,8 @@ void Duty::end() {
 
 void Duty::advance() {
   if (!is_open() || is_snapshot()) return;
+  if (!put_off_.empty() && !awaits_seeds())
+ pull_in_order(std::exchange(put_off_, {}));
   if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_))
     give_up("one of its copies has turned out to be of no use");
   if (!to_pin_.empty() && source_ != target_ && context_.every(tuning::kPinReview, next_review_))
@@ -176,6 +178,16 @@ void Duty::limit_waiting() {
 
 // ---- Pulls.
 
+/// A cut that moves takes a node's link only once that has had its seeds. Its sources have nothing
+/// else to send, so even one at a time would take half of it.
+bool Duty::awaits_seeds() const {
+  const auto& record = context_.record();
+  if (!goal_.is_moving() || !has_target(record) || goal_.purpose() == wire::RECLAIM) return false;
+  const auto& [drain, seeding] = std::tie(record.resizes(0), context_.report().seeding());
+  return !(seeding.resize() == drain.id() && seeding.seeded()) &&
+         std::ranges::count(drain.nodes(), context_.self()) > 0;
+}
+
 /// First what gives the cut two copies. Then all keepers take the leavers in the same order, so
 /// that they become free one after another, and not all at the end. The last in the tree come
 /// first, as their going moves nobody.
@@ -183,8 +195,7 @@ void Duty::pull_in_order(std::vector<TileId> tiles) {
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const Need need = missing_.at(tile);
     const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);
-    const bool goes_by_leaver = need == Need::kFreesLeaver && !goal_.is_moving();
-    return std::tuple(need, goes_by_leaver ? -std::ptrdiff_t(source) : 0, tile);
+    return std::tuple(need, need == Need::kFreesLeaver ? -std::ptrdiff_t(source) : 0, tile);
   });
   for (const TileId tile : tiles) pull_for_goal(tile);
 }

@@ -65,7 +65,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
     kOwner,
     kSecondCopy,
     kStandIn,      ///< It computes the tile, and holds it until the new keeper does.
-    kFreesLeaver,  ///< A leaver has the copy meanwhile, so it can wait for seeds.
+    kFreesLeaver,  ///< It is the keeper, and the old owner stands in meanwhile.
     kExtra,        ///< Only to write it.
   };
 
@@ -78,6 +78,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
   void want(TileId tile, Need need);
   void cross_off(TileId tile);
   void stop_getting(const std::set<TileId>& tiles);
+  bool awaits_seeds() const;
   void pull_in_order(std::vector<TileId> tiles);
   void pull_for_goal(TileId tile);
   std::vector<NodeId> holders_before(TileId tile) const;
@@ -103,6 +104,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
   std::map<TileId, Need> missing_;
   std::map<Need, std::size_t> missing_count_;
   std::set<TileId> to_pin_;  ///< Expected from a replica here.
+  std::vector<TileId> put_off_;  ///< To be pulled.
   std::set<TileId> pulling_;
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
   std::map<TileId, std::string> troubles_;
