@@ -16,7 +16,7 @@ The options below were weighed by argument and against the tests. None was timed
 | **A seek for each iteration, or each call of a kernel** | Chosen |
 
 Reads from a buffer reach no stand-in. So a stream's position is looked at after each call, at the cost of up to one system call for each open input. A C++ stream's buffer is found through stand-ins for `std::__basic_file`.
-A read from the start that is followed by a rewind passes. HDF5, NetCDF and CFITSIO may skip a seek that they do not need, and offer no position to count on, so files that they open are not followed.
+A read from the start that is followed by a rewind passes. To ask for the position before any seek, and end up elsewhere, is to read on: the first form of the rule missed `seekg(tellg())`. HDF5, NetCDF and CFITSIO may skip a seek that they do not need, and offer no position to count on, so files that they open are not followed.
 
 ## `main()` repeats the first one
 
@@ -46,8 +46,9 @@ A job is stopped if it seeks back into what it has appended, or writes on in the
 
 ## What remains
 
-- A position that is worked out from `ftell`, and then sought, passes. So do reads through a `dup`, and any read once a thread of the program's own has sought in that file.
+- Reads through a `dup` pass, and so does any read once a thread of the program's own has sought in that file.
 - A C++ stream that is moved with bytes in its buffer is not followed until its next read from the file. With a static libstdc++, only those reads are seen.
+- `ftell` on a log that had lines at `create` gives its present size, and `stat` its first, even after `main()` has added to it.
 - A static NetCDF can be stopped though it is correct.
 - Two kernels that both begin one log with `"w"`, at the same moment, can lose their first lines. `O_APPEND` is not atomic between NFS clients.
 - What a command does, as in `system("rm -r out")`, is done on every node. So is all that `main()` does after `run()`.

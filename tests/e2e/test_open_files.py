@@ -94,9 +94,13 @@ def test_main_finds_its_outputs_as_at_create(job, way, amends):
     run_in_two_halves(job, program("scribe", f"switch-{way}", FILE), amends=amends)
 
 
+def test_a_log_that_main_has_opened_keeps_its_first_size(job):
+    run_in_two_halves(job, program("scribe", "switch-size", FILE), b"old\n")
+
+
 @pytest.mark.parametrize("where", ["loop", "kernel"])
 @pytest.mark.parametrize("means", ["stdio", "stream", "descriptor"])
-@pytest.mark.parametrize("seeks", ["once", "never"])
+@pytest.mark.parametrize("seeks", ["once", "never", "told"])
 def test_to_read_on_stops_the_job(job, means, seeks, where):
     put(OLD)
     job.create(2, program("scribe", means, FILE, seeks, where))
@@ -104,9 +108,10 @@ def test_to_read_on_stops_the_job(job, means, seeks, where):
 
 
 @pytest.mark.parametrize("name", ["diary", "diary_static"])
-def test_so_it_does_in_fortran(job, name):
+@pytest.mark.parametrize("way", ["skip", "told"])
+def test_so_it_does_in_fortran(job, name, way):
     put(OLD)
-    job.create(2, program(name, "skip", FILE))
+    job.create(2, program(name, way, FILE))
     assert "from where it left off" in breach(job)
 
 

@@ -4,6 +4,7 @@
 !   late:   the loop opens it once;
 !   direct, binary: records by number, and unformatted ones in sequence;
 !   skip:   the loop rewinds a series once, and then reads on;
+!   told:   it asks for the position, and reads there;
 !   reread: it reads the first line, and rewinds.
 ! From superstep 20 of 40, kernels look for "halt". A test stops the job there by making that file.
 module diary
@@ -27,6 +28,7 @@ contains
     type(bellows_loop), intent(in) :: loop
     logical :: is_open
     character :: digit
+    integer :: place
     call loop%run(grow)
     iterate = loop%step() < 40
     inquire (log, opened=is_open)
@@ -39,6 +41,10 @@ contains
     case ('skip')
       if (loop%step() == 1) rewind (log)
       read (log, *) digit
+    case ('told')
+      inquire (log, pos=place)
+      read (log, pos=place) digit
+      return
     case ('reread')
       read (log, *) digit
       rewind (log)
@@ -72,6 +78,8 @@ program main
     open (log, file=path, access='direct', form='formatted', recl=4)
   case ('binary')
     open (log, file=path, form='unformatted')
+  case ('told')
+    open (log, file=path, access='stream')
   case ('late')
   case default
     open (log, file=path)

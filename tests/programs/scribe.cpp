@@ -131,6 +131,13 @@ Ways switches() {
          const Use gain = switched(!fs::exists(path));
          return [=](int step) { return appender(path)(step) + gain(step); };
        }},
+      {"switch-size",
+       [](Path path) {
+         FILE* const file = std::fopen(path, "a");
+         const bool is_short = fs::file_size(path) < 5;
+         std::fclose(with_heading(file));
+         return switched(is_short);
+       }},
       {"switch-folder", [](Path path) { return switched(mkdir(path, 0777) == 0); }},
       {"switch-command",
        [](Path path) {
@@ -152,6 +159,7 @@ int next_byte(int file) {
 }
 
 /// "each" seeks before every read, "once" if it is at the start, and "never" reads past a heading.
+/// "told" seeks to where it hears that it is, and "after" rewinds when it has read.
 Use reader(const std::string& means, const std::string& seeks, Path path) {
   FILE* const file = std::fopen(path, "r");
   const int descriptor = open(path, O_RDONLY);
@@ -164,15 +172,18 @@ Use reader(const std::string& means, const std::string& seeks, Path path) {
     const bool always = seeks == "each";
     if (means == "stdio") {
       if (always || must_seek(std::ftell(file))) std::fseek(file, step, SEEK_SET);
+      if (seeks == "told") std::fseek(file, std::ftell(file) + 1, SEEK_SET);
       const int byte = std::fgetc(file);
       if (seeks == "after") std::fseek(file, 0, SEEK_SET);
       return byte;
     }
     if (means == "stream") {
       if (always || must_seek(stream->tellg())) stream->seekg(step);
+      if (seeks == "told") stream->seekg(stream->tellg());
       return stream->get();
     }
     if (always || must_seek(lseek(descriptor, 0, SEEK_CUR))) lseek(descriptor, step, SEEK_SET);
+    if (seeks == "told") lseek(descriptor, lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
     return next_byte(descriptor);
   };
 }

@@ -107,6 +107,7 @@ off_t seek_watched(int descriptor, off_t offset, int whence, Seek seek) {
       // One who is told that a file is at its start may skip the seek there.
       if (may_place(*inputs) && (whence != SEEK_CUR || (offset == 0 && seek() == 0)))
         inputs->left_open().placing(descriptor);
+      if (may_place(*inputs) && whence == SEEK_CUR) inputs->left_open().telling(descriptor);
     });
   }
   // A search for a hole, or for data, has errors of its own.

@@ -94,7 +94,10 @@ const char* FirstMain::draft_of(File& file) {
 const char* FirstMain::place_to_ask(const std::string& name) {
   const std::lock_guard lock(mutex_);
   File* const file = find_output(name);
-  if (file == nullptr || file->state == File::State::kReal) return nullptr;
+  if (file == nullptr) return nullptr;
+  // One that main() only adds to keeps its first size.
+  if (file->state == File::State::kReal && (file->is_begun || file->first_answer <= 0))
+    return nullptr;
   if (file->state == File::State::kDrafted) return draft_of(*file);
   if (file->seems_absent()) {
     file->is_denied = true;

@@ -27,6 +27,7 @@ namespace {
 constexpr std::uint32_t kHasRecord = 1 << 9;
 constexpr std::uint32_t kHasInternalUnit = 1 << 14;
 constexpr std::uint32_t kHasPosition = 1 << 17;
+constexpr std::uint32_t kAsksForPlace = 1 << 11 | 1 << 13;  ///< In INQUIRE: NEXTREC or POS.
 
 /// A static libgfortran has REWIND and FSEEK beside these. They must be linked in, to take the
 /// place of ours.
@@ -68,6 +69,13 @@ void before_move(std::int32_t unit, bool is_to_start, Logs::Statement statement)
   });
 }
 
+void before_inquire(const Statement& statement) {
+  if ((statement.flags & kAsksForPlace) == 0) return;
+  report_unit(statement.unit, [](Inputs& inputs, int descriptor) {
+    if (may_place(inputs)) inputs.left_open().telling(descriptor);
+  });
+}
+
 void before_rewind(const Statement& statement) {
   before_move(statement.unit, /*is_to_start=*/true, Logs::Statement::kRewind);
 }
@@ -99,6 +107,12 @@ BELLOWS_PRECEDES(_gfortran_st_rewind, before_rewind(*what), (what), Statement* w
 BELLOWS_PRECEDES(_gfortran_fseek_sub, before_seek(*unit, *offset, *whence),
                  (unit, offset, whence, status), std::int32_t* unit, std::int64_t* offset,
                  int* whence, int* status)
+
+extern "C" [[gnu::weak]] void __real__gfortran_st_inquire(Statement* what);
+extern "C" void __wrap__gfortran_st_inquire(Statement* what) {
+  before_inquire(*what);
+  __real__gfortran_st_inquire(what);
+}
 
 extern "C" [[gnu::weak]] void __real__gfortran_st_open(Statement* what);
 extern "C" void __wrap__gfortran_st_open(Statement* what) {

@@ -85,6 +85,12 @@ void LeftOpen::reading_on(int descriptor) {
   });
 }
 
+void LeftOpen::telling(int descriptor) {
+  edit(descriptor, [](const auto& file) {
+    if (file->placings == 0 && !file->told) file->told = file->position();
+  });
+}
+
 void LeftOpen::unit_moves(int descriptor, bool is_to_start) {
   edit(descriptor, [&](const auto& file) { file->unit_is_at_start = is_to_start; });
 }
@@ -106,7 +112,10 @@ std::vector<std::string> LeftOpen::take_read_on() {
   for (const auto& [descriptor, file] : files_) {
     file->look();
     const std::optional<off_t> from = std::exchange(file->read_on_from, std::nullopt);
-    if (from && (from != 0 || file->position() != 0)) read_on.push_back(*file);
+    const std::optional<off_t> told = std::exchange(file->told, std::nullopt);
+    // A unit's position is not known well enough to see that it is back.
+    const bool has_moved_on = told > 0 && (file->unit_is_at_start || file->position() != told);
+    if (has_moved_on || (from && (from != 0 || file->position() != 0))) read_on.push_back(*file);
   }
   release(placed_by_kernel());
   lock.unlock();

@@ -30,6 +30,8 @@ class LeftOpen {
   void placing(int descriptor);
   /// It is about to read from wherever the file stands.
   void reading_on(int descriptor);
+  /// It asks where the file stands. To move on from there is to read on, also by a seek.
+  void telling(int descriptor);
   /// Of a Fortran unit, whose descriptor does not follow its position.
   void unit_moves(int descriptor, bool is_to_start);
 
@@ -49,6 +51,7 @@ class LeftOpen {
     off_t resting = 0;  ///< Where the stream stood when it was last placed or looked at.
     std::optional<bool> unit_is_at_start = {};
     std::optional<off_t> read_on_from = {};
+    std::optional<off_t> told = {};  ///< While it was not placed.
 
     /// Nothing while another thread holds the stream, since that may hang.
     std::optional<off_t> position() const;

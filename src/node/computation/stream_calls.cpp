@@ -38,6 +38,12 @@ int reset_watched(FILE* file, std::optional<Move> move, Call call) {
   return outcome;
 }
 
+void before_telling(FILE* file) {
+  Inputs* const inputs = programs_inputs();
+  if (inputs != nullptr && may_place(*inputs))
+    report([&] { inputs->left_open().telling(fileno(file)); });
+}
+
 }  // namespace
 
 #define BELLOWS_SEEKS(name)                                                    \
@@ -55,6 +61,15 @@ int reset_watched(FILE* file, std::optional<Move> move, Call call) {
     reset_watched(file, __VA_ARGS__, [&] { return next_##name()(file), 0; }); \
   }
 
+#define BELLOWS_TELLS(name)                    \
+  BELLOWS_STANDS_IN(name, off_t, FILE* file) { \
+    before_telling(file);                      \
+    return next_##name()(file);                \
+  }
+
+BELLOWS_TELLS(ftell)
+BELLOWS_TELLS(ftello)
+BELLOWS_TELLS(ftello64)
 BELLOWS_SEEKS(fseek)
 BELLOWS_SEEKS(fseeko)
 BELLOWS_SEEKS(fseeko64)
@@ -62,6 +77,11 @@ BELLOWS_PLACES(fsetpos)
 BELLOWS_PLACES(fsetpos64)
 BELLOWS_CLEARS(rewind, Move{0, SEEK_SET})
 BELLOWS_CLEARS(clearerr, std::nullopt)
+
+BELLOWS_STANDS_IN(fgetpos, int, FILE* file, fpos_t* position) {
+  before_telling(file);
+  return next_fgetpos()(file, position);
+}
 
 BELLOWS_ALWAYS_STANDS_IN(fclose, int, FILE* file) {
   if (Inputs* const inputs = Inputs::of_process()) inputs->closing(file);
