@@ -157,7 +157,8 @@ ReleaseEstimate estimate_release(const Drain& drain) {
   // A debt comes about every other time, and each superstep waits for some of it.
   constexpr Seconds kTolerated = 2;
   constexpr Seconds kPaidEachStep = 1.7;
-  switched += std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s;
+  switched += std::max(drain.debt_s / 2,
+ std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s);
   // Copies cross once the seeds have, and count from the switch on.
   const bool repairs = drain.leaving < kMostRepaired;
   const Seconds copying_s = (repairs ? kRepairOfShare * drain.leaving : 1) * drain.saving_s;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "scripted/script.hpp"
+#include <ranges>
 
 namespace bellows::sim {
 namespace {
@@ -28,6 +29,30 @@ TEST_P(Everyday, InAnEvenSplitANewlyElectedCoordinatorKeepsItsRole) {
   run_for(160);
   EXPECT_THAT(events("coordinator"), SizeIs(2));
   EXPECT_THAT(events("rollback"), SizeIs(1));
+}
+
+// Its rack is half of the job, so some tiles have both copies on the other two.
+TEST_P(Everyday, InAnEvenSplitTheSideThatHasTheWholeSaveGoesOn) {
+  checks_last_copy_ = true;
+  adjust_ = [](Scenario& scenario) {
+    for (MachineSpec& spec : scenario.machines) spec.rack = spec.host < 4 ? 0 : spec.host / 2 - 1;
+    scenario.settings.set_save_every(1000);
+  };
+  begin(8);
+  run_for(2 + GetParam());
+  const auto is_held_by = [&](TileId tile, std::initializer_list<int> side) {
+    return std::ranges::any_of(side, [&](int number) { return holds(number, tile); });
+  };
+  const auto tiles = std::views::iota(0U, static_cast<TileId>(cluster().scenario().kernel_s.size()));
+  ASSERT_TRUE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {4, 5, 6, 7}); }));
+  ASSERT_FALSE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {0, 1, 2, 3}); }));
+  const Seconds cut_at = cluster().now();
+  cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
+  run_until_event("rollback");
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
+  EXPECT_LT(cluster().now() - cut_at, 8 * kTimeout);
+  run_for(140);
+  EXPECT_THAT(events("coordinator"), SizeIs(2));
 }
 
 TEST_P(Everyday, ASilentRackIsFoundInOneTimeout) {

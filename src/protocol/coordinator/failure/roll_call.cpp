@@ -24,8 +24,10 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
   }
   if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
   // Where no side has a majority, the sides can compare only through the ledger.
+  const bool gives_up_tie = std::exchange(gives_up_tie_, false);
   if (wanted && is_tied()) {
-    office_.changes.set_support(contacts_.support(answered_, counted_since()));
+    const auto support = contacts_.support(answered_, counted_since());
+    office_.changes.set_support(gives_up_tie && support > 0 ? support - 1 : support);
   } else if (!is_needed || is_in_touch()) {
     office_.changes.set_support(std::nullopt);
   } else if (has_failed && asked_at_ > valid_since()) {

@@ -21,6 +21,10 @@ class RollCall {
   /// pings would add to what clogs it.
   bool advance(bool is_needed, bool is_in_doubt);
 
+  /// A tie leaves the coordinator its role. With this, it leaves it to the other side, until the next
+  /// call of advance().
+  void give_up_a_tie() { gives_up_tie_ = true; }
+
   bool is_in_touch() const { return first_answered_at_ != kNever; }
   /// The beginning of the last round that was answered.
   Seconds last_asked_at() const { return last_asked_at_; }
@@ -55,6 +59,7 @@ class RollCall {
   std::ptrdiff_t working_ = 0;
   Seconds recounted_at_ = -kNever;
   Seconds upset_at_ = -kNever;
+  bool gives_up_tie_ = false;
 };
 
 }  // namespace bellows::protocol

@@ -177,16 +177,6 @@ bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   // A sick node may be the very reason that those before it cannot go.
   if (retirement_of(office_.draft(), leaver.info().id()) != nullptr) return false;
   if (!leaver.working() && !receives_in_drain(office_.draft(), leaver.info().id())) return false;
-  // A wave that is well on its way soon ends, and would otherwise have to wait for the drain.
-  const auto is_well_begun = [&](const wire::Resize& resize) {
-    return resize.wave() && 4 * office_.bytes_done(resize) > resize.bytes();
-  };
-  const auto& record = office_.draft();
-  const bool waits_for_wave = leaver.working() && !has_target(record) &&
-                              std::ranges::any_of(record.resizes(), is_well_begun) &&
-                              std::ranges::none_of(record.members(), &wire::Member::has_deadline);
-  if (waits_for_wave && deadline > office_.context.job_time() + (1 - tuning::kTimeToTell) * within)
-    return true;
   return pace_.holds_the_job() ||
          (deadline > office_.context.job_time() + tuning::kLeastTimeToDrain * within &&
           std::ranges::any_of(office_.draft().members(), is_well_ahead));
