@@ -12,8 +12,8 @@ namespace {
 
 /// For planning, writes to the ledger, and messages up and down the tree.
 constexpr Seconds kAllowance = 0.5;
-/// Of a new save's time: what it takes to move the leavers' copies, for each share of the state that
-/// they own. They hold twice as much as that, and it is not spread evenly.
+/// Of a new save's time: what it takes to move the leavers' copies, for each share of the state
+/// that they own. They hold twice as much as that, and it is not spread evenly.
 constexpr double kRepairOfShare = 2.7;
 /// The kept save is moved only if the leavers own less than this share.
 constexpr double kMostRepaired = 0.3;
@@ -157,8 +157,8 @@ ReleaseEstimate estimate_release(const Drain& drain) {
   // A debt comes about every other time, and each superstep waits for some of it.
   constexpr Seconds kTolerated = 2;
   constexpr Seconds kPaidEachStep = 1.7;
-  switched += std::max(drain.debt_s / 2,
- std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s);
+  switched += std::max(drain.debt_s / 2, std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep /
+                                             2 * drain.new_step_s);
   // Copies cross once the seeds have, and count from the switch on.
   const bool repairs = drain.leaving < kMostRepaired;
   const Seconds copying_s = (repairs ? kRepairOfShare * drain.leaving : 1) * drain.saving_s;
@@ -192,12 +192,13 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
       seeds / link + (seeds < burden.most_owned ? seeds / burden.most_owned : 1) * hindrance;
   // A save under way is dropped, but what it has queued at the uplinks crosses before any seed.
   if (pulse.is_saving && has_racks)
- drain.seeding_s += std::min(1.0, kRepairOfShare * burden.drained / burden.total) * bare_save_s / 2;
+    drain.seeding_s +=
+        std::min(1.0, kRepairOfShare * burden.drained / burden.total) * bare_save_s / 2;
   if (pulse.saves && burden.survivors > 1) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
     drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);
   }
-  
+
   allow_for_shared_links(problem, pulse.save_s, drain);
   // They keep as many tiles as others, whatever they own.
   const double of_nodes = 1 - std::min(1.0, 1.0 * burden.survivors / std::max(burden.owners, 1));

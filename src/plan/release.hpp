@@ -11,7 +11,7 @@ inline constexpr double kUneven = 1.25;
 struct Drain {
   Seconds seeding_s = 0;  ///< For the seeds to cross the busiest link.
   Seconds saving_s = 0;   ///< The same for the second copies; zero without a save.
-  double leaving = 1;  ///< The leavers' share of the state, if the kept save can be moved.
+  double leaving = 1;     ///< The leavers' share of the state, if the kept save can be moved.
   Seconds step_s = 0;
   Seconds new_step_s = 0;   ///< A superstep on the nodes that stay.
   Seconds step_left_s = 0;  ///< Of the one under way.

@@ -1,8 +1,8 @@
 // Single faults of the kinds that a long job meets.
 #include <gmock/gmock.h>
 
-#include "scripted/script.hpp"
 #include <ranges>
+#include "scripted/script.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -31,11 +31,15 @@ TEST_P(Everyday, InAnEvenSplitANewlyElectedCoordinatorKeepsItsRole) {
   EXPECT_THAT(events("rollback"), SizeIs(1));
 }
 
-// Its rack is half of the job, so some tiles have both copies on the other two.
+// The coordinator's rack has half of the nodes and few of the tiles, so some tiles have both copies
+// on the other two.
 TEST_P(Everyday, InAnEvenSplitTheSideThatHasTheWholeSaveGoesOn) {
   checks_last_copy_ = true;
   adjust_ = [](Scenario& scenario) {
-    for (MachineSpec& spec : scenario.machines) spec.rack = spec.host < 4 ? 0 : spec.host / 2 - 1;
+    for (MachineSpec& spec : scenario.machines) {
+      spec.rack = spec.host < 4 ? 0 : spec.host / 2 - 1;
+      spec.threads = spec.host < 4 ? 1 : 3;
+    }
     scenario.settings.set_save_every(1000);
   };
   begin(8);
@@ -43,7 +47,8 @@ TEST_P(Everyday, InAnEvenSplitTheSideThatHasTheWholeSaveGoesOn) {
   const auto is_held_by = [&](TileId tile, std::initializer_list<int> side) {
     return std::ranges::any_of(side, [&](int number) { return holds(number, tile); });
   };
-  const auto tiles = std::views::iota(0U, static_cast<TileId>(cluster().scenario().kernel_s.size()));
+  const auto tiles =
+      std::views::iota(0U, static_cast<TileId>(cluster().scenario().kernel_s.size()));
   ASSERT_TRUE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {4, 5, 6, 7}); }));
   ASSERT_FALSE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {0, 1, 2, 3}); }));
   const Seconds cut_at = cluster().now();

@@ -48,7 +48,8 @@ void Catalog::hear(const wire::Inventory& inventory) {
       auto tiles = tiles_of(holding, tile_count_);
       for (const TileId tile : holding.unreadable()) std::erase(tiles, tile);
       entry_of(cut_of(holding))
-          .replace(inventory.node(), {.tiles = std::move(tiles), .is_itemised = !holding.is_by_tally()});
+          .replace(inventory.node(),
+                   {.tiles = std::move(tiles), .is_itemised = !holding.is_by_tally()});
     }
   }
 }

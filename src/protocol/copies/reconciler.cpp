@@ -42,8 +42,7 @@ class Reconciler {
   }
   bool is_hopeless(const Goal& goal) const {
     return facts_.failed.contains(goal.cut()) || layout(goal.layout()).is_aborted ||
- layout(goal.layout()).has_lost_a_node ||
-           layout(goal.source_layout()).has_lost_a_node;
+           layout(goal.layout()).has_lost_a_node || layout(goal.source_layout()).has_lost_a_node;
   }
   /// The newest cut that is on its way to keepers.
   const Goal* under_way() const {
@@ -164,7 +163,8 @@ class Reconciler {
     const bool holds_up_leavers = save != nullptr && save->layout() != facts_.in_force &&
                                   save->layout() == save->source_layout() &&
                                   layout(save->layout()).has_leavers && !facts_.saves.is_starved;
-    const bool is_outrun = next_ && next_->layout() < facts_.in_force && facts_.saves.is_next_outrun;
+    const bool is_outrun =
+        next_ && next_->layout() < facts_.in_force && facts_.saves.is_next_outrun;
     if (!holds_up_leavers && !is_outrun) {
       if (save != nullptr) return;
       if (is_checkpoint_worth_saving()) return save_for_disks_cut();

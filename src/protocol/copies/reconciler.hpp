@@ -43,12 +43,12 @@ struct Facts {
 
   struct Saves {
     bool are_on = true;
-    bool keep_failing = false;  ///< So that a stopped job is better off without one.
-    bool is_time = false;       ///< By the budget, or by the user's interval.
-    bool is_overdue = false;    ///< Much work is at risk.
-    bool is_starved = false;    ///< Drains have put them off for as long as they may.
+    bool keep_failing = false;       ///< So that a stopped job is better off without one.
+    bool is_time = false;            ///< By the budget, or by the user's interval.
+    bool is_overdue = false;         ///< Much work is at risk.
+    bool is_starved = false;         ///< Drains have put them off for as long as they may.
     bool goes_before_seeds = false;  ///< So has a grow.
-    bool is_next_outrun = false;  ///< One on the layout in force would be done sooner.
+    bool is_next_outrun = false;     ///< One on the layout in force would be done sooner.
     bool is_kept_flawed = false;
     bool is_kept_outgrown = false;  ///< Its copies could lie further apart.
     bool is_exposed = false;

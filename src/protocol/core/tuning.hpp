@@ -500,8 +500,8 @@ inline constexpr double kGrowthWorthASave = 1.25;
 inline constexpr double kSavesInADrain = 3;
 /// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
 inline constexpr Seconds kLongestGivingWay = 120;
-/// Of the bytes that a new cut would send to the busiest node: a drain moves the kept cut instead if
-/// that takes no more. With as many bytes it is slower, as journal/drains-by-repair.md shows.
+/// Of the bytes that a new cut would send to the busiest node: a drain moves the kept cut instead
+/// if that takes no more. With as many bytes it is slower, as journal/drains-by-repair.md shows.
 inline constexpr double kRepairWorth = 0.75;
 /// In nodes: a save under way is begun again if the job has grown so much, as that is sooner done.
 inline constexpr double kGrowthThatOutrunsASave = 2;

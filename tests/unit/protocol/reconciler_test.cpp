@@ -155,8 +155,8 @@ Scene random_scene(std::mt19937& random) {
   for (bool* fact :
        {&facts.has_stopped, &facts.is_pausing, &facts.is_held_back, &facts.should_wait_for_room,
         &facts.saves.keep_failing, &facts.saves.is_time, &facts.saves.is_overdue,
-        &facts.saves.is_starved, &facts.saves.is_next_outrun, &facts.saves.is_kept_flawed, &facts.saves.is_exposed,
-        &facts.drain.cannot_commit, &facts.drain.are_earlier_leavers_due,
+        &facts.saves.is_starved, &facts.saves.is_next_outrun, &facts.saves.is_kept_flawed,
+        &facts.saves.is_exposed, &facts.drain.cannot_commit, &facts.drain.are_earlier_leavers_due,
         &facts.checkpoint.is_worth_keepers, &facts.checkpoint.has_failed,
         &facts.checkpoint.must_be_in_place, &facts.layouts[kOld].has_leavers,
         &facts.layouts[kOld].has_lost_a_node, &facts.layouts[kInForce].would_expose})

@@ -7,9 +7,9 @@
 #include <functional>
 #include <utility>
 
+#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/office/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
-#include "protocol/coordinator/office/cover.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -266,8 +266,8 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
     return !context.due(last_waited_at_ + context.failure_timeout());
   last_copy_.ask_everyone(since);
   // The other side could go on from the save, and so will never give the role back for its sake.
-  if (!has_majority && office_.catalog.cover(kept_cut(office_), std::not_fn(those_heard(since))) >=
-                           Cover::kOne)
+  if (!has_majority &&
+      office_.catalog.cover(kept_cut(office_), std::not_fn(those_heard(since))) >= Cover::kOne)
     roll_call_.give_up_a_tie();
   unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
   const Seconds patience = has_majority ? worth_of_save() : tuning::kWaitForLastCopy;

@@ -21,8 +21,8 @@ class RollCall {
   /// pings would add to what clogs it.
   bool advance(bool is_needed, bool is_in_doubt);
 
-  /// A tie leaves the coordinator its role. With this, it leaves it to the other side, until the next
-  /// call of advance().
+  /// A tie leaves the coordinator its role. With this, it leaves it to the other side, until the
+  /// next call of advance().
   void give_up_a_tie() { gives_up_tie_ = true; }
 
   bool is_in_touch() const { return first_answered_at_ != kNever; }

@@ -232,7 +232,7 @@ plan::Pulse Survey::pulse() const {
       .saves = office_.are_saves_on(),
       .save_s = save_node_s_ / std::max(1, office_.draft().layout().nodes_size()),
       .is_saving = order.has_next() || order.kept().is_open(),
-.can_repair = order.kept().is_met() && order.kept().layout() == order.cursor().layout()};
+      .can_repair = order.kept().is_met() && order.kept().layout() == order.cursor().layout()};
 }
 
 bool Survey::has_room_for_saves() const {

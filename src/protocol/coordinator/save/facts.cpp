@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include <set>
 #include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
-#include <set>
 
 namespace bellows::protocol {
 namespace {
@@ -34,7 +34,8 @@ std::optional<std::uint64_t> layout_to_drain_into(const Office& office) {
 
 /// Those that come in to the busiest node, if each holder in `to` gets the tiles that it lacks in
 /// `from`. Without `from`, a new cut: only keepers get any.
-std::uint64_t most_bytes_in(const Office& office, const wire::Layout* from, const wire::Layout& to) {
+std::uint64_t most_bytes_in(const Office& office, const wire::Layout* from,
+                            const wire::Layout& to) {
   std::vector<std::uint64_t> bytes(to.nodes_size());
   for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
     const auto lacks = [&](NodeId node) {
@@ -64,8 +65,8 @@ std::optional<std::uint64_t> layout_to_repair_into(const Office& office) {
       from->number() == record.layout().number() ||
       std::ranges::all_of(to.nodes(), [&](NodeId node) { return holders.contains(node); });
   const auto for_new_cut = static_cast<double>(most_bytes_in(office, nullptr, to));
-  if (!do_all_know_it ||
-      static_cast<double>(most_bytes_in(office, from.get(), to)) > tuning::kRepairWorth * for_new_cut)
+  if (!do_all_know_it || static_cast<double>(most_bytes_in(office, from.get(), to)) >
+                             tuning::kRepairWorth * for_new_cut)
     return std::nullopt;
   return to.number();
 }
@@ -123,7 +124,7 @@ Facts facts_of(const Office& office) {
     // The receivers of a plan may be newcomers.
     const bool is_in_use = layout && number <= facts.in_force;
     facts.layouts[number] = {
-.is_aborted = is_aborted_plan(office, number),
+        .is_aborted = is_aborted_plan(office, number),
         .has_lost_a_node = is_in_use && !std::ranges::all_of(layout->nodes(), works),
         .has_leavers = has_leavers(office, number),
         .has_one_node = !is_on_two_nodes(office, number),
@@ -137,7 +138,7 @@ Facts facts_of(const Office& office) {
   if (facts.layouts.at(facts.in_force).has_leavers) {
     facts.drain = {.target = layout_to_drain_into(office),
                    .cheaper_by_repair = layout_to_repair_into(office),
-.cannot_commit = office.scribe.is_ledger_away() && office.has_switched(),
+                   .cannot_commit = office.scribe.is_ledger_away() && office.has_switched(),
                    .are_earlier_leavers_due = are_earlier_leavers_due(office)};
     describe(facts.drain.target.value_or(0));
     describe(facts.drain.cheaper_by_repair.value_or(0));

@@ -104,10 +104,10 @@ Facts Saver::gather_facts() {
           order.checkpoint_was_lost() || (may_risk_keepers && checkpointer_.is_at_rest() &&
                                           !schedule_.are_saves_too_slow_to_spare()),
       // Without a halt, an era with no live tiles is about to give way to one that repairs.
-      .has_failed = facts.has_live_tiles ? checkpointer_.has_last_failed()
-                                         : office_.draft().has_halt() &&
-                                               (checkpointer_.has_last_failed() ||
-                                                order.checkpoint().is_carried_over()),
+      .has_failed = facts.has_live_tiles
+                        ? checkpointer_.has_last_failed()
+                        : office_.draft().has_halt() && (checkpointer_.has_last_failed() ||
+                                                         order.checkpoint().is_carried_over()),
       // If no node can be blamed for the failures, the last one must do without the shelves.
       .must_be_in_place = is_ending && facts.saves.keep_failing};
   return facts;
@@ -194,7 +194,6 @@ void Saver::note_flaw(const wire::Flaw& flaw) {
   office_.flaw = flaw;
   office_.needs_review = true;
 }
-
 
 void Saver::follow(const wire::Goal& goal) {
   const auto& order = office_.order();

@@ -108,8 +108,8 @@ void Triage::review_parts() {
   });
 }
 
-/// A job that is ending has other writers for its parts. Only a coordinator that is to write a manifest,
-/// or a judge that is to read a specimen, can be in its way.
+/// A job that is ending has other writers for its parts. Only a coordinator that is to write a
+/// manifest, or a judge that is to read a specimen, can be in its way.
 bool Triage::is_to_be_tried(NodeId node) const {
   const auto& record = office_.draft();
   const bool is_needed =

@@ -141,8 +141,7 @@ void Duty::end() {
 
 void Duty::advance() {
   if (!is_open() || is_snapshot()) return;
-  if (!put_off_.empty() && !awaits_seeds())
- pull_in_order(std::exchange(put_off_, {}));
+  if (!put_off_.empty() && !awaits_seeds()) pull_in_order(std::exchange(put_off_, {}));
   if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_))
     give_up("one of its copies has turned out to be of no use");
   if (!to_pin_.empty() && source_ != target_ && context_.every(tuning::kPinReview, next_review_))

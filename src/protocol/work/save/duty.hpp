@@ -103,7 +103,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
 
   std::map<TileId, Need> missing_;
   std::map<Need, std::size_t> missing_count_;
-  std::set<TileId> to_pin_;  ///< Expected from a replica here.
+  std::set<TileId> to_pin_;      ///< Expected from a replica here.
   std::vector<TileId> put_off_;  ///< To be pulled.
   std::set<TileId> pulling_;
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
