@@ -130,7 +130,9 @@ class Reconciler {
     } else if (is_of_now(next_)) {
       result_.checkpoints_cut = next_->cut();
     } else {
-      if (!facts_.has_live_tiles || (under_way() == nullptr && waits_for_room())) return;
+      // A new cut under way is using the room, and a checkpoint does not wait for a save.
+      const bool is_room_in_use = under_way() != nullptr && !under_way()->is_moving();
+      if (!facts_.has_live_tiles || (!is_room_in_use && waits_for_room())) return;
       for_disk_ = new_goal(facts_.in_force);
       for_disk_->set_in_place(facts_.checkpoint.must_be_in_place);
       result_.checkpoints_cut = for_disk_->cut();

@@ -39,7 +39,9 @@ TEST(Release, TheEstimateCoversTheBusiestLinkOfTheRealPlan) {
     const Seconds saving =
         std::ranges::max(bytes_on(problem, choose_keepers(problem, owners))) / link;
     const Seconds step = 4.0 * 64 / size;
-    const ReleaseEstimate estimate = estimate_release(problem, {link, 4, 2});
+    Pulse with_new_cut{link, 4, 2};
+    with_new_cut.can_repair = false;
+    const ReleaseEstimate estimate = estimate_release(problem, with_new_cut);
     // The last superstep waits for the seeds, however long it is. So the switch comes a second of
     // messages after them, and half of an ordinary superstep.
     EXPECT_NEAR(estimate.switched, seeding + 1 + 4.0 / 2, 0.1 * estimate.switched);
@@ -48,6 +50,14 @@ TEST(Release, TheEstimateCoversTheBusiestLinkOfTheRealPlan) {
     EXPECT_GE(estimate.released, seeding + saving);
     EXPECT_LE(estimate.released, seeding + saving + step);
     EXPECT_LT(estimate_release(problem, {link, 4, 2, false}).released, estimate.switched + 1);
+    // Moving the kept cut pays only if few leave. Their second copies still have to cross.
+    const Seconds by_repair = estimate_release(problem, {link, 4, 2}).released;
+    if (size == 63) {
+      EXPECT_LT(by_repair, seeding + saving);
+      EXPECT_GT(by_repair, estimate.switched);
+    } else {
+      EXPECT_EQ(by_repair, estimate.released);
+    }
   }
 }
 
