@@ -30,7 +30,6 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
 - [A leaver that is cut off stays](a-leaver-that-is-cut-off-stays.md) until it can read in JOB that the job no longer needs its copies.
 - [Leavers can be late during several lasting faults](several-sick-nodes-make-leavers-late.md).
-- [Beside a full disk and a sick mount, a drain's save can stay open for good](a-whole-save-stays-open-after-a-failed-suspension.md).
 - [Leavers can be late if a remaining node has no idle core and falls behind](seeds-that-are-sent-again-wait-behind-a-save.md).
 - [A deadline of 30 s can be missed if each sync of etcd's disk takes 2 s](slow-disk-stopped-the-ledger.md).
 - [A release costs a rollback if one tile needs over 90 s to cross a link](one-huge-seed-is-waited-for-too-late.md).
