@@ -31,6 +31,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
+- [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
 - [Keeping deadlines](deadlines.md): streams of demands, copies that left too early, and what an exemption hid.
 - [Estimates](estimates.md): how long a release will take, the memory that it needs, and where that is wrong.
 - [Layouts](planner-layouts.md): moving few bytes while regions stay compact.
@@ -65,6 +66,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 ## What outlives a node
 
 - [The catalog](catalog.md): one place that knows who holds which copy, and what it costs to fill.
+- [The reconciler](reconciler.md): three goals in place of one slot, and parts that any node can write.
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [Four versions of etcd](etcd-versions.md): errors by their codes, logging in, why etcd stopped, and renewing TLS keys.
 - [The history](history.md): one story from many coordinators.

@@ -5,7 +5,7 @@ The bug pages show where that led: a holder was counted on after it fell silent,
 
 **The choice.** One catalog on the coordinator, filled only by the nodes' word. At rest the tally speaks for all of them. They list their tiles only where it cannot: in a drain, a repair or a recovery, or after damage.
 
-**It stands,** as the first step. Saves and checkpoints still share one slot, and a copy still counts only while its node works.
+**It stands.** [The reconciler](reconciler.md) was built on it. A copy still counts only while its node works.
 
 ## How to fill it
 

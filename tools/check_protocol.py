@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Checks rules of src/protocol: each piece of shared state has one writer, no predicate arms a
-timer, and the numbers that steer it are in core/tuning.hpp."""
+timer, the numbers that steer it are in core/tuning.hpp, and copies are ordered in one way."""
 
 import collections
 import re
@@ -26,6 +26,8 @@ PREDICATE = re.compile(
     r"^ {0,2}bool (?:\w+::)?((?:is|are|has|may|can|should|knows|do)_\w+)\(", re.M
 )
 ARMING = re.compile(r"\.(due|after|wake_at)\(")
+
+REPLACED = re.compile(r"\b(?:SaveOrder|SaveLevel|[Dd]eput(?:y|ies)|[Ss]tandbys?)\b")
 
 
 def writers(folder):
@@ -65,9 +67,15 @@ def constants(folder):
                 yield f"{file.name}: put {name} in core/tuning.hpp, with its unit and its reason"
 
 
+def second_designs(folder):
+    for file in sorted(folder.rglob("*.?pp")):
+        for name in sorted(set(REPLACED.findall(file.read_text()))):
+            yield f"{file.name}: goals and extras do the work of {name}; see journal/reconciler.md"
+
+
 def main():
     folder = Path(__file__).resolve().parent.parent / "src/protocol"
-    objections = [*writers(folder), *predicates(folder), *constants(folder)]
+    objections = [*writers(folder), *predicates(folder), *constants(folder), *second_designs(folder)]
     print(*objections, sep="\n", end="\n" * bool(objections))
     return bool(objections)
 
