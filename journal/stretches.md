@@ -30,5 +30,5 @@ At rest the threads take tiles by themselves. In a resize the protocol hands out
 The second executor serves resizes, audits, and kernels of over 0.1 s on several threads. There the agenda decides from the feeds, the shadows and the deadline, which only the protocol's thread may read, and every
 face has to pass through the protocol to be logged for a shadow. Inside the dataflow that would be a second mode with the same code.
 
-Audits were moved into the dataflow as a first step, in about 60 lines, and taken out again. That changed the timing of every simulated run, and 5 of 2,587 tests then failed: one stall of 2.3 s, one late leaver in a storm,
-one script that waited in vain for a second rollback, one that found too few saves, and one open bug that no longer showed. Their causes were not looked for. The change would have spared one recall of all tiles in each audit.
+Audits were moved into the dataflow as a first step, as *probes*. They now serve only stretches that can be skewed. Using them everywhere changed the timing of every simulated run, and 5 of 2,587 tests then failed: one stall of 2.3 s, one late leaver in a storm,
+one script that waited in vain for a second rollback, one that found too few saves, and one open bug that no longer showed. Their causes were not looked for.

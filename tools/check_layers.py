@@ -11,7 +11,7 @@ from pathlib import Path
 ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node bindings cli",
     "src/grid": "tiling call slip float_mode user_code frames validate "
-    "reduce engine loop tile check",
+    "reduce engine loop tile skew check",
     "src/plan": "problem geometry planner owners",
     "src/protocol": "carrier task_clock world copies core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history",

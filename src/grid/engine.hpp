@@ -128,6 +128,8 @@ class Tile {
   virtual std::uint64_t hash() const = 0;
 };
 
+struct Skewing;
+
 /// A program bound to a tiling: all that the rest of the runtime knows of it. Thread-safe.
 class Engine {
  public:
@@ -168,6 +170,9 @@ class Engine {
 
   /// If not, the decision after that phase can be made before its superstep has run.
   virtual bool has_reductions(std::uint32_t phase) const = 0;
+
+  /// Null if its tiles cannot be skewed at all.
+  virtual const Skewing* skewing() const { return nullptr; }
 
   /// False for a phase that the runtime has added, which shows nothing of a node's arithmetic.
   virtual bool is_programs_own(std::uint32_t /*phase*/) const { return true; }

@@ -6,6 +6,7 @@
 #include "grid/frames.hpp"
 #include "grid/loop/cell_reading.hpp"
 #include "grid/loop/time_loop.hpp"
+#include "grid/skew/skewing.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
 #include "grid/validate.hpp"
@@ -82,6 +83,8 @@ class ProgramEngine final : public Engine {
     return !definition_.phases.at(phase).reductions.empty();
   }
 
+  const Skewing* skewing() const override { return &skewing_; }
+
   bool is_programs_own(std::uint32_t phase) const override {
     return !is_cell_reading(definition_, phase);
   }
@@ -129,6 +132,7 @@ class ProgramEngine final : public Engine {
 
   std::shared_ptr<const Blueprint> blueprint_;
   const Definition& definition_;
+  const Skewing skewing_{blueprint_};
   const LoopCheck check_;
   TimeLoop loop_{definition_};
   TimeLoop second_loop_{definition_};

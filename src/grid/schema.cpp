@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
+#include "grid/skew/skewing.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
 #include "grid/validate.hpp"
@@ -28,11 +29,7 @@ Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kFewForANode = 16;
   constexpr double kEnoughForANode = 64;
   constexpr double kPlentyForANode = 256;
-  double mib = 0;
-  for (const FieldSpec& field : definition.fields) {
-    if (!field.per_tile && !field.frames)
-      mib += static_cast<double>(field.element_bytes) / (1 << 20);
-  }
+  double mib = static_cast<double>(bytes_of_a_cell(definition)) / (1 << 20);
   for (const Index extent : definition.grid.extent) mib *= static_cast<double>(extent);
   const double if_small = std::clamp(16 * std::sqrt(mib), 128.0, 512.0);
   const double if_large = std::max(64 * std::sqrt(mib), kPlentyForANode * max_nodes);
@@ -88,6 +85,14 @@ Index row_ratio(std::size_t dimensions, Index row) {
   return dimensions < 3 ? 16 : row < kLongRow ? 7 : 5;
 }
 
+/// Of a row, in all its fields, for a grid of three dimensions that is to be skewed. With longer
+/// rows, few fit in a cache. Shorter ones are mostly ends (journal/skewing.md).
+std::optional<Index> longest_skewed_row(const Definition& definition) {
+  constexpr Index kBytes = 6 << 10;
+  if (definition.grid.extent.size() < 3 || !is_worth_skewing(definition)) return std::nullopt;
+  return std::max<Index>(1, kBytes / bytes_of_a_cell(definition));
+}
+
 /// Cuts more finely across whichever dimension has the longest tiles, until there are enough.
 Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   Index least_edge = 8;
@@ -98,7 +103,10 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   const Index wanted = wanted_tiles(definition, max_nodes);
   const CountLimits limits = count_limits(definition);
   Triple counts = limits.fewest;
-  const auto length = [&](std::size_t d) {
+  const std::optional<Index> row = longest_skewed_row(definition);
+  const auto length = [&](std::size_t d) -> Index {
+    if (row && d == 0) return extent[0] / counts[0] > *row ? extent[1] + extent[2] : 0;
+    if (row) return extent[d] / counts[d];
     return extent[d] / counts[d] * (d == 0 ? 1 : row_ratio(extent.size(), extent[0] / counts[0]));
   };
   const auto finer = [&](std::size_t d) {

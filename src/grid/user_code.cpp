@@ -31,10 +31,10 @@ void rethrow_from(const Call& call, const char* failed) {
   }
 }
 
-Error too_much_output(std::string_view who) {
+Error too_much_output(std::string_view who, std::size_t limit) {
   return Error(
       "{} emitted over {} MiB in one superstep: keep large results in fields or tile lists", who,
-      kMaxOutputBytes >> 20);
+      limit >> 20);
 }
 
 void Output::emit(std::string_view text) {

@@ -74,12 +74,36 @@ auto run_user_code(const Call& call, const Code& code, const char* failed = "fai
   }
 }
 
+/// For calls of a few microseconds, which the watch's locks would hold up. Each is made by
+/// run_in_batch(), within the `code` of one run_batch(). The watch sees them as one, by that name.
+template <class Code>
+void run_in_batch(const Call& call, const Code& code) {
+  const InCall in_call(call);
+  const FloatModeGuard float_mode;
+  try {
+    code();
+  } catch (...) {
+    rethrow_from(call, "failed");
+  }
+}
+
+/// `code` must not throw.
+template <class Code>
+void run_batch(const Call& call, const Code& code) {
+  CallWatch* const watch = call_watch.load(std::memory_order_acquire);
+  if (watch != nullptr) run_in_batch(call, [=] { watch->begin(); });
+  code();
+  if (watch != nullptr) run_in_batch(call, [=] { watch->end(); });
+}
+
 /// All tiles' output of one superstep travels in one message, and so has a limit. A program that
 /// passes it fails: no line is ever dropped. Each line counts for its text, and for what it takes
 /// to carry it as an event.
 inline constexpr std::size_t kMaxOutputBytes = std::size_t{24} << 20;
 inline constexpr std::size_t kLineOverheadBytes = 32;
-Error too_much_output(std::string_view who);
+/// For a phase with any_box(), since that message has all the supersteps of a stretch.
+inline constexpr std::size_t kMaxBoxOutputBytes = std::size_t{1} << 20;
+Error too_much_output(std::string_view who, std::size_t limit = kMaxOutputBytes);
 
 /// What one kernel or one decision emits.
 class Output {

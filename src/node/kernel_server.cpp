@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/relax.hpp"
 #include "node/machine.hpp"
 #include "node/vigil.hpp"
 
@@ -14,12 +15,6 @@ namespace {
 
 // The lock is held for a microsecond or so, which is far less than it takes to fall asleep.
 constexpr int kTriesToLock = 3000;
-
-void relax() {
-#ifdef __x86_64__
-  __builtin_ia32_pause();
-#endif
-}
 
 Seconds processor_time_of_this_thread() {
   timespec used{};

@@ -11,6 +11,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/environment.hpp"
 #include "base/explain.hpp"
 #include "grid/program.hpp"
 #include "hdf5/skeleton.hpp"
@@ -156,6 +157,8 @@ class Process {
     config.is_rejoining = is_rejoining;
     config.may_be_missed = may_be_missed_;
     config.age_s = process_age();
+    if (variable("BELLOWS_SKEW") == "off") config.skew = protocol::Skew::kNever;
+    if (variable("BELLOWS_SKEW") == "on") config.skew = protocol::Skew::kAlways;
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
         std::move(transport),

@@ -36,11 +36,12 @@ std::size_t select_front(std::span<TileId> tiles, const std::vector<double>& wei
 
 }  // namespace
 
-Geometry::Geometry(const grid::Tiling& tiling) {
+Geometry::Geometry(const grid::Tiling& tiling, double cost_of_cutting_rows) {
   const auto& counts = tiling.counts();
   double thinnest = std::numeric_limits<double>::max();
   for (int d = 0; d < 3; ++d) {
-    side_[d] = static_cast<double>(tiling.extent()[d]) / counts[d];
+    side_[d] =
+        static_cast<double>(tiling.extent()[d]) / counts[d] / (d == 0 ? cost_of_cutting_rows : 1);
     if (counts[d] > 1) thinnest = std::min(thinnest, side_[d]);
   }
   const std::array<std::int64_t, 3> stride = {1, counts[0], counts[0] * counts[1]};

@@ -18,7 +18,7 @@ class Geometry {
     float area;  ///< Of a typical tile's face in that direction; the largest is 1.
   };
 
-  explicit Geometry(const grid::Tiling& tiling);
+  explicit Geometry(const grid::Tiling& tiling, double cost_of_cutting_rows = 1);
 
   std::span<const Face> faces(TileId tile) const {
     return {faces_.data() + first_face_[tile], faces_.data() + first_face_[tile + 1]};
@@ -45,7 +45,8 @@ class Geometry {
  private:
   std::array<int, 3> axes_by_length(std::span<const TileId> tiles) const;
 
-  std::array<double, 3> side_;  ///< Of a typical tile, in cells.
+  std::array<double, 3>
+      side_;  ///< Of a typical tile, in cells; less along x, if cuts there cost more.
   std::vector<std::array<std::int32_t, 3>> position_;
   std::vector<std::uint32_t> first_face_;
   std::vector<Face> faces_;

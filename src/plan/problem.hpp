@@ -46,6 +46,9 @@ struct Problem {
   /// the loss of a rack, but crosses the uplinks. If false, they stay in the owner's rack.
   bool keep_across_racks = true;
 
+  /// How many times as much a cut across x costs as one of the same area across y or z.
+  double cost_of_cutting_rows = 1;
+
   NodeIndex owner_of(TileId tile) const { return owners.empty() ? kNobody : owners[tile]; }
   bool is_frozen(TileId tile) const { return !frozen.empty() && frozen[tile]; }
 };

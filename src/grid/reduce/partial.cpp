@@ -25,6 +25,11 @@ Partial::Partial(TileId tile, std::vector<Column> columns, std::vector<std::stri
   bound_output();
 }
 
+void Partial::hold_to_long_stretch() {
+  is_of_long_stretch_ = overflowed_ || !output_.empty();
+  bound_output();
+}
+
 void Partial::add_seams(const std::string& field, std::uint64_t term) {
   if (term != 0 && (seams_[field] += term) == 0) seams_.erase(field);
 }
@@ -34,6 +39,7 @@ void Partial::merge(const Partial& other) {
   merge_columns(other.columns_);
   for (const auto& [field, term] : other.seams_) add_seams(field, term);
   overflowed_ |= other.overflowed_;
+  is_of_long_stretch_ |= other.is_of_long_stretch_;
   for (const auto& [tile, lines] : other.output_) add_lines(tile, lines);
   bound_output();
 }
@@ -59,13 +65,15 @@ void Partial::add_lines(TileId tile, const std::vector<std::string>& lines) {
 }
 
 void Partial::bound_output() {
-  overflowed_ |= output_bytes_ > kMaxOutputBytes;
+  overflowed_ |= output_bytes_ > (is_of_long_stretch_ ? kMaxBoxOutputBytes : kMaxOutputBytes);
   if (!overflowed_) return;
   output_.clear();
   output_bytes_ = 0;
 }
 
 std::vector<std::string> Partial::lines() const {
+  if (overflowed_ && is_of_long_stretch_)
+    throw too_much_output("the tiles of a phase with any_box()", kMaxBoxOutputBytes);
   if (overflowed_) throw too_much_output("the tiles together");
   if (!seams_.empty()) {
     throw Error(
@@ -101,6 +109,7 @@ Bytes Partial::encode() const {
     encoded.set_term(term);
   }
   message.set_overflowed(overflowed_);
+  message.set_is_of_long_stretch(is_of_long_stretch_);
   message.set_mismatched(mismatched_);
   return message.SerializeAsString();
 }
@@ -120,6 +129,7 @@ std::optional<Partial> Partial::decode(std::string_view bytes) {
   }
   for (const auto& encoded : message.seams()) partial.add_seams(encoded.field(), encoded.term());
   partial.mismatched_ = message.mismatched();
+  partial.is_of_long_stretch_ = message.is_of_long_stretch();
   partial.overflowed_ = message.overflowed();
   for (const auto& encoded : message.output()) {
     partial.add_lines(encoded.tile(), {encoded.lines().begin(), encoded.lines().end()});

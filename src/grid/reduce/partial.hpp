@@ -21,6 +21,10 @@ class Partial {
   /// One tile's.
   Partial(TileId tile, std::vector<Column> columns, std::vector<std::string> lines);
 
+  /// Its output, if it has any, is of a phase that may run in a long stretch. That has a lower
+  /// limit.
+  void hold_to_long_stretch();
+
   /// See grid/tile/seams.hpp.
   void add_seams(const std::string& field, std::uint64_t term);
 
@@ -55,6 +59,7 @@ class Partial {
   std::map<std::string, std::uint64_t> seams_;  ///< By field. Sums of zero are left out.
   std::map<TileId, std::vector<std::string>> output_;
   std::size_t output_bytes_ = 0;
+  bool is_of_long_stretch_ = false;
   bool overflowed_ = false;  ///< The job is going to fail, so no output is carried further.
 };
 

@@ -17,6 +17,13 @@ bool needs_copy(Access access) {
 
 }  // namespace
 
+void clear_padding(const FieldSpec& field, const ArrayShape& shape, std::byte* array,
+                   const Box& box) {
+  if (field.clear_padding == nullptr) return;
+  const std::size_t values = shape.row_bytes(box) / field.value_bytes();
+  shape.for_each_row(box, [&](Index row) { field.clear_padding(array + row, values); });
+}
+
 KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& plan,
                      const PhaseSpec* phase, std::span<FieldData> fields,
                      std::span<const ArrayShape> shapes)
@@ -59,7 +66,7 @@ FieldData& KernelRun::destination(std::uint32_t field) {
 
 RawView KernelRun::view(std::uint32_t field, FieldData& data, bool is_writing) const {
   const FieldSpec& spec = blueprint_.definition->fields[field];
-  return shapes_[field].view(data.cells.data(),
+  return shapes_[field].view(arrays_.empty() ? data.cells.data() : arrays_[array_of_field_[field]],
                              allowance(spec, plan_.access[field], plan_.halos[field], is_writing));
 }
 
@@ -129,25 +136,28 @@ void KernelRun::settle(std::uint32_t field) {
     spec.clear_padding(data.list.data(), data.list.size() / spec.element_bytes);
     return;
   }
-  const ArrayShape& shape = shapes_[field];
-  const std::size_t values = shape.row_bytes(shape.own()) / spec.value_bytes();
-  shape.for_each_row(shape.own(),
-                     [&](Index row) { spec.clear_padding(data.cells.data() + row, values); });
+  clear_padding(spec, shapes_[field], data.cells.data(), shapes_[field].own());
 }
 
 Partial KernelRun::finish() {
-  for (const std::uint32_t field : plan_.changed) settle(field);
+  Partial partial = settle();
   if (phase_ != nullptr) {
     for (const auto& [first, second] : phase_->swaps) std::swap(fields_[first], fields_[second]);
   }
+  return partial;
+}
 
+Partial KernelRun::settle() {
+  for (const std::uint32_t field : plan_.changed) settle(field);
   std::vector<Column> columns;
   columns.reserve(partials_.size());
   for (std::size_t i = 0; i < partials_.size(); ++i) {
     const std::size_t id = phase_ != nullptr ? phase_->reductions[i] : i;
     columns.emplace_back(blueprint_.definition->reductions[id], partials_[i]);
   }
-  return {tile, std::move(columns), output_.take()};
+  Partial partial(tile, std::move(columns), output_.take());
+  if (phase_ != nullptr && phase_->any_box) partial.hold_to_long_stretch();
+  return partial;
 }
 
 }  // namespace bellows::grid

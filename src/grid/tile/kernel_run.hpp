@@ -21,6 +21,10 @@ struct FieldData {
   AlignedBytes list;
 };
 
+/// Zeroes the bytes between the members of each of these cells, if their type has any.
+void clear_padding(const FieldSpec& field, const ArrayShape& shape, std::byte* array,
+                   const Box& box);
+
 /// One run of a kernel on one tile. It lends the kernel what its phase declared, and nothing else.
 class KernelRun final : public KernelContext {
  public:
@@ -36,7 +40,15 @@ class KernelRun final : public KernelContext {
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 
+  /// Lends each field `arrays[of_field[field]]`, in place of its own array.
+  void use_arrays(std::span<std::byte* const> arrays, std::span<const std::uint32_t> of_field) {
+    arrays_ = arrays;
+    array_of_field_ = of_field;
+  }
+
   /// Puts the new values in place of the old.
+  Partial settle();
+  /// The same, and then makes the phase's swaps.
   Partial finish();
 
  private:
@@ -50,6 +62,8 @@ class KernelRun final : public KernelContext {
   const PhaseSpec* phase_;
   std::span<FieldData> fields_;
   std::span<const ArrayShape> shapes_;
+  std::span<std::byte* const> arrays_;
+  std::span<const std::uint32_t> array_of_field_;
   std::vector<FieldData> copies_;          ///< By field; empty if all changes are in place.
   std::vector<ReductionValues> partials_;  ///< In the phase's order.
   Output output_;

@@ -98,17 +98,20 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
     return run.finish();
   });
 
-  ++step_;
-  has_computed_ = true;
-  absorbed_ = 0;
-  for (const std::uint32_t field : blueprint_->phases[phase].changed) {
-    versions_[field] = {.step = step_};
-    fill_outside(field);
-  }
+  count_superstep(phase);
+  for (const std::uint32_t field : blueprint_->phases[phase].changed) fill_outside(field);
   add_seams(partial);
   frames_.close(phase, globals, step_, fields_);
   measure_lists();
   return partial;
+}
+
+void LiveTile::count_superstep(std::uint32_t phase) {
+  ++step_;
+  has_computed_ = true;
+  absorbed_ = 0;
+  for (const std::uint32_t field : blueprint_->phases[phase].changed)
+    versions_[field] = {.step = step_};
 }
 
 void LiveTile::measure_lists() {
@@ -125,18 +128,17 @@ void LiveTile::add_seams(Partial& partial) const {
     if (versions_[field].step != step_ || spec.staggered == std::array<bool, 3>{}) continue;
     if (!fields_[field].cells) continue;  // The start stores no frame.
     partial.add_seams(spec.name, seam_term(blueprint_->tiling, id_, spec, shapes_[field],
-                                           fields_[field].cells.data()));
+                                           fields_[field].cells.data(), shapes_[field].own()));
   }
 }
 
-void LiveTile::fill_outside(std::uint32_t field) {
+void LiveTile::fill_outside(std::uint32_t field, std::byte* array) const {
   const Halo& halo = blueprint_->fields[field].halo;
   const ArrayShape& shape = shapes_[field];
   for (Side side = 0; side < blueprint_->sides.size(); ++side) {
     const Offset& offset = blueprint_->sides[side];
     if (has_neighbour(side) || !reaches(halo, offset)) continue;
-    shape.fill(fields_[field].cells.data(), shape.halo(offset, halo),
-               blueprint_->definition->fields[field].outside);
+    shape.fill(array, shape.halo(offset, halo), blueprint_->definition->fields[field].outside);
   }
 }
 

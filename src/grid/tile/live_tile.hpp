@@ -49,6 +49,8 @@ class LiveTile final : public Tile {
   std::uint64_t hash() const override;
 
  private:
+  friend class SweptTile;
+
   /// A bit for each of the blueprint's halo fields.
   using FieldSet = std::uint64_t;
 
@@ -78,7 +80,9 @@ class LiveTile final : public Tile {
   void check_halos(FieldSet guarded) const;
   void add_seams(Partial& partial) const;
   void measure_lists();
-  void fill_outside(std::uint32_t field);
+  void count_superstep(std::uint32_t phase);
+  void fill_outside(std::uint32_t field) { fill_outside(field, fields_[field].cells.data()); }
+  void fill_outside(std::uint32_t field, std::byte* array) const;
   void unpack_field(std::uint32_t field, const Buffer& packed);
   std::uint64_t hash_field(std::uint32_t field) const;
 

@@ -1,20 +1,60 @@
 #include "grid/tile/seams.hpp"
 
-#include "base/hash.hpp"
+#include <cstring>
 
 namespace bellows::grid {
+namespace {
+
+/// No two words give the same.
+std::uint64_t mixed(std::uint64_t word) {
+  word = (word ^ word >> 32) * 0x9E3779B97F4A7C15;
+  word = (word ^ word >> 29) * 0xBF58476D1CE4E5B9;
+  return word ^ word >> 32;
+}
+
+/// The sum of a hash of each cell with its place in the seam, so that any cut gives the same.
+template <class Word>
+std::uint64_t sum_over(const ArrayShape& shape, const std::byte* cells, const Box& layer, int d,
+                       std::uint64_t seed) {
+  const std::size_t words = shape.row_bytes(layer) / sizeof(Word);
+  const auto first =
+      static_cast<std::uint64_t>(d == 0 ? 0 : layer.lower[0]) * words / layer.size(0);
+  std::uint64_t sum = 0;
+  std::uint64_t component = 0;
+  Index j = layer.lower[1];
+  Index k = layer.lower[2];
+  shape.for_each_row(layer, [&](Index row) {
+    const std::uint64_t place =
+        mixed(seed + component + ((d == 1 ? 0 : j) << 20) + ((d == 2 ? 0 : k) << 42)) +
+        (first << 32);
+    for (std::size_t nth = 0; nth < words; ++nth) {
+      Word word = 0;
+      std::memcpy(&word, cells + row + nth * sizeof word, sizeof word);
+      sum += mixed(place + (nth << 32) + word);
+    }
+    if (++j < layer.upper[1]) return;
+    j = layer.lower[1];
+    if (++k < layer.upper[2]) return;
+    k = layer.lower[2];
+    ++component;
+  });
+  return sum;
+}
+
+}  // namespace
 
 // A periodic edge is left out. It is a seam in every tiling, and in an MPI code too, and its two
 // sides often differ in the last bit, as sin(0) and sin(2 pi) do.
 std::uint64_t seam_term(const Tiling& tiling, TileId tile, const FieldSpec& field,
-                        const ArrayShape& shape, const std::byte* cells) {
-  const auto hash_layer = [&](int d, Index at, TileId upper_tile) {
-    Box layer = shape.own();
+                        const ArrayShape& shape, const std::byte* cells, const Box& points) {
+  const auto hash_layer = [&](int d, Index at, TileId upper_tile) -> std::uint64_t {
+    if (at < points.lower[d] || at >= points.upper[d]) return 0;
+    Box layer = points;
     layer.lower[d] = at;
     layer.upper[d] = at + 1;
-    Bytes packed(shape.bytes(layer), '\0');
-    shape.gather(cells, layer, packed.data());
-    return hash_bytes(packed, std::uint64_t{upper_tile} * 3 + d);
+    const std::uint64_t seed = mixed(std::uint64_t{upper_tile} * 3 + d + 1);
+    return field.value_bytes() % 4 == 0 ? sum_over<std::uint32_t>(shape, cells, layer, d, seed)
+                                        : sum_over<std::uint8_t>(shape, cells, layer, d, seed);
   };
   std::uint64_t term = 0;
   for (int d = 0; d < 3; ++d) {

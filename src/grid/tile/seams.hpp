@@ -13,8 +13,9 @@
 // its own.
 namespace bellows::grid {
 
-/// A tile's term in a wrapping sum that is zero if all tiles agree on one field.
+/// A tile's term in a wrapping sum that is zero if all tiles agree on one field. It is the sum of
+/// the terms of any boxes that make up the tile's own `points`.
 std::uint64_t seam_term(const Tiling& tiling, TileId tile, const FieldSpec& field,
-                        const ArrayShape& shape, const std::byte* cells);
+                        const ArrayShape& shape, const std::byte* cells, const Box& points);
 
 }  // namespace bellows::grid

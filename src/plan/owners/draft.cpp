@@ -18,7 +18,7 @@ std::vector<double> positive(std::vector<double> work) {
 
 Draft::Draft(const Problem& problem)
     : problem_(problem),
-      geometry_(problem.tiling),
+      geometry_(problem.tiling, problem.cost_of_cutting_rows),
       work_(positive(problem.work)),
       owners_(work_.size(), kNobody),
       pinned_(work_.size()),

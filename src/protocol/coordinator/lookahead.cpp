@@ -15,6 +15,24 @@ bool is_routine(const grid::Decision& decision) {
 
 }  // namespace
 
+void Lookahead::timed(std::uint32_t phase, Seconds took, std::optional<Seconds> long_stretch_s) {
+  phase_s_[phase] = took;
+  long_stretch_s_.erase(phase);
+  if (long_stretch_s) long_stretch_s_[phase] = *long_stretch_s;
+}
+
+Lookahead::Limits Lookahead::limits_from(std::uint32_t phase) const {
+  const auto found = long_stretch_s_.find(phase);
+  if (found == long_stretch_s_.end()) return {};
+  return {tuning::kStepsInLongStretch, found->second, true};
+}
+
+/// Whether the superstep that it chooses may follow others in a stretch.
+bool Lookahead::fits(const grid::Decision& decision, const Limits& limits) const {
+  return is_routine(decision) &&
+         (!limits.is_long || (long_stretch_s_.contains(*decision.phase) && !decision.is_debut));
+}
+
 Seconds Lookahead::time_of(std::uint32_t phase) const {
   const auto found = phase_s_.find(phase);
   return found == phase_s_.end() ? tuning::kLongestStretch : found->second + deciding_s_;
@@ -37,13 +55,13 @@ grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
 
 void Lookahead::look_ahead(const grid::Engine& engine, Step step, const grid::Decision& next) {
   const grid::Decision* last = &next;
+  const Limits limits = next.phase ? limits_from(*next.phase) : Limits{};
   Seconds length = 0;
-  for (std::size_t ahead = 0; ahead < tuning::kStepsInStretch && last->phase;
-       last = &early_[ahead++]) {
+  for (std::size_t ahead = 0; ahead < limits.steps && last->phase; last = &early_[ahead++]) {
     const std::uint32_t phase = *last->phase;
     length += time_of(phase);
-    if (length >= tuning::kLongestStretch || engine.has_reductions(phase)) return;
-    if (ahead > 0 && !is_routine(*last)) return;
+    if (length >= limits.length || engine.has_reductions(phase)) return;
+    if (ahead > 0 && !fits(*last, limits)) return;
     if (ahead < early_.size()) continue;
     try {
       ++made_;
@@ -55,14 +73,15 @@ void Lookahead::look_ahead(const grid::Engine& engine, Step step, const grid::De
 }
 
 std::size_t Lookahead::stretch(std::uint32_t phase, std::size_t most) const {
+  const Limits limits = limits_from(phase);
   std::size_t steps = 1;
   std::size_t bytes = 0;
   Seconds length = time_of(phase);
   for (const grid::Decision& decision : early_) {
     length += time_of(decision.phase.value_or(0));
     bytes += decision.globals.size() + decision.trail.size();
-    if (!is_routine(decision) || steps >= std::min(most, tuning::kStepsInStretch) ||
-        length > tuning::kLongestStretch || bytes > tuning::kStretchBytes)
+    if (!fits(decision, limits) || steps >= std::min(most, limits.steps) ||
+        length > limits.length || bytes > tuning::kStretchBytes)
       break;
     ++steps;
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "grid/engine.hpp"
 #include "protocol/core/tuning.hpp"
@@ -18,8 +19,9 @@ namespace bellows::protocol {
 /// be lent to the thread that decides.
 class Lookahead {
  public:
-  /// A superstep of that phase has just taken so long.
-  void timed(std::uint32_t phase, Seconds took) { phase_s_[phase] = took; }
+  /// A superstep of that phase has just taken so long. If it is worth skewing, a stretch of such
+  /// phases may last for `long_stretch_s`.
+  void timed(std::uint32_t phase, Seconds took, std::optional<Seconds> long_stretch_s);
   void timed_deciding(Seconds took) {
     deciding_s_ = took / static_cast<double>(std::max<std::size_t>(made_, 1));
   }
@@ -44,12 +46,21 @@ class Lookahead {
   void forget() { early_.clear(); }
 
  private:
+  struct Limits {
+    std::size_t steps = tuning::kStepsInStretch;
+    Seconds length = tuning::kLongestStretch;
+    bool is_long = false;
+  };
+
+  Limits limits_from(std::uint32_t phase) const;
+  bool fits(const grid::Decision& decision, const Limits& limits) const;
   void look_ahead(const grid::Engine& engine, Step step, const grid::Decision& next);
 
   std::deque<grid::Decision> early_;  ///< After the next superstep, the one after that, and so on.
   std::map<std::uint32_t, Seconds> phase_s_;
-  Seconds deciding_s_ = 0;  ///< For each decision.
-  std::size_t made_ = 0;    ///< In the last call of decide().
+  std::map<std::uint32_t, Seconds> long_stretch_s_;  ///< By phase.
+  Seconds deciding_s_ = 0;                           ///< For each decision.
+  std::size_t made_ = 0;                             ///< In the last call of decide().
 };
 
 }  // namespace bellows::protocol

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/skew/skewing.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -91,12 +92,34 @@ void Stepper::time_phases(const wire::StepTally& tally) {
   const auto& order = office_.order();
   BELLOWS_CHECK(tally.earlier_size() == order.ahead_size());
   Seconds began_at = order.cursor().issued_at();
+  const Seconds mean_s = (office_.context.job_time() - began_at) / steps_in(order);
   int nth = 0;
   for_each_cursor(order, [&](const wire::Cursor& cursor) {
     const Seconds ended_at =
         nth < tally.earlier_size() ? tally.earlier(nth++).ended_at() : office_.context.job_time();
-    lookahead_.timed(cursor.phase(), std::max(0.0, ended_at - std::exchange(began_at, ended_at)));
+    // Supersteps that are skewed end several at a time.
+    const Seconds took = is_long_stretch(order)
+                             ? mean_s
+                             : std::max(0.0, ended_at - std::exchange(began_at, ended_at));
+    lookahead_.timed(cursor.phase(), took, long_stretch_s(cursor.phase(), took));
   });
+}
+
+/// Nothing, unless nodes could gain by skewing supersteps of that phase, which take so long.
+std::optional<Seconds> Stepper::long_stretch_s(std::uint32_t phase, Seconds took) const {
+  const Context& context = office_.context;
+  const grid::Skewing* skewing = context.engine().skewing();
+  if (skewing == nullptr || !skewing->allows(phase) || context.config().skew == Skew::kNever)
+    return std::nullopt;
+  const Seconds longest = tuning::kLongestLongStretch * stall_budget(context.settings());
+  const auto nodes = context.layout(office_.order().cursor().layout())->nodes_size();
+  const std::uint64_t bytes = context.engine().packed_bytes(0) * context.tile_count() / nodes;
+  const bool is_bound_by_memory =
+      bytes >= tuning::kLeastBytesToSkew &&
+      static_cast<double>(bytes) >= tuning::kLeastBytesPerSToSkew * took;
+  const bool is_worth_it = (is_bound_by_memory || context.config().skew == Skew::kAlways) &&
+                           tuning::kFewestStepsToSkew * took < longest;
+  return is_worth_it ? std::optional(longest) : std::nullopt;
 }
 
 /// The decision is the program's own code and may take any time, so it has a thread of its own. A
@@ -250,7 +273,7 @@ bool Stepper::cut_short(bool needs_every_boundary) {
     const bool is_wanted = needs_every_boundary || !is_at_rest() || order.release_by() > 0 ||
                            office_.context.record().suspending();
     const Seconds patience =
-        tuning::kLongestStretch + (is_wanted ? 0 : tuning::kCostLeap * expected_s_);
+        tuning::kPromptBoundary + (is_wanted ? 0 : tuning::kOverlongStretch * expected_s_);
     const Seconds age = office_.context.job_time() - order.cursor().issued_at();
     if (has_braked_ || !office_.context.due(office_.context.now() + patience - age)) return false;
     has_braked_ = true;
@@ -272,7 +295,7 @@ std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
   const auto& order = office_.order();
   if (!is_at_rest() || cursor.finished()) return 1;
   const Step every = office_.context.settings().save_every();
-  if (every == 0) return tuning::kStepsInStretch;
+  if (every == 0) return tuning::kStepsInLongStretch;
   const Step due = std::max(order.kept().step(), order.next().step()) + every;
   return due > cursor.step() ? due - cursor.step() : every;
 }

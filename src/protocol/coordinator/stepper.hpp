@@ -47,6 +47,7 @@ class Stepper {
   };
   wire::Cursor cursor_of(grid::Decision decision, Step step, const wire::Cursor& before) const;
   void time_phases(const wire::StepTally& tally);
+  std::optional<Seconds> long_stretch_s(std::uint32_t phase, Seconds took) const;
   bool is_at_rest() const;
   std::optional<Step> furthest_reach() const;
   std::size_t most_steps(const wire::Cursor& cursor) const;

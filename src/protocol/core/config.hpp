@@ -12,6 +12,13 @@
 
 namespace bellows::protocol {
 
+/// Whether supersteps are skewed, where the program allows it. No result depends on that.
+enum class Skew : std::uint8_t {
+  kIfFaster,
+  kNever,
+  kAlways,  ///< For tests: in small boxes, and differently in each stretch.
+};
+
 struct NodeConfig {
   wire::Settings settings;
   wire::NodeInfo info;
@@ -32,6 +39,7 @@ struct NodeConfig {
   bool may_be_missed = false;
   /// How long its process had run before this incarnation, loading the program included.
   Seconds age_s = 0;
+  Skew skew = Skew::kIfFaster;
 };
 
 }  // namespace bellows::protocol

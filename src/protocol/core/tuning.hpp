@@ -467,12 +467,33 @@ inline constexpr std::size_t kMostQueuedKernels = 8;
 inline constexpr std::size_t kFaceBatchBytes = 1 << 20;
 /// Two supersteps in a row that take so many times a tile's average cost are no hiccup.
 inline constexpr double kCostLeap = 4;
-/// A stretch cannot be cut short, as some tiles may be at its end already. So if supersteps
-/// suddenly grow long, a release waits for so many. More would gain 4% at most.
+/// A stretch is cut short once it has lasted so many times as long as expected, and for so long
+/// besides. Whatever needs a boundary waits for the latter alone.
+inline constexpr double kOverlongStretch = 3;
+inline constexpr Seconds kPromptBoundary = 0.06;
+/// More supersteps in a stretch would gain 4% at most.
 /// And the history hears of a stretch only at its end, which hides how far a job that hangs has
 /// come. That is not worth it for supersteps of over 30 ms, beside which a barrier is short.
 inline constexpr Seconds kLongestStretch = 0.06;
 inline constexpr std::size_t kStepsInStretch = 4;
+/// A stretch that can be skewed is longer: in supersteps, and in stall budgets. Of the gain that 48
+/// supersteps give, 16 give nine tenths. It is worth it only if there is time for the fewest.
+inline constexpr std::size_t kStepsInLongStretch = 48;
+inline constexpr double kLongestLongStretch = 2;
+inline constexpr std::size_t kFewestStepsToSkew = 6;
+/// Nor is it if a node's tiles fit in its caches, or if it goes through fewer bytes a second than
+/// any memory delivers.
+inline constexpr std::uint64_t kLeastBytesToSkew = 64 << 20;
+inline constexpr double kLeastBytesPerSToSkew = 2e9;
+/// Times a cut across y or z. Beside one across x, skewed rows are a few cells long.
+inline constexpr double kCostOfCuttingRows = 4;
+/// What a thread's part of a diamond should come to, until times say otherwise.
+inline constexpr double kCacheBytes = 2 << 20;
+/// Of the stall budget. Supersteps end a band at a time.
+inline constexpr double kLongestBand = 0.5;
+/// Stretches between two trials of what was slower, at most, and supersteps in a plain trial.
+inline constexpr std::uint64_t kLongestGapInTrials = 64;
+inline constexpr std::size_t kStepsInTrial = 2;
 /// Of a stretch's cursors, which every order and every heartbeat carries.
 inline constexpr std::size_t kStretchBytes = 32 << 10;
 /// A thread takes tiles until they come to this long, so that the lock is seldom taken.

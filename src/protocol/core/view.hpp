@@ -112,6 +112,11 @@ inline bool has_fresh_checkpoint(const wire::Order& order, Seconds at) {
   return order.checkpoint_s() > 0 && order.checkpointed_at() > at - tuning::kMostAtRisk;
 }
 
+/// One that is long enough to skew.
+inline bool is_long_stretch(const wire::Order& order) {
+  return std::cmp_greater_equal(order.ahead_size(), tuning::kStepsInStretch);
+}
+
 /// The step at which the order's supersteps end, and the next barrier is.
 inline Step horizon_of(const wire::Order& order) {
   return order.cursor().step() + (order.cursor().finished() ? 0 : 1 + order.ahead().size());

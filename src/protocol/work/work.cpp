@@ -63,6 +63,7 @@ std::optional<wire::Tally> Work::advance() {
   if (allowance_.restraint() > Restraint::kFewAtOnce && !is_computing()) move_bytes();
   outbox_.flush();
   if (share_.can_close()) share_.close();
+  if (is_view_put_off_ && !replicas_.is_skewing() && context_.is_stepping()) context_.again();
   if (context_.now() > lists_weighed_at_ + tuning::kListsWeighedEvery) weigh_lists();
   check_self();
   recheck_for_checkpoint();
@@ -93,7 +94,7 @@ void Work::follow_record_and_order() {
   const bool new_view = std::exchange(seen_view_, context_.shared_view()) != context_.shared_view();
   const std::pair order_id(order.term(), order.serial());
   const bool new_order = std::exchange(seen_order_, order_id) != order_id;
-  if (!new_view && !new_order) return;
+  if (!new_view && !new_order && (!is_view_put_off_ || replicas_.is_skewing())) return;
 
   if (new_view) {
     sender_.view_changed();
@@ -111,13 +112,15 @@ void Work::follow_record_and_order() {
   // The save must be known before any tile can pass its step.
   saves_.order_changed();
   if (order.is_held()) return;
-  follow_cursor(new_view);
+  follow_cursor(new_view || is_view_put_off_);
   follow_brake();
 }
 
 void Work::follow_cursor(bool new_view) {
   const bool new_step = context_.order().cursor().step() != duties_.step;
   if (!new_view && !new_step) return;
+  is_view_put_off_ = replicas_.is_skewing() && !is_at_rest();
+  if (is_view_put_off_) return;
   if (new_step) {
     specimens_.choose();
     fingerprints_.choose();
@@ -169,11 +172,14 @@ void Work::follow_plan() {
   replicas_.reconsider_all();
 }
 
-/// Whether the threads can be left to themselves: no tile is moving, to be made a specimen of, or
-/// to be compared, and no kernel is so long that it takes the Agenda to share the threads out.
+/// Whether the threads can be left to themselves: no tile is moving, and no kernel is so long that
+/// it takes the Agenda to share the threads out. They are also taken back for a specimen or a
+/// comparison, unless that would keep a long stretch from being skewed.
 bool Work::is_at_rest() const {
   const auto& record = context_.record();
-  return record.resizes().empty() && !specimens_.is_taking() && !fingerprints_.is_comparing() &&
+  const bool is_probed =
+      (specimens_.probe() || fingerprints_.is_comparing()) && !is_long_stretch(context_.order());
+  return record.resizes().empty() && !is_probed &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
          shadows_.size() == 0 && replicas_.size() == duties_.owned.size() &&
          (context_.threads() <= 1 || replicas_.longest_cost() < tuning::kShortKernel);
@@ -184,7 +190,10 @@ void Work::lend_tiles() {
   std::vector<SharedCursor> cursors;
   for (Step step = duties_.step; step < duties_.horizon; ++step)
     cursors.push_back(duties_.cursors.at(step));
-  replicas_.lend_all(cursors, fingerprints_.to_take());
+  std::vector<Probe> probes = fingerprints_.probes();
+  if (auto probe = specimens_.probe(); probe && probe->step >= duties_.step)
+    probes.push_back(std::move(*probe));
+  replicas_.lend_all(cursors, std::move(probes));
 }
 
 void Work::take_stock() {
@@ -317,8 +326,10 @@ void Work::make_room_to_judge() {
 std::optional<Run> Work::next_run(const Replica& replica) const {
   auto run = agenda_.next_run(replica);
   if (!run || !run->as_owner) return run;
-  specimens_.prepare(replica, *run);
-  run->hashed = run->hashed || fingerprints_.wants(replica.id, replica.step + 1);
+  if (auto probe = specimens_.probe();
+      probe && probe->tile == replica.id && probe->step == replica.step)
+    run->look = std::move(probe->look);
+  run->hashed = run->hashed || run->look || fingerprints_.wants(replica.id, replica.step + 1);
   return run;
 }
 
@@ -341,8 +352,13 @@ void Work::count(TileId tile, const Computed& computed) {
     feeds_.forward_hash(tile, step, computed);
     fingerprints_.hashed(tile, *computed.run.cursor, computed.hash);
   }
-  if (computed.run.look) specimens_.computed(computed);
+  if (computed.run.look) specimens_.computed(*computed.run.cursor, computed.hash, computed.took);
   route(computed.faces, true);
+}
+
+void Work::hashed(const Dataflow::Hashed& hashed) {
+  fingerprints_.hashed(hashed.tile, *hashed.cursor, hashed.hash);
+  if (hashed.was_looked_at) specimens_.computed(*hashed.cursor, hashed.hash, hashed.took);
 }
 
 /// A newcomer is put on trial for a shadow, which costs the job nothing. A working node is not.

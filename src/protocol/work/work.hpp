@@ -55,9 +55,7 @@ class Work : private Replicas::Rules {
   std::optional<Seconds> taken_s() const override { return allowance_.taken_if_bounded(); }
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
-  void hashed(TileId tile, const wire::Cursor& cursor, std::uint64_t hash) override {
-    fingerprints_.hashed(tile, cursor, hash);
-  }
+  void hashed(const Dataflow::Hashed& hashed) override;
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
   void failed(TileId tile, Step step, const grid::Thrown& error) override;
 
@@ -127,6 +125,7 @@ class Work : private Replicas::Rules {
   std::uint64_t reserved_bytes_ = 0;
   Seconds make_room_at_ = 0;  ///< Never, while it is being made.
   std::string spill_error_;
+  bool is_view_put_off_ = false;  ///< It has a resize, which must wait for the end of a sweep.
   bool owes_inventory_ = false;
   bool has_thrown_ = false;  ///< One of its own tiles' kernels.
   std::uint64_t census_ = 0;

@@ -32,5 +32,20 @@ TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
   EXPECT_LT(message.ByteSizeLong() + (1 << 20), net::kMaxFrameBytes);
 }
 
+TEST(LargestMessage, ALongStretchHasNoMoreOutputThanAShortOne) {
+  using namespace protocol::tuning;
+  EXPECT_LE(kStepsInLongStretch * grid::kMaxBoxOutputBytes,
+            kStepsInStretch * grid::kMaxOutputBytes);
+  const auto half = [](TileId tile) {
+    grid::Partial partial(tile, {}, {std::string(grid::kMaxBoxOutputBytes / 2, 'x')});
+    partial.hold_to_long_stretch();
+    return *grid::Partial::decode(partial.encode());
+  };
+  grid::Partial total = half(0);
+  EXPECT_EQ(total.lines().size(), 1);
+  total.merge(half(1));
+  EXPECT_THROW(total.lines(), Error);
+}
+
 }  // namespace
 }  // namespace bellows

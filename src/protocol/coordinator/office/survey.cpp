@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/skew/skewing.hpp"
 #include "plan/planner.hpp"
 #include "protocol/core/memory.hpp"
 
@@ -99,6 +100,9 @@ Situation Survey::situation(const std::function<bool(const wire::Member&)>& coun
   situation.list_units = list_units_;
   auto& problem = situation.problem;
   problem.keep_across_racks = !office_.context.settings().saves_within_rack();
+  const grid::Skewing* skewing = office_.context.engine().skewing();
+  if (skewing != nullptr && grid::is_worth_skewing(*skewing->blueprint->definition))
+    problem.cost_of_cutting_rows = tuning::kCostOfCuttingRows;
   std::map<std::string, std::uint32_t> hosts;
   std::map<std::string, std::uint32_t> racks;
   for (const auto& member : office_.draft().members()) {

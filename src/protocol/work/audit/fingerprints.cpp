@@ -1,6 +1,7 @@
 #include "protocol/work/audit/fingerprints.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/core/differences.hpp"
 
@@ -33,6 +34,17 @@ void Fingerprints::choose() {
 
 void Fingerprints::cut_short() {
   if (to_take_.upper_bound(horizon_of(context_.order())) != to_take_.end()) phases_.clear();
+}
+
+std::vector<Probe> Fingerprints::probes() const {
+  const auto& order = context_.order();
+  std::vector<Probe> probes;
+  for (const Step step : to_take_) probes.push_back({.step = step - 1});
+  for (const auto& [step, tile] : kept_ | std::views::keys) {
+    if (is_comparing_ && step > order.cursor().step() && step <= horizon_of(order))
+      probes.push_back({.step = step - 1, .tile = tile});
+  }
+  return probes;
 }
 
 bool Fingerprints::wants(TileId tile, Step step) const {

@@ -4,8 +4,10 @@
 #include <map>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "protocol/core/context.hpp"
+#include "protocol/work/tiles/dataflow.hpp"
 
 namespace bellows::protocol {
 
@@ -28,8 +30,8 @@ class Fingerprints {
   void choose();
   /// They end sooner. What was to be taken in the rest is taken later.
   void cut_short();
-  /// The supersteps that still want one, of any tile.
-  const std::set<Step>& to_take() const { return to_take_; }
+  /// The order's supersteps that want one, of any tile, and those that are to be compared.
+  std::vector<Probe> probes() const;
   /// Some of the order's supersteps are to be compared, each on one particular tile.
   bool is_comparing() const { return is_comparing_; }
   bool wants(TileId tile, Step step) const;

@@ -135,12 +135,11 @@ std::optional<TileId> Specimens::choose_tile(const wire::Layout& layout, std::ui
 
 // ---- Taking.
 
-void Specimens::prepare(const Replica& replica, Run& run) const {
-  if (!taking_ || taking_->tile != replica.id || taking_->step != replica.step) return;
-  run.hashed = true;
-  const bool needs_seed = has_room_to_take_ || replica.step > 0 || !is_at_the_start();
-  run.look = [taking = taking_, needs_seed, fields = context_.engine().field_count()](
-                 const grid::Tile& tile, std::span<const grid::Face> faces) {
+std::optional<Probe> Specimens::probe() const {
+  if (!taking_) return std::nullopt;
+  const bool needs_seed = has_room_to_take_ || taking_->step > 0 || !is_at_the_start();
+  const auto look = [taking = taking_, needs_seed, fields = context_.engine().field_count()](
+                        const grid::Tile& tile, std::span<const grid::Face> faces) {
     try {
       taking->faces.assign(faces.begin(), faces.end());
       taking->seed = needs_seed ? pin_seed(tile, fields) : PinnedSeed();
@@ -148,9 +147,10 @@ void Specimens::prepare(const Replica& replica, Run& run) const {
       taking->faces.clear();  // The kernel may still fit.
     }
   };
+  return Probe{taking_->step, taking_->tile, look};
 }
 
-void Specimens::computed(const Computed& computed) {
+void Specimens::computed(const wire::Cursor& cursor, std::uint64_t hash, Seconds took) {
   const auto taking = std::exchange(taking_, nullptr);
   if (!taking->seed) return;
   last_ = {taking->tile, taking->step + 1};
@@ -159,16 +159,15 @@ void Specimens::computed(const Computed& computed) {
   specimen.set_tile(taking->tile);
   specimen.set_owner(context_.self());
   specimen.set_owner_name(context_.config().info.name());
-  specimen.set_hash(computed.hash);
-  specimen.set_took_s(computed.took);
-  *specimen.mutable_cursor() = *computed.run.cursor;
+  specimen.set_hash(hash);
+  specimen.set_took_s(took);
+  *specimen.mutable_cursor() = cursor;
   specimen.mutable_cursor()->clear_trail();
   omit_idle_frames(context_.engine(), specimen.cursor(), *taking->seed);
   const auto work = [taking, specimen] {
     return pack_specimen(std::move(*taking->seed), std::move(taking->faces), specimen);
   };
-  const auto done = [this, nth = taken_, took = computed.took,
-                     phase = specimen.cursor().phase()](Result<Cargo> cargo) {
+  const auto done = [this, nth = taken_, took, phase = cursor.phase()](Result<Cargo> cargo) {
     if (nth != packing_) return;
     packing_ = 0;
     if (!cargo.value) return;

@@ -58,10 +58,9 @@ class Specimens : public Supply {
   void choose();
   /// They end sooner. If it was one of the rest, another is chosen later.
   void cut_short();
-  bool is_taking() const { return taking_ != nullptr; }
-  /// Has the run keep its inputs, if it is the one that was chosen.
-  void prepare(const Replica& replica, Run& run) const;
-  void computed(const Computed& computed);
+  /// For the one that was chosen. Its look keeps the inputs.
+  std::optional<Probe> probe() const;
+  void computed(const wire::Cursor& cursor, std::uint64_t hash, Seconds took);
 
   Stock stock(NodeId receiver, const wire::Pull& pull) const override;
   /// The cargo is empty if there is nothing for this audit to judge.

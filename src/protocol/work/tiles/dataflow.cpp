@@ -4,6 +4,7 @@
 #include <bit>
 #include <exception>
 #include <iterator>
+#include <new>
 #include <utility>
 
 #include "base/check.hpp"
@@ -18,7 +19,8 @@ constexpr grid::SideSet bit(grid::Side side) {
 }  // namespace
 
 Dataflow::Dataflow(const grid::Engine& engine, std::vector<Member> members, std::uint32_t threads)
-    : side_count_(engine.side_count()),
+    : skewing_(engine.skewing()),
+      side_count_(engine.side_count()),
       first_step_(members.at(0).replica.step),
       tiles_(members.size()),
       turns_(threads),
@@ -58,7 +60,8 @@ void Dataflow::connect(const grid::Engine& engine, Index index) {
 
 // ---- For the protocol.
 
-void Dataflow::allow(std::span<const SharedCursor> cursors) {
+void Dataflow::allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
+                     const SkewTuner::Choice& skew, Seconds now) {
   BELLOWS_CHECK(at_horizon_ == tiles_.size() && ready_ == 0 && !is_stopped_);
   BELLOWS_CHECK(!cursors.empty() && cursors.front()->step() == horizon_);
   const std::size_t borders = stage_at(horizon_).borders;
@@ -68,10 +71,14 @@ void Dataflow::allow(std::span<const SharedCursor> cursors) {
   stages_begin_ = horizon_;
   horizon_ += cursors.size();
   at_horizon_ = 0;
+  for (Probe& probe : probes) stage_at(probe.step).probes.push_back(std::move(probe));
+  timing_ = {.began_at = now, .swept_at = now};
+  if (skew.schedule) begin_sweep(skew);
   set_limit(horizon_);
 }
 
 void Dataflow::set_limit(Step limit) {
+  limit = std::min(limit, swept_from_);
   if (limit > limit_) {
     ready_ += std::exchange(waiting_, 0);
   } else if (limit < limit_) {
@@ -88,15 +95,22 @@ Step Dataflow::brake() {
   for (const Tile& tile : tiles_)
     reach = std::max(reach, tile.replica.step + (tile.is_running ? 1 : 0));
   set_limit(reach);
+  if (reach >= swept_from_) reach = sweep_->brake();
   return reach;
 }
 
 void Dataflow::go_on_to(Step horizon) {
   BELLOWS_CHECK(limit_ <= horizon && horizon <= horizon_);
+  if (horizon > swept_from_) {
+    sweep_->go_on_to(horizon);
+  } else {
+    sweep_.reset();
+    swept_from_ = kNoStep;
+  }
   set_limit(horizon);
   if (std::exchange(horizon_, horizon) == horizon) return;
   stages_.resize(horizon - stages_begin_ + 1);
-  for (Index index = 0; index < tiles_.size(); ++index) {
+  for (Index index = 0; index < tiles_.size() && !sweep_; ++index) {
     if (tiles_[index].replica.step < horizon) continue;
     ++at_horizon_;
     news_.arrived.emplace_back(index, tiles_[index].replica);
@@ -123,7 +137,7 @@ void Dataflow::set_held(Index index, bool is_held) {
 }
 
 std::vector<Replica> Dataflow::stop(Seconds now) {
-  BELLOWS_CHECK(!std::exchange(is_stopped_, true));
+  BELLOWS_CHECK(!std::exchange(is_stopped_, true) && !sweep_);
   std::vector<Replica> replicas;
   replicas.reserve(tiles_.size());
   for (Index index = 0; index < tiles_.size(); ++index) {
@@ -167,6 +181,8 @@ void Dataflow::give_back(Index index) {
 void Dataflow::queue_if_ready(Index index) {
   Tile& tile = tiles_[index];
   const Replica& replica = tile.replica;
+  if (replica.step >= swept_from_ && (tile.is_swept || replica.step < horizon_))
+    return offer_to_sweep(index);
   if (tile.present[replica.step % 2] != tile.sides || tile.is_running || tile.is_queued ||
       tile.is_held || is_stopped_) {
     return;
@@ -186,7 +202,7 @@ std::span<const TileId> Dataflow::take(std::uint32_t thread) {
   Turn& turn = turns_.at(thread);
   BELLOWS_CHECK(turn.items.empty() && turn.pairs.empty());
   turn.ids.clear();
-  while (turn.ids.empty() && ready() > 0) {
+  while (turn.ids.empty() && ready_ > 0 && !is_stopped_) {
     ReadyTiles::Queue& queue = *queues_.next_for(thread, limit_);
     const ReadyTiles::Entry first = queue.top();
     turn.cursor = stage_at(first.step).cursor;
@@ -199,6 +215,7 @@ std::span<const TileId> Dataflow::take(std::uint32_t thread) {
       begin(next.tile, turn);
     }
   }
+  if (turn.ids.empty() && sweep_) turn.has_job = take_job(turn);
   return turn.ids;
 }
 
@@ -220,21 +237,45 @@ void Dataflow::begin(Index index, Turn& turn) {
   turn.ids.push_back(ids_[index]);
   turn.items.push_back({index, std::exchange(tile.filled, 0), tile.sides & ~tile.local,
                         std::exchange(tile.faces[step % 2], {})});
-  if (std::exchange(stage_at(step).wants_hash, false)) turn.items.back().hash = 0;
+  std::erase_if(stage_at(step).probes, [&, &item = turn.items.back()](const Probe& probe) {
+    if (probe.tile.value_or(ids_[index]) != ids_[index]) return false;
+    item.hash = 0;
+    if (probe.look) item.look = probe.look;
+    return true;
+  });
   if (step < tile.place_at || &turn != &turns_[tile.home]) return;
   turn.items.back().is_to_be_placed = true;
   tile.place_at = step + tuning::kStepsBetweenPlacings;
 }
 
+/// The halos that were filled in place are made faces for it.
+void Dataflow::show(Turn::Item& item) const {
+  if (!item.look || std::exchange(item.was_looked_at, true)) return;
+  const grid::Tile& tile = *cells_[item.index];
+  std::vector<grid::Face> faces;
+  try {
+    faces = item.faces;
+    for (grid::SideSet left = item.filled; left != 0; left &= left - 1)
+      faces.push_back(tile.halo(std::countr_zero(left)));
+  } catch (const std::bad_alloc&) {
+    return;  // The kernel may still fit.
+  }
+  item.look(tile, faces);
+}
+
 bool Dataflow::copy_pinned(std::uint32_t thread, std::size_t nth) {
-  const Turn& turn = turns_[thread];
+  Turn& turn = turns_[thread];
+  if (turn.has_job) return sweep_->copy_pinned(turn.job);
+  show(turn.items[nth]);
   return cells_[turn.items[nth].index]->copy_pinned(turn.cursor->phase());
 }
 
 void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
   Turn& turn = turns_[thread];
+  if (turn.has_job) return sweep_->run(turn.job);
   Turn::Item& item = turn.items[nth];
   grid::Tile& tile = *cells_[item.index];
+  show(item);
   try {
     tile.absorb_in_place(item.filled);
     for (const grid::Face& face : item.faces) tile.absorb(face);
@@ -252,6 +293,7 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
 
 std::vector<std::span<const std::byte>> Dataflow::memory_to_move(std::uint32_t thread,
                                                                  std::size_t nth) {
+  if (turns_[thread].has_job) return {};
   const Turn::Item& item = turns_[thread].items[nth];
   if (!item.is_to_be_placed || item.error) return {};
   return cells_[item.index]->memory();
@@ -259,6 +301,7 @@ std::vector<std::span<const std::byte>> Dataflow::memory_to_move(std::uint32_t t
 
 void Dataflow::computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) {
   Turn& turn = turns_[thread];
+  if (std::exchange(turn.has_job, false)) return finish_job(turn, took.front(), now);
   BELLOWS_CHECK(took.size() == turn.items.size());
   for (std::size_t nth = 0; nth < took.size(); ++nth) finish(turn.items[nth], turn, took[nth], now);
   turn.items.clear();
@@ -285,20 +328,35 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
     return;
   }
   if (item.hash) {
-    news_.hashed.push_back({tile.replica.id, turn.cursor, *item.hash});
+    news_.hashed.push_back({tile.replica.id, turn.cursor, *item.hash, took, item.was_looked_at});
     alarm_ = true;
   }
   tile.is_running = false;
   tile.replica.advance(took, now);
   stage.sums.count(took, now);
-  for (const grid::Face& face : item.faces) unreported_bytes_ += face.cells->size();
-  std::ranges::move(item.faces, std::back_inserter(news_.faces));
-  if (tile.replica.step == horizon_ && !is_stopped_) {
-    ++at_horizon_;
-    news_.arrived.emplace_back(item.index, tile.replica);
-  }
+  pass_on(std::move(item.faces));
+  if (tile.replica.step == swept_from_) timing_.swept_at = now;
+  if (tile.replica.step == horizon_ && !is_stopped_) arrive(item.index, now);
   if (!is_stopped_) pair_with_neighbours(item.index, turn);
   let_go(item.index);
+}
+
+void Dataflow::pass_on(std::vector<grid::Face> faces) {
+  for (const grid::Face& face : faces) unreported_bytes_ += face.cells->size();
+  std::ranges::move(faces, std::back_inserter(news_.faces));
+}
+
+void Dataflow::arrive(Index index, Seconds now) {
+  news_.arrived.emplace_back(index, tiles_[index].replica);
+  if (++at_horizon_ < tiles_.size()) return;
+  timing_.plain_steps = std::min(swept_from_, horizon_) - stages_begin_;
+  timing_.swept_steps = horizon_ - stages_begin_ - timing_.plain_steps;
+  timing_.ended_at = now;
+  if (!sweep_) timing_.swept_at = now;
+  news_.timing = timing_;
+  limit_ = horizon_;
+  sweep_.reset();
+  swept_from_ = kNoStep;
 }
 
 /// A neighbour that is at this step already is waiting for this tile, and cannot have begun the

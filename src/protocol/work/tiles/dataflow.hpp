@@ -1,27 +1,39 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "grid/engine.hpp"
+#include "grid/skew/sweep.hpp"
 #include "grid/slip.hpp"
 #include "protocol/work/tiles/ready_tiles.hpp"
 #include "protocol/work/tiles/replica.hpp"
+#include "protocol/work/tiles/skew_tuner.hpp"
 #include "protocol/work/tiles/sums.hpp"
 #include "protocol/world.hpp"
 
 namespace bellows::protocol {
 
-using SharedCursor = std::shared_ptr<const wire::Cursor>;
-
 /// Of all that a kernel produced: fields and lists, and reductions and output too.
 inline std::uint64_t hash_of_result(const grid::Tile& tile, const grid::Partial& partial) {
   return tile.hash() + partial.hash();
 }
+
+/// Is shown a tile and its faces just before the kernel, on the kernel's thread.
+using Look = std::function<void(const grid::Tile&, std::span<const grid::Face>)>;
+
+/// A superstep whose result is to be hashed, for an audit or a fingerprint.
+struct Probe {
+  Step step = 0;               ///< That it begins from.
+  std::optional<TileId> tile;  ///< Or else whichever comes first.
+  Look look;                   ///< May be null.
+};
 
 /// All of a node's tiles, while no resize is under way, for its threads to compute by themselves.
 ///
@@ -29,6 +41,9 @@ inline std::uint64_t hash_of_result(const grid::Tile& tile, const grid::Partial&
 /// by a face. Two neighbours on this node fill each other's: whichever finishes a superstep second
 /// copies both ways, straight between their cells. That is safe because neither can begin the next
 /// superstep, and so change its cells, until it has the other's.
+///
+/// The last supersteps of a stretch may be skewed. Tiles that come to the first of those enter a
+/// grid::Sweep, which gives out the work until all are at the horizon. See dataflow_sweep.cpp.
 ///
 /// The protocol sets the *horizon*, the step that tiles may go as far as. It is woken to send
 /// faces, and when all tiles have reached the horizon. It must hold the world's lock for each call.
@@ -61,6 +76,8 @@ class Dataflow final : public KernelSource {
     TileId tile = 0;
     SharedCursor cursor;
     std::uint64_t hash = 0;
+    Seconds took = 0;
+    bool was_looked_at = false;
   };
 
   /// What has happened since the protocol last asked.
@@ -72,6 +89,7 @@ class Dataflow final : public KernelSource {
     std::vector<Hashed> hashed;
     /// By superstep. They come when all tiles are at the horizon, or have stopped.
     std::map<Step, Sums> sums;
+    std::optional<SkewTuner::Timing> timing;  ///< When all tiles are at the horizon.
   };
 
   /// The tiles are in rising order and at one step, whose faces must all be given, even those that
@@ -81,26 +99,27 @@ class Dataflow final : public KernelSource {
   // ---- For the protocol.
 
   /// Moves the horizon on, by these supersteps. All tiles must have reached it.
-  void allow(std::span<const SharedCursor> cursors);
+  void allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
+             const SkewTuner::Choice& skew, Seconds now);
   /// Keeps all tiles from passing the furthest step that any has set out for, and gives that step.
   Step brake();
   /// Ends the braking. The horizon may come nearer, as far as the step that brake() gave.
   void go_on_to(Step horizon);
-  /// Has the first result of that superstep hashed. It must just have been allowed.
-  void hash_one(Step step) { stage_at(step - 1).wants_hash = true; }
   /// One that it has had already is ignored.
   void add(Index index, grid::Face face);
   /// A tile at the horizon stays there while it is held, so that its cells can be read.
   void set_held(Index index, bool is_held);
   /// Whether the protocol wants to hear soon of each tile that reaches the horizon.
   void set_watched(bool is_watched) { is_watched_ = is_watched; }
-  /// No more kernels are begun. Gives every tile's state as of now.
+  /// Not in a sweep. No more kernels are begun. Gives every tile's state as of now.
   std::vector<Replica> stop(Seconds now);
   News take_news();
 
   // ---- For the threads.
 
-  std::size_t ready() const override { return is_stopped_ ? 0 : ready_; }
+  std::size_t ready() const override {
+    return is_stopped_ ? 0 : ready_ + (sweep_ ? sweep_->ready() : 0);
+  }
   std::span<const TileId> take(std::uint32_t thread) override;
   bool copy_pinned(std::uint32_t thread, std::size_t nth) override;
   void compute(std::uint32_t thread, std::size_t nth) override;
@@ -128,6 +147,7 @@ class Dataflow final : public KernelSource {
     bool is_running = false;
     bool is_queued = false;
     bool is_held = false;
+    bool is_swept = false;
     Step place_at = 0;  ///< When to see next that its memory is near its thread.
 
     bool is_border() const { return sides != local; }
@@ -143,6 +163,8 @@ class Dataflow final : public KernelSource {
       bool is_to_be_placed = false;
       std::optional<grid::Thrown> error;
       std::optional<std::uint64_t> hash;  ///< Set before the kernel, if one is wanted.
+      Look look;
+      bool was_looked_at = false;
     };
     struct Pair {
       Index index = 0;
@@ -152,6 +174,8 @@ class Dataflow final : public KernelSource {
     std::vector<TileId> ids;
     std::vector<Item> items;
     std::vector<Pair> pairs;
+    grid::Sweep::Job job;
+    bool has_job = false;                    ///< In place of items.
     std::map<Step, grid::Partial> partials;  ///< The protocol takes them when no kernel is running.
   };
 
@@ -160,7 +184,7 @@ class Dataflow final : public KernelSource {
     SharedCursor cursor;
     Sums sums;
     std::size_t borders = 0;  ///< Tiles with faces for other nodes that are queued or running.
-    bool wants_hash = false;
+    std::vector<Probe> probes;
   };
 
   Index neighbour(Index index, grid::Side side) const {
@@ -172,12 +196,22 @@ class Dataflow final : public KernelSource {
   void set_limit(Step limit);
   void queue_if_ready(Index index);
   void begin(Index index, Turn& turn);
+  void show(Turn::Item& item) const;
   void finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now);
   void pair_with_neighbours(Index index, Turn& turn);
   void let_go(Index index);
   void give_back(Index index);
   void collect_sums();
+  void arrive(Index index, Seconds now);
+  void pass_on(std::vector<grid::Face> faces);
 
+  void begin_sweep(const SkewTuner::Choice& skew);
+  void offer_to_sweep(Index index);
+  bool take_job(Turn& turn);
+  void finish_job(Turn& turn, Seconds took, Seconds now);
+  void leave_sweep(Index index, Seconds now);
+
+  const grid::Skewing* const skewing_;
   const grid::Side side_count_;
   const Step first_step_;
   // The threads read these three without the lock. They never change.
@@ -194,6 +228,9 @@ class Dataflow final : public KernelSource {
   Step limit_;               ///< That no tile may pass for now: the horizon, or short of it.
   std::size_t ready_ = 0;    ///< Queued, and short of the limit.
   std::size_t waiting_ = 0;  ///< Queued at the limit.
+  std::unique_ptr<grid::Sweep> sweep_;  ///< Threads with a job read it without the lock.
+  Step swept_from_ = kNoStep;           ///< The step at which tiles enter it.
+  SkewTuner::Timing timing_;
   std::size_t running_ = 0;
   std::size_t at_horizon_;
   Seconds mean_cost_ = 0;

@@ -18,9 +18,12 @@ Loan::~Loan() {
   world_.serve(nullptr);
 }
 
-void Loan::allow(std::span<const SharedCursor> cursors) {
+void Loan::allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
+                 SkewTuner::Choice skew) {
   BELLOWS_CHECK(cursors_.empty() && !is_recalled_);
   cursors_.assign(cursors.begin(), cursors.end());
+  probes_ = std::move(probes);
+  skew_ = std::move(skew);
   horizon_ += cursors.size();
 }
 
@@ -28,8 +31,8 @@ void Loan::allow(std::span<const SharedCursor> cursors) {
 void Loan::tell() {
   for (const auto& [index, is_held] : holds_) dataflow_->set_held(index, is_held);
   for (auto& [index, face] : faces_) dataflow_->add(index, std::move(face));
-  if (!cursors_.empty()) dataflow_->allow(cursors_);
-  for (const Step step : std::exchange(to_hash_, {})) dataflow_->hash_one(step);
+  if (!cursors_.empty())
+    dataflow_->allow(cursors_, std::exchange(probes_, {}), skew_, world_.now());
   holds_.clear();
   faces_.clear();
   cursors_.clear();

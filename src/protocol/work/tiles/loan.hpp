@@ -24,11 +24,11 @@ class Loan {
   Step horizon() const { return horizon_; }
   bool is_recalled() const { return is_recalled_; }
 
-  void allow(std::span<const SharedCursor> cursors);
+  void allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
+             SkewTuner::Choice skew);
   /// As Dataflow's, and at once.
   Step brake();
   void go_on_to(Step horizon);
-  void hash_one(Step step) { to_hash_.push_back(step); }
   void add(Index index, grid::Face face) { faces_.emplace_back(index, std::move(face)); }
   void set_held(Index index, bool is_held) { holds_.emplace_back(index, is_held); }
 
@@ -45,7 +45,8 @@ class Loan {
   Step horizon_;
   std::shared_ptr<Dataflow> dataflow_;
   std::vector<SharedCursor> cursors_;
-  std::vector<Step> to_hash_;
+  std::vector<Probe> probes_;
+  SkewTuner::Choice skew_;
   std::vector<std::pair<Index, grid::Face>> faces_;
   std::vector<std::pair<Index, bool>> holds_;
   bool is_recalled_ = false;

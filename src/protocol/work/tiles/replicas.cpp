@@ -1,6 +1,7 @@
 #include "protocol/work/tiles/replicas.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.hpp"
@@ -232,10 +233,13 @@ double Replicas::share_taken(Seconds since, std::optional<Seconds> taken_by_then
 
 // ---- Lending all at once.
 
-void Replicas::lend_all(std::span<const SharedCursor> cursors, const std::set<Step>& to_hash) {
+void Replicas::lend_all(std::span<const SharedCursor> cursors, std::vector<Probe> probes) {
   if (!are_all_lent() && !begin_loan(cursors.front()->step())) return;
-  loan_->allow(cursors);
-  for (const Step step : to_hash) loan_->hash_one(step);
+  Step plain_until = 0;
+  for (const Probe& probe : probes) plain_until = std::max(plain_until, probe.step + 1);
+  SkewTuner::Choice skew = tuner_.choose(cursors, plain_until);
+  is_skewing_ = skew.schedule != nullptr;
+  loan_->allow(cursors, std::move(probes), std::move(skew));
   longest_arrival_ = 0;
 }
 
@@ -252,6 +256,8 @@ bool Replicas::begin_loan(Step step) {
     slot.loan_index = static_cast<Loan::Index>(on_loan_.size());
     on_loan_.push_back(&slot);
   }
+  const auto ids = std::views::keys(slots_);
+  tuner_.set_tiles({ids.begin(), ids.end()});
   loan_.emplace(context_, std::move(members));
   for (const Slot* slot : on_loan_) {
     if (slot->lent) loan_->set_held(*slot->loan_index, true);
@@ -274,7 +280,9 @@ Step Replicas::brake(std::span<const TileId> tiles) {
 }
 
 void Replicas::go_on_to(Step horizon) {
-  are_all_lent() ? loan_->go_on_to(horizon) : reconsider_all();
+  if (!are_all_lent()) return reconsider_all();
+  loan_->go_on_to(horizon);
+  is_skewing_ = is_skewing_ && horizon > tuner_.swept_from();
 }
 
 void Replicas::recall() {
@@ -297,8 +305,10 @@ void Replicas::hear(Dataflow::News news) {
   }
   for (auto& returned : news.returned) take_back(std::move(returned));
   for (const auto& [tile, step, error] : news.failures) rules_.failed(tile, step, error);
-  for (const auto& [tile, cursor, hash] : news.hashed) rules_.hashed(tile, *cursor, hash);
+  for (const auto& hashed : news.hashed) rules_.hashed(hashed);
   for (const auto& [step, sums] : news.sums) rules_.summed(step, sums);
+  if (news.timing) tuner_.timed(*news.timing);
+  if (news.timing) is_skewing_ = false;
   if (loan_->is_recalled() && to_take_back_ == 0) loan_.reset();
 }
 

@@ -23,8 +23,7 @@ struct Run {
   std::int64_t rank = 0;  ///< The lowest goes first.
   bool as_owner = false;
   bool hashed = false;
-  /// If set, it is shown the tile and its faces just before the kernel, on the kernel's thread.
-  std::function<void(const grid::Tile&, std::span<const grid::Face>)> look;
+  Look look;  ///< May be null.
 };
 
 struct Computed {
@@ -59,7 +58,7 @@ class Replicas {
     // Of owned tiles, in the dataflow or coming back from it.
     virtual void reached_horizon(const Replica& replica) = 0;
     virtual void gave(std::vector<grid::Face> faces) = 0;
-    virtual void hashed(TileId tile, const wire::Cursor& cursor, std::uint64_t hash) = 0;
+    virtual void hashed(const Dataflow::Hashed& hashed) = 0;
     virtual void summed(Step step, const Sums& sums) = 0;
     virtual void failed(TileId tile, Step step, const grid::Thrown& error) = 0;
   };
@@ -109,13 +108,14 @@ class Replicas {
   void add_face(const grid::Face& face);
 
   /// Has the threads run all replicas through these supersteps by themselves. Does nothing unless
-  /// all are at the first one's step, and at rest. Of those in `to_hash`, the first result is
-  /// hashed.
-  void lend_all(std::span<const SharedCursor> cursors, const std::set<Step>& to_hash);
+  /// all are at the first one's step, and at rest.
+  void lend_all(std::span<const SharedCursor> cursors, std::vector<Probe> probes);
   /// The furthest step that one of these tiles has set out for. Those that are lent go no further
   /// until go_on_to(), and the rules must see to the others.
   Step brake(std::span<const TileId> tiles);
   void go_on_to(Step horizon);
+  /// Until it ends, no tile is at any one step, and they cannot be recalled.
+  bool is_skewing() const { return is_skewing_; }
   /// Goes back to one task at a time. The replicas' steps are exact from now on.
   void recall();
   bool are_all_lent() const { return loan_ && !loan_->is_recalled(); }
@@ -160,6 +160,8 @@ class Replicas {
   std::size_t orphans_ = 0;  ///< Those of them whose replica has been removed.
   Seconds running_cost_ = 0;
   Seconds overhead_s_ = 0;
+  SkewTuner tuner_{context_};
+  bool is_skewing_ = false;
   std::optional<Loan> loan_;
   std::vector<Slot*> on_loan_;  ///< By their index there.
   std::size_t to_take_back_ = 0;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "grid/tile/blueprint.hpp"
+
+namespace bellows::grid {
+
+/// In all the fields that a tile always holds.
+Index bytes_of_a_cell(const Definition& definition);
+
+/// Whether its tiles and regions should be shaped for skewing: some phase allows that, and the grid
+/// is far larger than a cache.
+bool is_worth_skewing(const Definition& definition);
+
+/// What a program allows of *skewing*: taking cells through several supersteps while they are in
+/// the cache. See journal/skewing.md.
+struct Skewing {
+  explicit Skewing(std::shared_ptr<const Blueprint> of);
+
+  /// It has declared any_box(), changes its fields in place, and reduces nothing.
+  bool allows(std::uint32_t phase) const;
+
+  /// Where a cut along that dimension is made. None is within `reach` of a fixed edge, so a box
+  /// that needs ghost cells there has all the cells that they are made from.
+  Index snapped(int dimension, Index cut) const;
+
+  std::shared_ptr<const Blueprint> blueprint;
+  /// How far from a cell, at most, are those that its next value depends on.
+  Triple reach{};
+  /// Those may differ from it in several dimensions at once.
+  bool is_oblique = false;
+  /// The ghost cells beyond fixed edges are not the same in every superstep.
+  bool refills_edges = false;
+};
+
+}  // namespace bellows::grid
