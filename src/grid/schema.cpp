@@ -25,6 +25,7 @@ constexpr Index kMaxTiles = Index{1} << 24;
 /// a node gets just a few. With fast tiles to spare, it gets plenty for its threads.
 Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kFastMib = 8;
+  constexpr double kSkewedMib = 32;  // Fewer boxes then cross from one tile to the next.
   constexpr double kSlowMib = 1;
   constexpr double kFewForANode = 16;
   constexpr double kEnoughForANode = 64;
@@ -35,7 +36,10 @@ Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   const double if_large = std::max(64 * std::sqrt(mib), kPlentyForANode * max_nodes);
   const double for_nodes =
       std::clamp(mib / kSlowMib, kFewForANode * max_nodes, kEnoughForANode * max_nodes);
-  const double wanted = std::max({if_small, std::min(mib / kFastMib, if_large), for_nodes});
+  double wanted = std::max(if_small, std::min(mib / kFastMib, if_large));
+  if (is_worth_skewing(definition))
+    wanted = std::min(wanted, std::max(kPlentyForANode, mib / kSkewedMib));
+  wanted = std::max(wanted, for_nodes);
   return static_cast<Index>(std::min(wanted, kMaxTiles / 2.0));
 }
 
