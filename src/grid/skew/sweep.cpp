@@ -181,19 +181,18 @@ bool Sweep::take(Job& job) {
 }
 
 /// A thread stays with its wavefront if it can, since that is in its cache. But other nodes wait
-/// for seams, so no task is begun while there is one.
+/// for seams, so no other wavefront is begun while there is one.
 bool Sweep::take_lane(Job& job) {
   const std::size_t next = job.task + 1;
   const bool may_go_on = job.kind == Job::Kind::kLane && task_of(next).continues;
   const auto has_vacancy = [](const Shared& shared) { return shared.crew.vacancies() > 0; };
   auto shared = may_go_on ? std::ranges::find(shared_, next, &Shared::task) : shared_.end();
   if (shared == shared_.end() || !has_vacancy(*shared)) {
-    const bool may_begin = !is_braking_ && seams_.empty() && !waves_.empty();
-    auto chosen = may_begin && may_go_on ? waves_.find(next) : waves_.end();
+    auto chosen = may_go_on && !is_braking_ ? waves_.find(next) : waves_.end();
     shared = chosen == waves_.end() ? std::ranges::find_if(shared_, has_vacancy) : shared_.end();
     if (shared == shared_.end()) {
-      if (!may_begin) return false;
-      if (chosen == waves_.end()) chosen = waves_.begin();
+      if (chosen == waves_.end() && !is_braking_ && seams_.empty()) chosen = waves_.begin();
+      if (chosen == waves_.end()) return false;
       shared = shared_.emplace(shared_.end(), waves_.extract(chosen).value(), *schedule_);
     }
   }
