@@ -150,6 +150,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A leaver whose scratch disk was full held up the save that was to free it](a-leaver-with-a-full-disk-held-up-its-save.md)
 - [A member of the ledger was announced before it had caught up](a-ledger-member-was-announced-too-early.md)
 - [A member of the ledger could not start on the disk that it had before it was replaced](a-replaced-ledger-member-could-not-come-back.md)
+- [An extra waited for keepers that had dropped the cut](an-extra-waited-for-keepers-that-had-dropped-the-cut.md)
 - [A private ledger never started again, or never ended](a-ledger-that-never-started-or-never-ended.md)
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A job could not go on once the link to its deck had changed](a-link-to-a-deck-had-changed.md)

@@ -109,6 +109,23 @@ TEST_P(Checkpoints, ABadReaderIsRetiredAndCostsNoCheckpoint) {
   EXPECT_EQ(on_disk(), written);
 }
 
+/// The parameter moves the hand-over about the moment when the next save replaces that cut.
+struct LateExtra : Checkpoints {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LateExtra, ::testing::Range(4, 13));
+
+TEST_P(LateExtra, ItDoesNotWaitForKeepersThatHaveDroppedTheCut) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_checkpoint_every_s(2);
+    scenario.settings.set_save_every(1);
+    scenario.disk_latency = 0.01 + 0.002 * GetParam();
+  };
+  begin(4);
+  sicken(2, MountHealth::kHangs);
+  const Seconds began = cluster().now();
+  run_until([&] { return events("checkpoint").size() >= 3; });
+  EXPECT_LT(cluster().now() - began, 60);
+}
+
 TEST_P(Checkpoints, ACoordinatorWhoseWholeMountHangsIsReplaced) {
   begin(4);
   sicken(0, MountHealth::kHangs);

@@ -173,8 +173,11 @@ bool Parts::is_of_use(const Extra& extra) {
     unfit_.insert(extra.node());
     return false;
   }
-  return !is_fetching ||
-         std::ranges::all_of(extra.from(), [&](NodeId it) { return is_member(it); });
+  const auto can_serve = [&](NodeId source) {
+    const auto writes = [&](TileId tile) { return !is_written_[tile] && is_writer(source, tile); };
+    return is_member(source) && (do_keepers_hold() || std::ranges::any_of(extra.tiles(), writes));
+  };
+  return !is_fetching || std::ranges::all_of(extra.from(), can_serve);
 }
 
 void Parts::close_finished_parts() {
@@ -325,11 +328,13 @@ void Parts::give_second_writers(const std::vector<Part>& parts) {
 // ---- Extras.
 
 /// Keepers drop a cut that is no goal any more, unless they are to stay.
+bool Parts::do_keepers_hold() const {
+  return order().keepers_stay() || goal_for(office_.order(), cut_of(order())) != nullptr;
+}
+
 const std::vector<NodeId>& Parts::holders_of(TileId tile) {
-  if (holders_.empty()) {
-    const bool are_known = order().keepers_stay() || goal_for(office_.order(), cut_of(order()));
-    holders_ = office_.catalog.holders(are_known ? cut_of(order()) : Cut{});
-  }
+  if (holders_.empty())
+    holders_ = office_.catalog.holders(do_keepers_hold() ? cut_of(order()) : Cut{});
   return holders_[tile];
 }
 

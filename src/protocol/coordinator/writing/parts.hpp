@@ -96,6 +96,7 @@ class Parts {
   bool have_all_stopped() const;
   void give_second_writers(const std::vector<Part>& parts);
 
+  bool do_keepers_hold() const;
   const std::vector<NodeId>& holders_of(TileId tile);
   NodeId source_of(TileId tile);
   bool is_writer(NodeId node, TileId tile) const;
