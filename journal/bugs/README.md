@@ -27,6 +27,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
 
 - [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md), unless the shared disk can take the save in that time.
+- [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md). That of a running job is good.
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
 - [A leaver that is cut off stays](a-leaver-that-is-cut-off-stays.md) until it can read in JOB that the job no longer needs its copies.
 - [Leavers can be late during several lasting faults](several-sick-nodes-make-leavers-late.md).

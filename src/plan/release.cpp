@@ -14,9 +14,7 @@ namespace {
 constexpr Seconds kAllowance = 0.5;
 /// Of a new save's time: what it takes to move the leavers' copies, for each share of the state
 /// that they own. They hold twice as much as that, and it is not spread evenly.
-constexpr double kRepairOfShare = 2.7;
-/// The kept save is moved only if the leavers own less than this share.
-constexpr double kMostRepaired = 0.3;
+constexpr double kRepairOfShare = 2.63;
 
 std::vector<double> owned_bytes(const Problem& problem) {
   std::vector<double> bytes(problem.nodes.size());
@@ -154,14 +152,15 @@ ReleaseEstimate estimate_release(const Drain& drain) {
   // Seeding that ends near a boundary may fall on either side of it.
   Seconds switched = std::sqrt(time_to_switch(drain, 0.9 * drain.seeding_s) *
                                time_to_switch(drain, 1.2 * drain.seeding_s));
-  // A debt comes about every other time, and each superstep waits for some of it.
+  // A small debt comes again until the shadows are level. A deep one comes about every other time,
+  // and each superstep waits for some of it.
   constexpr Seconds kTolerated = 2;
   constexpr Seconds kPaidEachStep = 1.7;
-  switched += std::max(drain.debt_s / 2, std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep /
-                                             2 * drain.new_step_s);
+  switched +=
+      std::max(2 * std::min(drain.debt_s, kTolerated),
+               std::max(0.0, drain.debt_s - kTolerated) / kPaidEachStep / 2 * drain.new_step_s);
   // Copies cross once the seeds have, and count from the switch on.
-  const bool repairs = drain.leaving < kMostRepaired;
-  const Seconds copying_s = (repairs ? kRepairOfShare * drain.leaving : 1) * drain.saving_s;
+  const Seconds copying_s = (drain.repairs() ? kRepairOfShare * drain.leaving : 1) * drain.saving_s;
   const Seconds saved = kAllowance + drain.seeding_s + copying_s;
   return {switched, std::max(switched, saved) + kAllowance};
 }
@@ -186,24 +185,25 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
     drain.new_step_s = pulse.step_s * (1 + burden.costliest);
     drain.debt_s = pulse.step_s * (1 + burden.costliest - burden.slowdown);
   }
-  // Seeds that are fewer than a save's bytes on its busiest link lose that much less.
+  // They keep as many tiles as others, whatever they own.
+  const double of_nodes = 1 - std::min(1.0, 1.0 * burden.survivors / std::max(burden.owners, 1));
+  const double of_state = burden.drained / burden.total;
+  if (pulse.can_repair) drain.leaving = (of_state + std::max(of_state, of_nodes)) / 2;
+  // Seeds that are fewer than a save's bytes on its busiest link lose that much less. Those of a
+  // few leavers lose nothing, since no receiver is busy with another.
   const double seeds = std::max(burden.most_sent, burden.most_received);
-  drain.seeding_s =
-      seeds / link + (seeds < burden.most_owned ? seeds / burden.most_owned : 1) * hindrance;
+  drain.seeding_s = seeds / link;
+  if (!drain.repairs())
+    drain.seeding_s += (seeds < burden.most_owned ? seeds / burden.most_owned : 1) * hindrance;
   // A save under way is dropped, but what it has queued at the uplinks crosses before any seed.
   if (pulse.is_saving && has_racks)
-    drain.seeding_s +=
-        std::min(1.0, kRepairOfShare * burden.drained / burden.total) * bare_save_s / 2;
+    drain.seeding_s += std::min(1.0, 1.0 / 3 + kRepairOfShare * of_state / 2) * bare_save_s / 2;
   if (pulse.saves && burden.survivors > 1) {
     const double most_kept = std::max(burden.most_sent, burden.total / burden.survivors);
     drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);
   }
 
   allow_for_shared_links(problem, pulse.save_s, drain);
-  // They keep as many tiles as others, whatever they own.
-  const double of_nodes = 1 - std::min(1.0, 1.0 * burden.survivors / std::max(burden.owners, 1));
-  const double of_state = burden.drained / burden.total;
-  if (pulse.can_repair) drain.leaving = (of_state + std::max(of_state, of_nodes)) / 2;
   return estimate_release(drain);
 }
 

@@ -56,7 +56,8 @@ Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
       .step_s = job.step_s, .new_step_s = reclaim.new_step_s, .step_left_s = job.step_s / 2};
   const Seconds hindrance = (kUneven - 1) * job.state_bytes / job.nodes / node_bytes_per_s(job);
   const double moved = (job.state_bytes + job.frame_bytes) * leavers / job.nodes;
-  drain.seeding_s = crossing_s(job, moved, leavers, survivors) + hindrance;
+  drain.leaving = static_cast<double>(leavers) / job.nodes;
+  drain.seeding_s = crossing_s(job, moved, leavers, survivors) + (drain.repairs() ? 0 : hindrance);
   if (survivors > 1) {
     // A frame is sent again only if its tile has a new keeper, as when either holder leaves.
     const double saved =
@@ -64,7 +65,6 @@ Reclaim size_reclaim(const JobShape& job, std::uint32_t leavers) {
     drain.saving_s =
         std::max(crossing_s(job, saved, job.nodes, survivors) + hindrance, save_s(job, saved));
   }
-  drain.leaving = static_cast<double>(leavers) / job.nodes;
   reclaim.time = estimate_release(drain);
   return reclaim;
 }

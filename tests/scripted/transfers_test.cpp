@@ -118,7 +118,7 @@ TEST_P(Transfers, SeedsThatCostMuchToMoveStallNoShrink) {
   expect_to_fail("costly-seeds-stall-a-shrink.md", "stalled for");
   begin_with_four_busy_nodes(0.05, 0.015);
   Seconds stall_s = 0;
-  for (int drains = 0; drains < 30 && stall_s < 2; ++drains) {
+  for (int drains = 0; drains < 60 && stall_s < 2; ++drains) {
     if (drains > 0) {
       for (const int number : {2, 3}) start(number);
       run_until([&] { return works(2) && works(3); });

@@ -46,6 +46,7 @@ Seconds Deadline::time_in_its_turn() const {
   for (const auto& resize : office_.draft().resizes())
     pulse.step_s = std::max<Seconds>(pulse.step_s, resize.step_s());
   pulse.step_left_s = pulse.step_s / 2;
+  pulse.can_repair = true;
   const Seconds wait =
       expected_at_ ? *expected_at_ - office_.context.job_time() : time_to_drain().value_or(0);
   const auto [switched, released] = plan::estimate_release(situation.problem, pulse);
