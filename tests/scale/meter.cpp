@@ -52,6 +52,8 @@ nlohmann::json Meter::take(double per) {
           {"record_bytes", costs.record_bytes},
           {"news_bytes", costs.news_bytes},
           {"reduction_s", median(costs.reductions)},
+          {"mean_reduction_s", mean(costs.reductions)},
+          {"middle_reduction_s", middle(costs.reductions)},
           {"barrier_s", median(costs.barriers)},
           {"mean_barrier_s", mean(costs.barriers)},
           {"middle_barrier_s", middle(costs.barriers)},
