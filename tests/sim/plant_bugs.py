@@ -82,9 +82,9 @@ BUGS = {
             "restore.mutable_cursor()->set_step(restore.cursor().step() - 1);",
         ),
         (
-            "protocol/work/save/restore.cpp",
-            "reader->manifest().cursor().step()",
-            "reader->manifest().cursor().step() - 1",
+            "protocol/work/save/frames.cpp",
+            "checkpoint.manifest().cursor().step()",
+            "checkpoint.manifest().cursor().step() - 1",
         ),
         ("grid/tile/live_tile.cpp", "|| fields[field].version > step", ""),
     ],
