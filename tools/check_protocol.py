@@ -75,7 +75,12 @@ def second_designs(folder):
 
 def main():
     folder = Path(__file__).resolve().parent.parent / "src/protocol"
-    objections = [*writers(folder), *predicates(folder), *constants(folder), *second_designs(folder)]
+    objections = [
+        *writers(folder),
+        *predicates(folder),
+        *constants(folder),
+        *second_designs(folder),
+    ]
     print(*objections, sep="\n", end="\n" * bool(objections))
     return bool(objections)
 
