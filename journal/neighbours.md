@@ -9,7 +9,7 @@ two CUBIC flows, and 5 s alone. This still stands.
 `bench/run_neighbours.py`: six nodes of 16 MiB in two racks, links and uplinks of 100 Mbit/s, supersteps made up by sleeping. The neighbour's two flows begin before the job.
 Each cell is one run, on four cores of a busy machine. Tiles are checked by their hashes, and the job's result is not.
 
-| Seconds for a save / for a release of two | By delay alone | TCP alone (`TCPONLY`) | By delay, with looks |
+| Seconds for a save / for a release of two | By delay alone | TCP alone (`e34c120a`) | By delay, with looks |
 |---|---|---|---|
 | No neighbour, a queue of 20 ms | 5.3 / 6.8 | 5.3 / 6.9 | 5.3 / 7.5 |
 | CUBIC, 5 ms | 10 / 16 | 6.2 / 8.5 | 6.5 / 8.8 |
