@@ -203,7 +203,6 @@ void Connection::take(std::string_view received) {
     if (!tls_) tls_ = std::make_unique<TlsSession>(*station_.tls, role_);
   }
   if (tls_) {
-    if (!open_in_place(received)) return end(Ending::kBroken, take_openssl_error());
     const auto plain = tls_->open(received, station_.scratch->opened, unsent_);
     if (!plain)
       return greeted_ || is_internal_openssl_error() ? end(Ending::kBroken, take_openssl_error())
@@ -256,7 +255,6 @@ bool Connection::take_hello(std::string_view frame) {
     carries_tiles_ = hello.carries_tiles();
   }
   greeted_ = true;
-  if (carries_tiles_) tls_->keep_buffers();
   // Whoever relays a connection could read and write it once it is plain. A program that was built
   // before hellos named their ends goes plain in any case.
   if (!station_.options.encrypt && (hello.ends() == ends_ || hello.ends().empty())) tls_.reset();
@@ -290,36 +288,15 @@ bool Connection::take_chunk(std::string_view frame) {
   return true;
 }
 
-/// Decrypts as much as belongs to the chunk that is landing straight into its place.
-bool Connection::open_in_place(std::string_view& sealed) {
-  while (landing_ && !landing_->places.empty()) {
-    const Slice& place = landing_->places.back();
-    const std::size_t room = place.size;
-    const auto filled =
-        tls_->open_into(sealed, {place.buffer.chars() + place.offset, room}, unsent_);
-    if (!filled) return false;
-    reader_.skip_bare(*filled);
-    fill_place(*filled);
-    land({});
-    if (*filled < room) break;
-  }
-  return true;
-}
-
-void Connection::fill_place(std::size_t bytes) {
-  Slice& place = landing_->places.back();
-  place.offset += bytes;
-  place.size -= bytes;
-  if (place.size == 0) landing_->places.pop_back();
-}
-
 void Connection::land(std::string_view bytes) {
   auto& [header, places, is_wanted] = *landing_;
   while (!bytes.empty() && !places.empty()) {
     Slice& place = places.back();
     const std::size_t copied = bytes.copy(place.buffer.chars() + place.offset, place.size);
     bytes.remove_prefix(copied);
-    fill_place(copied);
+    place.offset += copied;
+    place.size -= copied;
+    if (place.size == 0) places.pop_back();
   }
   if (reader_.bare_left() > 0) return;
   if (is_wanted) station_.events.emplace_back(Arrival{peer_, lane_, std::move(header)});

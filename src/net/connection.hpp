@@ -81,8 +81,6 @@ class Connection final : public Reactor::Work, public std::enable_shared_from_th
   bool take_message(std::string_view frame);
   bool take_chunk(std::string_view frame);
   void land(std::string_view bytes);
-  bool open_in_place(std::string_view& sealed);
-  void fill_place(std::size_t bytes);
   bool say_hello();
   void hand_over();
 

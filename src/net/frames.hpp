@@ -64,8 +64,6 @@ class FrameReader {
 
   /// For the sink to call: so many bare bytes follow its frame. It is given them as they come.
   void expect_bare(std::uint64_t bytes) { bare_left_ = bytes; }
-  /// So many of those have been put in their place by other means.
-  void skip_bare(std::uint64_t bytes) { bare_left_ -= bytes; }
   std::uint64_t bare_left() const { return bare_left_; }
 
   std::size_t held_bytes() const { return partial_.capacity(); }

@@ -102,26 +102,16 @@ TlsSession::TlsSession(const TlsContext& context, Role role, std::uint64_t recor
 std::optional<std::string_view> TlsSession::open(std::string_view sealed, std::span<char> room,
                                                  Bytes& answer) {
   BELLOWS_CHECK(room.size() >= sealed.size() + kCarriedBytes);
-  const auto filled = open_into(sealed, room, answer);
-  if (!filled || !sealed.empty()) return std::nullopt;
-  return std::string_view(room.data(), *filled);
-}
-
-std::optional<std::size_t> TlsSession::open_into(std::string_view& sealed, std::span<char> place,
-                                                 Bytes& answer) {
   input_ = sealed;
   output_ = &answer;
   ERR_clear_error();
   std::size_t filled = 0;
   std::size_t read = 0;
-  while (filled < place.size() &&
-         SSL_read_ex(ssl_.get(), place.data() + filled, place.size() - filled, &read) == 1) {
+  while (SSL_read_ex(ssl_.get(), room.data() + filled, room.size() - filled, &read) == 1) {
     filled += read;
   }
-  sealed = input_;
-  if (filled < place.size() && SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ)
-    return std::nullopt;
-  return filled;
+  if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ || !input_.empty()) return std::nullopt;
+  return std::string_view(room.data(), filled);
 }
 
 bool TlsSession::seal(std::string_view plain, Bytes& sealed) {

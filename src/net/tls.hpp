@@ -56,17 +56,8 @@ class TlsSession {
   std::optional<std::string_view> open(std::string_view sealed, std::span<char> room,
                                        Bytes& answer);
 
-  /// The same, for bytes whose place is known, once the handshake is over. It takes from the front
-  /// of `sealed` until `place` is full, and gives how much of that it has filled. To go on, call it
-  /// again, or open().
-  std::optional<std::size_t> open_into(std::string_view& sealed, std::span<char> place,
-                                       Bytes& answer);
-
   /// Appends `plain` to `sealed`, encrypted. False as for open().
   [[nodiscard]] bool seal(std::string_view plain, Bytes& sealed);
-
-  /// For a connection that is sent much: it would otherwise allocate for every record.
-  void keep_buffers() { SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS); }
 
   bool established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
