@@ -10,6 +10,8 @@ A shadow that goes without them falls behind, so they cannot be held back.
 - Seeds crossed only early in a long superstep. The stall fell to 2.05 s, but the grow had not ended after 130 s.
 - Three newcomers were served at a time. The layouts on the way had more halo, one newcomer could not keep up with its faces, and the stall was 2.9 s.
 
+With weighted shares and [looks](../neighbours.md) the stall was 3.1 s, in one run.
+
 It would take a planner that counts the faces which each link has to forward. The cost is time alone.
 
 **Test.** `test_a_grow_leaves_the_halos_their_links`, in `tests/known/test_stalls.py`, which is expected to fail.
