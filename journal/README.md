@@ -88,6 +88,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [The transport](transport.md): what TLS costs, and serving sockets by priority.
 - [Lanes](lanes.md): taking the bytes away from the protocol, a floor for bulk, and a budget for saves.
 - [Sharing a path with other users](neighbours.md): telling their queue from ours, and a share for each purpose.
+- [The pause in a drain](a-drains-pause.md): fresh memory, and what a byte costs.
 - [Making room for a save](room.md): why saves stalled supersteps where fresh memory is slow, and how they stopped.
 - [The command line](command-line.md): leaving no process behind, and resuming.
 - [Slurm](slurm.md): one malleable job out of many rigid ones.
