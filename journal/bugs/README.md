@@ -47,7 +47,6 @@ Nothing is lost.
 - [Under Slurm, a job's only node is not replaced if it hangs](a-hung-core-of-one-suspended-the-job.md). Use `scancel`, and submit again.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
-- [A resume asks for too much memory if tile lists were emptied just before the checkpoint](a-checkpoint-notes-old-sizes-of-lists.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
@@ -313,6 +312,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
 - [Tile lists counted for nothing when a job was fitted onto fewer nodes](lists-counted-for-nothing.md)
+- [A resume asked for too much memory if tile lists were emptied just before the checkpoint](a-checkpoint-notes-old-sizes-of-lists.md)
 - [A library's sum over a tile list gave other bits in every run](lists-were-not-aligned-alike.md)
 - [Commands took a live job for a stopped one](live-job-taken-for-a-stopped-one.md)
 - [`bellows::load` put the field's largest number in place of any that was larger](load-clamped-numbers.md)

@@ -4,7 +4,6 @@ import re
 
 import pytest
 from harness import Workload, bring_to_an_end, program, put_end_near, wait_until
-from harness.known import still_open
 
 FRAIL = Workload("frail --size 384 --steps {steps}")
 TILE = "64,64"
@@ -161,7 +160,6 @@ def test_lists_that_have_been_emptied_since_the_last_resize_count_no_more(job, t
         assert not job.events.all("suspended")
 
 
-@still_open("a-checkpoint-notes-old-sizes-of-lists.md")
 def test_nor_do_those_that_were_emptied_just_before_the_checkpoint(new_job, tmp_path):
     for _ in range(10):  # The lists may happen to be measured in that instant.
         job = new_job()

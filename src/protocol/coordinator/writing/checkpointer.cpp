@@ -434,8 +434,8 @@ void Checkpointer::follow_parts() {
 
 void Checkpointer::publish() {
   BELLOWS_CHECK(is_publishing() && attempt_->manifest.has_cursor());
-  if (const auto& lists = office_.measured_lists; std::ranges::any_of(lists, std::identity()))
-    attempt_->manifest.mutable_list_units()->Assign(lists.begin(), lists.end());
+  const auto lists = attempt_->parts.list_units();
+  attempt_->manifest.mutable_list_units()->Assign(lists.begin(), lists.end());
   attempt_->manifest.set_told_step(
       std::min(attempt_->manifest.cursor().step(), office_.chronicle.synced_step()));
   note_first_run(office_, attempt_->manifest);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -150,8 +151,20 @@ void Parts::hear_reports() {
   }
 }
 
+std::vector<std::uint32_t> Parts::list_units() const {
+  auto units = office_.measured_lists;
+  units.resize(is_written_.size());
+  for (const auto& [tile, written] : list_units_) units[tile] = written;
+  if (std::ranges::none_of(units, std::identity())) units.clear();
+  return units;
+}
+
 void Parts::note_written(const Part& part) {
-  for (const TileId tile : part.tiles) is_written_[tile] = true;
+  const auto& units = report_of(part).list_units();
+  for (int nth = 0; const TileId tile : part.tiles) {
+    is_written_[tile] = true;
+    list_units_[tile] = nth < units.size() ? units[nth++] : 0;
+  }
   if (!part.is_owners()) {
     edit_order().mutable_extras(part.index)->set_stage(Extra::WRITTEN);
   } else if (order().keepers_stay()) {

@@ -47,6 +47,10 @@ class Parts {
   Headway review();
   int count_unwritten() const { return static_cast<int>(owners_.size()); }
 
+  /// The size of each tile's lists, as it was written. For a part that only an earlier coordinator
+  /// heard of, it is as last measured. Empty if all are small.
+  std::vector<std::uint32_t> list_units() const;
+
   /// Whether some tile would lose its last writer with that node.
   bool depend_on(NodeId node) const;
 
@@ -115,8 +119,9 @@ class Parts {
   std::vector<NodeId> owner_of_;                              ///< By tile.
   std::vector<bool> is_written_;                              ///< By tile.
   std::unordered_map<TileId, std::vector<int>> extras_with_;  ///< Those that are not written.
-  std::vector<std::vector<NodeId>> holders_;  ///< By tile, once a review has needed them.
-  int first_new_extra_ = 0;                   ///< Of the review under way.
+  std::vector<std::vector<NodeId>> holders_;    ///< By tile, once a review has needed them.
+  int first_new_extra_ = 0;                     ///< Of the review under way.
+  std::map<TileId, std::uint32_t> list_units_;  ///< Of those that were reported written.
   std::map<PartId, LastWord> last_words_;
   std::set<NodeId> refused_;          ///< The owners that have failed to write their parts.
   std::set<NodeId> unfit_;            ///< For extras.

@@ -146,18 +146,28 @@ wire::Inventory Copies::inventory() const {
 
 void Copies::measure_lists(const grid::Engine& engine, wire::Inventory& inventory) const {
   for (auto& listed : *inventory.mutable_saves()) {
-    std::uint64_t total = 0;
-    for (const TileId tile : tiles_of(listed, engine.tiling().tile_count())) {
-      std::uint64_t bytes = 0;
-      const auto& fields = find(cut_of(listed), tile)->fields;
-      for (std::uint32_t field = 0; field < fields.size() && !engine.is_frame(field); ++field)
-        bytes += fields[field].blob->size();
-      bytes -= std::min(bytes, engine.packed_bytes(tile));
-      total += bytes;
-      listed.add_list_units(bytes / tuning::kListUnitBytes);
-    }
-    if (total < tuning::kTrivialListBytes) listed.clear_list_units();
+    std::vector<store::Copy> copies;
+    for (const TileId tile : tiles_of(listed, engine.tiling().tile_count()))
+      copies.push_back(*find(cut_of(listed), tile));
+    const auto units = list_units_of(engine, copies);
+    listed.mutable_list_units()->Assign(units.begin(), units.end());
   }
+}
+
+std::vector<std::uint32_t> list_units_of(const grid::Engine& engine,
+                                         const std::vector<store::Copy>& copies) {
+  std::vector<std::uint32_t> units;
+  std::uint64_t total = 0;
+  for (const auto& copy : copies) {
+    std::uint64_t bytes = 0;
+    for (std::uint32_t field = 0; field < copy.fields.size() && !engine.is_frame(field); ++field)
+      bytes += copy.fields[field].blob->size();
+    bytes -= std::min(bytes, engine.packed_bytes(copy.tile));
+    total += bytes;
+    units.push_back(bytes / tuning::kListUnitBytes);
+  }
+  if (total < tuning::kTrivialListBytes) units.clear();
+  return units;
 }
 
 }  // namespace bellows::protocol

@@ -97,4 +97,8 @@ class Copies {
   std::uint64_t revision_ = 0;
 };
 
+/// The size of each one's lists. Empty if all are small.
+std::vector<std::uint32_t> list_units_of(const grid::Engine& engine,
+                                         const std::vector<store::Copy>& copies);
+
 }  // namespace bellows::protocol

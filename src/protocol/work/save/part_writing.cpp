@@ -216,6 +216,10 @@ void PartWriting::write_piece(Part& part, std::uint64_t bytes, bool is_paced) {
     context_.again();
     if (!is_done.value) return failed(part, is_done);
     if (*is_done.value) {
+      if (!order().has_snapshot()) {
+        const auto units = list_units_of(context_.engine(), part.copies);
+        part.report.mutable_list_units()->Assign(units.begin(), units.end());
+      }
       part.copies.clear();
       if (part.assembler) part.report.set_crc(part.assembler->crc());
       context_.shared_disk().wrote_part();
