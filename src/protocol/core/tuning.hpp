@@ -488,12 +488,14 @@ inline constexpr double kLeastBytesPerSToSkew = 2e9;
 /// Times a cut across y or z. Beside one across x, skewed rows are a few cells long.
 inline constexpr double kCostOfCuttingRows = 4;
 /// What a thread's part of a diamond should come to, until times say otherwise.
-inline constexpr double kCacheBytes = 2 << 20;
+inline constexpr double kCacheBytes = 2.5 * (1 << 20);
 /// Of the stall budget. Supersteps end a band at a time.
 inline constexpr double kLongestBand = 0.5;
 /// Stretches between two trials of what was slower, at most, and supersteps in a plain trial.
 inline constexpr std::uint64_t kLongestGapInTrials = 64;
 inline constexpr std::size_t kStepsInTrial = 2;
+/// Skewing is given up only after so many stretches, since a save may spoil the time of any one.
+inline constexpr std::uint64_t kSweepsToJudge = 4;
 /// Of a stretch's cursors, which every order and every heartbeat carries.
 inline constexpr std::size_t kStretchBytes = 32 << 10;
 /// A thread takes tiles until they come to this long, so that the lock is seldom taken.

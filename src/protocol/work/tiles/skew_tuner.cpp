@@ -49,7 +49,18 @@ SkewTuner::Choice SkewTuner::choose(std::span<const SharedCursor> cursors, Step 
   Record& record = *(under_way_ = &records_[phases]);
   const std::size_t trial_steps = tuning::kStepsInTrial * phases.size();
   if (swept_from_ + tuning::kFewestStepsToSkew > horizon) return {};
-  const bool is_trial = record.stretches++ >= record.next_trial;
+  // A short stretch shows skewing at its worst, so it counts only while all are so short.
+  if (cursors.size() >= 2 * record.longest) {
+    std::erase_if(record.step_s, [](const auto& entry) { return entry.first != kPlain; });
+    record.sweeps = 0;
+  }
+  record.longest = std::max(record.longest, cursors.size());
+  const bool is_typical = 2 * cursors.size() > record.longest;
+  if (!is_typical) {
+    under_way_ = nullptr;
+    --record.longest;  // In case they stay short.
+  }
+  const bool is_trial = is_typical && record.stretches++ >= record.next_trial;
   if (is_trial) {
     record.next_trial =
         record.stretches + std::min(2 * record.stretches, tuning::kLongestGapInTrials);
@@ -75,8 +86,8 @@ int SkewTuner::choose_band(Record& record, int first, int tallest, bool is_trial
   while (first > tallest) first = beside(first, -1);
   if (best == kPlain) return first;
   const auto plain = record.step_s.find(kPlain);
-  if (plain != record.step_s.end() && plain->second < record.step_s.at(best) && !is_trial)
-    return kPlain;
+  const bool is_judged = plain != record.step_s.end() && record.sweeps >= tuning::kSweepsToJudge;
+  if (is_judged && plain->second < record.step_s.at(best) && !is_trial) return kPlain;
   const int turn = record.trials % 2 == 0 ? 1 : -1;
   for (const int other : {beside(best, 1), beside(best, -1)}) {
     if (other <= tallest && !record.step_s.contains(other)) return other;
@@ -146,8 +157,9 @@ void SkewTuner::timed(const Timing& timing) {
   };
   if (record == nullptr) return;
   if (timing.plain_steps > 0) note(kPlain, timing.swept_at - timing.began_at, timing.plain_steps);
-  if (timing.swept_steps >= tuning::kFewestStepsToSkew)
-    note(band_, timing.ended_at - timing.swept_at, timing.swept_steps);
+  if (timing.swept_steps < tuning::kFewestStepsToSkew) return;
+  ++record->sweeps;
+  note(band_, timing.ended_at - timing.swept_at, timing.swept_steps);
 }
 
 }  // namespace bellows::protocol

@@ -46,6 +46,8 @@ class SkewTuner {
   /// What is known of one set of phases.
   struct Record {
     std::map<int, Seconds> step_s;  ///< By band; zero for whole tiles.
+    std::size_t longest = 0;        ///< Of its stretches, in supersteps.
+    std::uint64_t sweeps = 0;       ///< That have been timed.
     std::uint64_t stretches = 0;
     std::uint64_t next_trial = 0;
     std::uint64_t trials = 0;
