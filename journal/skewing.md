@@ -1,7 +1,7 @@
 # Several supersteps while the cells are in cache
 
 A stencil that takes one step at a time is bound by memory, under MPI as under Bellows. For phases with [`any_box()`](any-box.md), a node now takes small boxes
-through several supersteps at once, on the same tiles, with the same faces and the same bits. This stands.
+through several supersteps at once, on the same tiles, with the same faces and the same bits. With 32 threads of Zen 3, a synthetic shot of Kestrel went from 60 ms a superstep to 31. This stands, but a real survey has yet to show that gain: see the last section.
 
 ## The schedule
 
@@ -34,9 +34,49 @@ The spike's teams spin, and need a core each. Here a front of a lane is claimed,
 ## Choosing
 
 Each node times whole tiles, and each height of diamond, for each set of phases. It starts from the height that fits 2 MiB, climbs while that gains, and tries the losers again at gaps that triple, up to 64 stretches.
-The coordinator gives long stretches only where memory could be the limit, so jobs that are small, or that sleep, run as before.
+It gives up only after four stretches of the usual length. The coordinator gives long stretches only where memory could be the limit, so jobs that are small, or that sleep, run as before.
+
+A stretch was first allowed 4 s. But no event may be dated before an earlier one, so a resize that began in a stretch gave all its earlier supersteps one time, and that looked like a stall. It now has 1.8 s.
+A node of 23 GB then gets about ten supersteps in a stretch, which had a fifth less gain in the spike than 48. Reporting each band as it ends would lift that.
+
+## Measurements
+
+A virtual machine with 32 threads of Zen 3. Kestrel's synthetic shot on 464 x 458 x 459 cells, with default saves. Times are ms a superstep, and ranges are over the stretches of **one run** each. The spike's plain loop took 60.6, and the spike itself 30.5 to 33.
+
+| Tiles, one node | Whole tiles | Bands of 2 | 3 | 4 | 6 |
+|---|---|---|---|---|---|
+| 464 x 46 x 38 | 54 at best | 37-44 | 49-50 | 53-54 | |
+| 116 x 46 x 38 | 58 | 35-41 | 31 | 39 | 58 |
+| the same in two lanes, and in one | | | 46, 62 | | |
+| 58 x 92 x 92 | 60 | | 35 | 31-43 | 32-36 |
+| 116 x 92 x 92 | 67 | | 27-28 | 27-29 | 42-45 |
+| **116 x 58 x 58, the default** | 56 | 33 | 27-30 | 29-37 | |
+
+One plane or four in a front, wider tips, and longer or shorter tasks changed nothing beyond the noise.
+
+| Whole runs, with the trials | Skewed | Not |
+|---|---|---|
+| One node of 32 | 31.2 | |
+| Four of 8, of which seams are 3 and shells 2.5 | 36.2; 37.8 if a crew leaves its wavefront for a seam | 56-76 |
+| Two nodes of 32 that share all the cores, half the grid | 22.9 | 35.7 |
+| Smaller grids: 1 x 1, 1 x 7, and 3 x 5 with ragged regions | 25.1, 12.8, 15.4 | 28.3, 14.6, 18.6 |
+| The plate with two fields, 4 GiB, in C++ and in C | 12.0, 12.7 | MPI: 59.1 |
+| Elastic, 4 GiB | **80.4** | MPI: 71.5 |
+| Kestrel on a real survey, before the tuner waited for four stretches: forward, and a whole iteration | **70.9, 65.5** | Plain loop: 57.2, 51.4 |
+
+The watch on files took the dynamic linker's lock after every call. It now looks once for each job. That was seen in a profile, and was not timed by itself.
 
 ## What the tests found
 
 `Sweeps` runs dataflows on random regions, with their threads' turns in random order, and cuts them short. It found two bugs in 600 seeds, both in the cut: a brake that came after a sweep had ended,
 and border tiles that were counted as arrived. 200 random programs at rest had shown neither.
+
+## What is left
+
+1. **The real survey's 0.8.** It had about the speed of whole tiles. On 8 threads the same job does skew, with no lock in its profile. We believe that the tuner had given up after one short or disturbed stretch, and mended that, but did not confirm it. Run `bench/run_skewing.py kestrel`.
+2. **Elastic.** Staggering adds one to the reach, and every phase pays the whole reach, so a band of 2 is a single time step. It needs a reach for each phase and direction.
+3. **Zen 5** was not measured quietly. By arithmetic, bands of 3 still move 19 bytes a cell, against 64. That is 7 of the spike's 15 ms there, and a thread does not compute while it waits for them. Taller diamonds, or fetching the next front ahead, would show whether that is the cause.
+4. **Resizes** suspend skewing, so supersteps then take about twice as long, and shadows are no quicker than before. A save costs one superstep on whole tiles for its fingerprint.
+5. **Other phases keep their barrier** beyond four supersteps or 60 ms. Now that a stretch can be cut short, that limit can rise, once each superstep's tally is sent as it ends.
+6. **Sockets.** A crew takes any task, wherever its memory is.
+7. **Small messages** still cross three threads.

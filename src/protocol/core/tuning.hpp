@@ -478,9 +478,10 @@ inline constexpr Seconds kLongestStretch = 0.06;
 inline constexpr std::size_t kStepsInStretch = 4;
 /// A stretch that can be skewed is longer: in supersteps, and in stall budgets. Of the gain that 48
 /// supersteps give, 16 give nine tenths. It is worth it only if there is time for the fewest.
+/// The history hears of a stretch only at its end, so a longer one would look like a stall.
 inline constexpr std::size_t kStepsInLongStretch = 48;
-inline constexpr double kLongestLongStretch = 2;
-inline constexpr std::size_t kFewestStepsToSkew = 6;
+inline constexpr double kLongestLongStretch = 0.9;
+inline constexpr std::size_t kFewestStepsToSkew = 5;
 /// Nor is it if a node's tiles fit in its caches, or if it goes through fewer bytes a second than
 /// any memory delivers.
 inline constexpr std::uint64_t kLeastBytesToSkew = 64 << 20;
