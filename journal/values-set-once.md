@@ -51,5 +51,5 @@ It cannot stop a correct program. A program that sets nothing pays nothing.
 
 ## What it costs and misses
 
-A scratch variable that threads share, that only some calls store, and that none reads back now stops the job. `--unchecked statics` lifts the first two tests.
+A scratch variable that threads share, that only some calls store, and that none reads back now stops the job. Under ThreadSanitizer so does a flag that is set by an exchange, whose branch comes too late. `--unchecked statics` lifts the first two tests.
 [Two kinds of latch](bugs/a-latch-that-matters-only-elsewhere.md) are still missed.
