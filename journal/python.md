@@ -59,6 +59,8 @@ goes to sleep. Milliseconds a superstep at c7562589, in three runs on a quiet 32
 | 16,384², 1 × 24 | 65 to 84 | 122 to 133 | 596 to 624 |
 
 So the kernel itself can now be compiled, as a `cfunc` with a Numba type for the tile. Compiled code cannot say what it has raised, so the interpreter repeats a call that fails, for its traceback.
+In three runs on a busy machine it took 5.6, 5.1 and 4.5 ms for 2,048² on one thread, where C++ took 4.8, 5.5 and 5.5. For 4,096² on two threads it took 9.1, 9.3 and 7.7, against 10.6, 9.9 and 8.8.
+It has not been timed on a quiet machine, or with more threads.
 
 The first example was 2.2 times slower than C++, and the guess was that its views had gaps. Contiguous arrays changed nothing. Numba 0.56 does not vectorise a loop whose index might be negative, and it cannot see that `i - 1` is not.
 In nanoseconds a cell, on 64 rows of 1,024 in the cache, on a busy machine:
