@@ -212,4 +212,27 @@ class Writes(Days):
         self._keeps_the_save("B3", lambda: self._faults.pause(self.members()[0]))()
 
 
-SCENES = (Aftermath, Days, Neighbours, Writes)
+class Trims(Days):
+    """Saves are rare, and one node of eight is asked back. Another dies before or as it goes."""
+
+    links = (8, 16)
+    paces = (1,)
+
+    def play(self):
+        job, draw = self._job, self._draw
+        job.start(8, "--save-every", 200)
+        for _ in range(5):
+            self.top_up(8)
+            job.settle()
+            leaver, *others = self.members()
+            self.reclaim([leaver])
+            if draw.random() < 0.5:
+                self._client.wait("released", node=leaver)
+            else:
+                time.sleep(draw.uniform(0, 2))
+            victim = draw.choice(others)
+            self._keeps_the_save("B3", lambda name=victim: self._faults.kill(name))
+        self.end()
+
+
+SCENES = (Aftermath, Days, Neighbours, Writes, Trims)
