@@ -4,6 +4,21 @@ Twice the tests outgrew 15 minutes on 32 cores, and twice the main cause was idl
 test. The second time, they were held for real jobs that mostly sleep. Now a real job runs for each core, and builds, the linter and the
 simulator use what those leave. No test's limits, workload or seed changed.
 
+## Tests that failed now and then
+
+One run of CI had one failure in `e2e`, and its log was cut before the name. So `./run test` now ends with a line for each failure, with its cause.
+
+**A wrong guess.** It had one skip fewer than a good run, so we suspected an expected failure. But each of the 14 failed as it should in 22 runs of 22: 10 as they were, 8 beside six busy loops for each core,
+and 4 on a disk that stuttered. One test in `test_audits.py` did skip if the machine was busy, which could make up the count; it now aims again. Which test failed in that run is still unknown.
+
+| Stress, on four cores | What it found |
+|---|---|
+| 16 workers, beside other jobs | Nothing of use. Supersteps took 25 times as long, and the failures that were read had only run out of time |
+| A loop file system, frozen by `fsfreeze` for up to 0.6 s every second or so, under 9 workers and about 700 tests | [A lost line](bugs/the-watchdogs-last-line-was-lost.md). And since its directories had another order, three tests that took the first file named `*key*`, and hung |
+| All of `faults`, once, with 6 workers | [Checkpoints that stopped](bugs/an-extra-waited-for-keepers-that-had-dropped-the-cut.md) |
+
+A slow disk finds more than a slow processor, and costs no cores. [The one failure whose name was known](bugs/an-abort-named-the-loss-and-not-its-cause.md) also needed a slow ledger.
+
 ## The second time: 22 to 31 minutes
 
 We measured each test's processor time at 7a1920bd, on five cores that other work shared.
