@@ -11,9 +11,6 @@ The most harmful come first. Nearly each has a test that is expected to fail.
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if a kernel sets it for another node, or reads the loop's only briefly and later.
-- [A loop that seeks once in a file that `main()` left open, and then reads on, loses its place](a-loop-that-seeks-once-reads-on-unseen.md) when another node takes over.
-- [A result can depend on whether the program's own output exists](an-output-can-serve-as-a-switch.md).
-- [A value that the loop keeps in a variable can be lost](a-value-that-the-loop-set-once-was-lost.md), if it is set only once, and matters only on another node.
 
 ### Work or records can be lost
 
@@ -134,6 +131,9 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A joining node undid `suspend` if the job was already suspending itself](a-joiner-undoes-a-suspension-that-was-under-way.md)
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
 - [A joining node that was cut off left a moment after its deadline](a-joining-node-left-a-moment-late.md)
+- [A loop that sought once, and then read on, got a wrong answer](a-loop-that-seeks-once-reads-on-unseen.md)
+- [An output that served as a switch gave a wrong answer](an-output-can-serve-as-a-switch.md)
+- [A value that the loop had set once was lost with its node](a-value-that-the-loop-set-once-was-lost.md)
 - [An abort named the loss of a newcomer, and not its cause](an-abort-named-the-loss-and-not-its-cause.md)
 - [The watchdog's last line was lost if the log was slow](the-watchdogs-last-line-was-lost.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
