@@ -785,3 +785,31 @@ Two rounds were given up by the new scenes' own mistake. Four kinds of false ala
 
 **Not exercised:** `heavy`, Slurm, strangers, wrong clocks and NFS. All ran on three cores of a machine whose load was mostly 50 to 150, so no stall is a clean measurement.
 The strict judge still allows [a rollback to a save that is older than a checkpoint](bugs/an-old-save-beat-a-newer-checkpoint.md).
+
+## The fourteenth check
+
+Made as the reconciler, stored frames, skewing and the sharing of paths came in, by someone who had written none of them. Three scenes are new. In `writes` one fault meets a checkpoint on its way to a slow store.
+In `neighbours` other users' TCP fills the links. In `trims` a node dies beside the release of another. `--program` puts Kestrel or `rtm` into any scene.
+
+| Version | Scenes | Seeds from | Rounds | No breach |
+|---|---|--:|--:|--:|
+| `9addebfe`, the reconciler | 20 kinds | 1501000 | 24 | 19 |
+| `1e9b7996`, frames | 27 kinds, seven rounds with `rtm` | 1502000 | 31 | 28 |
+| A trial merge with skewing, the new pacing and drains that move the kept cut; `BELLOWS_SKEW=on` | 12 kinds, mostly with Kestrel | 1503000 | 13 | 7 |
+| `54c24c1b` | `trims` | 1504000 | 1 | 1 |
+
+The 69 rounds had 513 faults, 853 `released` events and 346 rollbacks and resumes. **63 jobs were held to a reference, and none had a wrong answer. One fault cost a save, once.**
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| D10, B8 | `writes` 1501004 | **New, and mended for a tie in `68ce85c5`.** [The coordinator's rack, with half of the nodes, was cut off](bugs/an-even-split-was-a-duel.md). The job fell from save 2000 to checkpoint 1601, and two leavers stayed 127 and 144 s |
+| D14 | `test_sickness.py`, on `1056094b` | **New, and mended in `54c24c1b`.** [Checkpoints stopped](bugs/an-extra-waited-for-keepers-that-had-dropped-the-cut.md) after one node's mount had hung |
+| D36 | `trio` 1502024 | **New, and mended in `1056094b`.** [A member of the ledger could not start](bugs/a-replaced-ledger-member-could-not-come-back.md) on an old disk |
+| B10, D46 | 6 of the trial merge | Gaps of 2.0 to 6.2 s between `step` events, and a `status` that took over 5 s. The cores were starved: one job, at over a second a superstep, did not finish within the rig's patience. In the two longest gaps a stretch was under way, and all its supersteps bear one time, so **no client or judge can tell a stretch from a stall** |
+| B7, B14, D14, D31, D39 | 6 rounds | As before: a notice of 5 s, wrong nodes, a full disk, the wait for silent holders, and the exit code of a sick leaver |
+
+**The rules for variables and files** were tried with 69 new programs in C++ and Fortran, through a handover, a suspension and a resume. All 42 correct ones gave the digest and lines of one process.
+Of 27 faulty ones, 21 were stopped, and **six finished with a wrong answer.** Four asked for their position in a file and sought to it, which `b9677440` addresses. One used the size of a log that it added to.
+One kept a value on the heap, which [is a stated limit](../docs/variables.md#what-can-be-missed).
+
+**Not exercised:** `hundred`, `heavy`, Slurm, strangers, wrong clocks, NFS, coarse fields and programs in Python. All ran on four cores of a machine whose load was 50 to 160, so no stall is a clean measurement.
