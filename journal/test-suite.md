@@ -10,6 +10,7 @@ One run of CI had one failure in `e2e`, and its log was cut before the name. So 
 
 **A wrong guess.** It had one skip fewer than a good run, so we suspected an expected failure. But each of the 14 failed as it should in 22 runs of 22: 10 as they were, 8 beside six busy loops for each core,
 and 4 on a disk that stuttered. One test in `test_audits.py` did skip if the machine was busy, which could make up the count; it now aims again. Which test failed in that run is still unknown.
+A later run of CI showed another candidate, which these trials had not reached: `test_lists_that_have_been_emptied...[resume]` met [a stale size of lists](bugs/a-checkpoint-notes-old-sizes-of-lists.md).
 
 | Stress, on four cores | What it found |
 |---|---|
