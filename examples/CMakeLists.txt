@@ -19,6 +19,7 @@ if(MPI_C_FOUND)
   target_link_libraries(flow-mpi euler MPI::MPI_C)
 endif()
 
+add_subdirectory(multigrid)
 add_subdirectory(rtm)
 
 add_executable(heat-c heat.c)

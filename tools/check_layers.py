@@ -10,8 +10,8 @@ from pathlib import Path
 # sub-folder must be listed. Files that are not listed lie above all that is.
 ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node bindings cli",
-    "src/grid": "tiling call slip float_mode user_code frames validate "
-    "reduce engine loop tile skew check",
+    "src/grid": "tiling call slip float_mode user_code chapters coarse frames "
+    "validate reduce engine tile loop skew check",
     "src/plan": "problem geometry planner owners",
     "src/protocol": "carrier task_clock world copies core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history",

@@ -1,9 +1,12 @@
 """The examples against their MPI twins, sized for 10 ms between exchanges on 8 cores. Both loops
 are timed whole, and their last snapshots must have the same bytes."""
 
+import math
+import operator
 import re
+from functools import partial
 
-from limits.rig import MPI_OVER_TCP, check, figures, mpirun
+from limits.rig import MPI_OVER_TCP, check, figures, mpirun, on_cores, run
 
 CORES = 8
 SHAPES = ((1, 8), (2, 4), (8, 1))
@@ -19,8 +22,7 @@ def compare(rig, example, field, arguments_for, size, dimensions):
         for old in rig.folder.glob("*.raw"):
             old.unlink()
         command = [rig.bin / f"{example}-mpi", *arguments]
-        said = mpirun(CORES, command, *options, folder=rig.folder).stderr
-        return float(re.findall(r"the loop took (\S+) s", said)[-1])
+        return loop_s_of(mpirun(CORES, command, *options, folder=rig.folder))
 
     for _ in range(2):
         size = round(size * (EXCHANGE_S * 90 / twin(arguments_for(size, 90))) ** (1 / dimensions))
@@ -56,3 +58,38 @@ def elastic_twin(rig):
         return [size, size, size, exchanges // 2, exchanges // 2]
 
     return compare(rig, "elastic", "vz", arguments_for, size=220, dimensions=3)
+
+
+def loop_s_of(done):
+    return float(re.findall(r"the loop took (\S+) s", done.stderr)[-1])
+
+
+def against_twin(rig, command, twin, shapes, is_same):
+    """Whole loops on 4 cores. `twin()` runs the rival, and `is_same` compares their last lines."""
+    for setup in rig.having(command[0]):
+        for nodes, threads in shapes:
+            done = twin()
+            with setup.job(nodes, threads, command) as job:
+                last = job.all("output", "text")[-1]
+                check(command[0], is_same(last, done.stdout.splitlines()[-1]), True)
+                steps = len(job.all("step", "t"))
+                line = f"[{nodes}x{threads}] {setup} case={','.join(map(str, command[1:]))} "
+                yield line + figures(loop_s_of(done) / steps, job.loop_s() / steps)
+
+
+def rtm_twin(rig):
+    """examples/rtm against its OpenMP twin on 4 cores, with 0.8 and with 10 GiB of frames"""
+    for case in ([128, 400, 3], [320, 320, 1]):
+        twin = partial(run, [*on_cores(0, 4), rig.bin / "rtm-omp", *case], OMP_NUM_THREADS="4")
+        yield from against_twin(rig, ["rtm", *case], twin, ((1, 4), (4, 1)), operator.eq)
+
+
+def multigrid_twin(rig):
+    """examples/multigrid against its MPI twin on 4 cores, in the classes B and C"""
+
+    def is_same(*lines):
+        return math.isclose(*(float(line.split()[-1]) for line in lines), rel_tol=1e-11)
+
+    for case in (["--class", "B"], ["--class", "C"]):
+        twin = partial(mpirun, 4, [rig.bin / "multigrid-mpi", *case])
+        yield from against_twin(rig, ["multigrid", *case], twin, ((1, 4), (4, 1)), is_same)

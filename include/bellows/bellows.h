@@ -86,6 +86,7 @@ typedef struct {
   int64_t width;
   bool width_last;
   int64_t integer_outside; /* In place of `outside`, which has too few digits for 2^53 and more. */
+  int64_t coarsen[3];
 } bellows_field_options;
 
 /* What a kernel is given. It is valid until the kernel returns. */
@@ -199,6 +200,9 @@ int bellows_run(bellows_program* program, bellows_body* body, void* data);
 bellows_view bellows_read(const bellows_tile* tile, bellows_field field, bellows_type type);
 bellows_view bellows_write(const bellows_tile* tile, bellows_field field, bellows_type type);
 
+/* The `box` that a view of the field has. */
+bellows_box bellows_box_of(const bellows_tile* tile, bellows_field field);
+
 void bellows_check_bounds(const bellows_view* view, int64_t i, int64_t j, int64_t k, int64_t m);
 
 /* From view->data to one value of a cell. A debug build checks that the kernel may use it. */
@@ -245,6 +249,12 @@ int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, 
 /* One value of one cell, as a double. Fetching it takes a superstep. */
 double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t j, int64_t k,
                     int64_t m);
+
+/* A whole field, or all tiles' lists. `count` is of values of its type, or of a list's items. They
+ * may be changed, and hold until the next gather, or the end of the iteration. */
+void* bellows_gather(bellows_loop* loop, bellows_field field, int64_t* count);
+void bellows_scatter(bellows_loop* loop, bellows_field field, bellows_type type, const void* values,
+                     int64_t count);
 
 /* All zeros takes every cell, into JOB/snapshots. */
 typedef struct {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <type_traits>
+#include <vector>
 
 #include "bellows/detail/bytes.hpp"
 #include "bellows/detail/definition.hpp"
@@ -60,6 +62,33 @@ class Loop {
     return detail::from_bytes<T>({reinterpret_cast<const char*>(value), sizeof(T)});
   }
 
+  /// A whole field, with x varying fastest. It is meant for a coarse one, and takes a superstep.
+  template <class T>
+  std::vector<T> gather(Field<T> field) {
+    return gather<T>(field.id);
+  }
+  /// A cell's values lie together, unless the field has `width_last`.
+  template <class T>
+  std::vector<T> gather(ArrayField<T> field) {
+    return gather<T>(field.id);
+  }
+  /// All tiles' lists, end to end.
+  template <class T>
+  std::vector<T> gather(TileList<T> list) {
+    return gather<T>(list.id);
+  }
+
+  /// Sets a whole field, from values in the order of gather(). It takes a superstep for each 512
+  /// KiB.
+  template <class T>
+  void scatter(Field<T> field, std::span<const std::type_identity_t<T>> values) {
+    scatter(ArrayField<T>{field.id}, values);
+  }
+  template <class T>
+  void scatter(ArrayField<T> field, std::span<const std::type_identity_t<T>> values) {
+    in_superstep([&] { context_.scatter(field.id, std::as_bytes(values)); });
+  }
+
   Globals& globals() { return globals_; }
 
   /// How many supersteps are done, and how many iterations were done before this one.
@@ -92,6 +121,15 @@ class Loop {
 
  private:
   void show_globals() { context_.globals = detail::to_bytes(globals_); }
+
+  template <class T>
+  std::vector<T> gather(std::uint32_t field) {
+    std::span<const std::byte> bytes;
+    in_superstep([&] { bytes = context_.gather(field); });
+    const T* const first = reinterpret_cast<const T*>(bytes.data());
+    const std::span<const T> values(first, bytes.size() / sizeof(T));
+    return std::vector<T>(values.begin(), values.end());
+  }
 
   template <class Action>
   void in_superstep(const Action& action) {

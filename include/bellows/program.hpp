@@ -46,6 +46,9 @@ struct FieldOptions {
   /// default it has as many as the phases read.
   std::optional<Halo> margin{};
   bool width_last = false;  ///< For an ArrayField: laid out as u(i, j, k, m), not u(m, i, j, k).
+  /// One of its cells covers so many of the grid's, which they must divide. It has indices and
+  /// halos of its own: cell i covers those from i * factor on. Zero counts as one.
+  Triple coarsen{};
 };
 
 /// A grid program. Every node runs the same main(), which must declare the same things in the same
@@ -75,6 +78,7 @@ class Program {
     grid::FieldSpec spec = detail::field_spec<T>(std::move(name));
     spec.outside = detail::to_bytes(options.outside);
     spec.staggered = options.staggered;
+    spec.set_coarsen(options.coarsen);
     spec.width = static_cast<std::size_t>(width);
     spec.element_bytes *= spec.width;
     spec.width_last = options.width_last;

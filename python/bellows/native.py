@@ -32,6 +32,7 @@ class FieldOptions(Structure):
         ("width", c_int64),
         ("width_last", c_bool),
         ("integer_outside", c_int64),
+        ("coarsen", c_int64 * 3),
     ]
 
 

@@ -102,13 +102,13 @@ contains
 
   ! The field has the type and kind of `outside`. With `frames`, it is a set of so many frames.
   type(bellows_field) function field(program, name, outside, margin, staggered, width, width_last, &
-                                     frames)
+                                     frames, coarsen)
     class(bellows_program), intent(in) :: program
     character(*), intent(in) :: name
     class(*), intent(in) :: outside
     type(bellows_halo), intent(in), optional :: margin
     logical, intent(in), optional :: staggered(:), width_last
-    integer, intent(in), optional :: width, frames
+    integer, intent(in), optional :: width, frames, coarsen(:)
     type(c_field_options) :: options
     type(c_halo), target :: sides
     integer(c_int) :: code
@@ -118,6 +118,7 @@ contains
     if (present(margin)) sides = margin%sides
     options%margin = c_loc(sides)
     options%staggered = three_flags(staggered)
+    options%coarsen = three(coarsen, 1)
     options%width = or_else(width, 1)
     if (options%width == 0) options%width = -1  ! C would take it for the default.
     if (present(width_last)) options%width_last = width_last

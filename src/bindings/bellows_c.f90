@@ -33,6 +33,7 @@ module bellows_c
     integer(c_int64_t) :: width = 1
     logical(c_bool) :: width_last = .false.
     integer(c_int64_t) :: integer_outside = 0
+    integer(c_int64_t) :: coarsen(3) = 1
   end type
   type, bind(c) :: c_tile
     type(c_box) :: box
@@ -206,6 +207,11 @@ module bellows_c
       type(bellows_field), value :: field
       integer(c_int), value :: type
     end function
+    type(c_box) function bellows_box_of(tile, field) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: field
+    end function
     type(c_ptr) function bellows_read_list(tile, list, count) bind(c)
       import
       type(c_ptr), value :: tile
@@ -272,6 +278,19 @@ module bellows_c
       type(bellows_field), value :: field
       integer(c_int64_t), value :: i, j, k, m
     end function
+    type(c_ptr) function bellows_gather(loop, field, count) bind(c)
+      import
+      type(c_ptr), value :: loop
+      type(bellows_field), value :: field
+      integer(c_int64_t), intent(out) :: count
+    end function
+    subroutine bellows_scatter(loop, field, type, values, count) bind(c)
+      import
+      type(c_ptr), value :: loop, values
+      type(bellows_field), value :: field
+      integer(c_int), value :: type
+      integer(c_int64_t), value :: count
+    end subroutine
     type(c_ptr) function bellows_globals(loop) bind(c)
       import
       type(c_ptr), value :: loop

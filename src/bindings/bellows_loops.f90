@@ -12,7 +12,9 @@ module bellows_loops
   contains
     procedure :: run, step, cell, snapshot, emit, allow_export
     procedure :: result => real_result
-    procedure :: integer_result
+    procedure :: integer_result, gather
+    generic :: scatter => scatter_r4, scatter_r8, scatter_i4, scatter_i8
+    procedure, private :: scatter_r4, scatter_r8, scatter_i4, scatter_i8
   end type
 
 contains
@@ -64,6 +66,44 @@ contains
     cell = bellows_cell(loop%handle, field, place(1), place(2), place(3), &
                         or_else(component, 1) - 1_c_int64_t)
   end function
+
+  ! For c_f_pointer: a whole field, or the `count` items of all tiles' lists.
+  type(c_ptr) function gather(loop, field, count)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: field
+    integer, intent(out), optional :: count
+    integer(c_int64_t) :: values
+    gather = bellows_gather(loop%handle, field, values)
+    if (present(count)) count = int(values)
+  end function
+
+  subroutine scatter_r4(loop, field, values)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: field
+    real(c_float), contiguous, target, intent(in) :: values(..)
+    call bellows_scatter(loop%handle, field, type_float, c_loc(values), size(values, kind=c_int64_t))
+  end subroutine
+
+  subroutine scatter_r8(loop, field, values)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: field
+    real(c_double), contiguous, target, intent(in) :: values(..)
+    call bellows_scatter(loop%handle, field, type_double, c_loc(values), size(values, kind=c_int64_t))
+  end subroutine
+
+  subroutine scatter_i4(loop, field, values)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: field
+    integer(c_int32_t), contiguous, target, intent(in) :: values(..)
+    call bellows_scatter(loop%handle, field, type_int32, c_loc(values), size(values, kind=c_int64_t))
+  end subroutine
+
+  subroutine scatter_i8(loop, field, values)
+    class(bellows_loop), intent(in) :: loop
+    type(bellows_field), intent(in) :: field
+    integer(c_int64_t), contiguous, target, intent(in) :: values(..)
+    call bellows_scatter(loop%handle, field, type_int64, c_loc(values), size(values, kind=c_int64_t))
+  end subroutine
 
   ! `lo` and `hi` are the first cell and the last.
   subroutine snapshot(loop, fields, series, lo, hi, every, time)

@@ -27,7 +27,7 @@ module bellows_tiles
     ! The same memory in one dimension, to pass to a routine that declares the bounds itself.
     generic :: input => input_r4, input_r8, input_i4, input_i8
     generic :: output => output_r4, output_r8, output_i4, output_i8
-    procedure :: list_size, read_list, write_list, append, reduce, emit
+    procedure :: cells, list_size, read_list, write_list, append, reduce, emit
     procedure, private :: read1d_r4, read2d_r4, read3d_r4, read4d_r4
     procedure, private :: read1d_r8, read2d_r8, read3d_r8, read4d_r8
     procedure, private :: read1d_i4, read2d_i4, read3d_i4, read4d_i4
@@ -104,6 +104,17 @@ contains
 #define CODE type_int64
 #define TYPED(name) SAME(name)_i8
 #include "typed.inc"
+
+  ! The first cell of a field that the kernel computes and the last, by the field's own indices.
+  subroutine cells(tile, field, lo, hi)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_field), intent(in) :: field
+    integer, intent(out) :: lo(3), hi(3)
+    type(c_box) :: box
+    box = bellows_box_of(tile%handle, field)
+    lo = int(box%lower) + 1
+    hi = int(box%upper)
+  end subroutine
 
   integer function list_size(tile, list)
     class(bellows_tile), intent(in) :: tile

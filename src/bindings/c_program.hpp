@@ -106,4 +106,5 @@ struct bellows_loop {
   bellows::bindings::Globals globals;
   bellows::bindings::ForeignCall foreign;
   bellows::bindings::KeptValue kept;
+  bellows::grid::AlignedBytes gathered{};
 };

@@ -120,6 +120,7 @@ bellows_field bellows_add_field(bellows_program* program, const char* name, bell
       field_of(program, name, type, chosen.width == 0 ? 1 : chosen.width, chosen);
   spec.staggered = std::to_array(chosen.staggered);
   spec.width_last = chosen.width_last;
+  spec.set_coarsen(triple(chosen.coarsen));
   if (chosen.margin != nullptr) spec.margin = from_c(*chosen.margin);
   spec.has_fixed_layout = spec.margin.has_value();
   return {append(program->definition.fields, std::move(spec))};

@@ -98,6 +98,10 @@ bellows_view bellows_write(const bellows_tile* tile, bellows_field field, bellow
   return call_of(tile).foreign.serve([&] { return view_of(tile, field, type, true); });
 }
 
+bellows_box bellows_box_of(const bellows_tile* tile, bellows_field field) {
+  return call_of(tile).foreign.serve([&] { return to_c(raw_view(tile, field, false).box); });
+}
+
 void bellows_check_bounds(const bellows_view* view, int64_t i, int64_t j, int64_t k, int64_t m) {
   call_of(view->tile).foreign.serve([&] {
     detail::check_bounds(raw_view(view->tile, view->field, view->is_for_writing), {i, j, k}, m);

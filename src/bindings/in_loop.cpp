@@ -6,6 +6,7 @@
 
 #include "bellows/detail/bytes.hpp"
 #include "bindings/c_program.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::bindings {
 namespace {
@@ -66,6 +67,31 @@ double bellows_cell(bellows_loop* loop, bellows_field field, int64_t i, int64_t 
     const grid::FieldSpec& spec = loop->definition.fields[field.id];
     return with_type(spec.type,
                      [&]<class T>(T) { return static_cast<double>(element_of<T>(cell, 0)); });
+  });
+}
+
+void* bellows_gather(bellows_loop* loop, bellows_field field, int64_t* count) {
+  *count = 0;
+  return loop->foreign.serve([&] {
+    std::span<const std::byte> bytes;
+    in_superstep(loop, [&] { bytes = loop->context.gather(field.id); });
+    const grid::FieldSpec& spec = loop->definition.fields[field.id];
+    *count = std::ssize(bytes) /
+             static_cast<int64_t>(spec.per_tile ? spec.element_bytes : spec.value_bytes());
+    loop->gathered.assign(bytes.begin(), bytes.end());
+    return loop->gathered.data();
+  });
+}
+
+void bellows_scatter(bellows_loop* loop, bellows_field field, bellows_type type, const void* values,
+                     int64_t count) {
+  loop->foreign.serve([&] {
+    const std::vector<grid::FieldSpec>& fields = loop->definition.fields;
+    if (field.id >= fields.size() || fields[field.id].type != name_of(type) || count < 0)
+      throw grid::breach("it scattered values of another type than the field's, or to no field");
+    const std::span bytes(static_cast<const std::byte*>(values),
+                          count * fields[field.id].value_bytes());
+    in_superstep(loop, [&] { loop->context.scatter(field.id, bytes); });
   });
 }
 

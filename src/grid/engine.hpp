@@ -13,6 +13,7 @@
 #include "base/buffer.hpp"
 #include "base/lazy_buffer.hpp"
 #include "base/types.hpp"
+#include "grid/chapters.hpp"
 #include "grid/reduce/partial.hpp"
 #include "grid/tiling.hpp"
 #include "wire/job.pb.h"
@@ -62,6 +63,7 @@ struct Decision {
   Bytes globals;
   std::vector<std::string> output;  ///< The tiles' lines in tile order, then the decision's own.
   Bytes trail;                      ///< Where the program's loop stands: a wire::Trail.
+  Chapters chapters{};              ///< Those that the trail names.
   std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
   bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
   bool is_debut = false;                  ///< The job has never run `phase` before.
@@ -185,10 +187,12 @@ class Engine {
   /// Decides after superstep `step`, which ran as the decision before said, from all tiles'
   /// partials merged. It is quickest when it is asked in order.
   virtual Decision decide(Step step, std::uint32_t phase, std::string_view globals,
-                          std::string_view trail, const Partial& total) const = 0;
+                          std::string_view trail, const Partial& total,
+                          const Chapters& chapters = nullptr) const = 0;
 
   /// Makes afresh a decision that another program made, before the job was amended.
-  virtual Decision take_over(Step step, std::string_view globals, std::string_view trail) const = 0;
+  virtual Decision take_over(Step step, std::string_view globals, std::string_view trail,
+                             const Chapters& chapters = nullptr) const = 0;
 
   /// For those of each cursor, before its superstep is computed or decided on.
   virtual void hear_of(std::string_view /*setters*/) const {}

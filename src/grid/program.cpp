@@ -4,11 +4,11 @@
 
 #include "base/check.hpp"
 #include "grid/frames.hpp"
-#include "grid/loop/cell_reading.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/skew/skewing.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
+#include "grid/tile/runtime_phases.hpp"
 #include "grid/validate.hpp"
 
 namespace bellows::grid {
@@ -80,13 +80,14 @@ class ProgramEngine final : public Engine {
   }
 
   bool has_reductions(std::uint32_t phase) const override {
-    return !definition_.phases.at(phase).reductions.empty();
+    return !definition_.phases.at(phase).reductions.empty() ||
+           phase == RuntimePhases(definition_).gathering();
   }
 
   const Skewing* skewing() const override { return &skewing_; }
 
   bool is_programs_own(std::uint32_t phase) const override {
-    return !is_cell_reading(definition_, phase);
+    return phase < RuntimePhases(definition_).cell_reading();
   }
 
   Decision first_decision(const Partial& start) const override {
@@ -94,11 +95,11 @@ class ProgramEngine final : public Engine {
   }
 
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
-                  const Partial& total) const override {
-    Decision decision = checked({step, phase, globals, trail, total},
-                                loop_.decide(step, phase, globals, trail, total));
+                  const Partial& total, const Chapters& chapters) const override {
+    Decision decision = checked({step, phase, globals, trail, total, chapters},
+                                loop_.decide(step, phase, globals, trail, total, chapters));
     if (!definition_.is_in_check_mode) return decision;
-    const Decision again = second_loop_.decide(step, phase, globals, trail, total);
+    const Decision again = second_loop_.decide(step, phase, globals, trail, total, chapters);
     if (!is_same_course(again, decision) || again.output != decision.output) {
       throw Error("{}: it is impure: two runs on the same input decided differently",
                   describe(loop_.call(step), "failed"));
@@ -106,8 +107,9 @@ class ProgramEngine final : public Engine {
     return decision;
   }
 
-  Decision take_over(Step step, std::string_view globals, std::string_view trail) const override {
-    return loop_.take_over(step, globals, trail);
+  Decision take_over(Step step, std::string_view globals, std::string_view trail,
+                     const Chapters& chapters) const override {
+    return loop_.take_over(step, globals, trail, chapters);
   }
 
   void hear_of(std::string_view setters) const override {
@@ -152,7 +154,7 @@ std::shared_ptr<const Engine> make_engine(std::shared_ptr<const Definition> defi
   check_limits(*definition, tiling);
   check_halos(*definition, tiling);
   return std::make_shared<ProgramEngine>(
-      std::make_shared<Blueprint>(with_cell_reading(std::move(definition)), tiling),
+      std::make_shared<Blueprint>(with_runtime_phases(std::move(definition)), tiling),
       std::move(check));
 }
 

@@ -16,6 +16,7 @@ struct LoopInput {
   std::string_view globals;
   std::string_view trail;
   const Partial& total;
+  Chapters chapters{};
 };
 
 struct LoopCheck {

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
+#include "grid/coarse.hpp"
 #include "grid/skew/skewing.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
@@ -30,7 +31,7 @@ Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kFewForANode = 16;
   constexpr double kEnoughForANode = 64;
   constexpr double kPlentyForANode = 256;
-  double mib = static_cast<double>(bytes_of_a_cell(definition)) / (1 << 20);
+  double mib = bytes_of_a_cell(definition) / (1 << 20);
   for (const Index extent : definition.grid.extent) mib *= static_cast<double>(extent);
   const double if_small = std::clamp(16 * std::sqrt(mib), 128.0, 512.0);
   const double if_large = std::max(64 * std::sqrt(mib), kPlentyForANode * max_nodes);
@@ -51,7 +52,7 @@ struct CountLimits {
 };
 
 CountLimits count_limits(const Definition& definition) {
-  const TileLimits& wish = definition.tile_limits;
+  const TileLimits wish = tile_limits_of(definition);
   CountLimits limits;
   for (std::size_t d = 0; d < definition.grid.extent.size(); ++d) {
     const Index extent = definition.grid.extent[d];
@@ -94,7 +95,13 @@ Index row_ratio(std::size_t dimensions, Index row) {
 std::optional<Index> longest_skewed_row(const Definition& definition) {
   constexpr Index kBytes = 6 << 10;
   if (definition.grid.extent.size() < 3 || !is_worth_skewing(definition)) return std::nullopt;
-  return std::max<Index>(1, kBytes / bytes_of_a_cell(definition));
+  return std::max<Index>(1, static_cast<Index>(kBytes / bytes_of_a_cell(definition)));
+}
+
+/// A tile may have only a few cells of the coarsest field along an edge. One more would then make
+/// it far larger than the others, and every tile has the memory of the largest.
+bool is_uneven(Index grains, Index count) {
+  return 8 * ((grains - 1) / count + 1) * count > 9 * grains;
 }
 
 /// Cuts more finely across whichever dimension has the longest tiles, until there are enough.
@@ -106,6 +113,7 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   const std::vector<Index>& extent = definition.grid.extent;
   const Index wanted = wanted_tiles(definition, max_nodes);
   const CountLimits limits = count_limits(definition);
+  const bool has_coarse_fields = std::ranges::any_of(definition.fields, is_coarse);
   Triple counts = limits.fewest;
   const std::optional<Index> row = longest_skewed_row(definition);
   const auto length = [&](std::size_t d) -> Index {
@@ -115,7 +123,11 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   };
   const auto finer = [&](std::size_t d) {
     const Index least_grains = (least_edge - 1) / limits.grain[d] + 1;
-    return std::min(next_round_count(counts[d]), extent[d] / limits.grain[d] / least_grains);
+    const Index grains = extent[d] / limits.grain[d];
+    Index count = next_round_count(counts[d]);
+    while (has_coarse_fields && count < grains && is_uneven(grains, count))
+      count = next_round_count(count);
+    return std::min(count, grains / least_grains);
   };
   while (counts[0] * counts[1] * counts[2] < wanted) {
     std::optional<std::size_t> longest;
@@ -176,6 +188,8 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts) {
     if (spec.staggered != std::array<bool, 3>{}) {
       field.mutable_staggered()->Add(spec.staggered.begin(), spec.staggered.begin() + dimensions);
     }
+    if (is_coarse(spec))
+      field.mutable_coarsen()->Add(spec.coarsen.begin(), spec.coarsen.begin() + dimensions);
     if (spec.width > 1) field.set_width(static_cast<std::uint32_t>(spec.width));
     field.set_width_last(spec.width > 1 && spec.width_last);
   }
@@ -210,10 +224,21 @@ void check_limits(const Definition& definition, const Tiling& tiling) {
   }
 }
 
+Triple coarsening_of(const wire::FieldSchema& field) {
+  Triple factors{1, 1, 1};
+  for (int d = 0; d < std::min(3, field.coarsen_size()); ++d)
+    factors[d] = std::max<Index>(1, field.coarsen(d));
+  return factors;
+}
+
 Box box_of(const Tiling& tiling, const wire::FieldSchema& field, TileId tile) {
   Box box{tiling.lower(tile), tiling.upper(tile)};
-  for (int d = 0; d < std::min(3, field.staggered_size()); ++d)
-    box.upper[d] += field.staggered(d) ? 1 : 0;
+  const Triple factors = coarsening_of(field);
+  for (int d = 0; d < 3; ++d) {
+    box.lower[d] /= factors[d];
+    box.upper[d] =
+        box.upper[d] / factors[d] + (d < field.staggered_size() && field.staggered(d) ? 1 : 0);
+  }
   return box;
 }
 

@@ -27,6 +27,9 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts);
 /// A program that takes over a job finds the tiles cut already, perhaps as its kernels cannot use.
 void check_limits(const Definition& definition, const Tiling& tiling);
 
+/// How many of the grid's cells one of the field's covers.
+Triple coarsening_of(const wire::FieldSchema& field);
+
 /// The points that a field has on a tile, and so in its packed bytes. Along a staggered dimension
 /// the last is also the first of the next tile.
 Box box_of(const Tiling& tiling, const wire::FieldSchema& field, TileId tile);

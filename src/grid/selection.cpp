@@ -48,11 +48,22 @@ Box Selection::held_by(int nth, TileId tile) const {
   return box_of(tiling_, field(nth), tile);
 }
 
-Box Selection::taken_of(const Box& cells) const {
+Box Selection::wanted(int nth) const {
+  const Triple factors = coarsening_of(field(nth));
+  Box box;
+  for (int d = 0; d < 3; ++d) {
+    box.lower[d] = box_.lower[d] / factors[d];
+    box.upper[d] = (std::max<Index>(box_.upper[d], 1) - 1) / factors[d] + 1;
+  }
+  return box;
+}
+
+Box Selection::taken_of(int nth, const Box& cells) const {
+  const Box box = wanted(nth);
   Box taken;
   for (int d = 0; d < 3; ++d) {
     const auto count_below = [&](Index end) {
-      const Index span = std::min(end, box_.upper[d]) - box_.lower[d];
+      const Index span = std::min(end, box.upper[d]) - box.lower[d];
       return span > 0 ? (span - 1) / every_[d] + 1 : 0;
     };
     taken.lower[d] = count_below(cells.lower[d]);
@@ -62,7 +73,7 @@ Box Selection::taken_of(const Box& cells) const {
 }
 
 Triple Selection::extent(int nth) const {
-  return taken_of({.upper = held_by(nth, tiling_.tile_count() - 1).upper}).upper;
+  return taken_of(nth, {.upper = held_by(nth, tiling_.tile_count() - 1).upper}).upper;
 }
 
 /// A cell that two tiles hold is taken from the upper one.
@@ -70,9 +81,9 @@ Box Selection::place(int nth, TileId tile) const {
   Box cells = held_by(nth, tile);
   const Triple upper = tiling_.upper(tile);
   for (int d = 0; d < 3; ++d) {
-    if (upper[d] < tiling_.extent()[d]) cells.upper[d] = upper[d];
+    if (upper[d] < tiling_.extent()[d]) cells.upper[d] = upper[d] / coarsening_of(field(nth))[d];
   }
-  return taken_of(cells);
+  return taken_of(nth, cells);
 }
 
 bool Selection::takes_from(TileId tile) const {
@@ -103,9 +114,8 @@ SharedBytes Selection::cut(int nth, TileId tile, SharedBytes packed) const {
   if (place.cells() == held.cells()) return packed;
   Bytes taken(place.cells() * field(nth).element_bytes(), '\0');
   char* to = taken.data();
-  const auto within = [&](int d, Index at) {
-    return box_.lower[d] + at * every_[d] - held.lower[d];
-  };
+  const Triple first = origin(nth);
+  const auto within = [&](int d, Index at) { return first[d] + at * every_[d] - held.lower[d]; };
   const Index at_once = every_[0] == 1 ? place.size(0) : 1;
   for (std::size_t array = 0; array < arrays(nth); ++array) {
     const char* const from = packed->data() + array * held.cells() * element;

@@ -25,6 +25,8 @@ class Selection {
   /// The first cell that is taken, and the distance to the next.
   const Triple& origin() const { return box_.lower; }
   const Triple& every() const { return every_; }
+  /// The same by a field's own index. A coarse field gives the cells that the box touches.
+  Triple origin(int nth) const { return wanted(nth).lower; }
 
   Triple extent(int nth) const;
   /// A field that keeps each of a cell's values in an array of its own has several, end to end.
@@ -40,7 +42,8 @@ class Selection {
 
  private:
   Box held_by(int nth, TileId tile) const;
-  Box taken_of(const Box& cells) const;
+  Box wanted(int nth) const;
+  Box taken_of(int nth, const Box& cells) const;
 
   Tiling tiling_;
   std::vector<wire::FieldSchema> fields_;

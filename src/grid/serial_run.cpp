@@ -28,7 +28,8 @@ void SerialRun::advance() {
     total.merge(tiles_[id]->compute(*decision_.phase, decision_.globals, decision_.is_debut));
     post(tiles_[id]->faces());
   }
-  decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, decision_.trail, total);
+  decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, decision_.trail, total,
+                              decision_.chapters);
 }
 
 void SerialRun::post(std::vector<Face> faces) {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "grid/slip.hpp"
-
 namespace bellows::grid {
 
 std::string one_line(std::string_view text) {
@@ -31,10 +29,10 @@ void rethrow_from(const Call& call, const char* failed) {
   }
 }
 
-Error too_much_output(std::string_view who, std::size_t limit) {
-  return Error(
+ProgramError too_much_output(std::string_view who, std::size_t limit) {
+  return beyond_limit(fmt::format(
       "{} emitted over {} MiB in one superstep: keep large results in fields or tile lists", who,
-      limit >> 20);
+      limit >> 20));
 }
 
 void Output::emit(std::string_view text) {

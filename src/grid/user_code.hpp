@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "grid/call.hpp"
 #include "grid/float_mode.hpp"
+#include "grid/slip.hpp"
 
 // The runtime's guards against what a program's own functions throw and say.
 
@@ -103,7 +104,7 @@ inline constexpr std::size_t kMaxOutputBytes = std::size_t{24} << 20;
 inline constexpr std::size_t kLineOverheadBytes = 32;
 /// For a phase with any_box(), since that message has all the supersteps of a stretch.
 inline constexpr std::size_t kMaxBoxOutputBytes = std::size_t{1} << 20;
-Error too_much_output(std::string_view who, std::size_t limit = kMaxOutputBytes);
+ProgramError too_much_output(std::string_view who, std::size_t limit = kMaxOutputBytes);
 
 /// What one kernel or one decision emits.
 class Output {

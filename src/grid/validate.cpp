@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "grid/coarse.hpp"
 #include "grid/frames.hpp"
 #include "grid/user_code.hpp"
 
@@ -82,12 +83,13 @@ void validate_swaps(const Definition& definition, const PhaseSpec& phase) {
   const auto layout = [&](std::uint32_t id) {
     const FieldSpec& field = definition.fields[id];
     return std::tie(field.type, field.element_bytes, field.per_tile, field.staggered,
-                    field.width_last);
+                    field.width_last, field.coarsen);
   };
   for (const auto& [first, second] : phase.swaps) {
     if (layout(first) == layout(second)) continue;
-    throw Error("phase '{}' swaps '{}' and '{}', which differ in type, width or staggering",
-                phase.name, definition.fields[first].name, definition.fields[second].name);
+    throw Error(
+        "phase '{}' swaps '{}' and '{}', which differ in type, width, coarsening or staggering",
+        phase.name, definition.fields[first].name, definition.fields[second].name);
   }
 }
 
@@ -149,8 +151,10 @@ void validate_reductions(const Definition& definition, const PhaseSpec& phase) {
     elements += std::min(definition.reductions[id].size, kMaxReducedElements + 1);
   }
   if (elements > kMaxReducedElements) {
-    throw Error("phase '{}' reduces more than {} numbers: keep large results in tile lists",
-                phase.name, kMaxReducedElements);
+    throw Error(
+        "phase '{}' reduces more than {} numbers: keep large results in tile lists, and gather "
+        "those",
+        phase.name, kMaxReducedElements);
   }
 }
 
@@ -242,6 +246,7 @@ void validate(const Definition& definition) {
     validate_appends(definition, phase);
   }
   validate_frames(definition);
+  validate_coarse_fields(definition);
   if (definition.phases.empty()) {
     throw Error("the program has no phase to begin with: declare one with phase()");
   }

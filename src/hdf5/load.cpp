@@ -5,6 +5,7 @@
 #include <cstring>
 #include <limits>
 
+#include "grid/coarse.hpp"
 #include "hdf5/labelled_array.hpp"
 
 namespace bellows::hdf5 {
@@ -106,7 +107,8 @@ void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& 
           bool is_bool) {
   const grid::FieldSpec& spec = definition.fields.at(field);
   std::vector<Index> extent = definition.grid.extent;
-  for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] += spec.staggered[d] ? 1 : 0;
+  const Box points = grid::all_points_of(definition.grid, spec);
+  for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] = points.upper[d];
   const Loader loader(dataset, extent, is_bool ? "bool" : spec.type);
   definition.preflights.emplace_back([=] { loader.check(); });
   definition.starts.emplace_back([=, cell_bytes = spec.element_bytes](grid::KernelContext& tile) {

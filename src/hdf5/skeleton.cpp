@@ -141,6 +141,8 @@ Hole leave_hole(hid_t file, const std::string& name, const wire::FieldSchema& fi
   const Handle dataset = create_dataset(file, name, *type, shape);
   if (H5Dget_storage_size(*dataset) != bytes)
     throw Error("field {} has an unknown type", field.name());
+  if (const Shape factors(field.coarsen().rbegin(), field.coarsen().rend()); !factors.empty())
+    write_attribute(*dataset, "coarsen", H5T_NATIVE_HSIZE, {factors.size()}, factors.data());
   return {bytes == 0 ? 0 : H5Dget_offset(*dataset), bytes};
 }
 

@@ -33,7 +33,8 @@ std::optional<protocol::Cargo> take_next_superstep(const grid::Engine& engine,
                                                    store::CheckpointReader& checkpoint,
                                                    wire::Specimen specimen) {
   const wire::Cursor& at = checkpoint.manifest().cursor();
-  const grid::Decision next = engine.take_over(at.step(), at.globals(), at.trail());
+  const grid::Decision next =
+      engine.take_over(at.step(), at.globals(), at.trail(), grid::chapters_in(at.chapters()));
   if (!next.phase) return std::nullopt;
   const auto restore = [&](TileId tile) {
     return engine.unpack(tile, at.step(), checkpoint.read(tile), {});

@@ -150,7 +150,9 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   amended->takeover = grid::takeover_of(job.computation());
   const auto engine = grid::make_engine(std::move(amended), job.schema());
   const wire::Cursor& cursor = asked.cursor();
-  if (asked.has_cursor()) engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
+  if (asked.has_cursor())
+    engine->take_over(cursor.step(), cursor.globals(), cursor.trail(),
+                      grid::chapters_in(cursor.chapters()));
   if (take_variable(kJudgeVariable)) {
     wire::Computation found;
     found.set_agrees_with_deposits(

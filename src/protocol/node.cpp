@@ -16,6 +16,7 @@
 #include "protocol/member/relay.hpp"
 #include "protocol/member/speed_test.hpp"
 #include "protocol/member/watch.hpp"
+#include "protocol/work/save/chapter_fetcher.hpp"
 #include "protocol/work/save/inventory_reporter.hpp"
 #include "protocol/work/work.hpp"
 
@@ -60,6 +61,10 @@ class Node::Parts {
   SpeedTest speed_test_{context_, contacts_};
   Findings findings_{context_};
   Copies copies_;
+  ChapterFetcher chapter_fetcher_{context_, copies_, [this](std::uint64_t last) {
+                                    return coordinator_ ? coordinator_->chapters().find(last)
+                                                        : nullptr;
+                                  }};
   InventoryReporter inventory_reporter_{context_, copies_};
   Specimens::Kept specimen_;
   Fingerprints::Kept fingerprints_;
@@ -98,6 +103,10 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
     case Kind::kArrearsWanted:
       if (context_.has_view() && context_.view().member(from.id) != nullptr) arrears_.send_to(from);
       return;
+    case Kind::kChaptersWanted:
+      return chapter_fetcher_.answer(from.id, message.chapters_wanted());
+    case Kind::kChapters:
+      return chapter_fetcher_.receive(from.id, message.chapters());
     case Kind::kSignature:
       return broadcast_.signed_by(from.id);
     case Kind::kBehind:
@@ -223,6 +232,7 @@ void Node::Parts::advance_parts() {
   context_.watch_calls();
   if (context_.has_view()) {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
+    chapter_fetcher_.advance();
     gather_.advance();
     if (auto inventory = inventory_reporter_.advance(work_->awaits_copies()))
       relay_.queue(std::move(*inventory));

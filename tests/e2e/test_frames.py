@@ -58,7 +58,7 @@ def spilled(folder):
 
 @pytest.mark.sanitize
 @pytest.mark.parametrize("name", ["echoes-c", "echoes-fortran"])
-def test_frames_are_in_snapshots_and_exports_from_c_and_fortran(job, tmp_path, name):
+def test_frames_and_coarse_fields_reach_files_from_c_and_fortran(job, tmp_path, name):
     first = numpy.arange(96.0) % 7
     past = numpy.array([numpy.roll(first, shift) for shift in range(6)] + [0 * first])
     u = 64 * numpy.roll(first, 6) + 2.0 ** numpy.arange(7) @ past
@@ -70,6 +70,8 @@ def test_frames_are_in_snapshots_and_exports_from_c_and_fortran(job, tmp_path, n
     for path in [*tmp_path.glob("*.h5"), *job.path.glob("snapshots/*.h5")]:
         with h5py.File(path) as file:
             assert numpy.array_equal(file["past"], past) and numpy.array_equal(file["u"], u)
+            assert numpy.array_equal(file["coarse"], (u[::2] + u[1::2])[::-1])
+            assert list(file["coarse"].attrs["coarsen"]) == [2]
     assert len(list(tmp_path.glob("*.h5"))) == 2 and list(job.path.glob("snapshots/*.h5"))
 
 

@@ -42,8 +42,8 @@ void decode(std::string_view input) {
   BELLOWS_CHECK(again && again->lines() == partial->lines());
   grid::Partial twice = *partial;
   twice.merge(*again);
-  job.engine().decide(step + 1, phase, before.globals, before.trail, *partial);
-  job.engine().decide(step + 1, phase, before.globals, before.trail, twice);
+  job.engine().decide(step + 1, phase, before.globals, before.trail, *partial, before.chapters);
+  job.engine().decide(step + 1, phase, before.globals, before.trail, twice, before.chapters);
 }
 
 }  // namespace bellows::fuzz

@@ -32,8 +32,8 @@ class SmallJob {
     const std::uint32_t phase = decision_.phase.value();
     grid::Partial total;
     for (const auto& tile : tiles_) total.merge(tile->compute(phase, decision_.globals));
-    decision_ =
-        engine_->decide(tiles_[0]->step(), phase, decision_.globals, decision_.trail, total);
+    decision_ = engine_->decide(tiles_[0]->step(), phase, decision_.globals, decision_.trail, total,
+                                decision_.chapters);
     return total;
   }
 

@@ -142,3 +142,6 @@ if(TARGET Bellows::fortran)
   add_executable(echoes-fortran echoes.f90)
   target_link_libraries(echoes-fortran Bellows::fortran)
 endif()
+
+add_executable(tallier tallier.cpp)
+target_link_libraries(tallier PRIVATE Bellows::bellows)

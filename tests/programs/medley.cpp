@@ -1,7 +1,7 @@
 // A different program for each seed: any grid, fields, halos, edges, phases and time loop. It can
 // also compute its output on whole arrays, without the runtime, as a reference.
-// Seeds from 1000000 on also have stored frames.
-// Usage: medley SEED ITERATIONS [plain]
+// Seeds from 1000000 on also have stored frames, and from 2000000 on, coarse fields, which the loop
+// gathers and scatters. Usage: medley SEED ITERATIONS [plain]
 
 #include <bellows/bellows.hpp>
 #include <cstdio>
@@ -20,6 +20,7 @@ using Word = std::uint32_t;
 
 constexpr int kDeepest = 3;
 constexpr std::uint64_t kFirstSeedWithFrames = 1'000'000;
+constexpr std::uint64_t kFirstCoarseSeed = 2'000'000;
 
 Word mix(std::uint64_t a, std::uint64_t b) {
   return ((a * 0x9e3779b97f4a7c15 + b + 1) * 0xd6e8feb86659fd93) >> 32;
@@ -36,6 +37,7 @@ struct Field {
   Index width = 1;
   bellows::FieldOptions<Word> options;
   std::array<Rule, 6> rules{};
+  Index factor(int d) const { return std::max<Index>(1, options.coarsen[d]); }
   Index frames = 0;  ///< Only the last field may be a set of frames.
 };
 
@@ -67,12 +69,15 @@ struct Globals {
 
 class Recipe {
  public:
-  explicit Recipe(std::uint64_t seed) : dice_(seed), dimensions_(1 + below(3)) {
+  explicit Recipe(std::uint64_t seed)
+      : is_coarse(seed >= kFirstCoarseSeed), dice_(seed), dimensions_(1 + below(3)) {
     constexpr std::array<std::array<int, 3>, 3> kEdges{
         {{200, 9000, 300'000}, {20, 100, 560}, {9, 24, 68}}};
     const int edge = kEdges[dimensions_ - 1][below(3)];
     for (int d = 0; d < dimensions_; ++d) {
-      grid.extent.push_back(extent[d] = edge + below(edge / 2));
+      extent[d] = edge + below(edge / 2);
+      if (is_coarse) extent[d] = std::max<Index>(extent[d] / 8, 3) * 8;
+      grid.extent.push_back(extent[d]);
       grid.periodic[d] = below(3) == 0;
     }
     fields.assign(2, draw_field());
@@ -88,7 +93,8 @@ class Recipe {
 
   Box points_of(int field) const {
     Box box{.upper = extent};
-    for (int d = 0; d < 3; ++d) box.upper[d] += fields[field].options.staggered[d];
+    for (int d = 0; d < 3; ++d)
+      box.upper[d] = extent[d] / fields[field].factor(d) + fields[field].options.staggered[d];
     return box;
   }
 
@@ -97,6 +103,7 @@ class Recipe {
   /// Those that are no frames.
   int plain_fields() const { return last() + (frames() > 0 ? 0 : 1); }
 
+  const bool is_coarse;
   bellows::Grid grid;
   Triple extent{1, 1, 1};
   std::vector<Field> fields;
@@ -112,6 +119,7 @@ class Recipe {
     for (Rule& rule : field.rules) rule = static_cast<Rule>(below(3));
     if (below(3) == 0) field.options.margin = Halo{.depth = kDeepest};
     field.options.width_last = below(2) == 0;
+    for (int d = 0; is_coarse && d < dimensions_; ++d) field.options.coarsen[d] = 1 << below(3);
     return field;
   }
 
@@ -187,7 +195,11 @@ std::vector<Word> next_values(const Recipe& recipe, const Phase::Target& target,
     for (Index m = 0; m < recipe.fields[target.field].width; ++m) {
       Word value = mix(salt, old(target.field, {i, j, k}, m));
       for (const auto& [field, by] : target.taps) {
-        const Triple from{i + by[0], j + by[1], k + by[2]};
+        Triple from{i, j, k};
+        for (int d = 0; d < 3; ++d)
+          from[d] =
+              from[d] * recipe.fields[target.field].factor(d) / recipe.fields[field].factor(d) +
+              by[d];
         value = mix(value, old(field, from, std::min(m, recipe.fields[field].width - 1)));
       }
       values.push_back(value);
@@ -205,17 +217,30 @@ void for_each_value(const Box& box, Index width, Each each) {
 }
 
 /// `run(phase, frame)` does a superstep, and `check()` another, which sums up all fields.
-template <class Run, class Check, class Emit>
+/// `stir(field, salt)` mixes that into a whole field.
+template <class Run, class Check, class Stir, class Emit>
 void iterate(const Recipe& recipe, std::uint64_t iteration, Globals& globals, Run run, Check check,
-             Emit emit) {
+             Stir stir, Emit emit) {
   Word course = mix(globals.salt, iteration);
   for (Word left = 1 + course % 7; left > 0; --left) {
     course = mix(course, left);
     globals.salt += course;
     run(course % recipe.phases.size(), course / 64 % std::max<Index>(1, recipe.frames()));
+    if (recipe.is_coarse && course % 5 == 0) stir(course / 8 % recipe.plain_fields(), course);
     if (left > 1 + course % 2 || iteration % recipe.checks_every != 0) continue;
     globals.salt = check();
     emit(std::to_string(iteration) + " " + std::to_string(globals.salt));
+  }
+}
+
+/// Each value takes in the same component of the cell before it.
+void stir_all(std::vector<Word>& values, Word salt, Index width, bool is_width_last) {
+  const Index cells = std::ssize(values) / width;
+  for (Index m = 0; m < width; ++m) {
+    for (Index cell = 0, before = salt; cell < cells; ++cell) {
+      Word& value = values[is_width_last ? m * cells + cell : cell * width + m];
+      before = value = mix(before, value);
+    }
   }
 }
 
@@ -244,6 +269,11 @@ class Plain {
     if (phase.stores) frames_[frame] = values_.back();
   }
 
+  void stir(int field, Word salt) {
+    const Field& spec = recipe_.fields[field];
+    stir_all(values_[field], salt, spec.width, false);
+  }
+
   std::uint64_t check() const {
     std::uint64_t sum = 0;
     for_all([&](int field, const Triple& at, Index m) { sum += mix(value(field, at, m), at, m); });
@@ -268,7 +298,7 @@ class Plain {
       const Index nearest = at[d] < 0 ? 0 : size[d] - 1;
       const Rule rule = spec.rules[2 * d + (outwards > 0)];
       if (recipe_.grid.periodic[d]) {
-        at[d] -= outwards * recipe_.extent[d];
+        at[d] -= outwards * recipe_.extent[d] / spec.factor(d);
       } else if (rule == Rule::kOutside) {
         return spec.options.outside;
       } else {
@@ -293,7 +323,8 @@ void run_plainly(const Recipe& recipe, std::uint64_t iterations) {
         [&](std::size_t phase, Index frame) {
           plain.run(recipe.phases[phase], frame, globals.salt);
         },
-        [&] { return plain.check(); }, [](const std::string& line) { std::puts(line.c_str()); });
+        [&] { return plain.check(); }, [&](int field, Word salt) { plain.stir(field, salt); },
+        [](const std::string& line) { std::puts(line.c_str()); });
   }
 }
 
@@ -323,6 +354,7 @@ class Tiled {
                                               : loop.run(phases_[phase]);
           },
           [&] { return loop.run(check).result(sum); },
+          [&](int field, Word salt) { stir(loop, field, salt); },
           [&](const std::string& line) { loop.emit(line); });
       return loop.iteration() + 1 < iterations;
     });
@@ -362,6 +394,13 @@ class Tiled {
     phases_.push_back(builder.kernel([this, &phase](Tile& tile) { compute(phase, tile); }));
   }
 
+  void stir(bellows::Loop<Globals>& loop, int field, Word salt) const {
+    const Field& spec = recipe_.fields[field];
+    std::vector<Word> values = loop.gather(fields_[field]);
+    stir_all(values, salt, spec.width, spec.options.width_last);
+    loop.scatter(fields_[field], values);
+  }
+
   void start(Tile& tile) const {
     for (std::size_t field = 0; field < fields_.size(); ++field) {
       const auto out = tile.write(fields_[field]);
@@ -386,7 +425,7 @@ class Tiled {
     if (phase.lists) {
       auto list = tile.write(list_);
       list.resize(std::min<std::size_t>(list.size(), tile.globals().salt % 50));
-      list.push_back(old(0, tile.box().lower, 0));
+      list.push_back(old(0, in[0].box().lower, 0));
     }
     for (std::size_t nth = 0; nth < results.size(); ++nth) {
       const int field = phase.targets[nth].field;
@@ -407,7 +446,8 @@ class Tiled {
       const auto in = tile.read(fields_[field]);
       Box box = in.box();
       for (int d = 0; d < 3; ++d) {
-        if (tile.box().upper[d] < recipe_.extent[d]) box.upper[d] = tile.box().upper[d];
+        if (tile.box().upper[d] < recipe_.extent[d])
+          box.upper[d] = tile.box().upper[d] / recipe_.fields[field].factor(d);
       }
       for_each_value(box, recipe_.fields[field].width, [&](const Triple& at, Index m) {
         sum += mix(in(at[0], at[1], at[2], m), at, m);

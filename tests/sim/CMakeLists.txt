@@ -52,6 +52,7 @@ add_test(NAME sim_regressions_short_steps
          COMMAND ${sim} --short-steps
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-short-steps.txt)
 add_test(NAME sim_frames COMMAND ${sim} --seeds 1..500 --frames --snapshots)
+add_test(NAME sim_long_iterations COMMAND ${sim} --seeds 1..500 --long-iterations --weather storm)
 add_test(NAME sim_snapshots COMMAND ${sim} --seeds 1..1000 --snapshots)
 # A snapshot is begun while the history cannot be read.
 add_test(NAME sim_snapshot_reported_once

@@ -59,6 +59,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_flag("--followed", overrides.followed, "A client follows the events");
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
   app.add_flag("--frames", overrides.frames, "The program stores and loads frames");
+  app.add_flag("--long-iterations", overrides.long_iterations, "Whose results outgrow the trail");
   app.add_flag("--short-steps", overrides.short_steps, "Supersteps so short that nodes run ahead");
   app.add_flag("--snapshots", overrides.snapshots, "The program asks for snapshots");
   app.add_flag("--slow-store", overrides.slow_store, "A checkpoint takes a third of its interval");

@@ -44,8 +44,8 @@ BUGS = {
     "a catalog that claims too much": [
         (
             "protocol/work/save/copies.cpp",
-            "auto tiles = numbers_of(held.tiles);",
-            "auto tiles = numbers_of(held.tiles);"
+            "auto tiles = held.whole_tiles();",
+            "auto tiles = held.whole_tiles();"
             "if (!held.tiles.contains(0)) tiles.insert(tiles.begin(), 0);",
         )
     ],

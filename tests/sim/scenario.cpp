@@ -91,7 +91,8 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
       {kCalm, kCalm, kNewcomers, kRough, kRough, kRough, kRough, kStorm, kStorm, kStorm});
   const int machines = overrides.nodes.value_or(draw_machine_count(random));
   Scenario scenario{overrides.weather.value_or(weather),
-                    Workload(random, machines, overrides.short_steps, overrides.frames)};
+                    Workload(random, machines,
+                             {overrides.short_steps, overrides.frames, overrides.long_iterations})};
   scenario.machines = draw_machines(random, machines);
   scenario.settings = draw_settings(random, machines);
   *scenario.settings.mutable_schema() = scenario.workload.schema();

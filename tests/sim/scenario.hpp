@@ -37,6 +37,7 @@ struct Overrides {
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
+  bool long_iterations = false;       ///< And gathers and scatters, so that cursors have chapters.
   bool frames = false;                ///< The program stores and loads frames.
   bool slow_store = false;            ///< Checkpoints are often under way when a fault strikes.
   bool snapshots = false;             ///< The program asks for some.

@@ -50,6 +50,7 @@ struct Shape {
   bool phased = false;  ///< Whether a second phase sometimes changes what is otherwise static.
   bool seldom_reduces = false;  ///< Its main phase reduces nothing, and sometimes emits a line.
   bool has_frames = false;
+  bool has_long_iterations = false;
   int dimensions() const { return static_cast<int>(grid.extent.size()); }
 };
 
@@ -135,6 +136,32 @@ Phase declare_recall(Program<Globals>& program, const State& state, Frames<Cell>
   });
 }
 
+/// Some dozen supersteps, whose course depends on a local variable that has seen every result.
+template <class Superstep>
+auto long_iteration(Program<Globals>& program, const State& state,
+                    const std::shared_ptr<Workload::Plot>& plot, Superstep superstep) {
+  const auto bins = program.sum<std::int64_t>(40);
+  const Phase count =
+      program.phase("count").reads(state.wave).reduces(bins).kernel([=](Tile<Globals>& tile) {
+        tile.for_each([&](Index i, Index j, Index k) {
+          ++tile.partial(bins)[tile.read(state.wave)(i, j, k) % bins.size];
+        });
+      });
+  return [=](Loop<Globals>& loop) {
+    Cell seen = 0;
+    for (auto rounds = 1 + loop.globals().salt % 8; rounds > 0; --rounds) {
+      for (const std::int64_t bin : loop.run(count).result(bins)) seen = mix(seen, bin);
+      if (plot->ends_with(loop.step())) return false;
+      std::vector<Cell> cells = loop.gather(state.wave);
+      if (plot->ends_with(loop.step())) return false;
+      for (Cell& cell : cells) seen = cell = mix(seen, cell);
+      loop.scatter(state.wave, cells);
+      if (plot->ends_with(loop.step()) || !superstep(loop)) return false;
+    }
+    return true;
+  };
+}
+
 std::shared_ptr<const grid::Definition> define(const Shape& shape,
                                                const std::shared_ptr<Workload::Plot>& plot) {
   Program<Globals> program(shape.grid);
@@ -153,7 +180,7 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
     for (const bool stores : {false, true})
       with_frames.push_back(declare_recall(program, state, past, stores));
   }
-  program.loop([=](Loop<Globals>& loop) {
+  const auto superstep = [=](Loop<Globals>& loop) {
     const Cell rarity = shape.seldom_reduces ? 8 : 1;
     const Phase phase = loop.step() > 0 && loop.globals().salt % (3 * rarity) == 0 ? erode : flow;
     const std::uint64_t choice = loop.globals().salt / 64;
@@ -170,7 +197,9 @@ std::shared_ptr<const grid::Definition> define(const Shape& shape,
     }
     if (salt % (2 * rarity) == 0) loop.emit(fmt::format("{} at {}", salt, loop.step()));
     return !plot->ends_with(loop.step());
-  });
+  };
+  shape.has_long_iterations ? program.loop(long_iteration(program, state, plot, superstep))
+                            : program.loop(superstep);
   return program.definition();
 }
 
@@ -292,10 +321,11 @@ store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& c
   return skeleton;
 }
 
-Workload::Workload(Random& random, int nodes, bool seldom_reduces, bool has_frames) {
+Workload::Workload(Random& random, int nodes, const Traits& traits) {
   Shape shape = draw_shape(random, nodes);
-  shape.seldom_reduces = seldom_reduces;
-  shape.has_frames = has_frames;
+  shape.seldom_reduces = traits.seldom_reduces;
+  shape.has_frames = traits.has_frames;
+  shape.has_long_iterations = traits.has_long_iterations;
   const auto definition = define(shape, plot_);
   schema_ = grid::describe(*definition, Triple{kTileSide, kTileSide, kTileSide});
   engine_ = grid::make_engine(definition, schema_);
@@ -356,8 +386,8 @@ Answer Workload::run_serially() const {
     }
     grid::Partial total;
     for (const auto& tile : tiles) total.merge(tile->compute(*decision.phase, decision.globals));
-    decision =
-        engine_->decide(++answer.steps, *decision.phase, decision.globals, decision.trail, total);
+    decision = engine_->decide(++answer.steps, *decision.phase, decision.globals, decision.trail,
+                               total, decision.chapters);
     for (const auto& snapshot : decision.snapshots) add_snapshot(schema_, snapshot, tiles, answer);
     answer.output.insert(answer.output.end(), decision.output.begin(), decision.output.end());
   }

@@ -24,6 +24,12 @@ struct Answer {
 /// In place of HDF5: the step, the lists, and then the fields' cells.
 store::Skeleton raw_format(const wire::Manifest& manifest, const store::Cells& cells);
 
+struct Traits {
+  bool seldom_reduces = false;  ///< Its main phase reduces nothing, and sometimes emits a line.
+  bool has_frames = false;
+  bool has_long_iterations = false;
+};
+
 /// A tiny program in which any wrong, stale or missing cell changes everything after it.
 class Workload {
  public:
@@ -46,7 +52,7 @@ class Workload {
   };
 
   /// Draws one with about enough tiles for so many nodes.
-  Workload(Random& random, int nodes, bool seldom_reduces = false, bool has_frames = false);
+  Workload(Random& random, int nodes, const Traits& traits = {});
   /// A periodic cube of about so many tiles, in which every byte changes in every superstep.
   /// With `heavy_every`, all but one superstep in so many are of a second phase, a light one.
   explicit Workload(TileId tiles, Step heavy_every = 0);

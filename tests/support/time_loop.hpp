@@ -41,12 +41,13 @@ class TimeLoop : public ::testing::Test {
       }
       Partial total;
       for (const auto& tile : tiles) total.merge(tile->compute(*decision.phase, decision.globals));
-      decision = engine->decide(++step, *decision.phase, decision.globals, decision.trail, total);
+      decision = engine->decide(++step, *decision.phase, decision.globals, decision.trail, total,
+                                decision.chapters);
       output.insert(output.end(), decision.output.begin(), decision.output.end());
     }
     void amend(std::shared_ptr<const Engine> amended) {
       engine = std::move(amended);
-      decision = engine->take_over(step, decision.globals, decision.trail);
+      decision = engine->take_over(step, decision.globals, decision.trail, decision.chapters);
       output.insert(output.end(), decision.output.begin(), decision.output.end());
     }
     void finish() {

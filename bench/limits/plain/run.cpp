@@ -129,6 +129,8 @@ class Run final : public grid::LoopContext {
   void snapshot(const bellows::Snapshot&, std::span<const std::uint32_t>) override {
     lacks("snapshots");
   }
+  std::span<const std::byte> gather(std::uint32_t) override { lacks("gathers"); }
+  void scatter(std::uint32_t, std::span<const std::byte>) override { lacks("scatters"); }
   void allow_export() override {}
 
  private:

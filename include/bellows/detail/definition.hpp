@@ -74,6 +74,9 @@ class LoopContext {
   virtual void run(Phase phase, std::optional<Index> frame = std::nullopt) = 0;
   virtual const std::byte* result(std::uint32_t reduction) = 0;
   virtual const std::byte* cell(std::uint32_t field, const Triple& index, Index component) = 0;
+  /// What it gives holds until the next.
+  virtual std::span<const std::byte> gather(std::uint32_t field) = 0;
+  virtual void scatter(std::uint32_t field, std::span<const std::byte> values) = 0;
   virtual void emit(std::string_view line) = 0;
   virtual void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) = 0;
   virtual void allow_export() = 0;
@@ -116,7 +119,11 @@ struct FieldSpec {
   /// Its kernels work out the strides for themselves, and may use the margin as scratch.
   bool has_fixed_layout = false;
   std::optional<Index> frames{};  ///< How many, if it is a set of stored frames.
+  Triple coarsen{1, 1, 1};
 
+  void set_coarsen(const Triple& factors) {
+    for (int d = 0; d < 3; ++d) coarsen[d] = factors[d] == 0 ? 1 : factors[d];
+  }
   std::size_t value_bytes() const { return element_bytes / width; }
 };
 

@@ -44,6 +44,8 @@ bool has_word(const JobOptions& options, const char* word) {
 
 std::string field_text(const wire::FieldSchema& field) {
   std::string layout = field.width_last() ? ", width last" : "";
+  if (!field.coarsen().empty())
+    layout += fmt::format(", coarsened by {}", fmt::join(field.coarsen(), " x "));
   if (field.frames() > 0) layout += fmt::format(", {} frames", field.frames());
   if (!field.staggered().empty())
     layout += fmt::format(", staggered: {}", fmt::join(field.staggered(), ", "));

@@ -8,9 +8,11 @@
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/frames.hpp"
-#include "grid/loop/cell_reading.hpp"
 #include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
+#include "grid/slip.hpp"
+#include "grid/tile/cell_reading.hpp"
+#include "grid/tile/gathering.hpp"
 
 extern "C" [[gnu::weak]] int omp_get_level();
 
@@ -21,8 +23,6 @@ int parallel_regions() {
   return omp_get_level != nullptr ? omp_get_level() : 0;
 }
 
-// The trail goes down the tree with every superstep.
-constexpr std::size_t kMaxTrailBytes = std::size_t{4} << 20;
 constexpr std::uint64_t kMaxIdleIterations = 1'000'000;
 
 /// By its name, since an amended program may number its phases otherwise.
@@ -45,10 +45,13 @@ std::uint64_t hash_globals(std::string_view globals, std::uint64_t so_far) {
   return hash_bytes(globals, so_far);
 }
 
-LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals, wire::Trail trail)
-    : definition_(definition),
-      declared_phases_(definition.phases.size() - 1),
-      trail_(std::move(trail)) {
+LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals, wire::Trail trail,
+                 Chapters chapters)
+    : definition_(definition), chapters_(std::move(chapters)) {
+  const int own_results = trail.results_size();
+  trail_ = unsealed(std::move(trail), chapters_);
+  trail_.set_last_chapter(id_of(chapters_));
+  sealed_results_ = trail_.results_size() - own_results;
   if (!trail_.has_globals()) trail_.set_globals(std::string(cursors_globals));
   if (trail_.globals().size() != definition.first_globals.size())
     throw Error("the globals are not this program's");
@@ -86,6 +89,14 @@ void LoopRun::advance(const Partial& total) {
   BELLOWS_CHECK(decision_.phase.has_value());
   record_results(definition_, definition_.phases[*decision_.phase].reductions, step + 1, total,
                  trail_);
+  if (decision_.phase == runtime_phases_.gathering()) {
+    const AlignedBytes values =
+        assemble(definition_, gathered_in(definition_, decision_.globals), total);
+    wire::Trail::Result& result = *trail_.add_results();
+    result.set_step(step + 1);
+    result.set_is_gathered(true);
+    result.set_values(values.data(), values.size());
+  }
   std::vector<std::string> output(trail_.opening().begin(), trail_.opening().end());
   trail_.clear_opening();
   std::ranges::move(total.lines(), std::back_inserter(output));
@@ -117,19 +128,21 @@ void LoopRun::conclude() {
   if (!decision_.phase) decision_.globals = globals;
   decision_.is_inside_iteration = decision_.phase && !may_export_;
   omit_cursors_globals();
+  seal();
   trail_.set_phases_hash(phases_hash_);
   trail_.set_globals_hash(globals_hash_);
   Bytes top = std::move(*trail_.mutable_globals());
   top == decision_.globals ? trail_.clear_globals() : trail_.set_globals(top);
   decision_.trail = trail_.SerializeAsString();
   trail_.set_globals(std::move(top));
-  std::size_t allowed = kMaxTrailBytes;  // Output has a limit of its own.
-  allowed += trail_.closing().ByteSizeLong() + trail_.said().ByteSizeLong();
-  for (const std::string& line : trail_.opening()) allowed += line.size() + kLineOverheadBytes;
-  if (decision_.trail.size() > allowed) {
-    throw Error("one iteration took over {} MiB of reductions; let the body return more often",
-                kMaxTrailBytes >> 20);
-  }
+}
+
+/// The chapters depend only on the results, and not on whether they have been replayed.
+void LoopRun::seal() {
+  trail_.mutable_results()->DeleteSubrange(0, std::exchange(sealed_results_, 0));
+  seal_if_long(trail_, chapters_);
+  results_taken_ = trail_.results_size();
+  decision_.chapters = chapters_;
 }
 
 void LoopRun::omit_cursors_globals() {
@@ -146,7 +159,7 @@ void LoopRun::iterate() {
   if (has_strayed()) return;
   for (std::uint64_t idle = 0; run_body() && !is_replaying();) {
     idle = step == trail_.first_step() ? idle + 1 : 0;
-    if (idle > kMaxIdleIterations) throw Error("it goes on and on without running a phase");
+    if (idle > kMaxIdleIterations) throw beyond_limit("it goes on and on without running a phase");
     begin_iteration();
   }
   if (is_replaying()) differences_.in_phases = true;
@@ -210,7 +223,8 @@ void LoopRun::begin_iteration() {
   trail_ = std::move(next);
   phases_hash_ = globals_hash_ = 0;
   before_report_.reset();
-  results_taken_ = 0;
+  chapters_ = nullptr;
+  results_taken_ = sealed_results_ = 0;
   results_.clear();
   said_.Clear();
   series_.clear();
@@ -219,13 +233,24 @@ void LoopRun::begin_iteration() {
 }
 
 void LoopRun::run(Phase phase, std::optional<Index> frame) {
-  if (phase.id >= declared_phases_) throw Error("it ran a phase that this program did not declare");
+  if (phase.id >= runtime_phases_.cell_reading())
+    throw Error("it ran a phase that this program did not declare");
   run_superstep(phase.id, name_frame(definition_, definition_.phases[phase.id], frame));
 }
 
 const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component) {
-  run_superstep(declared_phases_, name_cell(definition_, field, index, component));
+  run_superstep(runtime_phases_.cell_reading(), name_cell(definition_, field, index, component));
   return result(definition_.reductions.size() - 1);
+}
+
+std::span<const std::byte> LoopRun::gather(std::uint32_t field) {
+  run_superstep(runtime_phases_.gathering(), name_gathered(definition_, field));
+  return gathered_;
+}
+
+void LoopRun::scatter(std::uint32_t field, std::span<const std::byte> values) {
+  for (const std::string& part : scattered_parts(definition_, field, values))
+    run_superstep(runtime_phases_.scattering(field), part);
 }
 
 void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals) {
@@ -241,7 +266,8 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
   }
   const bool is_done_already = is_replaying();
   if (!is_done_already) await(phase, after_globals);
-  count_superstep(definition_.phases[phase], phase < declared_phases_ ? after_globals : "");
+  count_superstep(definition_.phases[phase],
+                  phase == runtime_phases_.cell_reading() ? "" : after_globals);
   if (is_done_already && !is_replaying()) {
     differences_.in_phases = phases_hash_ != trail_.phases_hash();
     differences_.in_globals = globals_hash_ != trail_.globals_hash();
@@ -251,7 +277,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
 }
 
 /// Moves on from before a superstep to after it.
-void LoopRun::count_superstep(const PhaseSpec& phase, std::string_view frame) {
+void LoopRun::count_superstep(const PhaseSpec& phase, std::string_view attached) {
   const std::uint64_t globals_hash = hash_globals(globals, globals_hash_);
   if (changes_a_field(phase)) {
     before_report_.reset();
@@ -266,7 +292,7 @@ void LoopRun::count_superstep(const PhaseSpec& phase, std::string_view frame) {
   }
   ++step;
   phases_hash_ = hash_of(phase, phases_hash_);
-  if (!frame.empty()) phases_hash_ = hash_bytes(frame, phases_hash_);
+  if (!attached.empty()) phases_hash_ = hash_bytes(attached, phases_hash_);
   globals_hash_ = globals_hash;
   last_phase_ = &phase;
   decision_ = {};
@@ -307,8 +333,18 @@ void LoopRun::take_results() {
   const int first = results_taken_;
   while (results_taken_ < trail_.results_size() && trail_.results(results_taken_).step() <= step)
     ++results_taken_;
-  const std::vector results(trail_.mutable_results()->pointer_begin() + first,
-                            trail_.mutable_results()->pointer_begin() + results_taken_);
+  std::vector results(trail_.mutable_results()->pointer_begin() + first,
+                      trail_.mutable_results()->pointer_begin() + results_taken_);
+  const bool has_gathered = !results.empty() && results.back()->is_gathered();
+  if (has_gathered != (last_phase_ == &definition_.phases[runtime_phases_.gathering()])) {
+    differences_ = {.in_phases = true};
+    return;
+  }
+  if (has_gathered) {
+    const auto values = std::as_bytes(std::span(results.back()->values()));
+    gathered_.assign(values.begin(), values.end());
+    results.pop_back();
+  }
   if (predecessor_) renumber(results);
   for (const wire::Trail::Result* const result : results) {
     if (last_phase_ != nullptr && !has_strayed() &&

@@ -10,6 +10,7 @@
 #include "base/fiber.hpp"
 #include "grid/engine.hpp"
 #include "grid/loop/snapshot_request.hpp"
+#include "grid/tile/runtime_phases.hpp"
 #include "grid/user_code.hpp"
 #include "wire/trail.pb.h"
 
@@ -37,7 +38,8 @@ struct Differences {
 class LoopRun final : private LoopContext {
  public:
   /// Stands at the top of the trail's iteration. `globals` are the cursor's.
-  LoopRun(const Definition& definition, std::string_view globals, wire::Trail trail);
+  LoopRun(const Definition& definition, std::string_view globals, wire::Trail trail,
+          Chapters chapters = nullptr);
 
   /// Replays up to the end of superstep `last`, and goes on to the next decision. Gives false if
   /// the body ran other phases or reductions than the trail says.
@@ -64,6 +66,8 @@ class LoopRun final : private LoopContext {
   void run(Phase phase, std::optional<Index> frame) override;
   const std::byte* result(std::uint32_t reduction) override;
   const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
+  std::span<const std::byte> gather(std::uint32_t field) override;
+  void scatter(std::uint32_t field, std::span<const std::byte> values) override;
   void emit(std::string_view line) override;
   void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override;
   void allow_export() override {
@@ -75,13 +79,14 @@ class LoopRun final : private LoopContext {
   bool run_body();
   void begin_iteration();
   void run_superstep(std::uint32_t phase, std::string_view after_globals);
-  void count_superstep(const PhaseSpec& phase, std::string_view frame);
+  void count_superstep(const PhaseSpec& phase, std::string_view attached);
   void take_results();
   void renumber(std::span<wire::Trail::Result* const> results);
   void compare_last_globals(std::optional<std::uint32_t> next_phase);
   void await(std::uint32_t phase, std::string_view after_globals);
   const wire::Trail::Lines& release_lines();
   void conclude();
+  void seal();
   void omit_cursors_globals();
   bool is_replaying() const { return step < replay_until_; }
   bool has_strayed() const {
@@ -89,8 +94,10 @@ class LoopRun final : private LoopContext {
   }
 
   const Definition& definition_;
-  const std::size_t declared_phases_;
+  const RuntimePhases runtime_phases_{definition_};
   wire::Trail trail_;
+  Chapters chapters_;
+  int sealed_results_ = 0;  ///< For a replay, the trail begins with those of the chapters.
   Step replay_until_ = 0;
   Differences differences_;
   std::uint64_t phases_hash_ = 0;
@@ -98,6 +105,7 @@ class LoopRun final : private LoopContext {
   int regions_around_ = 0;  ///< OpenMP's, outside the body.
   int results_taken_ = 0;
   std::map<std::uint32_t, ReductionValues> results_;  ///< The latest of each, in this iteration.
+  AlignedBytes gathered_;
   const PhaseSpec* last_phase_ = nullptr;
   bool may_export_ = true;
   std::optional<wire::Trail::Place> before_report_;  ///< If the iteration were to end the job now.

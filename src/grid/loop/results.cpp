@@ -4,11 +4,17 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::grid {
 namespace {
 
 using Result = wire::Trail::Result;
+
+/// The trail goes down the tree with every superstep, and dozens of times in a stretch.
+constexpr std::size_t kMaxUnsealedBytes = 512;
+/// One message has the chapters of all the saves that a node holds, which may be three.
+constexpr std::size_t kMaxChainBytes = std::size_t{44} << 20;
 
 std::uint32_t kind_of(const ReductionSpec& reduction) {
   return 2 * static_cast<std::uint32_t>(reduction.combine) + (reduction.integer ? 1 : 0);
@@ -34,6 +40,7 @@ void record_results(const Definition& definition, std::span<const std::uint32_t>
   const auto is_of = [&](const Column& column, std::uint32_t reduction) {
     return column.is_of(definition.reductions[reduction]);
   };
+  total.check_size();
   if (total.mismatched() || !std::ranges::equal(total.columns(), reductions, is_of)) {
     throw Error("the tiles' partials are not those of the phase");
   }
@@ -44,6 +51,34 @@ void record_results(const Definition& definition, std::span<const std::uint32_t>
     result.set_values(values.data(), values.size());
     label(definition, reductions[i], result);
   }
+}
+
+void seal_if_long(wire::Trail& trail, Chapters& chapters) {
+  std::size_t bytes = 0;
+  for (const Result& result : trail.results()) bytes += result.ByteSizeLong();
+  if (bytes <= kMaxUnsealedBytes) return;
+  wire::Trail sealed;
+  sealed.mutable_results()->Swap(trail.mutable_results());
+  chapters = std::make_shared<const Chapter>(std::move(chapters), sealed.SerializeAsString());
+  trail.set_last_chapter(chapters->id());
+  if (chapters->chain_bytes() <= kMaxChainBytes) return;
+  throw beyond_limit(
+      fmt::format("one iteration has reduced and gathered over {} MiB, all of which a new "
+                  "coordinator would need: let the body return more often",
+                  kMaxChainBytes >> 20));
+}
+
+wire::Trail unsealed(wire::Trail trail, const Chapters& chapters) {
+  if (trail.last_chapter() != id_of(chapters))
+    throw Error("the record of its iteration is damaged");
+  const wire::Chapters enclosed = enclose(chapters);
+  wire::Trail whole;
+  for (const Bytes& results : enclosed.results()) {
+    if (!whole.MergeFromString(results)) throw Error("the record of its iteration is damaged");
+  }
+  trail.clear_last_chapter();
+  whole.MergeFrom(trail);
+  return whole;
 }
 
 bool renumber_results(const Definition& definition, std::span<const std::uint32_t> reductions,

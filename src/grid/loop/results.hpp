@@ -15,6 +15,13 @@ namespace bellows::grid {
 void record_results(const Definition& definition, std::span<const std::uint32_t> reductions,
                     Step step, const Partial& total, wire::Trail& trail);
 
+/// Moves the trail's results into a new chapter after `chapters`, if they are more than a few.
+/// Throws if the iteration then has too many.
+void seal_if_long(wire::Trail& trail, Chapters& chapters);
+
+/// The same trail with all its results in it, and no chapters. Throws Error unless these are its.
+wire::Trail unsealed(wire::Trail trail, const Chapters& chapters);
+
 /// Renumbers the results that an earlier program recorded for one superstep, so that each belongs
 /// to one of this program's `reductions`, or to kNoId if that lacks it. False if that is ambiguous.
 ///

@@ -76,13 +76,14 @@ Decision TimeLoop::begin(const Partial& start) const {
 }
 
 Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globals,
-                          std::string_view trail, const Partial& total) const {
+                          std::string_view trail, const Partial& total,
+                          const Chapters& chapters) const {
   return run_loop_code(call(step), [&] {
     if (has_contradicted_itself_) give_up();
     std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
     if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) {
       run.reset();
-      run = std::make_unique<LoopRun>(definition_, globals, parse(trail));
+      run = std::make_unique<LoopRun>(definition_, globals, parse(trail), chapters);
       if (!run->replay(step - 1) || !is_at(*run, step - 1, phase, globals)) give_up();
     }
     run->advance(total);
@@ -97,11 +98,12 @@ void TimeLoop::give_up() const {
       "keeps a variable of its own between iterations: keep that in the globals");
 }
 
-Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view trail) const {
+Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view trail,
+                             const Chapters& chapters) const {
   std::string refusal;  // It is no failure of the program's code.
   Decision decision = run_loop_code(call(step), [&] {
     try {
-      return keep(take_over_loop(definition_, step, globals, parse(trail)));
+      return keep(take_over_loop(definition_, step, globals, unsealed(parse(trail), chapters)));
     } catch (const TakeoverRefused& refused) {
       refusal = refused.what();
       return Decision();

@@ -33,8 +33,9 @@ class TimeLoop {
 
   Decision begin(const Partial& start) const;
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
-                  const Partial& total) const;
-  Decision take_over(Step step, std::string_view globals, std::string_view trail) const;
+                  const Partial& total, const Chapters& chapters) const;
+  Decision take_over(Step step, std::string_view globals, std::string_view trail,
+                     const Chapters& chapters) const;
 
   Call call(Step step) const;
 

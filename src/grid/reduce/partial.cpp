@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "grid/slip.hpp"
 #include "grid/user_code.hpp"
+#include "grid/validate.hpp"
 #include "wire/partial.pb.h"
 
 namespace bellows::grid {
@@ -34,6 +36,31 @@ void Partial::add_seams(const std::string& field, std::uint64_t term) {
   if (term != 0 && (seams_[field] += term) == 0) seams_.erase(field);
 }
 
+void Partial::add_gathered(TileId tile, Bytes part) {
+  if (part.empty()) return;
+  gathered_bytes_ += part.size();
+  mismatched_ |= !gathered_.emplace(tile, std::move(part)).second;
+  bound_results();
+}
+
+void Partial::bound_results() {
+  std::size_t bytes = gathered_bytes_;
+  for (const Column& column : columns_) bytes += column.values().size();
+  if (bytes <= kMaxPartialBytes) return;
+  is_too_large_ = true;
+  gathered_bytes_ = 0;
+  columns_.clear();
+  gathered_.clear();
+}
+
+void Partial::check_size() const {
+  if (!is_too_large_) return;
+  throw beyond_limit(
+      fmt::format("the tiles together gave over {} MiB to one superstep's reductions or gather: "
+                  "keep large results in fields",
+                  kMaxPartialBytes >> 20));
+}
+
 void Partial::merge(const Partial& other) {
   mismatched_ |= other.mismatched_;
   merge_columns(other.columns_);
@@ -42,6 +69,9 @@ void Partial::merge(const Partial& other) {
   is_of_long_stretch_ |= other.is_of_long_stretch_;
   for (const auto& [tile, lines] : other.output_) add_lines(tile, lines);
   bound_output();
+  is_too_large_ |= other.is_too_large_;
+  for (const auto& [tile, part] : other.gathered_) add_gathered(tile, part);
+  bound_results();
 }
 
 void Partial::merge_columns(const std::vector<Column>& columns) {
@@ -108,6 +138,12 @@ Bytes Partial::encode() const {
     encoded.set_field(field);
     encoded.set_term(term);
   }
+  for (const auto& [tile, part] : gathered_) {
+    auto& encoded = *message.add_gathered();
+    encoded.set_tile(tile);
+    encoded.set_part(part);
+  }
+  message.set_is_too_large(is_too_large_);
   message.set_overflowed(overflowed_);
   message.set_is_of_long_stretch(is_of_long_stretch_);
   message.set_mismatched(mismatched_);
@@ -135,6 +171,9 @@ std::optional<Partial> Partial::decode(std::string_view bytes) {
     partial.add_lines(encoded.tile(), {encoded.lines().begin(), encoded.lines().end()});
   }
   partial.bound_output();
+  partial.is_too_large_ = message.is_too_large();
+  for (auto& encoded : *message.mutable_gathered())
+    partial.add_gathered(encoded.tile(), std::move(*encoded.mutable_part()));
   return partial;
 }
 

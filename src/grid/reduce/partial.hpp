@@ -12,6 +12,9 @@
 
 namespace bellows::grid {
 
+/// Of one gather. A superstep's partials travel in one message, and are kept for a replay.
+inline constexpr std::size_t kMaxGatheredBytes = std::size_t{32} << 20;
+
 /// The reductions and output of some of the tiles in one superstep. Merging is exact, so the total
 /// does not depend on the order or the grouping. An empty Partial is the identity.
 class Partial {
@@ -28,9 +31,13 @@ class Partial {
   /// See grid/tile/seams.hpp.
   void add_seams(const std::string& field, std::uint64_t term);
 
+  /// See grid/tile/gathering.hpp.
+  void add_gathered(TileId tile, Bytes part);
+
   void merge(const Partial& other);
   bool is_identity() const {
-    return columns_.empty() && output_.empty() && seams_.empty() && !overflowed_ && !mismatched_;
+    return columns_.empty() && output_.empty() && seams_.empty() && gathered_.empty() &&
+           !is_too_large_ && !overflowed_ && !mismatched_;
   }
 
   Bytes encode() const;
@@ -38,6 +45,9 @@ class Partial {
 
   /// One for each of the phase's reductions.
   const std::vector<Column>& columns() const { return columns_; }
+  const std::map<TileId, Bytes>& gathered() const { return gathered_; }
+  /// Throws if those two have been dropped, as no message could hold them.
+  void check_size() const;
 
   /// Whether partials of unlike phases were merged. If so, the columns mean nothing.
   bool mismatched() const { return mismatched_; }
@@ -53,11 +63,15 @@ class Partial {
   void merge_columns(const std::vector<Column>& columns);
   void add_lines(TileId tile, const std::vector<std::string>& lines);
   void bound_output();
+  void bound_results();
 
   std::vector<Column> columns_;
   bool mismatched_ = false;
   std::map<std::string, std::uint64_t> seams_;  ///< By field. Sums of zero are left out.
   std::map<TileId, std::vector<std::string>> output_;
+  std::map<TileId, Bytes> gathered_;
+  std::size_t gathered_bytes_ = 0;
+  bool is_too_large_ = false;
   std::size_t output_bytes_ = 0;
   bool is_of_long_stretch_ = false;
   bool overflowed_ = false;  ///< The job is going to fail, so no output is carried further.

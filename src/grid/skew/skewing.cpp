@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "grid/coarse.hpp"
+
 namespace bellows::grid {
 namespace {
 
@@ -13,20 +15,24 @@ bool can_skew(const Definition& definition, const PhaseSpec& phase) {
     return use.access <= Access::kUpdate && !definition.fields[use.field].frames;
   };
   return phase.any_box && phase.reductions.empty() && definition.grid.extent.size() > 1 &&
-         std::ranges::all_of(phase.uses, is_in_place);
+         std::ranges::all_of(phase.uses, is_in_place) &&
+         std::ranges::none_of(definition.fields, is_coarse);  // Cuts are in the grid's own cells.
 }
 
 }  // namespace
 
-Index bytes_of_a_cell(const Definition& definition) {
-  Index bytes = 0;
-  for (const FieldSpec& field : definition.fields)
-    bytes += field.per_tile || field.frames ? 0 : static_cast<Index>(field.element_bytes);
+double bytes_of_a_cell(const Definition& definition) {
+  double bytes = 0;
+  for (const FieldSpec& field : definition.fields) {
+    if (field.per_tile || field.frames) continue;
+    bytes += static_cast<double>(field.element_bytes) /
+             static_cast<double>(Box{.upper = field.coarsen}.cells());
+  }
   return bytes;
 }
 
 bool is_worth_skewing(const Definition& definition) {
-  auto bytes = static_cast<double>(bytes_of_a_cell(definition));
+  double bytes = bytes_of_a_cell(definition);
   for (const Index extent : definition.grid.extent) bytes *= static_cast<double>(extent);
   return bytes >= kLeastBytes && std::ranges::any_of(definition.phases, [&](const auto& phase) {
            return can_skew(definition, phase);

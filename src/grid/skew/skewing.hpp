@@ -7,8 +7,8 @@
 
 namespace bellows::grid {
 
-/// In all the fields that a tile always holds.
-Index bytes_of_a_cell(const Definition& definition);
+/// In all the fields that a tile always holds. A coarse one counts by its share.
+double bytes_of_a_cell(const Definition& definition);
 
 /// Whether its tiles and regions should be shaped for skewing: some phase allows that, and the grid
 /// is far larger than a cache.

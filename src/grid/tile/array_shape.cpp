@@ -38,7 +38,13 @@ void prefetch(const std::byte* row, Index pitch) {
 }  // namespace
 
 Box points_of(const FieldSpec& field, Box tile) {
-  for (int d = 0; d < 3; ++d) tile.upper[d] += field.staggered[d] ? 1 : 0;
+  for (int d = 0; d < 3; ++d) {
+    if (field.coarsen[d] > 1) {
+      tile.lower[d] /= field.coarsen[d];
+      tile.upper[d] /= field.coarsen[d];
+    }
+    tile.upper[d] += field.staggered[d] ? 1 : 0;
+  }
   return tile;
 }
 

@@ -15,7 +15,7 @@
 
 namespace bellows::grid {
 
-/// The points that a field has on the tile that covers `tile`, by global index.
+/// The points that a field has on the tile that covers `tile`, by its own global index.
 Box points_of(const FieldSpec& field, Box tile);
 
 /// A box with a halo around it, corners and all.

@@ -24,11 +24,12 @@ void check_depth(const Definition& definition, std::uint32_t field, const Halo& 
     });
     const bool has_neighbours = tiling.counts()[d] > 1 || tiling.periodic()[d];
     const int depth = std::max(halo.below[d], halo.above[d]);
-    if (!(has_neighbours || is_mirrored) || depth <= tiling.thinnest(d)) continue;
+    const Index thinnest = tiling.thinnest(d) / definition.fields[field].coarsen[d];
+    if (!(has_neighbours || is_mirrored) || depth <= thinnest) continue;
     throw Error(
         "the halo of field '{}' is {} deep, but tiles are only {} across along {}: use larger "
         "tiles (--tile) or a larger grid",
-        definition.fields[field].name, depth, tiling.thinnest(d), "xyz"[d]);
+        definition.fields[field].name, depth, thinnest, "xyz"[d]);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "bellows/tile.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -42,8 +43,9 @@ void BoxResults::add(std::uint32_t list, std::int64_t order, std::string_view by
   items_.push_back({list, order, bytes_.size(), bytes.size()});
   bytes_ += bytes;
   if (bytes_.size() + items_.size() * sizeof(Item) > kMaxResultBytes) {
-    throw Error("it appended or emitted over {} MiB on one tile: keep that much data in a field",
-                kMaxResultBytes >> 20);
+    throw beyond_limit(fmt::format(
+        "it appended or emitted over {} MiB on one tile: keep that much data in a field",
+        kMaxResultBytes >> 20));
   }
 }
 

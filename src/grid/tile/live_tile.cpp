@@ -12,6 +12,8 @@
 #include "grid/slip.hpp"
 #include "grid/tile/box_call.hpp"
 #include "grid/tile/edges.hpp"
+#include "grid/tile/gathering.hpp"
+#include "grid/tile/runtime_phases.hpp"
 #include "grid/tile/seams.hpp"
 
 namespace bellows::grid {
@@ -101,6 +103,10 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
   count_superstep(phase);
   for (const std::uint32_t field : blueprint_->phases[phase].changed) fill_outside(field);
   add_seams(partial);
+  if (phase == RuntimePhases(definition).gathering()) {
+    const std::uint32_t field = gathered_in(definition, globals);
+    partial.add_gathered(id_, part_to_gather(definition.fields[field], box_, pack(field)));
+  }
   frames_.close(phase, globals, step_, fields_);
   measure_lists();
   return partial;

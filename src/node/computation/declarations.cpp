@@ -42,10 +42,11 @@ class Hasher {
   }
   void take(const grid::FieldSpec& field) {
     const auto& [name, type, cell, bytes, per_tile, outside, clear_padding, staggered, width,
-                 width_last, margin, has_fixed_layout, frames] = field;
+                 width_last, margin, has_fixed_layout, frames, coarsen] = field;
     add(name, type, bytes, per_tile, outside, staggered, width, width_last, margin.has_value(),
         margin.value_or(Halo{}), has_fixed_layout);
     if (frames) add(*frames);
+    if (coarsen != Triple{1, 1, 1}) add(coarsen);
   }
   void take(const grid::EdgeSpec& edge) {
     const auto& [field, edges, kind, signs, function] = edge;

@@ -168,7 +168,7 @@ Words try_loop(const grid::Definition& definition, const TileCounts& tiles, Tile
   for (Step step = 1; step <= last && next.phase; ++step) {
     const grid::Partial total = tile.results_of(tile.compute(*next.phase, next.globals));
     course += fmt::format("{} {} ", *next.phase, total.hash());
-    next = tile.engine().decide(step, *next.phase, next.globals, next.trail, total);
+    next = tile.engine().decide(step, *next.phase, next.globals, next.trail, total, next.chapters);
   }
   return {tile.hash_cells(hash_bytes(course))};
 }

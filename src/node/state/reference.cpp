@@ -9,9 +9,9 @@
 #include "bellows/detail/bytes.hpp"
 #include "grid/check/frozen_input.hpp"
 #include "grid/check/rehearsal.hpp"
-#include "grid/loop/cell_reading.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
+#include "grid/tile/runtime_phases.hpp"
 #include "grid/user_code.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/state/blind_stores.hpp"
@@ -125,8 +125,11 @@ grid::Decision decide(const grid::TimeLoop& loop, std::string_view rest) {
   const auto phase = take<std::uint32_t>(rest);
   const std::string_view globals = take_text();
   const std::string_view trail = take_text();
+  wire::Chapters enclosed;
+  BELLOWS_CHECK(enclosed.ParseFromString(Bytes(take_text())));
   const grid::Partial total = grid::Partial::decode(rest).value();
-  return step == 0 ? loop.begin(total) : loop.decide(step, phase, globals, trail, total);
+  return step == 0 ? loop.begin(total)
+                   : loop.decide(step, phase, globals, trail, total, grid::chapters_in(enclosed));
 }
 
 }  // namespace
@@ -135,7 +138,7 @@ Reference::Reference(std::shared_ptr<const grid::Definition> definition,
                      std::function<bool()> has_written)
     : definition_(std::move(definition)),
       kernels_(kernels_of(*definition_)),
-      loops_definition_(grid::with_cell_reading(definition_)),
+      loops_definition_(grid::with_runtime_phases(definition_)),
       has_written_(std::move(has_written)),
       server_(shut_off_files, std::bind_front(&Reference::answer, this)) {}
 
@@ -147,7 +150,8 @@ Bytes Reference::input_of(const grid::LoopInput& input) {
   Bytes bytes;
   put(bytes, input.step);
   put(bytes, input.phase);
-  for (const std::string_view text : {input.globals, input.trail}) {
+  const Bytes chapters = grid::enclose(input.chapters).SerializeAsString();
+  for (const std::string_view text : {input.globals, input.trail, std::string_view(chapters)}) {
     put(bytes, text.size());
     bytes += text;
   }

@@ -49,6 +49,7 @@ class Coordinator {
   void advance();
 
   std::uint64_t term() const { return office_.order().term(); }
+  const ChapterStore& chapters() const { return office_.chapters; }
   const Catalog& catalog() const { return office_.catalog; }
   /// It has been deposed, or has handed over.
   bool is_over() const;

@@ -43,7 +43,8 @@ grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
   made_ = early_.empty() ? 1 : 0;
   grid::Decision next;
   if (early_.empty()) {
-    next = engine.decide(step, before.phase.value_or(0), before.globals, before.trail, total);
+    next = engine.decide(step, before.phase.value_or(0), before.globals, before.trail, total,
+                         before.chapters);
   } else {
     next = take();
     const std::vector<std::string> lines = total.lines();
@@ -65,7 +66,8 @@ void Lookahead::look_ahead(const grid::Engine& engine, Step step, const grid::De
     if (ahead < early_.size()) continue;
     try {
       ++made_;
-      early_.push_back(engine.decide(step + ahead + 1, phase, last->globals, last->trail, {}));
+      early_.push_back(
+          engine.decide(step + ahead + 1, phase, last->globals, last->trail, {}, last->chapters));
     } catch (const std::exception&) {
       return;  // It will throw again in its turn, when the supersteps before it are done.
     }

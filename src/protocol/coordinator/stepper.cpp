@@ -139,19 +139,22 @@ bool Stepper::has_decided() {
   const std::pair superstep(office_.order().era(), tally.step());
   if (std::exchange(deciding_, superstep) == superstep) return decision_.has_value();
   decision_.reset();
+  const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(office_.order());
   const auto decide = [engine = office_.context.config().engine, tally, lookahead = lookahead_,
-                       cursor = is_restoring ? restore.cursor() : last_cursor(office_.order()),
+                       cursor = last, chapters = office_.chapters.find(last.chapters().last()),
                        is_restoring, is_new] {
     Decided decided{.lookahead = lookahead};
     for (const auto& earlier : tally.earlier())
       decided.earlier_output.push_back(decode(earlier.partial()).lines());
     const grid::Partial total = decode(tally.partial());
-    const grid::Decision before{
-        .phase = cursor.phase(), .globals = cursor.globals(), .trail = cursor.trail()};
+    const grid::Decision before{.phase = cursor.phase(),
+                                .globals = cursor.globals(),
+                                .trail = cursor.trail(),
+                                .chapters = chapters};
     decided.decision =
         !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
         : is_new      ? engine->first_decision(total)
-                      : engine->take_over(cursor.step(), cursor.globals(), cursor.trail());
+                 : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
@@ -174,6 +177,8 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   cursor.set_finished(!decision.phase);
   cursor.set_globals(std::move(decision.globals));
   cursor.set_trail(std::move(decision.trail));
+  office_.chapters.add(decision.chapters);
+  if (decision.chapters) cursor.mutable_chapters()->set_last(decision.chapters->id());
   cursor.set_setters(decision.setters.empty() ? before.setters() : decision.setters);
   cursor.set_is_debut(decision.is_debut);
   cursor.set_inside_iteration(decision.is_inside_iteration);
@@ -341,6 +346,7 @@ void Stepper::start_step(bool needs_every_boundary) {
     next.set_issued_at(cursor.issued_at());
   }
   *order.mutable_cursor() = std::move(cursor);
+  if (order.era() == office_.draft().era()) office_.chapters.forget_all_but(order);
 }
 
 }  // namespace bellows::protocol

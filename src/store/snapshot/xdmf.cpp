@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "grid/schema.hpp"
 #include "grid/selection.hpp"
 
 namespace bellows::store {
@@ -86,12 +87,15 @@ std::string attribute(const wire::FieldSchema& field, const Triple& extent, int 
   return planes;
 }
 
-/// A staggered point lies half a cell before the cell of the same index.
+/// A coarse cell lies amid those that it covers, and a staggered point half a cell before the cell
+/// of the same index.
 std::string origin_of(const grid::Selection& selection, int nth) {
   const auto& staggered = selection.field(nth).staggered();
   const auto along = [&](int d) {
-    return static_cast<double>(selection.origin()[d]) -
-           (d < staggered.size() && staggered[d] ? 0.5 : 0);
+    const double within = d < staggered.size() && staggered[d] ? 0 : 0.5;
+    return (static_cast<double>(selection.origin(nth)[d]) + within) *
+               static_cast<double>(grid::coarsening_of(selection.field(nth))[d]) -
+           0.5;
   };
   return fmt::format("{} {} {}", along(2), along(1), along(0));
 }
@@ -100,7 +104,7 @@ std::string frame_start(Step step) {
   return fmt::format("{}{:012}\"", kFrame, step);
 }
 
-/// Fields that are staggered differently are on meshes of their own.
+/// Fields that are staggered or coarsened differently are on meshes of their own.
 std::string frame(const wire::Manifest& manifest, const std::string& file) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
   std::map<std::string, std::string> meshes;  // Each with its attributes.
@@ -109,8 +113,10 @@ std::string frame(const wire::Manifest& manifest, const std::string& file) {
     const std::string text =
         attribute(selection.field(nth), extent, manifest.schema().extent_size(), file);
     if (text.empty()) continue;
+    Triple spacing = grid::coarsening_of(selection.field(nth));
+    for (int d = 0; d < 3; ++d) spacing[d] *= selection.every()[d];
     const auto mesh = fmt::format(kMesh, slowest_first(extent), origin_of(selection, nth),
-                                  slowest_first(selection.every()));
+                                  slowest_first(spacing));
     meshes[mesh] += text;
   }
   if (meshes.empty()) return "";

@@ -76,11 +76,11 @@ class Medleys(Varied):
 
 
 class LaterMedleys(Medleys):
-    """The same, with a program that also has stored frames."""
+    """The same, with a program that also has stored frames and coarse fields."""
 
     @staticmethod
     def program(draw):
-        return Plain(f"medley {10**6 + draw.randrange(10**6)} {{steps}}", can_pace=False)
+        return Plain(f"medley {2 * 10**6 + draw.randrange(10**6)} {{steps}}", can_pace=False)
 
 
 class Languages(Varied):

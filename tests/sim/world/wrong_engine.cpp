@@ -85,12 +85,13 @@ class WrongEngine : public grid::Engine {
     return engine_->first_decision(start);
   }
   grid::Decision decide(Step step, std::uint32_t phase, std::string_view globals,
-                        std::string_view trail, const grid::Partial& total) const override {
-    return engine_->decide(step, phase, globals, trail, total);
+                        std::string_view trail, const grid::Partial& total,
+                        const grid::Chapters& chapters) const override {
+    return engine_->decide(step, phase, globals, trail, total, chapters);
   }
-  grid::Decision take_over(Step step, std::string_view globals,
-                           std::string_view trail) const override {
-    return engine_->take_over(step, globals, trail);
+  grid::Decision take_over(Step step, std::string_view globals, std::string_view trail,
+                           const grid::Chapters& chapters) const override {
+    return engine_->take_over(step, globals, trail, chapters);
   }
 
  private:

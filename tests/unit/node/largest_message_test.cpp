@@ -12,9 +12,9 @@
 namespace bellows {
 namespace {
 
-TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
-  const std::string line(grid::kMaxOutputBytes - grid::kLineOverheadBytes, 'x');
-  const grid::ReductionSpec sums{.size = grid::kMaxReducedElements};
+/// Each of so many sums is as long as one can be.
+grid::Partial with_longest_sums(std::size_t count, const std::string& line) {
+  const grid::ReductionSpec sums{.size = count};
   const auto all = [&](double value) {
     const std::vector values(sums.size, value);
     const auto bytes = std::as_bytes(std::span(values));
@@ -22,6 +22,22 @@ TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
   };
   grid::Partial last(0, {all(std::numeric_limits<double>::max())}, {line});
   last.merge({1, {all(std::numeric_limits<double>::denorm_min())}, {}});
+  return last;
+}
+
+std::size_t most_longest_sums() {
+  return grid::kMaxPartialBytes / with_longest_sums(1, "").columns().at(0).values().size();
+}
+
+TEST(LargestMessage, LongerSumsAreDroppedAndStopTheJob) {
+  const grid::Partial dropped = with_longest_sums(most_longest_sums() + 1, "");
+  EXPECT_LT(dropped.encode().size(), 100);
+  EXPECT_THROW(grid::Partial::decode(dropped.encode())->check_size(), Error);
+}
+
+TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
+  const std::string line(grid::kMaxOutputBytes - grid::kLineOverheadBytes, 'x');
+  const grid::Partial last = with_longest_sums(most_longest_sums(), line);
 
   wire::Message message;
   auto& tally = *message.mutable_tally()->mutable_step();

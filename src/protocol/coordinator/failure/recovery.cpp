@@ -502,7 +502,10 @@ std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) co
   candidates.insert({std::max(last, Step{office_.draft().freed_by_save()}), last});
   for (const Step step : candidates) {
     for (const Cut cut : has_cursor) {
-      if (cut.step == step && std::ranges::none_of(saves[cut].holders, is_lost)) return saves[cut];
+      const std::uint64_t last_chapter = saves[cut].cursor.chapters().last();
+      const bool has_chapters = grid::id_of(office_.chapters.find(last_chapter)) == last_chapter;
+      if (cut.step == step && has_chapters && std::ranges::none_of(saves[cut].holders, is_lost))
+        return saves[cut];
     }
   }
   return std::nullopt;

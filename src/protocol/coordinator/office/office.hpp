@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/office/chapter_store.hpp"
 #include "protocol/coordinator/office/chronicle.hpp"
 #include "protocol/coordinator/office/safekeeping.hpp"
 #include "protocol/coordinator/office/scribe.hpp"
@@ -61,6 +62,7 @@ class Office {
 
   /// The cursor of a superstep that has ended, while the job is held at that boundary.
   std::optional<wire::Cursor> next_cursor;
+  ChapterStore chapters;
   Tempo tempo{stall_budget(context.settings())};
 
   /// The last step that was reported saved. The order follows once that is in the history.

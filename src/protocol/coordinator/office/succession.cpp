@@ -62,6 +62,7 @@ wire::Succession bequeath(Office& office, wire::Record record) {
     succession.mutable_order()->clear_exposed_after();
   succession.set_saved_step(office.saved_step);
   if (office.next_cursor) *succession.mutable_next_cursor() = *office.next_cursor;
+  office.chapters.bequeath(succession);
   std::set needed{office.order().checkpoint().layout(), office.order().cursor().layout()};
   for (const auto* goal : goals_of(office.order()))
     needed.insert({goal->layout(), goal->source_layout()});
@@ -86,6 +87,7 @@ void inherit(Office& office, const wire::Succession& succession) {
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
   office.saved_step = std::max(office.saved_step, succession.saved_step());
   if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
+  for (const auto& chain : succession.chapters()) office.chapters.add(grid::chapters_in(chain));
   for (const auto& inventory : succession.catalog()) office.catalog.hear(inventory);
 }
 

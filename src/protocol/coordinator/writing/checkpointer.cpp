@@ -434,6 +434,8 @@ void Checkpointer::follow_parts() {
 
 void Checkpointer::publish() {
   BELLOWS_CHECK(is_publishing() && attempt_->manifest.has_cursor());
+  // Those of a checkpoint that was carried over may have gone with the last coordinator.
+  if (!office_.chapters.enclose_in(*attempt_->manifest.mutable_cursor())) return lose();
   const auto lists = attempt_->parts.list_units();
   attempt_->manifest.mutable_list_units()->Assign(lists.begin(), lists.end());
   attempt_->manifest.set_told_step(

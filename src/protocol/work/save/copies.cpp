@@ -7,16 +7,14 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
 
-std::vector<TileId> numbers_of(const std::map<TileId, store::Copy>& copies) {
-  std::vector<TileId> tiles;
-  tiles.reserve(copies.size());
-  for (const auto& [tile, copy] : copies) tiles.push_back(tile);
-  return tiles;
+std::vector<TileId> Copies::Held::whole_tiles() const {
+  std::vector<TileId> numbers;
+  numbers.reserve(tiles.size());
+  for (const auto& [tile, copy] : tiles) numbers.push_back(tile);
+  if (use != Use::kCheckpoint && awaits_chapters()) numbers.erase(numbers.begin());
+  return numbers;
 }
-
-}  // namespace
 
 Copies::Held& Copies::listed(Cut cut) {
   BELLOWS_CHECK(cuts_.contains(cut));
@@ -62,6 +60,30 @@ void Copies::remove(Cut cut, TileId tile) {
 void Copies::set_cursor(Cut cut, const wire::Cursor& cursor) {
   BELLOWS_CHECK(cursor.step() == cut.step);
   if (!std::exchange(listed(cut).cursor, cursor)) ++revision_;
+}
+
+std::uint64_t Copies::lacking_chapters() const {
+  for (auto held = cuts_.rbegin(); held != cuts_.rend(); ++held) {
+    const auto& cursor = held->second.cursor;
+    if (cursor && held->second.use != Use::kCheckpoint && held->second.awaits_chapters())
+      return cursor->chapters().last();
+  }
+  return 0;
+}
+
+void Copies::add_chapters(const grid::Chapters& chain) {
+  for (auto& [cut, held] : cuts_) {
+    if (!held.cursor || held.cursor->chapters().last() != chain->id()) continue;
+    held.chapters = chain;
+    ++revision_;
+  }
+}
+
+void Copies::enclose_chapters(wire::Inventory& inventory) const {
+  for (auto& listed : *inventory.mutable_saves()) {
+    if (const grid::Chapters& chain = cuts_.at(cut_of(listed)).chapters)
+      *listed.mutable_cursor()->mutable_chapters() = grid::enclose(chain);
+  }
 }
 
 void Copies::set_unreadable(Cut cut, TileId tile, bool is_unreadable) {
@@ -124,7 +146,7 @@ void Copies::hold_in_reserve() {
 wire::Holding Copies::usable(Cut cut) const {
   if (!has_cursor(cut) || !cuts_.at(cut).is_checked_save()) return make_holding(cut, {});
   const Held& held = cuts_.at(cut);
-  auto tiles = numbers_of(held.tiles);
+  auto tiles = held.whole_tiles();
   for (const TileId tile : held.unreadable) std::erase(tiles, tile);
   return make_holding(cut, tiles);
 }
@@ -137,7 +159,7 @@ wire::Inventory Copies::inventory() const {
     if (held.use == Use::kSnapshot || (held.tiles.empty() && !held.cursor)) continue;
     const bool is_save = held.use != Use::kCheckpoint;
     auto& holding = *(is_save ? inventory.add_saves() : inventory.add_for_disk());
-    holding = make_holding(cut, numbers_of(held.tiles));
+    holding = make_holding(cut, held.whole_tiles());
     if (is_save && held.cursor) *holding.mutable_cursor() = *held.cursor;
     holding.mutable_unreadable()->Assign(held.unreadable.begin(), held.unreadable.end());
   }

@@ -61,6 +61,14 @@ class Copies {
   void set_cursor(Cut cut, const wire::Cursor& cursor);
   bool has_cursor(Cut cut) const { return cuts_.contains(cut) && cuts_.at(cut).cursor; }
 
+  /// A cursor's chapters are kept with the first tile, whose copy counts only once they are here.
+  bool awaits_chapters(Cut cut) const {
+    return cuts_.contains(cut) && cuts_.at(cut).awaits_chapters();
+  }
+  /// The last of a chain that is awaited, or zero.
+  std::uint64_t lacking_chapters() const;
+  void add_chapters(const grid::Chapters& chain);
+
   /// For a node that joins again, since the other holders may have died just as it was put out.
   /// It keeps what a job could go on from, no longer knows which cut is kept, and builds on none.
   void hold_in_reserve();
@@ -75,6 +83,8 @@ class Copies {
   wire::Holding usable(Cut cut) const;
   /// For a recovery: every copy of a whole tile, with the cursors.
   wire::Inventory inventory() const;
+  /// Adds their chapters to one that has just been taken.
+  void enclose_chapters(wire::Inventory& inventory) const;
   /// Adds the sizes of lists to one that has just been taken.
   void measure_lists(const grid::Engine& engine, wire::Inventory& inventory) const;
 
@@ -82,12 +92,17 @@ class Copies {
   struct Held {
     Use use = Use::kSave;
     std::optional<wire::Cursor> cursor;
+    grid::Chapters chapters;
     std::map<TileId, store::Copy> tiles;
     std::set<TileId> unreadable;
     bool is_trusted = true;
     std::string damage;
     std::size_t losses = 0;
 
+    bool awaits_chapters() const {
+      return tiles.contains(0) && cursor && cursor->chapters().last() != grid::id_of(chapters);
+    }
+    std::vector<TileId> whole_tiles() const;
     bool is_checked_save() const { return use == Use::kKept || use == Use::kSave; }
   };
 

@@ -366,8 +366,10 @@ std::optional<wire::GoalTally> Duty::tally() const {
   tally.set_revision(goal_.revision());
   const bool awaits_own =
       missing_count_.contains(Need::kOwner) && missing_count_.at(Need::kOwner) > 0;
+  const bool needs_cursor = owns_any_ || copies_.find(cut_, 0) != nullptr;
   tally.set_owners_hold(!awaits_own && !lacks_own_tile_ &&
-                        (!owns_any_ || copies_.has_cursor(cut_)));
+                        (!needs_cursor || copies_.has_cursor(cut_)) &&
+                        !copies_.awaits_chapters(cut_));
   tally.set_all_hold(tally.owners_hold() && error_.empty() && !awaits_copies());
   tally.set_digest(digest_);
   tally.set_error(error_);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string>
 
 #include "bellows/detail/definition.hpp"
@@ -10,11 +9,8 @@
 // after the end of the globals, and the tile that has it adds its bytes to a sum of zeros.
 namespace bellows::grid {
 
-/// The same program, with that phase and that sum as its last.
-std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Definition> definition);
-
-/// Of a definition that has been given that phase.
-bool is_cell_reading(const Definition& definition, std::uint32_t phase);
+/// Appends that phase and that sum.
+void add_cell_reading(Definition& definition);
 
 /// What to append to the globals. Throws Error if there is no such cell.
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,

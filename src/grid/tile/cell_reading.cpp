@@ -1,4 +1,4 @@
-#include "grid/loop/cell_reading.hpp"
+#include "grid/tile/cell_reading.hpp"
 
 #include <algorithm>
 #include <cstring>
@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "bellows/detail/bytes.hpp"
+#include "grid/coarse.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -29,25 +30,19 @@ void read_cell(KernelContext& tile, std::uint32_t sum) {
 
 }  // namespace
 
-std::shared_ptr<const Definition> with_cell_reading(std::shared_ptr<const Definition> definition) {
-  auto extended = std::make_shared<Definition>(*definition);
-  const auto sum = static_cast<std::uint32_t>(definition->reductions.size());
+void add_cell_reading(Definition& definition) {
+  const auto sum = static_cast<std::uint32_t>(definition.reductions.size());
   PhaseSpec phase{.name = "(read a cell)",
                   .reductions = {sum},
                   .kernel = [sum](KernelContext& tile) { read_cell(tile, sum); }};
   std::size_t widest = 1;
-  for (std::uint32_t field = 0; field < definition->fields.size(); ++field) {
-    if (definition->fields[field].per_tile || definition->fields[field].frames) continue;
+  for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
+    if (definition.fields[field].per_tile || definition.fields[field].frames) continue;
     phase.uses.push_back({field});
-    widest = std::max(widest, definition->fields[field].value_bytes());
+    widest = std::max(widest, definition.fields[field].value_bytes());
   }
-  extended->reductions.push_back({Combine::kSum, true, (widest + 7) / 8});
-  extended->phases.push_back(std::move(phase));
-  return extended;
-}
-
-bool is_cell_reading(const Definition& definition, std::uint32_t phase) {
-  return phase + 1 == definition.phases.size();
+  definition.reductions.push_back({Combine::kSum, true, (widest + 7) / 8});
+  definition.phases.push_back(std::move(phase));
 }
 
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
@@ -63,11 +58,11 @@ std::string name_cell(const Definition& definition, std::uint32_t field, const T
   std::ranges::copy(definition.grid.extent, extent.begin());
   CellName name{field, static_cast<std::int64_t>(spec.value_bytes()), component, cell};
   for (int d = 0; d < 3; ++d) {
-    if (cell[d] < 0 || cell[d] >= extent[d] + (spec.staggered[d] ? 1 : 0)) {
+    if (cell[d] < 0 || cell[d] >= all_points_of(definition.grid, spec).upper[d]) {
       throw Error("it read '{}' at ({}, {}, {}), which is outside the grid", spec.name, cell[0],
                   cell[1], cell[2]);
     }
-    name.owner[d] = std::min(cell[d], extent[d] - 1);
+    name.owner[d] = std::min(cell[d] * spec.coarsen[d], extent[d] - 1);
   }
   return detail::to_bytes(name);
 }
