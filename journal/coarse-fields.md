@@ -42,3 +42,5 @@ The simulator's `--long-iterations` has coordinators crash and leave around all 
 
 **It is not without a limit.** An inventory is one message, and may hold three saves, so one iteration may have 44 MiB of results: 1,400 gathers of 16³, or about two million scalars.
 To lift that, the coordinator must fetch chapters in portions during a recovery. A job that passes the limit stops at once, and no node is blamed.
+
+Speed and memory have not been measured, and `bench/run_limits.py multigrid-twin` has never been run. `multigrid` gave the published norms of the classes S and W, and its twin those of S, W and B. The others are unchecked.

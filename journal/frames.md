@@ -44,3 +44,5 @@ to save a copy within the cache. A specimen for an audit has only the frame that
 - Plans and estimates count all of a set's frames from the start, stored or not.
 - Nothing is read ahead from the scratch, though the loop's decisions are known some supersteps early.
 - Every checkpoint writes every frame again.
+
+Its speed has not been measured on a quiet machine, and `bench/run_limits.py rtm-twin` has never been run. On a loaded one, `rtm 128 400 3` took 5.7 s on one node of four threads and 10.7 s on four nodes, against 3.9 s for the twin.
