@@ -45,7 +45,7 @@ supersteps 1, 4, 16 and so on.
 A slip that no sample meets makes two nodes differ when a tile moves, since each chooses its own boxes. That would be laid at a node's door. So whoever
 judges a specimen also compares one call with calls on parts, which adds three rehearsals to the cost of that one tile.
 
-Check mode first gave each sampled box every poison in each field, as it does a tile. Kestrel, with eleven fields, then took about four times as long.
+Check mode first gave each sampled box every poison in each field, as it does a tile. For Kestrel, with eleven fields, that was four times the rehearsals.
 Now all fields get it at once, and one by one only to name the culprit.
 
 `tests/programs/lottery` draws programs with edge rules, periodic edges, corners, staggering, widths, swaps, chains, sources and receivers. Its oracle is
@@ -65,4 +65,27 @@ difference for each call was 1.07 to 1.4 µs. By the profile:
 
 That left 0.45 to 0.55 µs, with the set-up of one row in it. The plain loop and the MPI twin link the same objects, and so have the same changes.
 
+With AVX-512, whole runs of that tile took 27% and 11% less time with rows of 116 and 128 cells, and in boxes of 12 x 2 rows, 13% less and 2% more. Those are the best of three
+on a busy machine, with the checks' time in them. Rows do not begin on a cache line, so most wide loads straddle two. Padding them was not tried.
+
 The checks of tiles with lists were first full spot checks, of a dozen rehearsals. They took 40% of a run of 8,000 small supersteps, mostly in page faults. They now have three.
+
+## Against the plain loop and the peers
+
+The rivals of `bench/run_skewing.py` link the program's own objects to a small runtime of MPI and OpenMP, so no change to a kernel can favour one side. With a synthetic survey
+their gradients differed by the number of ranks. We think that its residuals are so small that the last bits of a sum show. So it now writes a survey of random traces.
+
+Its first quiet runs were given time limits that were too short. Four nodes, the bare wave, elastic and the plate in C were cut off, and have no figures from it. Of the two runs of Kestrel that ended, one had 0.43 of the
+plain loop's speed, and why was not found. A pass of 144 supersteps lasts only seconds, so one save or one poor choice of schedule can fill it.
+
+A bare 8th-order wave on 560³ cells, with 32 threads of Zen 3, in three runs. Their answers were not compared, and both fuse multiplies and adds.
+
+| | ms a step |
+|---|---|
+| YASK 4.05.04, the best of three blockings in space | 27-31 |
+| with temporal blocking, the best of seven | 24-26 |
+| Devito, a development version after 4.8.23, the best of six blockings | 28-31 |
+
+YASK's own tuner was not used, and may do better. `bench/run_skewing.py wave --mib 2048` gives the figure to put beside these, which is still missing.
+
+A kernel that added to its box's first cell, only in an eighth of the tiles and only after superstep 40, was stopped by a spot check in all four jobs, at supersteps 445 to 652. No node was blamed.
