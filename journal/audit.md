@@ -232,3 +232,10 @@ Every change to `tests/` from `9040c5d` to `22a8e53` was read by someone who wro
 | A leaver that has already gone no longer excuses a lost snapshot (`fdcff61`) | stricter: it only takes excuses away. Its new test fails under the old check. In the record of seed 220609 it finds nine breaches, and the old check none |
 | The install test ignores `include/bellows/` when it looks for paths into the tree (`511ead7`) | as strict, but for one case. Four planted paths were each still caught, in trees at `/bellows` and `/home/a/bellows`. In a tree whose own path ends in `include/bellows` it is **wider,** and misses all four |
 | A sick coordinator hands on its last save (`c7926a8`) | a new test; nothing else changed |
+
+## A coordinator that stood down while the ledger was away
+
+`test_random_faults[2-gauntlet]` failed once: a node exited with 1, and no `lost` event came within a second. The record showed a coordinator whose link the test had made crawl, while it had also killed the ledger.
+The node logged `sick` and stopped, as it should. It cannot tell a dead ledger from its own link, so it has no way to wait. Its successor logged `lost` as soon as the ledger was back, 4 s later.
+
+`exit_codes_are_true` asked for an event that nobody could write. It now waits for that event until two failure timeouts after the outage, but only for a coordinator that met a crawl and logged `sick`. That is a new excuse, if a narrow one. The same record without the outage is still a breach.

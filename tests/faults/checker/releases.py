@@ -4,7 +4,7 @@ import json
 import math
 from typing import NamedTuple
 
-from .record import ENDINGS, FATAL, SLACK_S
+from .record import ENDINGS, FATAL, LEDGER, SLACK_S
 
 DEFAULT_WITHIN_S = 120
 _EARLY_S = 3  # How long before its deadline a leaver may count as due, so as to exit in time.
@@ -198,6 +198,8 @@ def exit_codes_are_true(record):
             continue
         if _was_made_to_fail(record, node, code, span):
             continue
+        if code == 1 and _stood_down_without_a_ledger(record, node, span):
+            continue
         fate = record.last("joined", "released", "lost", node=node, **span)
         if code < 0 or (code > 0 and (not fate or fate["event"] != "lost")):
             yield f"{node} exited with {code} {record.when(t)}: {entry.get('err')}"
@@ -220,6 +222,22 @@ def _was_made_to_fail(record, node, code, span):
     if record.poisons(after=t, before=t) or ailments & {"crashing_kernels", "failing_allocations"}:
         return True
     return code > 0 and bool(ailments)
+
+
+def _stood_down_without_a_ledger(record, node, span):
+    """A coordinator whose link crawls says so in the history, and stops. Only a successor can
+    count it as lost, and that takes the ledger."""
+    t = span["before"] - SLACK_S
+    coordinator = record.last("coordinator", before=t)
+    outages = record.faults(*LEDGER, after=t, before=t)
+    if not outages or not coordinator or coordinator["node"] != node:
+        return False
+    by = max(outage.ended for outage in outages) + 2 * record.failure_timeout
+    return bool(
+        any(node in crawl.nodes for crawl in record.faults("crawl", **span))
+        and record.events("sick", node=node, **span)
+        and record.events("lost", node=node, after=t, before=by)
+    )
 
 
 def _gave_itself_back(record, node, span):
