@@ -25,7 +25,7 @@
 #define BELLOWS_VECTORISED
 #endif
 
-/// The same, with a third version for AVX-512, which each node runs if it can. It gained 15 to 25%
+/// The same, with a third version for AVX-512, which each node runs if it can. It gained up to 27%
 /// on Kestrel from the cache. It is not what BELLOWS_VECTORISED does, as there g++ 12 fuses the
 /// multiplies and adds of interleaved complex numbers, and two NaNs may combine otherwise. Use it
 /// for stencils on real numbers. See journal/same-bits.md.
