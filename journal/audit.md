@@ -236,6 +236,6 @@ Every change to `tests/` from `9040c5d` to `22a8e53` was read by someone who wro
 ## A coordinator that stood down while the ledger was away
 
 `test_random_faults[2-gauntlet]` failed once: a node exited with 1, and no `lost` event came within a second. The record showed a coordinator whose link the test had made crawl, while it had also killed the ledger.
-The node logged `sick` and stopped, as it should. It cannot tell a dead ledger from its own link, so it has no way to wait. Its successor logged `lost` as soon as the ledger was back, 4 s later.
+The node logged `sick` and stopped, as it should. It cannot tell a dead ledger from its own link. It would have lingered for 8 s, which would have passed, but it had just been asked for, and that seems to have waived the linger. Its successor logged `lost` as soon as the ledger was back, 4 s later.
 
-`exit_codes_are_true` asked for an event that nobody could write. It now waits for that event until two failure timeouts after the outage, but only for a coordinator that met a crawl and logged `sick`. That is a new excuse, if a narrow one. The same record without the outage is still a breach.
+`exit_codes_are_true` asked for an event that nobody could write. It now waits for that event until two failure timeouts after the outage, but only for a coordinator that logged `sick` for a crawl in force, and that lingered or had been asked for. That is a new excuse, if a narrow one. The first draft had only the crawl and the outage, and a second reading found it too wide.

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from checker import PROMISES, TIMED_PROMISES, Record, agreement, judge, losses
+from checker.releases import exit_codes_are_true
 
 
 class Story:
@@ -661,3 +662,27 @@ def test_each_check_can_fail(promise):
         story = Story()
         break_it(story)
         assert judge(story.record(), [promise]), f"breach {number} went unnoticed"
+
+
+@pytest.mark.parametrize(
+    "outage, asked, exit_at, is_breach",
+    [
+        (True, True, 52, False),
+        (True, False, 99, False),
+        (True, False, 52, True),
+        (False, True, 52, True),
+    ],
+)
+def test_a_crawling_coordinator_is_lost_once_the_ledger_is_back(outage, asked, exit_at, is_breach):
+    story = Story()
+    story.fault(45, "crawl", nodes=["a"], id=2)
+    story.note(60, "healed", fault=2)
+    if outage:
+        story.fault(46, "ledger_pause", id=3)
+        story.note(110, "healed", fault=3)
+    if asked:
+        story.note(47, "sigterm", node="a")
+    story.event(51, "sick", node="a", why="its link crawls: ...")
+    story.note(exit_at, "node_exit", node="a", code=1, err="this node was retired: its link crawls")
+    story.event(110.5, "lost", node="a")
+    assert bool(list(exit_codes_are_true(story.record()))) == is_breach

@@ -198,7 +198,8 @@ def exit_codes_are_true(record):
             continue
         if _was_made_to_fail(record, node, code, span):
             continue
-        if code == 1 and _stood_down_without_a_ledger(record, node, span):
+        is_retired = code == 1 and "this node was retired" in entry.get("err", "")
+        if is_retired and _stood_down_without_a_ledger(record, node, span):
             continue
         fate = record.last("joined", "released", "lost", node=node, **span)
         if code < 0 or (code > 0 and (not fate or fate["event"] != "lost")):
@@ -225,18 +226,25 @@ def _was_made_to_fail(record, node, code, span):
 
 
 def _stood_down_without_a_ledger(record, node, span):
-    """A coordinator whose link crawls says so in the history, and stops. Only a successor can
-    count it as lost, and that takes the ledger."""
+    """A coordinator whose link crawls says so in the history, and stops. It lingers, unless it has
+    been asked for. Only a successor can count it as lost, and that takes the ledger."""
     t = span["before"] - SLACK_S
-    coordinator = record.last("coordinator", before=t)
+    coordinator, sick = record.last("coordinator", before=t), record.last("sick", node=node, **span)
     outages = record.faults(*LEDGER, after=t, before=t)
-    if not outages or not coordinator or coordinator["node"] != node:
+    if not (outages and sick and coordinator and coordinator["node"] == node):
         return False
-    by = max(outage.ended for outage in outages) + 2 * record.failure_timeout
+    crawls = record.faults("crawl", after=sick["t"], before=sick["t"])
+    asked = [c["began"] for c in record.commands("release") if node in c["args"]]
+    asked += [e["t"] for e in record.entries("sigterm") if e["node"] == node]
+    has_lingered = t >= sick["t"] + 2 * record.failure_timeout - SLACK_S
+    back = max(outage.ended for outage in outages)
+    meanwhile = {"after": t, "before": min(outage.lifted for outage in outages)}
     return bool(
-        any(node in crawl.nodes for crawl in record.faults("crawl", **span))
-        and record.events("sick", node=node, **span)
-        and record.events("lost", node=node, after=t, before=by)
+        "its link crawls" in sick["why"]
+        and any(node in crawl.nodes for crawl in crawls)
+        and (has_lingered or any(span["after"] < at < t for at in asked))
+        and not record.events("coordinator", **meanwhile)  # Or the ledger had its quorum.
+        and record.events("lost", node=node, after=t, before=back + 2 * record.failure_timeout)
     )
 
 
