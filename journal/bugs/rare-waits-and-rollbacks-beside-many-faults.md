@@ -5,7 +5,7 @@
 **Cause.** Only some were traced. In those, kernels hung on every working node, or on every node that could judge the last audit, and the job waited with a warning. In others a new node gave up because its mount failed.
 In others again, no more nodes could be retired for ten minutes, and the job, though computing, had not made up for that time when the run ended.
 
-One of the 10,000 ordinary seeds, 6135, shows such an eviction. A kernel began while its node was slowed, and the simulator kept that price after the node had recovered. The node was by then the only working one, and a leaver, and was retired once the call had held up a recovery for 33 s.
+At 15933ebc, one of the 10,000 ordinary seeds, 6135, showed such an eviction. It tells another story now, with nothing mended. A kernel began while its node was slowed, and the simulator kept that price after the node had recovered. The node was by then the only working one, and a leaver, and was retired once the call had held up a recovery for 33 s.
 
 **Still open.** A call that hangs everywhere cannot be told from a long one, so the job is slow to give it up. The rest have not been examined. `bellows suspend` writes the save in such a wait.
 
