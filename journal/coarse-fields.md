@@ -43,4 +43,20 @@ The simulator's `--long-iterations` has coordinators crash and leave around all 
 **It is not without a limit.** An inventory is one message, and may hold three saves, so one iteration may have 44 MiB of results: 1,400 gathers of 16³, or about two million scalars.
 To lift that, the coordinator must fetch chapters in portions during a recovery. A job that passes the limit stops at once, and no node is blamed.
 
-Speed and memory have not been measured, and `bench/run_limits.py multigrid-twin` has never been run. `multigrid` gave the published norms of the classes S and W, and its twin those of S, W and B. The others are unchecked.
+## Speed
+
+**The target, class B on four nodes in at most 1.25 times MPI's time, is missed: it takes 3.4 to 4.2 times.**
+These are three runs of `timeout 95 bench/run_limits.py multigrid-twin` at `5c955f99`, with default saves, on 4 cores of an otherwise idle virtual machine with 32 (AMD EPYC, family 25, model 1).
+The twin has 4 ranks that talk through shared memory. Each cell has Bellows's ms a superstep, the twin's, and their ratio.
+
+| Class | Nodes × threads | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| B | 1 × 4 | 10.6 / 4.37 = 2.42 | 5.08 / 2.63 = 1.93 | 32.0 / 5.66 = 5.65 |
+| B | 4 × 1 | 34.3 / 8.14 = 4.20 | 9.69 / 2.86 = 3.39 | 20.9 / 6.08 = 3.44 |
+| C | 1 × 4 | 32.3 / 27.1 = 1.19 | 21.6 / 20.4 = 1.06 | 46.0 / 34.7 = 1.33 |
+| C | 4 × 1 | cut off | 30.5 / 17.9 = 1.70 | cut off |
+
+The times are noisy: the twin's own vary threefold in class B, and during run 3 the virtual processors waited for the host's.
+Run 2 took 58 s, and the others reached the limit of 95 s before their last case ended. Neither memory nor where the time goes has been measured.
+
+Every job that ended gave the twin's norm, to a relative 1e-11. `multigrid` gave the published norms of the classes S and W, and its twin those of S, W and B. The others are unchecked against the published ones.

@@ -45,4 +45,17 @@ to save a copy within the cache. A specimen for an audit has only the frame that
 - Nothing is read ahead from the scratch, though the loop's decisions are known some supersteps early.
 - Every checkpoint writes every frame again.
 
-Its speed has not been measured on a quiet machine, and `bench/run_limits.py rtm-twin` has never been run. On a loaded one, `rtm 128 400 3` took 5.7 s on one node of four threads and 10.7 s on four nodes, against 3.9 s for the twin.
+## Speed
+
+**The target, to be within 10% of the OpenMP twin, is missed.** These are three runs of `timeout 95 bench/run_limits.py rtm-twin` at `5c955f99`, with default saves,
+on 4 cores of an otherwise idle virtual machine with 32 (AMD EPYC, family 25, model 1). Each cell has Bellows's ms a superstep, the twin's, and their ratio.
+
+| `rtm` | Nodes × threads | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| `128 400 3` | 1 × 4 | 1.97 / 1.12 = 1.75 | 1.79 / 1.09 = 1.65 | 1.81 / 1.77 = 1.02 |
+| `128 400 3` | 4 × 1 | 2.89 / 0.999 = 2.89 | 2.85 / 0.964 = 2.96 | 2.59 / 1.00 = 2.58 |
+| `320 320 1` | 1 × 4 | 24.2 / 26.7 = 0.91 | 21.6 / 17.8 = 1.21 | 29.2 / 21.9 = 1.33 |
+| `320 320 1` | 4 × 1 | cut off | 26.1 / 16.8 = 1.55 | cut off |
+
+The two ratios that meet the target come from the twin's slowest runs. The times are noisy, and during run 3 the virtual processors waited for the host's.
+Run 2 took 92 s, and the others reached the limit of 95 s before their last case ended. Every job that ended gave the twin's answer. Where the time goes has not been measured.
