@@ -73,7 +73,7 @@ and border tiles that were counted as arrived. 200 random programs at rest had s
 
 ## What is left
 
-1. **The real survey's 0.8.** It had about the speed of whole tiles. On 8 threads the same job does skew, with no lock in its profile. We believe that the tuner had given up after one short or disturbed stretch, and mended that, but did not confirm it. Run `bench/run_skewing.py kestrel`.
+1. **The real survey's 0.8.** It had about the speed of whole tiles. On 8 threads the same job does skew, with no lock in its profile. We believed that the tuner had given up after one short or disturbed stretch, and mended that. **It was not enough.** At 1eca374b, `bench/run_skewing.py kestrel --shapes 1x32` on Zen 3 gave 55.3 ms for the forward pass against the plain loop's 61.9, and 57.5 for an iteration against 56.1: speeds of 1.12 and 0.98. That run took 167 s. Two more, on a busier host, had printed nothing when they were stopped at 175 s. Whether the job skews at all on 32 threads is still to be found.
 2. **Elastic.** Staggering adds one to the reach, and every phase pays the whole reach, so a band of 2 is a single time step. It needs a reach for each phase and direction.
 3. **Zen 5** was not measured quietly. By arithmetic, bands of 3 still move 19 bytes a cell, against 64. That is 7 of the spike's 15 ms there, and a thread does not compute while it waits for them. Taller diamonds, or fetching the next front ahead, would show whether that is the cause.
 4. **Resizes** suspend skewing, so supersteps then take about twice as long, and shadows are no quicker than before. A save costs one superstep on whole tiles for its fingerprint.
