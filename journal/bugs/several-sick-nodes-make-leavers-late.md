@@ -11,3 +11,5 @@ Of 37 runs that were then read, 26 had a disk that was full until the deadline o
 In most of the others, the only holder of the save had both a sick mount and a kernel, a task or a link that failed.
 
 **Test.** The `releases` lines of `tests/sim/known-failures.txt`.
+
+Its last two listed seeds, 12300241 and 12200315, pass since drains and pacing changed their timing, and are now regressions. That does not show that the bug has gone, and no failing seed is listed for it at present.
