@@ -42,7 +42,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Tiles](tiles.md): what they cost against one block a core, and their shape.
 - [Threads take the tiles](threads-take-tiles.md): getting the protocol out of the compute path, and running ahead of the barrier.
 - [Skewing](skewing.md): several supersteps while the cells are in cache, across nodes too, with threads that never wait for long.
-- [Cutting a stretch short](stretches.md): one round trip to agree on a boundary, and why there are still two executors.
+- [Cutting a stretch short](stretches.md): one round trip to agree on a boundary, and one executor for rest and for resizes.
 - [A kernel for any box](any-box.md): sources, receivers and reductions whose bits no box changes, and finding a false promise.
 - [Catching up with MPI](catching-mpi.md): a checksum that slowed kernels, cores that must not sleep, and how far to run ahead.
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.

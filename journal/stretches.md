@@ -23,12 +23,18 @@ a suspension or an export waits for a boundary. The first 60 ms are never braked
 - Cursors beyond the new horizon are issued again, perhaps under another layout. So a node keeps the one that was issued last, and a shadow runs none that a cut could still take back.
 - A specimen or a fingerprint that was to be taken in the part that is left out is chosen again.
 
-## Two executors, still
+## One executor
 
-At rest the threads take tiles by themselves. In a resize the protocol hands out each kernel. We meant to keep only the first, and did not.
+At rest the threads took tiles from the dataflow. In a resize the protocol made a task of each kernel, with its own code to look at a tile, copy its pins, absorb faces, compute, hash and catch errors.
+Now the protocol *assigns* such a kernel to the same dataflow, and the same loop and code run it.
 
-The second executor serves resizes, audits, and kernels of over 0.1 s on several threads. There the agenda decides from the feeds, the shadows and the deadline, which only the protocol's thread may read, and every
-face has to pass through the protocol to be logged for a shadow. Inside the dataflow that would be a second mode with the same code.
+What still differs is who chooses the next tile. In a resize, in an audit of a short stretch, and for kernels of over 0.1 s on several threads, the agenda does. It decides from the feeds, the shadows and the deadline, which only the
+protocol's thread may read, and every face must pass through there to be logged for a shadow. So nothing is skewed in a resize.
 
-Audits were moved into the dataflow as a first step, as *probes*. They now serve only stretches that can be skewed. Using them everywhere changed the timing of every simulated run, and 5 of 2,587 tests then failed: one stall of 2.3 s, one late leaver in a storm,
-one script that waited in vain for a second rollback, one that found too few saves, and one open bug that no longer showed. Their causes were not looked for.
+| Option | |
+|---|---|
+| The dataflow chooses more often. As a first step, audits became *probes* in every stretch | It changed the timing of every simulated run, and 5 of 2,587 tests then failed: one stall of 2.3 s, one late leaver in a storm, one script that waited in vain for a second rollback, one that found too few saves, and one open bug that no longer showed. Their causes were not looked for. Probes now serve only stretches that can be skewed |
+| Tiles that do not move stay lent | Not built. It would spare them their faces, and is the way to skew in a resize |
+| **Assignments** | The logs of 300 simulated seeds are the same, line for line |
+
+The simulator queues assigned kernels and other tasks in one line, as before. A real thread turns to a waiting task as soon as its kernel ends, so a seed may be revived a few kernels sooner.

@@ -43,6 +43,14 @@ void KernelServer::with_lock(const std::function<void()>& change) {
   unlock(held, nullptr);
 }
 
+void KernelServer::post(ThreadPool::Job job) {
+  ++posted_;
+  pool_.post([this, job = std::move(job)](const std::string& name) {
+    --posted_;
+    job(name);
+  });
+}
+
 bool KernelServer::watch_backlog() {
   is_backlog_watched_ = true;
   if (has_ready_) return true;
@@ -66,6 +74,7 @@ KernelServer::Lock KernelServer::lock() {
 void KernelServer::unlock(Lock& held, protocol::KernelSource* source) {
   const std::size_t ready = source_ ? source_->ready() : 0;
   bool rings = source != nullptr && source->take_alarm();
+  rings |= std::exchange(rings_, false);
   if (has_ready_.load(std::memory_order_relaxed) != (ready > 0)) {
     has_ready_ = ready > 0;
     rings |= ready == 0 && is_backlog_watched_.exchange(false);
@@ -78,6 +87,14 @@ void KernelServer::unlock(Lock& held, protocol::KernelSource* source) {
   held.unlock();
   if (rings) alarm_();
   for (; wanted > 0; --wanted) pool_.post([this](const std::string& name) { go_round(name); });
+}
+
+/// An assigned kernel has ended. While others wait, one of them is sure to end later.
+void KernelServer::gather(const protocol::KernelSource& source, Seconds began_at, Seconds now) {
+  const Seconds due = began_at + kGathering;
+  ring_by_ = std::min(ring_by_.value_or(due), due);
+  rings_ = now >= *ring_by_ || source.assigned() == 0 || posted_ > 0;
+  if (rings_) ring_by_.reset();
 }
 
 void KernelServer::go_round(const std::string& name) {
@@ -105,7 +122,14 @@ void KernelServer::go_round(const std::string& name) {
     const Seconds now = steady_seconds();
     if (keeps_to_sockets_) bring_near(*source, tiles.size());
     held = lock();
+    const bool was_assigned = source->assigned_step(thread).has_value();
     source->computed(thread, took, now);
+    if (was_assigned) {
+      gather(*source, now - took.front(), now);
+      if (posted_ > 0) break;
+      may_linger = false;  // Transfers need the core.
+      continue;
+    }
     unlock(held, source.get());
     source->exchange(thread);
     held = lock();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,10 @@
 #include "protocol/world.hpp"
 
 namespace bellows::node {
+
+/// Waking the protocol's thread for each short kernel would cost half as much as the kernel, and
+/// would send each face in a packet of its own. So their results are gathered for this long.
+inline constexpr Seconds kGathering = 0.002;
 
 /// Has the threads of a pool go round a KernelSource, for as long as it has tiles ready. A thread
 /// that finds none goes back to the pool, and is sent for when there are.
@@ -26,6 +31,9 @@ class KernelServer {
   void serve(std::shared_ptr<protocol::KernelSource> source);
   void with_lock(const std::function<void()>& change);
 
+  /// Has one of the threads do something else, as soon as it has no tile or ends an assigned one.
+  void post(ThreadPool::Job job);
+
   /// Whether tiles are waiting for a thread. If so, the alarm rings when the last of them is taken.
   bool watch_backlog();
 
@@ -34,6 +42,7 @@ class KernelServer {
 
   Lock lock();
   void unlock(Lock& held, protocol::KernelSource* source);
+  void gather(const protocol::KernelSource& source, Seconds began_at, Seconds now);
   void go_round(const std::string& name);
   void compute(protocol::KernelSource& source, std::span<const TileId> tiles,
                const std::string& name, std::vector<Seconds>& took) const;
@@ -50,8 +59,11 @@ class KernelServer {
 
   std::mutex mutex_;
   std::shared_ptr<protocol::KernelSource> source_;
-  std::uint32_t serving_ = 0;  ///< Threads that have been sent for, and have not gone back.
-  std::uint32_t looking_ = 0;  ///< Those of them that have no tiles.
+  std::uint32_t serving_ = 0;       ///< Threads that have been sent for, and have not gone back.
+  std::uint32_t looking_ = 0;       ///< Those of them that have no tiles.
+  std::optional<Seconds> ring_by_;  ///< For assigned kernels that have ended.
+  bool rings_ = false;
+  std::atomic<std::size_t> posted_ = 0;  ///< Jobs that have yet to begin.
   // Hints, for threads that are waiting.
   alignas(64) std::atomic<bool> has_ready_ = false;
   std::atomic<bool> is_backlog_watched_ = false;

@@ -16,10 +16,6 @@ constexpr std::uint32_t kMaxCopiers = 8;
 constexpr int kIdleNiceness = 19;
 constexpr Seconds kDrainTimeout = 1;
 
-// Waking the protocol's thread for each short kernel would cost half as much as the kernel, and
-// would send each face in a packet of its own. So their results are gathered for this long.
-constexpr Seconds kGathering = 0.002;
-
 // With no core to spare, each message that wakes the protocol's thread interrupts a kernel, and
 // that costs more than the cipher. So a node of one thread looks for more only after this
 // long, which is within the delay that windows allow. More threads can afford more wake-ups.
@@ -65,6 +61,7 @@ void ProcessWorld::deliver(protocol::Node& node, Seconds deadline) {
   for (std::function<void()>& completion : completions) {
     if (!outcome_) std::exchange(completion, nullptr)();
   }
+  if (!outcome_ && collect_) collect_();
 }
 
 /// Only while the threads have other kernels to go on with.
@@ -162,7 +159,7 @@ bool ProcessWorld::has_died(const wire::NodeInfo& node) const {
 
 void ProcessWorld::run(protocol::Task task) {
   ThreadPool& chosen = pool(task.pool);
-  chosen.post([this, &chosen, task = std::move(task)](const std::string& thread) mutable {
+  ThreadPool::Job job = [this, &chosen, task = std::move(task)](const std::string& thread) mutable {
     const Seconds start = now();
     if (task.work) std::exchange(task.work, nullptr)();
     const Seconds end = now();
@@ -172,7 +169,15 @@ void ProcessWorld::run(protocol::Task task) {
     };
     const bool can_wait = task.pool == protocol::Pool::kCompute;
     complete(std::move(completion), can_wait ? start + kGathering : end, chosen);
-  });
+  };
+  &chosen == &pool(protocol::Pool::kCompute) ? server_.post(std::move(job))
+                                             : chosen.post(std::move(job));
+}
+
+void ProcessWorld::serve(std::shared_ptr<protocol::KernelSource> source,
+                         std::function<void()> collect) {
+  collect_ = std::move(collect);
+  server_.serve(std::move(source));
 }
 
 std::optional<wire::Fault> ProcessWorld::watch_calls() {

@@ -59,9 +59,8 @@ class ProcessWorld final : public protocol::World {
   void disconnect(NodeId node) override;
   bool has_died(const wire::NodeInfo& node) const override;
   void run(protocol::Task task) override;
-  void serve(std::shared_ptr<protocol::KernelSource> source) override {
-    server_.serve(std::move(source));
-  }
+  void serve(std::shared_ptr<protocol::KernelSource> source,
+             std::function<void()> collect) override;
   void with_source_locked(const std::function<void()>& change) override {
     server_.with_lock(change);
   }
@@ -102,6 +101,7 @@ class ProcessWorld final : public protocol::World {
   Seconds wake_by_ = 0;  ///< The earliest among the completions.
   bool has_rung_ = false;
 
+  std::function<void()> collect_;
   KernelServer server_;
   Contention contention_{pools_.front(), process_.threads};
 

@@ -39,7 +39,7 @@ struct Task {
   std::optional<Step> step;  ///< That a kernel begins from, for a simulator to price it.
 };
 
-/// Kernels that the compute threads take by themselves, with no word from the protocol's thread.
+/// The kernels of a node's tiles, for the compute threads to take.
 ///
 /// A thread goes round: take(), compute() for each tile, computed(), exchange(), exchanged(). It
 /// gives its own number, counting from zero. The world holds one lock during every call but
@@ -50,6 +50,12 @@ class KernelSource {
 
   /// How many tiles could be taken now.
   virtual std::size_t ready() const = 0;
+  /// Those of them that the protocol has assigned one by one. They are taken in order, and have no
+  /// halos to exchange. The pool's tasks do not wait until they run out.
+  virtual std::size_t assigned() const = 0;
+  /// Between take() and computed(): the step that the thread's tile is at, if it is such a one.
+  /// The protocol must hear soon that it has ended, though there is no alarm.
+  virtual std::optional<Step> assigned_step(std::uint32_t thread) const = 0;
 
   /// One tile, or a few whose kernels are very short. None if none is ready.
   virtual std::span<const TileId> take(std::uint32_t thread) = 0;
@@ -118,7 +124,8 @@ class World {
   virtual void run(Task task) = 0;
 
   /// Has the threads of Pool::kCompute serve this source, in place of any before. It may be null.
-  virtual void serve(std::shared_ptr<KernelSource> source) = 0;
+  /// `collect` is called back when assigned kernels have ended, and may be at other times.
+  virtual void serve(std::shared_ptr<KernelSource> source, std::function<void()> collect) = 0;
   /// Calls `change` at once, under the source's lock, and then wakes threads if tiles are ready.
   virtual void with_source_locked(const std::function<void()>& change) = 0;
 

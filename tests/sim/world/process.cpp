@@ -19,6 +19,8 @@ constexpr Seconds kUnixOrigin = 1.8e9;
 constexpr Seconds kBatch = 2e-4;
 
 constexpr const char* kExchange = "exchange";
+/// Holds an assigned kernel's place in the queue.
+constexpr const char* kTicket = "ticket";
 
 bool is_kernel(const protocol::Task& task) {
   return task.tile && std::string_view(task.name) == "compute";
@@ -272,13 +274,46 @@ void Process::run(protocol::Task task) {
   start_tasks(pool);
 }
 
-void Process::serve(std::shared_ptr<protocol::KernelSource> source) {
+void Process::serve(std::shared_ptr<protocol::KernelSource> source, std::function<void()> collect) {
+  collect_ = std::move(collect);
   source_ = std::move(source);
 }
 
 void Process::with_source_locked(const std::function<void()>& change) {
+  const auto assigned = [this] { return source_ ? source_->assigned() : 0; };
+  const std::size_t before = assigned();
   change();
-  if (alive_) start_tasks(compute_pool());
+  if (!alive_) return;
+  for (std::size_t nth = before; nth < assigned(); ++nth) {
+    compute_pool().waiting.push_back(
+        {protocol::Pool::kCompute, kTicket, {}, [this, source = source_] {
+           take_assigned(source);
+         }});
+  }
+  start_tasks(compute_pool());
+}
+
+std::uint32_t Process::free_thread() const {
+  std::uint32_t thread = 0;
+  while (serving_.contains(thread)) ++thread;
+  return thread;
+}
+
+/// Puts the kernel in its ticket's place. One of an era that is over only takes up the thread.
+void Process::take_assigned(const std::shared_ptr<protocol::KernelSource>& source) {
+  const std::uint32_t thread = *serving_.insert(free_thread()).first;
+  const TileId tile = source->take(thread).front();
+  const auto compute = [=, this] {
+    if (source == source_) source->compute(thread, 0);
+  };
+  const auto done = [=, this](Seconds took) {
+    source->computed(thread, std::vector{took}, now());
+    serving_.erase(thread);
+    start_tasks(compute_pool());
+    if (source == source_) collect_();
+  };
+  compute_pool().waiting.push_front(
+      {protocol::Pool::kCompute, "compute", tile, compute, done, source->assigned_step(thread)});
 }
 
 /// Nothing else wakes the protocol for a source's kernels, which would hide a forgotten alarm.
@@ -290,8 +325,7 @@ void Process::ring_if_asked(protocol::KernelSource& source) {
 /// others and the protocol can act while it is under way.
 bool Process::take_from_source() {
   if (!source_) return false;
-  std::uint32_t thread = 0;
-  while (serving_.contains(thread)) ++thread;
+  const std::uint32_t thread = free_thread();
   const auto tiles = source_->take(thread);
   if (tiles.empty()) {
     ring_if_asked(*source_);
@@ -319,6 +353,11 @@ bool Process::take_from_source() {
 void Process::start_tasks(Pool& pool) {
   while (pool.running.size() < pool.threads &&
          (!pool.waiting.empty() || (&pool == &compute_pool() && take_from_source()))) {
+    if (std::string_view(pool.waiting.front().name) == kTicket) {
+      const auto take = std::move(pool.waiting.front().work);
+      pool.waiting.pop_front();
+      take();
+    }
     const auto running = pool.running.insert(pool.running.end(), std::move(pool.waiting.front()));
     pool.waiting.pop_front();
     if (is_kernel(*running) && !begin_kernel(*running)) continue;
@@ -333,7 +372,7 @@ void Process::start_tasks(Pool& pool) {
       pool.running.erase(running);
       cluster_.tell(&Watcher::on_task_done, task);
       if (task.pool == protocol::Pool::kHistory) cluster_.read_history();
-      start_tasks(pool);
+      if (!task.step) start_tasks(pool);  // An assigned kernel has yet to give up its thread.
       if (task.done) timed(nullptr, [&] { task.done(took); });
       // The decision belongs to the batch that asked for it, and is not charged for a second.
       if (task.pool == protocol::Pool::kDecide) advance();

@@ -90,7 +90,8 @@ class Process : public protocol::World, public Endpoint {
   void disconnect(NodeId node) override;
   bool has_died(const wire::NodeInfo& node) const override;
   void run(protocol::Task task) override;
-  void serve(std::shared_ptr<protocol::KernelSource> source) override;
+  void serve(std::shared_ptr<protocol::KernelSource> source,
+             std::function<void()> collect) override;
   void with_source_locked(const std::function<void()>& change) override;
   Seconds time_taken_from_kernels() override { return taken_s_; }
   std::optional<wire::Fault> watch_calls() override;
@@ -125,7 +126,9 @@ class Process : public protocol::World, public Endpoint {
 
   void start_tasks(Pool& pool);
   Pool& compute_pool() { return pools_[static_cast<int>(protocol::Pool::kCompute)]; }
+  std::uint32_t free_thread() const;
   bool take_from_source();
+  void take_assigned(const std::shared_ptr<protocol::KernelSource>& source);
   void ring_if_asked(protocol::KernelSource& source);
   Seconds price(const protocol::Task& task);
   bool is_held_up(const protocol::Task& task) const;
@@ -171,6 +174,7 @@ class Process : public protocol::World, public Endpoint {
   std::shared_ptr<Volume::Mount> job_disk_;
   std::shared_ptr<store::Shelf> shelf_;
   std::shared_ptr<protocol::KernelSource> source_;
+  std::function<void()> collect_;
   std::set<std::uint32_t> serving_;  ///< The threads that have taken tiles from it.
   std::shared_ptr<Carrier> carrier_;
   std::unique_ptr<protocol::Node> node_;

@@ -35,7 +35,7 @@ class CourierTest : public ::testing::Test, public World {
     sent_.push_back(to.id);
   }
   void disconnect(NodeId) override {}
-  void serve(std::shared_ptr<KernelSource>) override {}
+  void serve(std::shared_ptr<KernelSource>, std::function<void()> /*collect*/) override {}
   void with_source_locked(const std::function<void()>&) override {}
   void run(Task) override {}
   std::optional<wire::Fault> watch_calls() override { return {}; }

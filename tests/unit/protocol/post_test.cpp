@@ -29,7 +29,7 @@ struct End : World {
     in_flight[lane].push_back(message);
   }
   void disconnect(NodeId) override {}
-  void serve(std::shared_ptr<KernelSource>) override {}
+  void serve(std::shared_ptr<KernelSource>, std::function<void()> /*collect*/) override {}
   void with_source_locked(const std::function<void()>&) override {}
   void run(Task) override {}
   std::optional<wire::Fault> watch_calls() override { return {}; }

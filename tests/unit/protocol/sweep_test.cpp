@@ -75,7 +75,8 @@ class Sweeps : public ::testing::TestWithParam<int> {
     for (Node& node : nodes_) {
       std::vector<Dataflow::Member> members;
       for (const TileId id : node.ids) members.push_back({{.id = id}, tiles_[id]});
-      node.dataflow = std::make_unique<Dataflow>(*engine_, std::move(members), kThreads);
+      node.dataflow =
+          std::make_unique<Dataflow>(*engine_, std::move(members), kThreads, [] { return 0.0; });
     }
     for (const auto& tile : tiles_) deliver(tile->faces());
   }

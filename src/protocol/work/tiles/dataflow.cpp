@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <exception>
 #include <iterator>
-#include <new>
 #include <utility>
 
 #include "base/check.hpp"
@@ -18,17 +16,20 @@ constexpr grid::SideSet bit(grid::Side side) {
 
 }  // namespace
 
-Dataflow::Dataflow(const grid::Engine& engine, std::vector<Member> members, std::uint32_t threads)
+Dataflow::Dataflow(const grid::Engine& engine, std::vector<Member> members, std::uint32_t threads,
+                   std::function<Seconds()> clock)
     : skewing_(engine.skewing()),
       side_count_(engine.side_count()),
-      first_step_(members.at(0).replica.step),
+      first_step_(members.empty() ? 0 : members.front().replica.step),
+      clock_(std::move(clock)),
       tiles_(members.size()),
       turns_(threads),
       queues_(threads),
       stages_begin_(first_step_),
       horizon_(first_step_),
       limit_(first_step_),
-      at_horizon_(members.size()) {
+      at_horizon_(members.size()),
+      is_stopped_(members.empty()) {
   for (Index index = 0; index < members.size(); ++index) {
     const Replica& replica = tiles_[index].replica = members[index].replica;
     BELLOWS_CHECK(replica.step == first_step_ && (ids_.empty() || ids_.back() < replica.id));
@@ -173,6 +174,7 @@ void Dataflow::give_back(Index index) {
       news_.returned.emplace_back(index, tile.replica, tile.filled, tile.local & ~tile.filled);
   for (auto& faces : tile.faces)
     std::ranges::move(std::exchange(faces, {}), std::back_inserter(returned.faces));
+  cells_[index].reset();
 }
 
 // ---- For the threads.
@@ -202,6 +204,7 @@ std::span<const TileId> Dataflow::take(std::uint32_t thread) {
   Turn& turn = turns_.at(thread);
   BELLOWS_CHECK(turn.items.empty() && turn.pairs.empty());
   turn.ids.clear();
+  if (!assigned_.empty()) begin_assignment(turn);
   while (turn.ids.empty() && ready_ > 0 && !is_stopped_) {
     ReadyTiles::Queue& queue = *queues_.next_for(thread, limit_);
     const ReadyTiles::Entry first = queue.top();
@@ -235,11 +238,11 @@ void Dataflow::begin(Index index, Turn& turn) {
   ++running_;
   tile.present[step % 2] = 0;
   turn.ids.push_back(ids_[index]);
-  turn.items.push_back({index, std::exchange(tile.filled, 0), tile.sides & ~tile.local,
-                        std::exchange(tile.faces[step % 2], {})});
+  turn.items.push_back({cells_[index].get(), index, std::exchange(tile.filled, 0),
+                        tile.sides & ~tile.local, std::exchange(tile.faces[step % 2], {})});
   std::erase_if(stage_at(step).probes, [&, &item = turn.items.back()](const Probe& probe) {
     if (probe.tile.value_or(ids_[index]) != ids_[index]) return false;
-    item.hash = 0;
+    item.is_hashed = true;
     if (probe.look) item.look = probe.look;
     return true;
   });
@@ -248,61 +251,11 @@ void Dataflow::begin(Index index, Turn& turn) {
   tile.place_at = step + tuning::kStepsBetweenPlacings;
 }
 
-/// The halos that were filled in place are made faces for it.
-void Dataflow::show(Turn::Item& item) const {
-  if (!item.look || std::exchange(item.was_looked_at, true)) return;
-  const grid::Tile& tile = *cells_[item.index];
-  std::vector<grid::Face> faces;
-  try {
-    faces = item.faces;
-    for (grid::SideSet left = item.filled; left != 0; left &= left - 1)
-      faces.push_back(tile.halo(std::countr_zero(left)));
-  } catch (const std::bad_alloc&) {
-    return;  // The kernel may still fit.
-  }
-  item.look(tile, faces);
-}
-
-bool Dataflow::copy_pinned(std::uint32_t thread, std::size_t nth) {
-  Turn& turn = turns_[thread];
-  if (turn.has_job) return sweep_->copy_pinned(turn.job);
-  show(turn.items[nth]);
-  return cells_[turn.items[nth].index]->copy_pinned(turn.cursor->phase());
-}
-
-void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
-  Turn& turn = turns_[thread];
-  if (turn.has_job) return sweep_->run(turn.job);
-  Turn::Item& item = turn.items[nth];
-  grid::Tile& tile = *cells_[item.index];
-  show(item);
-  try {
-    tile.absorb_in_place(item.filled);
-    for (const grid::Face& face : item.faces) tile.absorb(face);
-    item.faces.clear();
-    const grid::Partial partial =
-        tile.compute(turn.cursor->phase(), turn.cursor->globals(), turn.cursor->is_debut());
-    for (grid::SideSet left = item.remote; left != 0; left &= left - 1)
-      item.faces.push_back(tile.face(std::countr_zero(left)));
-    if (item.hash) item.hash = hash_of_result(tile, partial);
-    if (!partial.is_identity()) turn.partials[tile.step()].merge(partial);
-  } catch (const std::exception& error) {
-    item.error = grid::Thrown{error.what(), grid::kind_of(error)};
-  }
-}
-
-std::vector<std::span<const std::byte>> Dataflow::memory_to_move(std::uint32_t thread,
-                                                                 std::size_t nth) {
-  if (turns_[thread].has_job) return {};
-  const Turn::Item& item = turns_[thread].items[nth];
-  if (!item.is_to_be_placed || item.error) return {};
-  return cells_[item.index]->memory();
-}
-
 void Dataflow::computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) {
   Turn& turn = turns_[thread];
   if (std::exchange(turn.has_job, false)) return finish_job(turn, took.front(), now);
   BELLOWS_CHECK(took.size() == turn.items.size());
+  if (turn.assignment) return finish_assignment(turn, took.front());
   for (std::size_t nth = 0; nth < took.size(); ++nth) finish(turn.items[nth], turn, took[nth], now);
   turn.items.clear();
 
@@ -327,8 +280,8 @@ void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
     alarm_ = true;
     return;
   }
-  if (item.hash) {
-    news_.hashed.push_back({tile.replica.id, turn.cursor, *item.hash, took, item.was_looked_at});
+  if (item.is_hashed) {
+    news_.hashed.push_back({tile.replica.id, turn.cursor, item.hash, took, item.was_looked_at});
     alarm_ = true;
   }
   tile.is_running = false;

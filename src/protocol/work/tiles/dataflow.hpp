@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,6 +13,7 @@
 #include "grid/engine.hpp"
 #include "grid/skew/sweep.hpp"
 #include "grid/slip.hpp"
+#include "protocol/work/tiles/assignment.hpp"
 #include "protocol/work/tiles/ready_tiles.hpp"
 #include "protocol/work/tiles/replica.hpp"
 #include "protocol/work/tiles/skew_tuner.hpp"
@@ -25,9 +27,6 @@ inline std::uint64_t hash_of_result(const grid::Tile& tile, const grid::Partial&
   return tile.hash() + partial.hash();
 }
 
-/// Is shown a tile and its faces just before the kernel, on the kernel's thread.
-using Look = std::function<void(const grid::Tile&, std::span<const grid::Face>)>;
-
 /// A superstep whose result is to be hashed, for an audit or a fingerprint.
 struct Probe {
   Step step = 0;               ///< That it begins from.
@@ -35,9 +34,10 @@ struct Probe {
   Look look;                   ///< May be null.
 };
 
-/// All of a node's tiles, while no resize is under way, for its threads to compute by themselves.
+/// Runs the kernels of a node's tiles. At rest, it is lent them all, for the threads to compute by
+/// themselves. In a resize it is stopped, and then runs those that the protocol assigns, in order.
 ///
-/// A tile may run once every side of its halo is filled. A side that faces another node is filled
+/// A lent tile may run once all its halo is filled. A side that faces another node is filled
 /// by a face. Two neighbours on this node fill each other's: whichever finishes a superstep second
 /// copies both ways, straight between their cells. That is safe because neither can begin the next
 /// superstep, and so change its cells, until it has the other's.
@@ -93,8 +93,9 @@ class Dataflow final : public KernelSource {
   };
 
   /// The tiles are in rising order and at one step, whose faces must all be given, even those that
-  /// they give each other.
-  Dataflow(const grid::Engine& engine, std::vector<Member> members, std::uint32_t threads);
+  /// they give each other. With no tiles, it is stopped already. Any thread may read `clock`.
+  Dataflow(const grid::Engine& engine, std::vector<Member> members, std::uint32_t threads,
+           std::function<Seconds()> clock);
 
   // ---- For the protocol.
 
@@ -111,15 +112,22 @@ class Dataflow final : public KernelSource {
   void set_held(Index index, bool is_held);
   /// Whether the protocol wants to hear soon of each tile that reaches the horizon.
   void set_watched(bool is_watched) { is_watched_ = is_watched; }
-  /// Not in a sweep. No more kernels are begun. Gives every tile's state as of now.
+  /// Not in a sweep. No lent tile begins another kernel. Gives every tile's state as of now.
   std::vector<Replica> stop(Seconds now);
   News take_news();
+
+  /// After stop(), for a tile that has been returned or was never lent.
+  void assign(Assignment assignment);
+  /// The assignments that have ended, in that order.
+  std::vector<Assignment> take_ended() { return std::exchange(ended_, {}); }
 
   // ---- For the threads.
 
   std::size_t ready() const override {
-    return is_stopped_ ? 0 : ready_ + (sweep_ ? sweep_->ready() : 0);
+    return is_stopped_ ? assigned() : ready_ + (sweep_ ? sweep_->ready() : 0);
   }
+  std::size_t assigned() const override { return assigned_.size(); }
+  std::optional<Step> assigned_step(std::uint32_t thread) const override;
   std::span<const TileId> take(std::uint32_t thread) override;
   bool copy_pinned(std::uint32_t thread, std::size_t nth) override;
   void compute(std::uint32_t thread, std::size_t nth) override;
@@ -156,15 +164,19 @@ class Dataflow final : public KernelSource {
   /// What one thread is working on. Only that thread touches it, without the lock.
   struct alignas(kCacheLine) Turn {
     struct Item {
+      grid::Tile* cells = nullptr;
       Index index = 0;
       grid::SideSet filled = 0;
       grid::SideSet remote = 0;
       std::vector<grid::Face> faces;  ///< Its inputs, and then its outputs.
       bool is_to_be_placed = false;
       std::optional<grid::Thrown> error;
-      std::optional<std::uint64_t> hash;  ///< Set before the kernel, if one is wanted.
+      bool is_hashed = false;
       Look look;
       bool was_looked_at = false;
+      std::uint64_t hash = 0;
+      Seconds copying = 0;
+      Seconds hashing = 0;
     };
     struct Pair {
       Index index = 0;
@@ -173,6 +185,7 @@ class Dataflow final : public KernelSource {
     SharedCursor cursor;
     std::vector<TileId> ids;
     std::vector<Item> items;
+    std::optional<Assignment> assignment;  ///< Its only item's, if that tile is not lent.
     std::vector<Pair> pairs;
     grid::Sweep::Job job;
     bool has_job = false;                    ///< In place of items.
@@ -196,7 +209,6 @@ class Dataflow final : public KernelSource {
   void set_limit(Step limit);
   void queue_if_ready(Index index);
   void begin(Index index, Turn& turn);
-  void show(Turn::Item& item) const;
   void finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now);
   void pair_with_neighbours(Index index, Turn& turn);
   void let_go(Index index);
@@ -204,6 +216,10 @@ class Dataflow final : public KernelSource {
   void collect_sums();
   void arrive(Index index, Seconds now);
   void pass_on(std::vector<grid::Face> faces);
+
+  void begin_assignment(Turn& turn);
+  void finish_assignment(Turn& turn, Seconds took);
+  static void show(Turn::Item& item);
 
   void begin_sweep(const SkewTuner::Choice& skew);
   void offer_to_sweep(Index index);
@@ -214,7 +230,8 @@ class Dataflow final : public KernelSource {
   const grid::Skewing* const skewing_;
   const grid::Side side_count_;
   const Step first_step_;
-  // The threads read these three without the lock. They never change.
+  const std::function<Seconds()> clock_;
+  // The threads read these three without the lock. Only a tile that is returned is dropped.
   std::vector<TileId> ids_;
   std::vector<std::shared_ptr<grid::Tile>> cells_;
   std::vector<Index> neighbours_;  ///< By tile, and then by side.
@@ -237,8 +254,10 @@ class Dataflow final : public KernelSource {
   Seconds unreported_s_ = 0;  ///< Computed since the oldest news that the protocol should hear.
   std::size_t unreported_bytes_ = 0;
   News news_;
+  std::deque<Assignment> assigned_;  ///< That no thread has taken.
+  std::vector<Assignment> ended_;
   bool is_watched_ = false;
-  bool is_stopped_ = false;
+  bool is_stopped_;
   bool alarm_ = false;
 };
 

@@ -6,16 +6,17 @@
 
 namespace bellows::protocol {
 
-Loan::Loan(Context& context, std::vector<Dataflow::Member> members)
+Loan::Loan(Context& context, std::vector<Dataflow::Member> members, std::function<void()> collect)
     : world_(context.world()),
-      horizon_(members.at(0).replica.step),
-      dataflow_(
-          std::make_shared<Dataflow>(context.engine(), std::move(members), context.threads())) {
-  world_.serve(dataflow_);
+      is_recalled_(members.empty()),
+      horizon_(is_recalled_ ? 0 : members.front().replica.step),
+      dataflow_(std::make_shared<Dataflow>(context.engine(), std::move(members), context.threads(),
+                                           [&world = world_] { return world.now(); })) {
+  world_.serve(dataflow_, std::move(collect));
 }
 
 Loan::~Loan() {
-  world_.serve(nullptr);
+  world_.serve(nullptr, nullptr);
 }
 
 void Loan::allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
@@ -73,6 +74,16 @@ std::vector<Replica> Loan::recall() {
     replicas = dataflow_->stop(world_.now());
   });
   return replicas;
+}
+
+void Loan::assign(Assignment assignment) {
+  world_.with_source_locked([&] { dataflow_->assign(std::move(assignment)); });
+}
+
+std::vector<Assignment> Loan::take_ended() {
+  std::vector<Assignment> ended;
+  world_.with_source_locked([&] { ended = dataflow_->take_ended(); });
+  return ended;
 }
 
 }  // namespace bellows::protocol

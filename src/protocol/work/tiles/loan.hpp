@@ -16,7 +16,9 @@ class Loan {
  public:
   using Index = Dataflow::Index;
 
-  Loan(Context& context, std::vector<Dataflow::Member> members);
+  /// With no members, it counts as recalled, and serves only for assignments. `collect` is as for
+  /// World::serve().
+  Loan(Context& context, std::vector<Dataflow::Member> members, std::function<void()> collect);
   ~Loan();
   Loan(const Loan&) = delete;
   Loan& operator=(const Loan&) = delete;
@@ -38,10 +40,15 @@ class Loan {
   /// Stops the dataflow, and gives the tiles' states. They come back one by one, in the news.
   std::vector<Replica> recall();
 
+  /// As Dataflow's, and at once.
+  void assign(Assignment assignment);
+  std::vector<Assignment> take_ended();
+
  private:
   void tell();
 
   World& world_;
+  bool is_recalled_;
   Step horizon_;
   std::shared_ptr<Dataflow> dataflow_;
   std::vector<SharedCursor> cursors_;
@@ -49,7 +56,6 @@ class Loan {
   SkewTuner::Choice skew_;
   std::vector<std::pair<Index, grid::Face>> faces_;
   std::vector<std::pair<Index, bool>> holds_;
-  bool is_recalled_ = false;
 };
 
 }  // namespace bellows::protocol

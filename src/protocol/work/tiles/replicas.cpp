@@ -41,7 +41,7 @@ void Replicas::remove(TileId id) {
 }
 
 bool Replicas::remove_all() {
-  if (running_ > 0 || (loan_ && !are_all_lent())) return false;
+  if (running_ > 0 || to_take_back_ > 0) return false;
   loan_.reset();
   on_loan_.clear();
   for (auto& [id, slot] : slots_) slot.loan_index.reset();
@@ -162,17 +162,17 @@ void Replicas::add_face(const grid::Face& face) {
 }
 
 void Replicas::advance(bool wants_each) {
-  if (loan_) hear(loan_->exchange_news(wants_each));
+  if (are_any_lent()) hear(loan_->exchange_news(wants_each));
   for (auto next = runnable_.begin(); next != runnable_.end() && has_free_thread();) {
     auto& slot = slots_.at((next++)->second);
     const auto run = rules_.next_run(slot.replica);
     if (run && !context_.due(rules_.earliest_start(slot.replica, *run))) continue;
     runnable_.erase(*std::exchange(slot.place, std::nullopt));
-    if (run) compute(slot, *run);
+    if (run) assign(slot, *run);
   }
 }
 
-void Replicas::compute(Slot& slot, const Run& run) {
+void Replicas::assign(Slot& slot, const Run& run) {
   const TileId id = slot.replica.id;
   BELLOWS_CHECK(run.cursor->step() == slot.replica.step);
   BELLOWS_CHECK(inbox_.is_complete(id, slot.replica.step));
@@ -183,44 +183,39 @@ void Replicas::compute(Slot& slot, const Run& run) {
   slot.lent = true;
   ++running_;
   running_cost_ += expected;
+  if (!loan_) open_loan({});
+  loan_->assign({.id = id,
+                 .tile = slot.tile,
+                 .inputs = inbox_.take(id, slot.replica.step),
+                 .computed = {.run = run},
+                 .expected_s = expected,
+                 .taken_s = rules_.taken_s()});
+}
 
-  auto work = [tile = slot.tile, run, faces = inbox_.take(id, slot.replica.step),
-               &world = context_.world()]() mutable {
-    const Seconds began_at = world.now();
-    if (run.look) run.look(*tile, faces);
-    const Seconds copying = tile->copy_pinned(run.cursor->phase()) ? world.now() - began_at : 0;
-    for (const auto& face : std::exchange(faces, {})) tile->absorb(face);
-    auto partial =
-        tile->compute(run.cursor->phase(), run.cursor->globals(), run.cursor->is_debut());
-    const Seconds computed_at = world.now();
-    const std::uint64_t hash = run.hashed ? hash_of_result(*tile, partial) : 0;
-    const Seconds hashing = run.hashed ? world.now() - computed_at : 0;
-    return Computed{run, std::move(partial), tile->faces(), hash, 0, 0, copying, hashing};
-  };
-  auto done = [this, id, tile = slot.tile, run, expected,
-               taken = rules_.taken_s()](Result<Computed> result) {
-    --running_;
-    running_cost_ -= expected;
-    auto* returned = slot_of(id, tile);
-    if (returned == nullptr) return void(--orphans_);
-    const Seconds began_at = std::exchange(returned->replica.running_since, kNever);
-    if (!result.value) return rules_.threw(id, run, result.thrown());  // It stays lent for good.
-    auto& replica = returned->replica;
-    const double own_share = 1 - share_taken(began_at, taken);
-    result.value->took = own_share * (result.took - result.value->copying);
-    result.value->hashing *= own_share;
-    overhead_s_ += (own_share * result.value->copying + result.value->hashing) / context_.threads();
-    replica.advance(result.value->took, context_.now());
-    BELLOWS_CHECK(replica.step == tile->step());
-    result.value->began_at = began_at;
-    rules_.computed(replica, std::move(*result.value));
-    if ((returned = slot_of(id, tile)) == nullptr) return;
-    returned->lent = false;
-    reconsider(*returned);
-  };
-  Task task = tasks_.make(Pool::kCompute, "compute", id, std::move(work), std::move(done));
-  task.step = slot.replica.step;
-  context_.world().run(std::move(task));
+void Replicas::collect() {
+  if (running_ == 0) return;
+  for (Assignment& ended : loan_->take_ended()) count(std::move(ended));
+}
+
+void Replicas::count(Assignment ended) {
+  --running_;
+  running_cost_ -= ended.expected_s;
+  Slot* slot = slot_of(ended.id, ended.tile);
+  if (slot == nullptr) return void(--orphans_);
+  Replica& replica = slot->replica;
+  Computed& computed = ended.computed;
+  computed.began_at = std::exchange(replica.running_since, kNever);
+  if (ended.error) return rules_.threw(ended.id, computed.run, *ended.error);  // It stays lent.
+  const double own_share = 1 - share_taken(computed.began_at, ended.taken_s);
+  computed.took *= own_share;
+  computed.hashing *= own_share;
+  overhead_s_ += (own_share * computed.copying + computed.hashing) / context_.threads();
+  replica.advance(computed.took, context_.now());
+  BELLOWS_CHECK(replica.step == ended.tile->step());
+  rules_.computed(replica, std::move(computed));
+  if ((slot = slot_of(ended.id, ended.tile)) == nullptr) return;
+  slot->lent = false;
+  reconsider(*slot);
 }
 
 /// If that counted as a tile's cost, it would excuse the stall that it causes, and a newcomer that
@@ -243,9 +238,13 @@ void Replicas::lend_all(std::span<const SharedCursor> cursors, std::vector<Probe
   longest_arrival_ = 0;
 }
 
+void Replicas::open_loan(std::vector<Dataflow::Member> members) {
+  loan_.emplace(context_, std::move(members), [this] { collect(); });
+}
+
 bool Replicas::begin_loan(Step step) {
   const auto is_at_step = [&](const auto& entry) { return entry.second.replica.step == step; };
-  if (loan_ || running_ > 0 || slots_.empty() || !std::ranges::all_of(slots_, is_at_step))
+  if (are_any_lent() || running_ > 0 || slots_.empty() || !std::ranges::all_of(slots_, is_at_step))
     return false;
   std::vector<Dataflow::Member> members;
   on_loan_.clear();
@@ -258,7 +257,7 @@ bool Replicas::begin_loan(Step step) {
   }
   const auto ids = std::views::keys(slots_);
   tuner_.set_tiles({ids.begin(), ids.end()});
-  loan_.emplace(context_, std::move(members));
+  open_loan(std::move(members));
   for (const Slot* slot : on_loan_) {
     if (slot->lent) loan_->set_held(*slot->loan_index, true);
     for (const Step of : {step, step + 1}) {
@@ -309,10 +308,9 @@ void Replicas::hear(Dataflow::News news) {
   for (const auto& [step, sums] : news.sums) rules_.summed(step, sums);
   if (news.timing) tuner_.timed(*news.timing);
   if (news.timing) is_skewing_ = false;
-  if (loan_->is_recalled() && to_take_back_ == 0) loan_.reset();
 }
 
-/// A task, and a shadow, can use only faces. So the halos that were filled in place are made faces
+/// Assignments and shadows use only faces. So the halos that were filled in place are made faces
 /// again, and the tile gives its own to the neighbours that it had not got round to.
 void Replicas::take_back(Dataflow::Returned returned) {
   Slot& slot = *on_loan_[returned.index];

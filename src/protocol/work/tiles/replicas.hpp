@@ -17,29 +17,9 @@
 
 namespace bellows::protocol {
 
-/// A superstep that a replica may run now.
-struct Run {
-  std::shared_ptr<const wire::Cursor> cursor;
-  std::int64_t rank = 0;  ///< The lowest goes first.
-  bool as_owner = false;
-  bool hashed = false;
-  Look look;  ///< May be null.
-};
-
-struct Computed {
-  Run run;
-  grid::Partial partial;
-  std::vector<grid::Face> faces;
-  std::uint64_t hash = 0;
-  Seconds took = 0;      ///< Not counting copies for a save or a seed, nor what transfers took.
-  Seconds began_at = 0;  ///< When it was handed to a thread.
-  Seconds copying = 0;
-  Seconds hashing = 0;  ///< A part of `took`.
-};
-
 /// Holds this node's live tiles. At rest, it lends them all to a Dataflow, and what it knows of
 /// them is then brought up to date as they reach the horizon. In a resize, where the order of
-/// kernels matters more than their overhead, it lends each to one task at a time, as the rules say.
+/// kernels matters more than their overhead, it assigns them one by one, as the rules say.
 class Replicas {
  public:
   class Rules {
@@ -116,7 +96,7 @@ class Replicas {
   void go_on_to(Step horizon);
   /// Until it ends, no tile is at any one step, and they cannot be recalled.
   bool is_skewing() const { return is_skewing_; }
-  /// Goes back to one task at a time. The replicas' steps are exact from now on.
+  /// Goes back to assigning each kernel. The replicas' steps are exact from now on.
   void recall();
   bool are_all_lent() const { return loan_ && !loan_->is_recalled(); }
 
@@ -144,8 +124,12 @@ class Replicas {
   void reconsider(Slot& slot);
   bool start_visit(Slot& slot);
   bool has_free_thread() const;
-  void compute(Slot& slot, const Run& run);
+  void assign(Slot& slot, const Run& run);
+  void collect();
+  void count(Assignment ended);
   double share_taken(Seconds since, std::optional<Seconds> taken_by_then) const;
+  bool are_any_lent() const { return are_all_lent() || to_take_back_ > 0; }
+  void open_loan(std::vector<Dataflow::Member> members);
   bool begin_loan(Step step);
   void hear(Dataflow::News news);
   void take_back(Dataflow::Returned returned);
