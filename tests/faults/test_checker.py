@@ -649,6 +649,22 @@ def test_a_node_that_was_released_since_is_no_holder():
     assert judge(story.record(), [losses.rollback_keeps_the_save])
 
 
+@pytest.mark.parametrize(
+    "sign_of_the_sync",
+    [
+        None,
+        lambda s: s.layout(17.6, 1, "abce", 16, ["ab", "bc", "ce", "ea"]),
+        lambda s: s.event(17.6, "output", step=17, text="a later batch"),
+    ],
+)
+def test_the_first_save_must_be_shown_once_its_event_is_durable(sign_of_the_sync):
+    story = Story()
+    story.layout(17.8, 1, "abce", 0, [""] * 4)
+    if sign_of_the_sync:
+        sign_of_the_sync(story)
+    assert bool(judge(story.record(), [losses.save_is_on_two_hosts])) == bool(sign_of_the_sync)
+
+
 def test_two_losses_may_fall_back_to_the_checkpoint():
     story = Story()
     lose_both_copies(story, source="checkpoint", step=2)

@@ -62,6 +62,8 @@ def save_is_on_two_hosts(record):
         answer = poll["answer"]
         saved = record.last("saved", step=answer["saved_step"], before=poll["t"])
         if not saved and (reported := record.last_save(poll["began"])):
+            if not answer["saved_step"] and _is_being_synced(record, reported, poll["began"]):
+                continue
             saved = None if record.is_on_disk(reported["step"], poll["t"]) else reported
         if not saved or len(record.hosts_of(answer["owners"])) < 2:
             continue
@@ -73,6 +75,21 @@ def save_is_on_two_hosts(record):
         on_two_nodes = all(len(set(names)) > 1 for names in answer["holders"] or [[]])
         if not (on_two_nodes and _was_computed_on_one_host(record, saved)):
             yield f"superstep {saved['step']} is not on two hosts {record.when(poll['t'])}"
+
+
+def _is_being_synced(record, saved, t):
+    """A save is shown only once its event is durable, which is after a client can first read it.
+
+    That is over once it has been shown, or the history has an event that was drafted after this one
+    was read, since the history is written one batch at a time.
+    """
+    polls = record.answers("layout") + record.answers("status")
+    # A status with a note was read from the history, and is not the coordinator's word.
+    shown = (p["answer"] for p in polls if saved["t"] < p["t"] < t and not p["answer"].get("note"))
+    if any(answer["saved_step"] >= saved["step"] for answer in shown):
+        return False
+    read = record.told_at(saved)
+    return not any(read < event["t"] and record.told_at(event) < t for event in record.history)
 
 
 def _was_computed_on_one_host(record, saved):
