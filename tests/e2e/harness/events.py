@@ -27,13 +27,12 @@ class History:
 
     def all(self, kind=None, *, after=0, **fields):
         """The matching events so far, leaving out the first `after` of the history."""
-        lines = subprocess.run(self._command, check=True, stdout=subprocess.PIPE).stdout
-        events = map(json.loads, lines.splitlines()[after:])
+        events = map(json.loads, self._lines()[after:])
         return [event for event in events if _matches(event, kind, fields)]
 
     def mark(self):
         """A value for `after` that stands for now."""
-        return len(self.all())
+        return len(self._lines())
 
     def wait(self, kind, *, after=0, timeout=PATIENCE_S, **fields):
         """The first matching event, once there is one. Fails early if the job ends without it."""
@@ -55,6 +54,9 @@ class History:
         if self._follower:
             self._follower.kill()
             self._reader.join()
+
+    def _lines(self):
+        return subprocess.check_output(self._command).splitlines()
 
     def _has_ended(self):
         return any(
