@@ -1,5 +1,6 @@
 """Every job that a test starts is recorded, brought to its end, and judged on every promise."""
 
+import os
 import shutil
 
 import pytest
@@ -9,6 +10,12 @@ from rig.job import Job
 from rig.network import why_no_namespaces
 
 _FIGURES = []
+
+
+def pytest_configure(config):
+    """With a session of its own, a worker has as large a share of the processors as each node."""
+    if hasattr(config, "workerinput") and os.getsid(0) != os.getpid():
+        os.setsid()
 
 
 @pytest.fixture

@@ -38,14 +38,22 @@ def children_of(pid):
 
 
 class Process:
-    """A command in the background, with its output in files."""
+    """A command in the background, with its output in files.
+
+    It has a session of its own, and so the same share of the processors as a node of `bellows run`.
+    """
 
     def __init__(self, command, log_stem, env=None):
         self._out = Path(f"{log_stem}.out")
         self._err = Path(f"{log_stem}.err")
         with self._out.open("w") as out, self._err.open("w") as err:
             self._popen = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=out, stderr=err, env=env
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=out,
+                stderr=err,
+                env=env,
+                start_new_session=True,
             )
         self.pid = self._popen.pid
 
