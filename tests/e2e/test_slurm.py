@@ -361,10 +361,10 @@ def test_a_core_that_ends_before_its_checkpoint_is_still_renewed(job, slurm):
         os.kill(node["pid"], signal.SIGSTOP)
     slurm.run("scontrol", "update", f"JobId={core[0]}", NEAR_THE_LIMIT)
     wait_until(lambda: "it goes on as Slurm job" in story_of(job), "the next core")
-    for each in core:  # As the time limit would, two minutes later.
-        os.kill(slurm.batch_script_of(each), signal.SIGKILL)
-    for node in nodes:
-        os.kill(node["pid"], signal.SIGKILL)
+    # As the time limit would, two minutes later. Slurm ends a node whose script has died.
+    for pid in [*map(slurm.batch_script_of, core), *(node["pid"] for node in nodes)]:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
     rollback = job.events.wait("rollback")
     assert (rollback["source"], rollback["step"]) == ("checkpoint", step)
     assert not job.events.all("suspended")
