@@ -44,13 +44,31 @@ A job is stopped if it seeks back into what it has appended, or writes on in the
 - That `"r+"` with no seek could always be refused. An old test writes its log so. If the file begins as text, the lines now follow the earlier run's, which one process would write over.
 - That a buffer's place in a `filebuf` could be found from an example. Its destructor is a stand-in, and took the lock that its caller held.
 
+## One rule for positions
+
+The first form left a list of gaps. Each was given a program, and all but the last three below gave a wrong answer or lost lines.
+
+| Gap | What closed it |
+|---|---|
+| A read through a `dup`, or through `stdin` after `dup2` | A place belongs to the opening, which copies of a descriptor share |
+| A thread's seek let all later reads pass. A seek for writing lasted for ever | `Placing`: a place lasts for one iteration, kernel or thread, for reads and writes alike. A relative seek names no place |
+| A C++ stream that was moved with bytes in its buffer, or a static libstdc++ | Stand-ins for `filebuf`'s moves, and `--wrap` |
+| `ftell` and `stat` in `main()`, on a log that had lines at `create` | It gets a draft too, of its first size. That deleted a special case of `stat` |
+| `ftell`, rewrite the heading, and seek back | A seek to the end that the program was told of appends again |
+| Two kernels begin one log with `"w"` at once | The second waits for the first to close it or return, under a lock in JOB, for up to 20 s |
+| `system("rm -rf out; mkdir out")` in a later `main()` | `Commands` gives it the first status, and runs nothing |
+| A static NetCDF is stopped though it is correct | Left. The stop names the file, and loses nothing |
+| A crash in a node's `main()` loses its draft | Left. The first `main()` has written those lines, but for such as a node's name |
+| A script's doings, and `main()` after `run()` | Left. Neither is in the runtime's hands |
+
+Options that were weighed and not built:
+
+- **Poll each descriptor's offset, and have no stand-ins for `dup`.** It costs a system call for each deck after each kernel, and a number that has been closed may be the runtime's by then.
+- **A draft for the second kernel, in place of a wait.** A dump would be lost if the first had been paused.
+- **Skip every command that the first `main()` ran.** A script that stages data on each machine's own disk would stop working.
+
+A write may come long after its turn, as a buffer is emptied. So stdio is judged by its position, a C++ stream by its buffer, Fortran by its statements, and anything else by its second late write.
+
 ## What remains
 
-- Reads through a `dup` pass, and so does any read once a thread of the program's own has sought in that file.
-- A C++ stream that is moved with bytes in its buffer is not followed until its next read from the file. With a static libstdc++, only those reads are seen.
-- `ftell` on a log that had lines at `create` gives its present size, and `stat` its first, even after `main()` has added to it.
-- A static NetCDF can be stopped though it is correct.
-- Two kernels that both begin one log with `"w"`, at the same moment, can lose their first lines. `O_APPEND` is not atomic between NFS clients.
-- What a command does, as in `system("rm -r out")`, is done on every node. So is all that `main()` does after `run()`.
-- A program that seeks once and then writes on, in the middle of a file, is not stopped.
-- A crash in a node's `main()` loses its draft.
+[The limits](../docs/limits.md#files) list it.

@@ -10,6 +10,8 @@ from test_files import alone, breach, finish, home  # noqa: F401
 FILE = Path("file")
 OLD = "".join(f"old{number}\n" for number in range(50)).encode()
 LOGS = "w wx descriptor dup stream begun removed rotated if-new if-empty late counted".split()
+LOGS += ["rm", "echo", "restored"]
+DETOURS = "dup-stdio dup-descriptor moved-stream thread-stdio thread-descriptor".split()
 UNITS = "plain heading write-only replace append new late".split()
 
 
@@ -52,7 +54,7 @@ def test_a_log_has_the_lines_that_one_process_gives_it(job, name, way, old):
 
 @pytest.mark.parametrize(
     "name, way",
-    [("scribe", f"log-{way}") for way in ("w", "begun", "removed", "late")]
+    [("scribe", f"log-{way}") for way in ("w", "begun", "removed", "late", "rm")]
     + [("diary", way) for way in ("plain", "heading")],
 )
 def test_a_log_outlasts_an_amendment(job, name, way):
@@ -75,16 +77,21 @@ def test_unformatted_records_follow_each_other(job):
 
 @pytest.mark.parametrize(
     "name, way",
-    [("scribe", f"table-{way}") for way in ("seek", "stream", "pwrite")] + [("diary", "direct")],
+    [("scribe", f"table-{way}") for way in ("seek", "stream", "buffered", "pwrite")]
+    + [("diary", "direct")],
 )
 def test_a_file_that_is_written_at_chosen_places_comes_out_the_same(job, name, way):
     assert run_in_two_halves(job, program(name, way, FILE)) == FILE.read_bytes()
 
 
-@pytest.mark.parametrize("way", ["unplaced", "mixed"])
-def test_to_write_at_a_place_that_differs_between_nodes_stops_the_job(job, way):
+@pytest.mark.parametrize(
+    "name, way",
+    [("scribe", f"spoil-{way}") for way in "unplaced mixed stdio dup stream skipping".split()]
+    + [("diary", "onward")],
+)
+def test_to_write_at_a_place_that_differs_between_nodes_stops_the_job(job, name, way):
     put(bytes(200))
-    job.create(2, program("scribe", f"spoil-{way}", FILE))
+    job.create(2, program(name, way, FILE))
     assert f"writes {FILE.absolute()} at a place" in breach(job)
 
 
@@ -94,8 +101,23 @@ def test_main_finds_its_outputs_as_at_create(job, way, amends):
     run_in_two_halves(job, program("scribe", f"switch-{way}", FILE), amends=amends)
 
 
-def test_a_log_that_main_has_opened_keeps_its_first_size(job):
-    run_in_two_halves(job, program("scribe", "switch-size", FILE), b"old\n")
+@pytest.mark.parametrize("way", ["size", "grown", "told"])
+def test_a_log_that_main_has_opened_keeps_its_first_size(job, way):
+    expected = run_in_two_halves(job, program("scribe", f"switch-{way}", FILE), b"old\n")
+    assert list(dict.fromkeys(FILE.read_bytes().split())) == expected.split()
+
+
+def test_a_command_is_run_again_if_what_it_made_is_missing(job):
+    job.create(2, program("scribe", "log-in-folder", "out/file"))
+    Path("out").rmdir()
+    finish(job)
+    assert len(set(Path("out/file").read_text().split())) == 40
+
+
+def test_two_kernels_may_begin_one_log_at_once(job):
+    job.create(2, program("scribe", "log-at-once", FILE, "-", "kernel"), tile=8, unchecked="cue-*")
+    finish(job)
+    assert FILE.read_text().split() == ["101", "102"]
 
 
 @pytest.mark.parametrize("where", ["loop", "kernel"])
@@ -104,6 +126,18 @@ def test_a_log_that_main_has_opened_keeps_its_first_size(job):
 def test_to_read_on_stops_the_job(job, means, seeks, where):
     put(OLD)
     job.create(2, program("scribe", means, FILE, seeks, where))
+    assert "from where it left off" in breach(job)
+
+
+@pytest.mark.parametrize(
+    "name, means, seeks",
+    [("scribe", means, "never") for means in DETOURS]
+    + [("scribe", f"thread-{means}", "once") for means in ("stdio", "descriptor")]
+    + [("scribe_static", means, "never") for means in ("stream", "moved-stream")],
+)
+def test_so_it_does_by_any_detour(job, name, means, seeks):
+    put(OLD)
+    job.create(2, program(name, means, FILE, seeks))
     assert "from where it left off" in breach(job)
 
 
@@ -122,6 +156,7 @@ def test_so_it_does_in_fortran(job, name, way):
         for means in ("stdio", "stream", "descriptor")
         for where in ("loop", "kernel")
     ]
+    + [("scribe", means, FILE, "each") for means in DETOURS]
     + [("scribe", "stdio", FILE, "after"), ("diary", "reread", FILE)],
     ids=lambda command: "-".join(map(str, command)),
 )

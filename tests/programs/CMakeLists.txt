@@ -12,6 +12,10 @@ foreach(program album almanac archivist ballast clerk clock dawdler dozer fickle
 endforeach()
 add_executable(scribe scribe.cpp)
 target_link_libraries(scribe PRIVATE Bellows::bellows)
+if(NOT BELLOWS_SANITIZE)
+  add_executable(scribe_static scribe.cpp)
+  target_link_libraries(scribe_static PRIVATE Bellows::bellows -static-libstdc++)
+endif()
 # No test that is marked `sanitize` runs these.
 if(BELLOWS_SANITIZE)
   set_target_properties(almanac dawdler dozer frail glacier highway hoarder homebody large_scratch

@@ -3,6 +3,7 @@
 !   new:    it begins the log if there is none, and else adds to it;
 !   late:   the loop opens it once;
 !   direct, binary: records by number, and unformatted ones in sequence;
+!   onward: the loop names a position once, and then writes on;
 !   skip:   the loop rewinds a series once, and then reads on;
 !   told:   it asks for the position, and reads there;
 !   reread: it reads the first line, and rewinds.
@@ -37,6 +38,9 @@ contains
     case ('direct')
       write (log, '(i3,a)', rec=int(loop%step())) 100 + loop%step(), new_line('a')
     case ('binary')
+      write (log) loop%step()
+    case ('onward')
+      if (loop%step() == 1) write (log, pos=9)
       write (log) loop%step()
     case ('skip')
       if (loop%step() == 1) rewind (log)
@@ -78,7 +82,7 @@ program main
     open (log, file=path, access='direct', form='formatted', recl=4)
   case ('binary')
     open (log, file=path, form='unformatted')
-  case ('told')
+  case ('told', 'onward')
     open (log, file=path, access='stream')
   case ('late')
   case default

@@ -12,10 +12,12 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <string>
+#include <utility>
 
 namespace {
 
@@ -58,6 +60,29 @@ Use opened_late(Path path) {
   };
 }
 
+/// The first process to open it holds its call until another has come to the same point.
+Use opened_at_once(Path path) {
+  const auto once = std::make_shared<std::once_flag>();
+  return [=](int step) {
+    const auto begin = [=] {
+      const bool is_first = mkdir("cue-first", 0777) == 0;
+      while (!is_first && !fs::exists("cue-written")) usleep(1000);
+      if (!is_first) mkdir("cue-second", 0777);
+      writer(std::fopen(path, "w"))(is_first ? 1 : 2);
+      mkdir("cue-written", 0777);
+      while (!fs::exists("cue-second")) usleep(1000);
+      usleep(200'000);
+    };
+    if (step == kSteps) std::call_once(*once, begin);
+    return 0;
+  };
+}
+
+Use after_command(const std::string& command, Path path) {
+  if (std::system(command.c_str()) != 0) std::abort();
+  return appender(path);
+}
+
 Ways logs() {
   return {{"log-w", [](Path path) { return writer(with_heading(std::fopen(path, "w"))); }},
           {"log-wx", [](Path path) { return unlink(path), writer(std::fopen(path, "wx")); }},
@@ -83,6 +108,20 @@ Ways logs() {
              return writer(std::ftell(file) == 0 ? with_heading(file) : file);
            }},
           {"log-late", opened_late},
+          {"log-at-once", opened_at_once},
+          {"log-rm", [](Path path) { return after_command("rm -f fi*", path); }},
+          {"log-echo", [](Path path) { return after_command("echo top >file", path); }},
+          {"log-in-folder", [](Path path) { return after_command("rm -rf out; mkdir out", path); }},
+          {"log-restored",
+           [](Path path) -> Use {
+             FILE* const file = with_heading(std::fopen(path, "w"));
+             return [=](int step) {
+               const off_t end = std::ftell(file);
+               std::rewind(file);
+               writer(file)(step + 100);
+               return std::fseek(file, end, SEEK_SET), writer(file)(step);
+             };
+           }},
           {"log-counted", [](Path path) -> Use {
              FILE* const file = with_heading(std::fopen(path, "w"));
              return [=](int step) {
@@ -91,6 +130,15 @@ Ways logs() {
                return std::fseek(file, 0, SEEK_END), writer(file)(step);
              };
            }}};
+}
+
+/// It makes room for a heading in its first call, which is another one in each process.
+Use placed_once(const Use& place, const Use& put) {
+  const auto is_placed = std::make_shared<bool>();
+  return [=](int step) {
+    if (!std::exchange(*is_placed, true)) place(64);
+    return put(step);
+  };
 }
 
 Ways tables() {
@@ -104,6 +152,11 @@ Ways tables() {
              const auto file = std::make_shared<std::ofstream>(path);
              return [=](int step) { return !(file->seekp(step * 4L - 4) << record(step)).flush(); };
            }},
+          {"table-buffered",
+           [](Path path) -> Use {
+             const auto file = std::make_shared<std::ofstream>(path);
+             return [=](int step) { return !(file->seekp(step * 4L) << record(step)); };
+           }},
           {"table-pwrite",
            [](Path path) -> Use {
              const int file = creat(path, 0666);
@@ -111,6 +164,27 @@ Ways tables() {
                  [=](int step) { return pwrite(file, record(step).data(), 4, 160 - step * 4) - 4; };
            }},
           {"spoil-unplaced", [](Path path) { return writer(std::fopen(path, "r+")); }},
+          {"spoil-stdio",
+           [](Path path) {
+             FILE* const file = std::fopen(path, "w");
+             return placed_once([=](int at) { return std::fseek(file, at, 0); }, writer(file));
+           }},
+          {"spoil-dup",
+           [](Path path) {
+             const int file = dup(creat(path, 0666));
+             return placed_once([=](int at) { return lseek(file, at, SEEK_SET); }, writer(file));
+           }},
+          {"spoil-stream",
+           [](Path path) {
+             const auto file = std::make_shared<std::ofstream>(path);
+             return placed_once([=](int at) { return !file->seekp(at); },
+                                [=](int step) { return !(*file << record(step)); });
+           }},
+          {"spoil-skipping",
+           [](Path path) -> Use {
+             FILE* const file = std::fopen(path, "r+");
+             return [=](int step) { return std::fseek(file, 1, SEEK_CUR), writer(file)(step); };
+           }},
           {"spoil-mixed", [](Path path) -> Use {
              FILE* const file = std::fopen(path, "w");
              return [=](int step) {
@@ -138,6 +212,16 @@ Ways switches() {
          std::fclose(with_heading(file));
          return switched(is_short);
        }},
+      {"switch-grown",
+       [](Path path) {
+         std::ofstream(path, std::ios::app) << "top\n";
+         return switched(fs::file_size(path) == 8);
+       }},
+      {"switch-told",
+       [](Path path) {
+         FILE* const file = with_heading(std::fopen(path, "a"));
+         return switched(std::fflush(file) == 0 && std::ftell(file) == 8);
+       }},
       {"switch-folder", [](Path path) { return switched(mkdir(path, 0777) == 0); }},
       {"switch-command",
        [](Path path) {
@@ -160,11 +244,26 @@ int next_byte(int file) {
 
 /// "each" seeks before every read, "once" if it is at the start, and "never" reads past a heading.
 /// "told" seeks to where it hears that it is, and "after" rewinds when it has read.
-Use reader(const std::string& means, const std::string& seeks, Path path) {
-  FILE* const file = std::fopen(path, "r");
-  const int descriptor = open(path, O_RDONLY);
-  const auto stream = std::make_shared<std::ifstream>(path);
+Use reader(std::string means, const std::string& seeks, Path path) {
+  if (means.starts_with("thread-")) {
+    const Use use = reader(means.substr(7), seeks, path);
+    return [=](int step) { return std::async(std::launch::async, use, step).get(); };
+  }
+  FILE* file = std::fopen(path, "r");
+  int descriptor = open(path, O_RDONLY);
+  auto stream = std::make_shared<std::ifstream>(path);
+  if (means.starts_with("dup-")) {
+    means.erase(0, 4);
+    dup2(descriptor, STDIN_FILENO);
+    file = stdin;
+    close(std::exchange(descriptor, fcntl(descriptor, F_DUPFD_CLOEXEC, 0)));
+  }
   if (seeks == "never") stream->get(), std::fgetc(file), next_byte(descriptor);
+  if (means.starts_with("moved-")) {
+    means.erase(0, 6);
+    std::ifstream passing(std::move(*stream));
+    *(stream = std::make_shared<std::ifstream>()) = std::move(passing);
+  }
   const auto mutex = std::make_shared<std::mutex>();
   return [=](int step) {
     const std::lock_guard lock(*mutex);
@@ -194,12 +293,13 @@ struct Globals {
 
 }  // namespace
 
-// A reader takes two more arguments: how it seeks, and "kernel" or "loop".
+// Two more arguments may follow: how a reader seeks, and "kernel" or "loop".
 int main(int argc, char** argv) {
   Ways ways = logs();
   ways.merge(tables());
   ways.merge(switches());
-  const Use use = argc > 3 ? reader(argv[1], argv[3], argv[2]) : ways.at(argv[1])(argv[2]);
+  const Use use =
+      ways.contains(argv[1]) ? ways.at(argv[1])(argv[2]) : reader(argv[1], argv[3], argv[2]);
   const bool is_kernels = argc > 4 && std::string(argv[4]) == "kernel";
 
   bellows::Program<Globals> program({.extent = {32, 32}});

@@ -20,6 +20,7 @@
 #include "cli/local/describe.hpp"
 #include "cli/local/preload.hpp"
 #include "node/computation/arithmetic.hpp"
+#include "node/computation/commands.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/contents.hpp"
 #include "node/computation/file_index.hpp"
@@ -346,6 +347,7 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
     copy_into(job, path, folder / "lib" / name);
   node::write_real_names(*store::posix_disk(job), computation);
   node::FirstMain::write(*store::posix_disk(job), computation);
+  node::Commands::write(*store::posix_disk(job), computation);
   computation.clear_main_files();
   if (!earlier_folder.empty()) keep_marks(job.way() / earlier_folder, job.way() / folder);
   node::FileIndex::write(*store::posix_disk(job), settings);

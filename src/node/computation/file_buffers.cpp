@@ -23,9 +23,16 @@ struct View : std::filebuf {
 #pragma GCC diagnostic pop
   }
 
+  static BasicFile* inside(std::filebuf* buffer) { return &(buffer->*&View::_M_file); }
+
   /// A kernel may be reading meanwhile. It has then placed the file, and this is not used.
   __attribute__((no_sanitize("thread", "undefined"))) static off_t unread(std::filebuf& buffer) {
     return buffer.*&View::_M_in_end - buffer.*&View::_M_in_cur;
+  }
+
+  __attribute__((no_sanitize("thread", "undefined"))) static off_t unwritten(std::filebuf& buffer) {
+    const char* const begin = buffer.*&View::_M_out_beg;
+    return begin == nullptr ? 0 : buffer.*&View::_M_out_cur - begin;
   }
 };
 
@@ -52,12 +59,23 @@ void note(BasicFile* basic) {
   known().files[basic] = basic->file();
 }
 
+void forget(BasicFile* basic) {
+  const std::lock_guard lock(known().mutex);
+  known().files.erase(basic);
+}
+
 }  // namespace
 
 off_t file_buffers::unread(FILE* file) {
   const std::lock_guard lock(known().mutex);
   BasicFile* const basic = known().find(file);
   return basic == nullptr ? 0 : View::unread(View::around(basic));
+}
+
+off_t file_buffers::unwritten(FILE* file) {
+  const std::lock_guard lock(known().mutex);
+  BasicFile* const basic = known().find(file);
+  return basic == nullptr ? 0 : View::unwritten(View::around(basic));
 }
 
 void file_buffers::flush(FILE* file) {
@@ -68,29 +86,41 @@ void file_buffers::flush(FILE* file) {
   std::fflush(file);
 }
 
-// BasicFile's open(), xsgetn() and destructor. A static libstdc++ takes the place of all three.
-// NOLINTBEGIN(bugprone-reserved-identifier)
-BELLOWS_STANDS_IN(_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei, void*, BasicFile* basic,
-                  const char* path, int mode, int rights) {
-  void* const opened =
-      next__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei()(basic, path, mode, rights);
-  note(basic);
-  return opened;
-}
+// BasicFile's open() and destructor. A static libstdc++ takes the place of both, so the linker also
+// wraps them: see src/node/CMakeLists.txt.
+// NOLINTBEGIN(bugprone-macro-parentheses, bugprone-reserved-identifier)
+BELLOWS_WRAPS(_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei, void*,
+              (BasicFile * basic, const char* path, int mode, int rights), {
+                void* const opened = real(basic, path, mode, rights);
+                note(basic);
+                return opened;
+              })
 
+BELLOWS_WRAPS(_ZNSt12__basic_fileIcED1Ev, void, (BasicFile * basic), {
+  forget(basic);
+  real(basic);
+})
+
+// Its xsgetn(), for a buffer that has been put over a descriptor.
 BELLOWS_STANDS_IN(_ZNSt12__basic_fileIcE6xsgetnEPcl, std::streamsize, BasicFile* basic, char* to,
                   std::streamsize bytes) {
   note(basic);
   return next__ZNSt12__basic_fileIcE6xsgetnEPcl()(basic, to, bytes);
 }
 
-BELLOWS_STANDS_IN(_ZNSt12__basic_fileIcED1Ev, void, BasicFile* basic) {
-  {
-    const std::lock_guard lock(known().mutex);
-    known().files.erase(basic);
+// The ways in which a filebuf gets another's file: two constructors, assignment and swap().
+#define BELLOWS_MOVES(member)                                                                   \
+  BELLOWS_STANDS_IN(_ZNSt13basic_filebufIcSt11char_traitsIcEE##member, void*, std::filebuf* to, \
+                    std::filebuf* from) {                                                       \
+    next__ZNSt13basic_filebufIcSt11char_traitsIcEE##member()(to, from);                         \
+    note(View::inside(to));                                                                     \
+    note(View::inside(from));                                                                   \
+    return to;                                                                                  \
   }
-  next__ZNSt12__basic_fileIcED1Ev()(basic);
-}
-// NOLINTEND(bugprone-reserved-identifier)
+BELLOWS_MOVES(C1EOS2_)
+BELLOWS_MOVES(C2EOS2_)
+BELLOWS_MOVES(aSEOS2_)
+BELLOWS_MOVES(4swapERS2_)
+// NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier)
 
 }  // namespace bellows::node

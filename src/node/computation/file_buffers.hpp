@@ -5,11 +5,14 @@
 #include <cstdio>
 
 // The buffers of the program's C++ file streams. Each lies on top of a FILE, which knows nothing of
-// it. One that has been moved is found again when it is next filled. Thread-safe.
+// it. Thread-safe.
 namespace bellows::node::file_buffers {
 
 /// How many bytes have been read from `file`, and not yet by the program.
 off_t unread(FILE* file);
+
+/// How many the program has written that have not yet come to `file`.
+off_t unwritten(FILE* file);
 
 /// Writes out what waits for `file`, in the FILE's own buffer too.
 void flush(FILE* file);

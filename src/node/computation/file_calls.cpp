@@ -1,4 +1,4 @@
-// The C library's calls that take a file's name, lseek(), those that read or write, and
+// The C library's calls that take a file's name, lseek(), dup(), those that read or write, and
 // pthread_create(). Defined in the program itself, these are found before the library's own, by
 // C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which
 // file is meant. Most are weak, so a program may define its own.
@@ -26,7 +26,6 @@
 #include <type_traits>
 #include <utility>
 
-#include "grid/call.hpp"
 #include "node/computation/call_filter.hpp"
 #include "node/computation/watched_call.hpp"
 
@@ -49,7 +48,7 @@ void before_reading(int descriptor) {
 
 void before_reading_on(int descriptor) {
   before_reading(descriptor);
-  Inputs* const inputs = grid::own_call() ? Inputs::of_process() : nullptr;
+  Inputs* const inputs = programs_inputs();
   if (inputs != nullptr && !inputs->is_in_main())
     report([&] { inputs->left_open().reading_on(descriptor); });
 }
@@ -105,9 +104,9 @@ off_t seek_watched(int descriptor, off_t offset, int whence, Seek seek) {
     report([&] {
       inputs->logs().seeking(descriptor, offset, whence, nullptr);
       // One who is told that a file is at its start may skip the seek there.
-      if (may_place(*inputs) && (whence != SEEK_CUR || (offset == 0 && seek() == 0)))
+      if (inputs->may_place() && (whence != SEEK_CUR || (offset == 0 && seek() == 0)))
         inputs->left_open().placing(descriptor);
-      if (may_place(*inputs) && whence == SEEK_CUR) inputs->left_open().telling(descriptor);
+      if (inputs->may_place() && whence == SEEK_CUR) inputs->left_open().telling(descriptor);
     });
   }
   // A search for a hole, or for data, has errors of its own.
@@ -208,15 +207,23 @@ int rename_watched(int source, const char* from, int folder, const char* to, Cal
   });
 }
 
+int note_copy(int descriptor, int copy) {
+  if (Inputs* const inputs = copy < 0 ? nullptr : programs_inputs())
+    inputs->duplicated(descriptor, copy);
+  return copy;
+}
+
 struct ThreadStart {
   void* (*function)(void*);
   void* argument;
   bool inherits_filter;
+  LeftOpen::Placed placed = {};
 };
 
 void* start_thread(void* given) {
   const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(given));
   set_own_work(Work::kProgram);
+  LeftOpen::inherit(start.placed);
   call_filter::watch_programs_thread(start.inherits_filter);
   return start.function(start.argument);
 }
@@ -587,21 +594,45 @@ BELLOWS_STANDS_IN(lseek64, off_t, int descriptor, off_t offset, int whence) {
                       [&] { return next_lseek64()(descriptor, offset, whence); });
 }
 
+BELLOWS_STANDS_IN(dup, int, int descriptor) {
+  return note_copy(descriptor, next_dup()(descriptor));
+}
+
+BELLOWS_STANDS_IN(dup2, int, int descriptor, int copy) {
+  return note_copy(descriptor, next_dup2()(descriptor, copy));
+}
+
+BELLOWS_STANDS_IN(dup3, int, int descriptor, int copy, int flags) {
+  return note_copy(descriptor, next_dup3()(descriptor, copy, flags));
+}
+
+#define BELLOWS_CONTROLS(name)                                                   \
+  BELLOWS_STANDS_IN(name, int, int descriptor, int command, ...) {               \
+    va_list rest;                                                                \
+    va_start(rest, command);                                                     \
+    const int outcome = next_##name()(descriptor, command, va_arg(rest, void*)); \
+    va_end(rest);                                                                \
+    const bool copies = command == F_DUPFD || command == F_DUPFD_CLOEXEC;        \
+    return copies ? note_copy(descriptor, outcome) : outcome;                    \
+  }
+BELLOWS_CONTROLS(fcntl)
+BELLOWS_CONTROLS(fcntl64)
+
 BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* attributes,
                   void* (*function)(void*), void* argument) {
-  if (programs_inputs() == nullptr)
-    return next_pthread_create()(thread, attributes, function, argument);
+  Inputs* const inputs = programs_inputs();
+  if (inputs == nullptr) return next_pthread_create()(thread, attributes, function, argument);
   auto start = std::make_unique<ThreadStart>(
       ThreadStart{function, argument, call_filter::is_installed_here()});
+  if (inputs->may_place()) report([&] { start->placed = inputs->left_open().placed(); });
   const int error = next_pthread_create()(thread, attributes, start_thread, start.get());
   if (error == 0) std::ignore = start.release();
   return error;
 }
 
 BELLOWS_STANDS_IN(system, int, const char* command) {
-  const int status = next_system()(command);
-  Inputs* const inputs = programs_inputs();
-  return inputs != nullptr && inputs->ran_command() ? 0 : status;
+  Inputs* const inputs = command == nullptr ? nullptr : programs_inputs();
+  return inputs == nullptr ? next_system()(command) : inputs->run_command(command, next_system());
 }
 
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -25,10 +26,11 @@ namespace fs = std::filesystem;
 constexpr const char* kFile = "/main-files";
 constexpr const char* kAFolder = "/proc/self/";
 
-/// The lines of `draft`, from the first that `log` does not have in the same place. None if it is
-/// no text.
-std::string new_lines(const std::string& draft, const std::string& log) {
+/// What `draft` adds to `old_bytes`. If it has none, its lines from the first that `log` does not
+/// have in the same place, unless it is no text.
+std::string new_lines(const std::string& draft, const std::string& log, off_t old_bytes) {
   std::ifstream ours(draft);
+  if (old_bytes > 0) return {std::istreambuf_iterator(ours.seekg(old_bytes)), {}};
   std::ifstream theirs(log);
   std::string lines;
   for (std::string line, old; std::getline(ours, line);) {
@@ -58,13 +60,13 @@ FirstMain::FirstMain(const std::string& folder, bool is_amended, Outputs& output
   if (folder.empty()) return;
   std::ifstream text(folder + kFile);
   File file;
-  bool is_input = false;
   std::int64_t modified_ns = 0;
-  for (std::string name; std::getline(text >> file.first_answer >> file.is_begun >>
-                                          file.is_written >> is_input >> modified_ns >> std::ws,
-                                      name, '\0');) {
+  for (std::string name;
+       std::getline(text >> file.first_answer >> file.is_begun >> file.is_written >>
+                        file.is_input >> modified_ns >> std::ws,
+                    name, '\0');) {
     // `amend` adopts inputs as they are now.
-    if (is_amended && is_input && !outputs.has(name)) continue;
+    if (is_amended && file.is_input && !outputs.has(name)) continue;
     file.has_grown = !is_amended || version_of(name).modified_ns != modified_ns;
     files_[name] = file;
   }
@@ -94,10 +96,7 @@ const char* FirstMain::draft_of(File& file) {
 const char* FirstMain::place_to_ask(const std::string& name) {
   const std::lock_guard lock(mutex_);
   File* const file = find_output(name);
-  if (file == nullptr) return nullptr;
-  // One that main() only adds to keeps its first size.
-  if (file->state == File::State::kReal && (file->is_begun || file->first_answer <= 0))
-    return nullptr;
+  if (file == nullptr || file->state == File::State::kReal) return nullptr;
   if (file->state == File::State::kDrafted) return draft_of(*file);
   if (file->seems_absent()) {
     file->is_denied = true;
@@ -133,7 +132,8 @@ const char* FirstMain::place_to_open(const std::string& name, int flags, bool is
     const bool begins = file->first_answer == kNotFound || file->first_answer == 0 ||
                         file->state == File::State::kRemoved ||
                         (file->is_begun && (flags & O_APPEND) == 0);
-    if (!begins || answer_of(name) < 0 || !is_settled(name, *file)) {
+    const bool adds = !begins && file->first_answer > 0 && !file->is_begun && !file->is_input;
+    if (!adds && (!begins || answer_of(name) < 0 || !is_settled(name, *file))) {
       // It was said to be there, though it has been cleared away.
       if (file->first_answer >= 0 && answer_of(name) == kNotFound)
         std::ofstream(name, std::ios::app);
@@ -142,7 +142,9 @@ const char* FirstMain::place_to_open(const std::string& name, int flags, bool is
       return nullptr;
     }
     std::error_code ignored;
-    fs::resize_file(draft_of(*file), 0, ignored);
+    file->old_bytes = adds ? file->first_answer : 0;
+    file->is_appended_to |= adds;
+    fs::resize_file(draft_of(*file), file->old_bytes, ignored);
     file->state = File::State::kDrafted;
   }
   file->is_appended_to |= (flags & O_APPEND) != 0;
@@ -230,7 +232,8 @@ void FirstMain::hand_in_drafts(const std::map<int, std::string>& still_open) {
     const bool is_open = std::ranges::count(std::views::values(still_open), name) > 0;
     const bool is_log = file.state == File::State::kDrafted && (file.is_appended_to || is_open) &&
                         !outputs_.is_marked(name, Outputs::Mark::kPlaced);
-    if (const std::string lines = is_log ? new_lines(file.draft, name) : ""; !lines.empty())
+    if (const std::string lines = is_log ? new_lines(file.draft, name, file.old_bytes) : "";
+        !lines.empty())
       std::ofstream(name, std::ios::app) << lines;
     close(std::stoi(fs::path(std::exchange(file.draft, {})).filename()));
     if (file.state == File::State::kDrafted) file.state = File::State::kReal;

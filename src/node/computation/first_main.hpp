@@ -20,7 +20,7 @@ inline constexpr const char* kEarlierFolderVariable = "BELLOWS_EARLIER_FOLDER";
 
 /// Makes every main() of a job a repeat of the first, which `create` ran. It finds the program's
 /// outputs as that one did, so they cannot steer it otherwise. And what that one has emptied,
-/// removed or begun is not so again: this one gets a *draft* in memory in the file's place.
+/// removed, begun or added is not so again: this one gets a *draft* in memory in the file's place.
 ///
 /// Calls are for main() unless they say otherwise. Thread-safe.
 class FirstMain {
@@ -64,12 +64,14 @@ class FirstMain {
     Answer first_answer = kFound;  ///< kFound if that is not known.
     bool is_begun = false;
     bool is_written = false;
+    bool is_input = false;
     bool has_grown = true;  ///< Or may do so at any moment.
 
     enum class State : std::uint8_t { kUntouched, kRemoved, kDrafted, kReal };
     State state = State::kUntouched;
     bool is_denied = false;  ///< It has been said to be absent.
     bool is_appended_to = false;
+    off_t old_bytes = 0;  ///< With which its draft begins. Nothing reads them, so they are zeros.
     std::string draft = {};  ///< Its path. Until it is drafted, it only has the first size.
 
     bool seems_absent() const {

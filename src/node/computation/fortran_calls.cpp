@@ -47,7 +47,7 @@ void report_unit(std::int32_t unit, Tell tell) {
 void before_read(const Statement& statement) {
   if ((statement.flags & kHasInternalUnit) != 0) return;
   report_unit(statement.unit, [&](Inputs& inputs, int descriptor) {
-    if (names_place(statement) && may_place(inputs)) inputs.left_open().placing(descriptor);
+    if (names_place(statement) && inputs.may_place()) inputs.left_open().placing(descriptor);
     if (grid::own_call() && !inputs.is_in_main()) inputs.left_open().reading_on(descriptor);
     inputs.left_open().unit_moves(descriptor, /*is_to_start=*/false);
   });
@@ -63,7 +63,7 @@ void before_write(const Statement& statement) {
 
 void before_move(std::int32_t unit, bool is_to_start, Logs::Statement statement) {
   report_unit(unit, [&](Inputs& inputs, int descriptor) {
-    if (may_place(inputs)) inputs.left_open().placing(descriptor);
+    if (inputs.may_place()) inputs.left_open().placing(descriptor);
     inputs.left_open().unit_moves(descriptor, is_to_start);
     inputs.logs().unit_does(descriptor, statement);
   });
@@ -72,7 +72,7 @@ void before_move(std::int32_t unit, bool is_to_start, Logs::Statement statement)
 void before_inquire(const Statement& statement) {
   if ((statement.flags & kAsksForPlace) == 0) return;
   report_unit(statement.unit, [](Inputs& inputs, int descriptor) {
-    if (may_place(inputs)) inputs.left_open().telling(descriptor);
+    if (inputs.may_place()) inputs.left_open().telling(descriptor);
   });
 }
 
@@ -82,6 +82,7 @@ void before_rewind(const Statement& statement) {
 
 void before_seek(std::int32_t unit, std::int64_t offset, int whence) {
   if (whence == SEEK_SET) before_move(unit, offset == 0, Logs::Statement::kWriteAt);
+  if (whence == SEEK_END) before_move(unit, false, Logs::Statement::kSeekEnd);
 }
 
 }  // namespace
@@ -90,16 +91,8 @@ void before_seek(std::int32_t unit, std::int64_t offset, int whence) {
 // see src/bindings/CMakeLists.txt. A statement that is reported twice does no harm.
 // NOLINTBEGIN(bugprone-macro-parentheses, bugprone-reserved-identifier,
 // readability-identifier-naming)
-#define BELLOWS_PRECEDES(name, before, arguments, ...)      \
-  BELLOWS_STANDS_IN(name, void, __VA_ARGS__) {              \
-    before;                                                 \
-    next_##name() arguments;                                \
-  }                                                         \
-  extern "C" [[gnu::weak]] void __real_##name(__VA_ARGS__); \
-  extern "C" void __wrap_##name(__VA_ARGS__) {              \
-    before;                                                 \
-    __real_##name arguments;                                \
-  }
+#define BELLOWS_PRECEDES(name, before, arguments, ...) \
+  BELLOWS_WRAPS(name, void, (__VA_ARGS__), before; real arguments;)
 
 BELLOWS_PRECEDES(_gfortran_st_read, before_read(*what), (what), Statement* what)
 BELLOWS_PRECEDES(_gfortran_st_write, before_write(*what), (what), Statement* what)

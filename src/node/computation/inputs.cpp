@@ -6,7 +6,6 @@
 
 #include <cerrno>
 #include <cstdlib>
-#include <ctime>
 #include <filesystem>
 #include <functional>
 #include <utility>
@@ -15,6 +14,7 @@
 #include "base/environment.hpp"
 #include "grid/call.hpp"
 #include "node/computation/file_names.hpp"
+#include "node/computation/placing.hpp"
 
 namespace bellows::node {
 namespace {
@@ -37,13 +37,6 @@ class Reporting {
   const int error_ = errno;
   const Inside inside_;
 };
-
-/// By the clock that files get their times from.
-std::int64_t file_time_ns() {
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME_COARSE, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
 
 void note_read(FileUse& use, const Version& version, bool is_copy) {
   if (!use.read || (!is_copy && !use.has_read_original)) use.read = version;
@@ -87,6 +80,7 @@ Inputs::Inputs(const std::string& kept_folder, const std::string& folder)
       outputs_(folder),
       streams_(std::bind_front(&Inputs::note_stream, this)),
       first_main_(folder, is_plain_, outputs_),
+      commands_(folder),
       logs_(outputs_, first_main_),
       process_(getpid()) {}
 
@@ -199,10 +193,21 @@ void Inputs::note_opened(const std::string& name, const Opened& file, const stru
     if (is_plain_ && is_in_main_) written_by_main_[{status.st_dev, status.st_ino}] = name;
   }
   if (only_writes(file.flags) || !S_ISREG(status.st_mode)) return;
-  // Another thread of main()'s may be in the middle of a file as run() begins.
-  const bool is_threads = is_in_main_ && gettid() != getpid();
-  left_open_.add(file.descriptor, name, status.st_ino, is_threads ? nullptr : file.stream);
-  if (!is_in_main_) left_open_.placing(file.descriptor);
+  left_open_.add(file.descriptor, name, status.st_ino, file.stream);
+  if (may_place()) left_open_.placing(file.descriptor);
+}
+
+/// Another thread of main()'s may be in the middle of a file as run() begins.
+bool Inputs::may_place() const {
+  return own_work() == Work::kProgram && (!is_in_main_ || gettid() != getpid());
+}
+
+void Inputs::duplicated(int descriptor, int copy) {
+  // A child of fork() may find any lock held.
+  if (copy == descriptor || getpid() != process_) return;
+  const Reporting reporting;
+  left_open_.duplicated(descriptor, copy);
+  logs_.duplicated(descriptor, copy);
 }
 
 void Inputs::note_both_ways(const std::string& name, const Opened& file,
@@ -281,7 +286,7 @@ bool Inputs::truncating(int descriptor, off_t size) {
 void Inputs::closing(FILE* stream) {
   const Reporting reporting;
   if (stream == nullptr) return;
-  left_open_.remove(fileno(stream));
+  left_open_.closing(fileno(stream));
   logs_.remove(fileno(stream));
   const std::optional<Streams::Stream> closed = streams_.take(stream);
   if (closed && !closed->is_writable && !closed->may_have_been_read && feof(stream) == 0 &&
@@ -411,13 +416,15 @@ void Inputs::removed(int folder, const char* path) {
     note(*name, [](FileUse& use) { use.is_removed = true; });
 }
 
-bool Inputs::ran_command() {
+int Inputs::run_command(const char* command, int (*system)(const char*)) {
+  const Inside inside;
+  const int status = is_in_main_ ? commands_.run(command, system) : system(command);
   const Reporting reporting;
   for (const auto& [name, use] : is_in_main_ ? uses_by_main() : uses_by_call) {
     if (use.answers.contains(kNotFound) && answer_of(name) == kFoundFolder)
       note_written(name, false);
   }
-  return first_main_.ran_command();
+  return first_main_.ran_command() ? 0 : status;
 }
 
 void Inputs::note_caught(const call_filter::Call& call, FileUses& uses) {
@@ -496,6 +503,7 @@ void Inputs::leave_drafts() {
 
 void Inputs::begin_iteration() {
   const Reporting reporting;
+  Placing::end_iteration();
   left_open_.begin_iteration();
   logs_.begin_iteration();
 }
@@ -544,6 +552,7 @@ std::optional<Version> Inputs::find_not_kept(const std::string& name) {
 FileUses Inputs::take_uses_by_call() {
   streams_.report_all();
   for (const call_filter::Call& call : call_filter::take_own()) note_caught(call, uses_by_call);
+  Placing::end_kernel();
   for (const std::string& name : logs_.take_misplaced()) uses_by_call[name].is_misplaced = true;
   for (const std::string& name : left_open_.take_read_on()) uses_by_call[name].is_read_on = true;
   return without_idle_reads(std::exchange(uses_by_call, {}));

@@ -13,6 +13,7 @@
 
 #include "node/computation/call_filter.hpp"
 #include "node/computation/caller.hpp"
+#include "node/computation/commands.hpp"
 #include "node/computation/file_use.hpp"
 #include "node/computation/first_main.hpp"
 #include "node/computation/kept_inputs.hpp"
@@ -40,6 +41,7 @@ class Inputs {
   Streams& streams() { return streams_; }
   Outputs& outputs() { return outputs_; }
   FirstMain& first_main() { return first_main_; }
+  Commands& commands() { return commands_; }
   LeftOpen& left_open() { return left_open_; }
   Logs& logs() { return logs_; }
 
@@ -58,6 +60,7 @@ class Inputs {
   /// Gives false for an input that has changed since this node was let in, and may not be read.
   bool opened(const Opened& file);
   void could_not_open(int folder, const char* path, int flags, int error);
+  void duplicated(int descriptor, int copy);
   /// A stream has been made for an open descriptor.
   void wrapped(FILE* stream);
   void reading(int descriptor);
@@ -80,9 +83,9 @@ class Inputs {
   /// Before it renames another over it. False if that is not to be done.
   bool replacing(int folder, const char* path);
   void removed(int folder, const char* path);
-  /// A command may have made a folder that the program has just missed. Fortran has no other way.
-  /// Gives true if that was there already, so that the command's failure means nothing.
-  bool ran_command();
+  /// A command may make a folder that the program has just missed. Fortran has no other way.
+  /// If that was there already, the command's failure means nothing, and this gives zero.
+  int run_command(const char* command, int (*system)(const char*));
 
   /// Null unless the job has a copy, or main() has come to one by following this name.
   const RealName* real_name(int folder, const char* path);
@@ -101,6 +104,8 @@ class Inputs {
   // ---- What has been reported
 
   bool is_in_main() const { return is_in_main_; }
+  /// Whether a seek on this thread is one that LeftOpen has to hear of.
+  bool may_place() const;
   /// main() has called run(), and its thread is the runtime's from now on.
   void end_main();
   void begin_iteration();
@@ -154,6 +159,7 @@ class Inputs {
   Streams streams_;
   LeftOpen left_open_;
   FirstMain first_main_;
+  Commands commands_;
   Logs logs_;
   const pid_t process_;
   std::atomic<bool> has_left_drafts_ = false;

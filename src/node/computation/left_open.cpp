@@ -6,139 +6,182 @@
 #include <algorithm>
 #include <utility>
 
-#include "grid/call.hpp"
 #include "node/computation/file_buffers.hpp"
+#include "node/computation/placing.hpp"
 
 namespace bellows::node {
 namespace {
 
-constexpr off_t kUnknown = -1;
+thread_local LeftOpen::Placed inherited;
 
 }  // namespace
 
-std::optional<off_t> LeftOpen::File::position() const {
-  if (unit_is_at_start) return *unit_is_at_start ? 0 : 1;
+/// What all descriptors share that come from one opening.
+struct LeftOpen::File {
+  std::string name;
+  ino_t inode;
+  Placing placing = {};
+  std::optional<bool> unit_is_at_start = {};
+};
+
+std::optional<off_t> LeftOpen::Handle::position() const {
+  if (file->unit_is_at_start) return *file->unit_is_at_start ? 0 : 1;
   if (stream == nullptr) return lseek(descriptor, 0, SEEK_CUR);
   if (ftrylockfile(stream) != 0) return std::nullopt;
-  const off_t position = __fwriting(stream) != 0 ? kUnknown : ftello(stream);
+  const off_t position = __fwriting(stream) != 0 ? -1 : ftello(stream);
   funlockfile(stream);
-  if (position == kUnknown) return std::nullopt;
+  if (position < 0) return std::nullopt;
   return position - file_buffers::unread(stream);
 }
 
-void LeftOpen::File::look() {
-  if (stream == nullptr || placings > 0) return;
-  const off_t now = position().value_or(resting);
-  const off_t before = std::exchange(resting, now);
-  if (now != before && before != kUnknown && !read_on_from) read_on_from = before;
+bool LeftOpen::Handle::is_open() const {
+  struct stat status{};
+  return fstat(descriptor, &status) == 0 && status.st_ino == file->inode;
+}
+
+bool LeftOpen::Handle::is_unplaced() const {
+  return !file->placing.holds() && std::ranges::count(inherited, file) == 0 && is_open();
+}
+
+void LeftOpen::look(Handle& handle) {
+  if (handle.file->placing.has_lapsed()) {
+    for (auto& [descriptor, other] : handles_) {
+      if (other.file == handle.file && other.stream != nullptr) other.resting = other.position();
+    }
+  } else if (handle.stream != nullptr && !handle.file->placing.holds()) {
+    const std::optional<off_t> now = handle.position();
+    if (!now || now == handle.resting) return;
+    if (!handle.read_on_from && handle.is_open()) handle.read_on_from = handle.resting;
+    handle.resting = now;
+  }
 }
 
 template <class Edit>
 void LeftOpen::edit(int descriptor, const Edit& edit) {
   if (!hint_.may_contain(descriptor)) return;
   const std::lock_guard lock(mutex_);
-  if (const auto found = files_.find(descriptor); found != files_.end()) edit(found->second);
+  if (const auto found = handles_.find(descriptor); found != handles_.end()) edit(found->second);
+}
+
+void LeftOpen::insert(Handle handle) {
+  hint_.add(handle.descriptor);
+  handles_.emplace(handle.descriptor, std::move(handle));
+  is_empty_ = false;
 }
 
 void LeftOpen::add(int descriptor, const std::string& name, ino_t inode, FILE* stream) {
   remove(descriptor);
   const std::lock_guard lock(mutex_);
-  files_[descriptor] = std::make_shared<File>(File{descriptor, name, inode, stream, 0, kUnknown});
-  hint_.add(descriptor);
-  is_empty_ = false;
+  insert({descriptor, stream, std::make_shared<File>(File{name, inode})});
 }
 
-void LeftOpen::wrapped(FILE* stream) {
-  edit(fileno(stream), [&](const auto& file) { file->stream = stream; });
-}
-
-void LeftOpen::remove(int descriptor) {
-  edit(descriptor, [&](const auto& file) {
-    file->stream = nullptr;  // It may still be among those that are placed.
-    files_.erase(descriptor);
-    hint_.remove(descriptor);
-    is_empty_ = files_.empty();
+void LeftOpen::duplicated(int descriptor, int copy) {
+  remove(copy);
+  edit(descriptor, [&](const Handle& handle) {
+    if (handle.is_open()) insert({copy, copy == STDIN_FILENO ? stdin : nullptr, handle.file});
   });
 }
 
-void LeftOpen::placing(int descriptor) {
-  edit(descriptor, [&](const auto& file) {
-    file->look();
-    const auto call = grid::own_call();
-    // The work of the program's own threads has no end that could be seen.
-    if (!call) {
-      file->placings |= 1 << 30;
-      return;
+void LeftOpen::wrapped(FILE* stream) {
+  edit(fileno(stream), [&](Handle& handle) {
+    handle.stream = stream;
+    handle.resting = handle.position();
+  });
+}
+
+void LeftOpen::remove(int descriptor) {
+  edit(descriptor, [&](const Handle& handle) {
+    // Its position lives on in the other descriptors.
+    for (auto& [number, other] : handles_) {
+      if (other.file == handle.file && !other.read_on_from)
+        other.read_on_from = handle.read_on_from;
     }
-    Placed& placed = call->tile ? placed_by_kernel() : placed_by_loop_;
-    std::erase_if(placed, [](const auto& closed) { return closed.use_count() == 1; });
-    if (std::ranges::count(placed, file) > 0) return;
-    placed.push_back(file);
-    ++file->placings;
+    handles_.erase(descriptor);
+    hint_.remove(descriptor);
+    is_empty_ = handles_.empty();
+  });
+}
+
+void LeftOpen::closing(int descriptor) {
+  edit(descriptor, [&](Handle& handle) { look(handle); });
+  remove(descriptor);
+}
+
+void LeftOpen::placing(int descriptor) {
+  edit(descriptor, [&](Handle& handle) {
+    look(handle);
+    handle.file->placing.add();
   });
 }
 
 void LeftOpen::reading_on(int descriptor) {
-  edit(descriptor, [](const auto& file) {
-    file->look();
-    if (file->placings == 0 && !file->read_on_from) file->read_on_from = file->position();
+  edit(descriptor, [&](Handle& handle) {
+    look(handle);
+    if (!handle.read_on_from && handle.is_unplaced()) handle.read_on_from = handle.position();
   });
 }
 
 void LeftOpen::telling(int descriptor) {
-  edit(descriptor, [](const auto& file) {
-    if (file->placings == 0 && !file->told) file->told = file->position();
+  edit(descriptor, [&](Handle& handle) {
+    look(handle);
+    if (!handle.told && handle.is_unplaced()) handle.told = handle.position();
   });
 }
 
 void LeftOpen::unit_moves(int descriptor, bool is_to_start) {
-  edit(descriptor, [&](const auto& file) { file->unit_is_at_start = is_to_start; });
+  edit(descriptor, [&](Handle& handle) { handle.file->unit_is_at_start = is_to_start; });
+}
+
+LeftOpen::Placed LeftOpen::placed() {
+  const std::lock_guard lock(mutex_);
+  Placed files;
+  for (auto& [descriptor, handle] : handles_) {
+    look(handle);
+    if (handle.file->placing.holds()) files.push_back(handle.file);
+  }
+  return files;
+}
+
+void LeftOpen::inherit(Placed files) {
+  inherited = std::move(files);
 }
 
 void LeftOpen::end_main() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [descriptor, file] : files_) file->look();
+  for (auto& [descriptor, handle] : handles_) {
+    look(handle);
+    handle.read_on_from = handle.told = std::nullopt;
+  }
 }
 
 void LeftOpen::begin_iteration() {
   const std::lock_guard lock(mutex_);
-  release(placed_by_loop_);
+  for (auto& [descriptor, handle] : handles_) {
+    if (handle.file->placing.holds()) look(handle);
+  }
 }
 
 std::vector<std::string> LeftOpen::take_read_on() {
   if (is_empty_) return {};
-  std::vector<File> read_on;
-  std::unique_lock lock(mutex_);
-  for (const auto& [descriptor, file] : files_) {
-    file->look();
-    const std::optional<off_t> from = std::exchange(file->read_on_from, std::nullopt);
-    const std::optional<off_t> told = std::exchange(file->told, std::nullopt);
-    // A unit's position is not known well enough to see that it is back.
-    const bool has_moved_on = told > 0 && (file->unit_is_at_start || file->position() != told);
-    if (has_moved_on || (from && (from != 0 || file->position() != 0))) read_on.push_back(*file);
-  }
-  release(placed_by_kernel());
-  lock.unlock();
   std::vector<std::string> names;
-  for (const File& file : read_on) {
-    struct stat status{};
-    if (fstat(file.descriptor, &status) == 0 && status.st_ino == file.inode)
-      names.push_back(file.name);
+  const std::lock_guard lock(mutex_);
+  for (auto& [descriptor, handle] : handles_) {
+    look(handle);
+    const std::optional<off_t> from = std::exchange(handle.read_on_from, std::nullopt);
+    const std::optional<off_t> told = std::exchange(handle.told, std::nullopt);
+    // A unit's position is not known well enough to see that it is back.
+    const bool has_moved_on =
+        told > 0 && (handle.file->unit_is_at_start || handle.position() != told);
+    const bool has_read_on = from && (from != 0 || handle.position() != 0);
+    if ((has_moved_on || has_read_on) && is_open(*handle.file)) names.push_back(handle.file->name);
   }
   return names;
 }
 
-LeftOpen::Placed& LeftOpen::placed_by_kernel() {
-  thread_local Placed placed;
-  return placed;
-}
-
-void LeftOpen::release(Placed& placed) {
-  for (const auto& file : std::exchange(placed, {})) {
-    if (--file->placings > 0) continue;
-    file->resting = kUnknown;
-    file->look();
-  }
+bool LeftOpen::is_open(const File& file) const {
+  return std::ranges::any_of(handles_, [&](const auto& entry) {
+    return entry.second.file.get() == &file && entry.second.is_open();
+  });
 }
 
 }  // namespace bellows::node

@@ -13,6 +13,7 @@
 #include "grid/call.hpp"
 #include "node/computation/file_buffers.hpp"
 #include "node/computation/file_names.hpp"
+#include "node/computation/placing.hpp"
 
 // Null unless the program links libgfortran. With no unit, it flushes all.
 extern "C" [[gnu::weak]] void _gfortran_flush_i4(int* unit);  // NOLINT
@@ -26,6 +27,9 @@ constexpr std::size_t kMaxNames = 20'000;
 constexpr std::streamsize kTextSampleBytes = 4096;
 constexpr pid_t kTheLoop = -1;
 constexpr pid_t kAThread = 0;  ///< Of the program's own, whose work has no end that could be seen.
+
+/// The locks on the files that this thread's kernel has begun, and that may turn out to be logs.
+thread_local std::map<std::string, std::shared_ptr<void>> being_begun;
 
 pid_t own_caller() {
   const auto call = grid::own_call();
@@ -76,14 +80,23 @@ struct Logs::Log {
 
   bool appends = false;
   bool is_placed = false;  ///< The program has chosen a place since run().
-  bool is_unit = false;    ///< Fortran writes it in sequence.
+  Placing placing;
+  bool has_statements = false;          ///< Fortran's, which come long before its seeks and writes.
+  std::optional<Placing> unit_placing;  ///< By those.
+  // Since `placing` has lapsed: where stdio stood then, what a C++ stream held, and the writes
+  // seen.
+  std::optional<off_t> left_at;
+  off_t left_unwritten = 0;
+  int late_writes = 0;
+  bool is_unit = false;  ///< Fortran writes it in sequence.
   bool is_rewound = false;
-  bool has_written = false;   ///< As far as that is seen, which it is not for stdio.
-  off_t heading = 0;          ///< Up to here, all processes agree on what lies where.
-  off_t own_end = 0;          ///< The file's size, as the program's library reckons it.
-  off_t resting = 0;          ///< The position, as appending began or main() ended.
-  std::optional<off_t> tail;  ///< Where its appending had got to, when it chose another place.
-  bool is_displaced = false;  ///< Some of its bytes may lie elsewhere than it reckons.
+  bool has_written = false;       ///< As far as that is seen, which it is not for stdio.
+  off_t heading = 0;              ///< Up to here, all processes agree on what lies where.
+  off_t own_end = 0;              ///< The file's size, as the program's library reckons it.
+  off_t resting = 0;              ///< The position, as appending began or main() ended.
+  std::optional<off_t> tail;      ///< Where its appending had got to, when it chose another place.
+  std::optional<off_t> told_end;  ///< Where it last heard that it was, as it appended.
+  bool is_displaced = false;      ///< Some of its bytes may lie elsewhere than it reckons.
   bool is_misplaced = false;
   std::set<Outputs::Mark> marks;
 
@@ -97,9 +110,38 @@ struct Logs::Log {
     return offset() + waiting;
   }
 
+  std::optional<off_t> told() const {
+    if (stream == nullptr || ftrylockfile(stream) != 0) return std::nullopt;
+    const off_t position = ftello(stream);
+    funlockfile(stream);
+    return position;
+  }
+
+  void note_lapse() {
+    if (!placing.has_lapsed()) return;
+    left_at = told();
+    left_unwritten = stream == nullptr ? 0 : file_buffers::unwritten(stream);
+    late_writes = 0;
+  }
+
+  /// Whether a write would go to a place that differs between processes.
+  bool is_adrift() {
+    note_lapse();
+    return is_shared && !appends && !placing.holds();
+  }
+
+  /// For one that is adrift. One write may only have emptied a buffer that was filled in time.
+  bool has_written_on() const {
+    if (late_writes > 0) return !is_placed || (late_writes > 1 && !has_statements);
+    if (stream == nullptr) return false;
+    if (file_buffers::unwritten(stream) > left_unwritten) return true;
+    return left_at && told().value_or(*left_at) != left_at && __fwriting(stream) != 0;
+  }
+
+  /// A copy of the descriptor may have changed the flag.
   void set_appends(bool on) {
-    if (std::exchange(appends, on) != on)
-      fcntl(descriptor, F_SETFL, (fcntl(descriptor, F_GETFL) & ~O_APPEND) | (on ? O_APPEND : 0));
+    appends = on;
+    fcntl(descriptor, F_SETFL, (fcntl(descriptor, F_GETFL) & ~O_APPEND) | (on ? O_APPEND : 0));
   }
 
   /// The descriptor is at `end`, or is about to be.
@@ -147,6 +189,7 @@ void Logs::remove(int descriptor) {
   lock.unlock();
   const std::lock_guard in_use(entry.mapped()->mutex);
   entry.mapped()->stream = nullptr;
+  if (own_caller() > 0) being_begun.erase(entry.mapped()->name);
 }
 
 std::vector<int> Logs::descriptors() {
@@ -167,9 +210,18 @@ bool Logs::is_first_beginning(const std::string& name) {
   return begun_at_.insert_or_assign(name, own_step()).second;
 }
 
+/// Whether it is a log shows only as the kernel that has begun it ends, so others wait for that.
+bool Logs::is_begun_elsewhere(const std::string& name) {
+  if (own_caller() <= 0) return outputs_.is_marked(name, kLog);
+  if (!being_begun.contains(name)) being_begun[name] = outputs_.lock(name);
+  const bool is_begun = outputs_.is_marked(name, kLog);
+  if (is_begun) being_begun.erase(name);
+  return is_begun;
+}
+
 bool Logs::is_resumed(const std::string& name, int flags) {
   if ((flags & (O_TRUNC | O_EXCL)) != 0)
-    return is_first_beginning(name) && outputs_.is_marked(name, kLog) && answer_of(name) >= 0;
+    return is_first_beginning(name) && is_begun_elsewhere(name) && answer_of(name) >= 0;
   if ((flags & O_APPEND) == 0 || !first_main_.was_absent(name)) return false;
   // The next process will be told by its main() that this log has yet to be begun.
   std::unique_lock lock(mutex_);
@@ -201,6 +253,14 @@ void Logs::opened(int descriptor, const std::string& name, int flags, FILE* stre
   add(std::move(log));
 }
 
+void Logs::duplicated(int descriptor, int copy) {
+  remove(copy);
+  auto [log, lock] = hold(descriptor);
+  if (!log) return;
+  lock.unlock();
+  opened(copy, log->name, O_TRUNC, nullptr);
+}
+
 void Logs::wrapped(FILE* stream) {
   if (const auto [log, lock] = hold(fileno(stream)); log) log->stream = stream;
   const std::lock_guard lock(mutex_);
@@ -220,6 +280,11 @@ void Logs::seeking(int descriptor, off_t offset, int whence, FILE* stream) {
   if (stream != nullptr && __fwriting(stream) != 0) std::fflush(stream);
   const auto [log, lock] = hold(descriptor);
   if (!log) return;
+  if (!is_in_main_) {
+    if (log->is_adrift() && whence == SEEK_CUR) log->is_misplaced = true;
+    log->placing.add();
+    needs_look_ = true;
+  }
   const off_t now = log->offset();
   if (log->appends && now != log->resting) {
     log->tail = now;
@@ -230,8 +295,14 @@ void Logs::seeking(int descriptor, off_t offset, int whence, FILE* stream) {
     return offset == 0 ? log->append_from(size_of(descriptor)) : log->set_appends(false);
   }
   const off_t place = whence == SEEK_CUR ? now + offset : offset;
-  const bool is_back_at_end = log->is_unit ? place >= log->own_end : place == log->tail;
+  const bool is_back_at_end =
+      log->is_unit ? place >= log->own_end : place == log->tail || place == log->told_end;
   is_back_at_end ? log->append_from(place) : choose_place(*log, place);
+}
+
+void Logs::telling(int descriptor) {
+  const auto [log, lock] = hold(descriptor);
+  if (log && log->appends && log->told() > 0) log->told_end = log->told();
 }
 
 void Logs::choose_place(Log& log, off_t place) {
@@ -247,25 +318,30 @@ void Logs::choose_place(Log& log, off_t place) {
 void Logs::unit_does(int descriptor, Statement statement) {
   const auto [log, lock] = hold(descriptor);
   if (!log) return;
+  log->has_statements = true;
   if (statement == Statement::kWriteAt) {
     log->is_unit = false;
+    if (!is_in_main_) (log->unit_placing ? *log->unit_placing : log->unit_placing.emplace()).add();
     return choose_place(*log, 0);
   }
-  if (statement == Statement::kRewind) {
-    log->is_rewound = !is_in_main_;
+  if (statement != Statement::kWriteOn) {
+    log->is_rewound = statement == Statement::kRewind && !is_in_main_;
+    log->unit_placing.reset();
   } else if (!log->is_placed || log->appends) {
     log->is_unit = true;
     if (log->first_seen_at && !log->is_shared) share(*log);
+  } else if (log->unit_placing && log->unit_placing->has_lapsed() && log->is_shared) {
+    log->is_misplaced = needs_look_ = true;
   }
 }
 
 /// Fortran drops all that follows a record. For a log, only the job's first record may do that.
 void Logs::begin_unit(Log& log) {
-  flock(log.descriptor, LOCK_EX);
   const bool is_rewound = std::exchange(log.is_rewound, false);
-  const bool is_turn = !is_rewound && (log.is_shared || is_first_beginning(log.name)) &&
-                       outputs_.is_marked(log.name, kLog);
-  log.is_shared |= is_turn;
+  if (!is_rewound && !log.is_shared)
+    log.is_shared = is_first_beginning(log.name) && is_begun_elsewhere(log.name);
+  flock(log.descriptor, LOCK_EX);
+  const bool is_turn = !is_rewound && log.is_shared && outputs_.is_marked(log.name, kLog);
   if (log.is_shared) {
     if (is_rewound || (!is_turn && log.heading > 0)) std::ignore = ftruncate(log.descriptor, 0);
     mark(log, kLog);
@@ -279,8 +355,9 @@ void Logs::writing(int descriptor) {
   if (!log || is_in_main_) return;
   if (log->is_unit && (log->is_rewound || !log->has_written) && log->offset() == 0) {
     begin_unit(*log);
-  } else if (log->is_shared && !log->appends && !log->is_placed) {
-    log->is_misplaced = true;
+  } else if (log->is_adrift()) {
+    ++log->late_writes;
+    log->is_misplaced |= log->has_written_on();
     needs_look_ = true;
   }
 }
@@ -321,9 +398,6 @@ void Logs::flush_all() {
 }
 
 void Logs::leave_draft(int descriptor, const std::string& name) {
-  // It may have been made by dup().
-  if (hold(descriptor).first == nullptr)
-    opened(descriptor, name, fcntl(descriptor, F_GETFL), nullptr);
   const auto [log, lock] = hold(descriptor);
   if (log) log->own_end = size_of(descriptor);
   reopen(descriptor, name);
@@ -352,6 +426,7 @@ std::map<int, std::string> Logs::end_main() {
       log->append_from(0);
     log->is_placed = log->is_displaced = false;
     log->tail.reset();
+    log->left_at = log->told();
   }
   is_in_main_ = false;
   return drafted;
@@ -363,6 +438,7 @@ void Logs::share(Log& log) {
   if (log.is_placed || log.appends) return;
   const off_t now = log.offset();
   log.resting = now;
+  log.left_at = log.told();
   if (now < log.own_end && !log.is_unit) return;
   log.heading = now;
   log.append_from(now);
@@ -378,22 +454,24 @@ void Logs::outlast_call(Log& log) {
 
 void Logs::begin_iteration() {
   for (const int descriptor : needs_look_ ? descriptors() : std::vector<int>()) {
-    if (const auto [log, lock] = hold(descriptor); log) outlast_call(*log);
+    if (const auto [log, lock] = hold(descriptor); log) {
+      outlast_call(*log);
+      log->note_lapse();
+    }
   }
 }
 
 std::vector<std::string> Logs::take_misplaced() {
-  if (!needs_look_ || !needs_look_.exchange(false)) return {};
+  const auto begun = std::exchange(being_begun, {});
+  if (!(needs_look_ && needs_look_.exchange(false)) && begun.empty()) return {};
   std::vector<std::string> names;
   for (const int descriptor : descriptors()) {
     const auto [log, lock] = hold(descriptor);
     if (!log) continue;
     if (log->opener != kTheLoop) outlast_call(*log);
-    const bool may_write_on =
-        log->is_shared && !log->appends && !log->is_placed && log->stream != nullptr;
-    if (std::exchange(log->is_misplaced, false) ||
-        (may_write_on && __fwriting(log->stream) != 0 && log->position() != log->resting))
+    if (std::exchange(log->is_misplaced, false) || (log->is_adrift() && log->has_written_on()))
       names.push_back(log->name);
+    const bool may_write_on = log->is_shared && !log->appends && log->stream != nullptr;
     if (may_write_on || (!log->is_shared && log->opener != kAThread)) needs_look_ = true;
   }
   return names;

@@ -21,7 +21,8 @@ namespace bellows::node {
 
 /// The files that the program has open for writing, and that other processes of the job may write
 /// too. Each process has a position of its own. So what one writes at the end, as it knows the
-/// file, is made to go to the true end, and only a place that it has chosen is taken at its word.
+/// file, is made to go to the true end, and only a place that it has chosen is taken at its word,
+/// for as long as Placing says.
 ///
 /// Any thread may report, since libraries empty their buffers as the process ends. Thread-safe.
 class Logs {
@@ -32,6 +33,7 @@ class Logs {
   /// it. The program then opens /dev/null, and opened() puts the log in its place.
   bool is_resumed(const std::string& name, int flags);
   void opened(int descriptor, const std::string& name, int flags, FILE* stream);
+  void duplicated(int descriptor, int copy);
   void wrapped(FILE* stream);
   void remove(int descriptor);
   /// The original has taken the place of the job's copy.
@@ -39,6 +41,8 @@ class Logs {
 
   /// Before the call. `stream` is null unless the call is one of stdio's.
   void seeking(int descriptor, off_t offset, int whence, FILE* stream);
+  /// The program asks stdio where the file stands.
+  void telling(int descriptor);
   void writing(int descriptor);
   void wrote(int descriptor, ssize_t bytes);
   /// False if the call is to be left out, since it would only cut off what others have added.
@@ -47,7 +51,7 @@ class Logs {
   std::optional<int> for_chosen_place(int descriptor);
 
   /// Fortran's statements. Its library seeks when it need not, and skips a seek when it can.
-  enum class Statement : std::uint8_t { kWriteOn, kWriteAt, kRewind };
+  enum class Statement : std::uint8_t { kWriteOn, kWriteAt, kRewind, kSeekEnd };
   void unit_does(int descriptor, Statement statement);
 
   /// Before end_main(), and outside any report, since the writes are the program's.
@@ -73,6 +77,7 @@ class Logs {
   void share(Log& log);
   void mark(Log& log, Outputs::Mark mark);
   bool is_first_beginning(const std::string& name);
+  bool is_begun_elsewhere(const std::string& name);
   void leave_draft(int descriptor, const std::string& name);
 
   Outputs& outputs_;

@@ -69,6 +69,7 @@ bool describe_main_file(Inputs& inputs, const std::string& name, const FileUse& 
 void describe_new_files(Inputs& inputs, const FileUses& uses, wire::Computation& found) {
   if (uses.size() > kMaxFiles)
     throw Error("the program uses over {} files before run(); put them into fewer", kMaxFiles);
+  inputs.commands().describe(*found.mutable_main_files());
   std::uint64_t room = kMaxKeptBytes;
   for (const auto& [name, use] : uses) {
     const Version now = version_of(name);

@@ -1,11 +1,15 @@
 #include "node/computation/outputs.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/hash.hpp"
 
 namespace bellows::node {
@@ -13,6 +17,8 @@ namespace {
 
 constexpr const char* kMarksFolder = "/outputs";
 constexpr std::size_t kMaxNames = 1'000'000;
+constexpr Seconds kLongestWait = 20;
+constexpr useconds_t kPollUs = 2000;
 
 }  // namespace
 
@@ -36,6 +42,25 @@ void Outputs::mark(const std::string& name, Mark mark) {
 bool Outputs::is_marked(const std::string& name, Mark mark) const {
   std::error_code unknown;
   return !folder_.empty() && std::filesystem::exists(mark_of(name, mark), unknown);
+}
+
+std::shared_ptr<void> Outputs::lock(const std::string& name) const {
+  if (folder_.empty()) return nullptr;
+  const std::string path = fmt::format("{}{}/locks", folder_, kMarksFolder);
+  if (access(path.c_str(), F_OK) != 0) make(path);
+  const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  if (file < 0) return nullptr;
+  const auto set = [file, byte = static_cast<off_t>(hash_bytes(name) >> 34)](short type) {
+    struct flock range{
+        .l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1, .l_pid = 0};
+    return fcntl(file, F_OFD_SETLK, &range) == 0;
+  };
+  const Seconds end = steady_seconds() + kLongestWait;
+  while (!set(F_WRLCK) && errno == EAGAIN && steady_seconds() < end) usleep(kPollUs);
+  return {nullptr, [=](void*) {
+            set(F_UNLCK);  // A child of fork() would keep it.
+            close(file);
+          }};
 }
 
 void Outputs::make(const std::filesystem::path& mark) const {

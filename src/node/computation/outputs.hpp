@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <unordered_map>
@@ -29,6 +30,9 @@ class Outputs {
   static constexpr const char* kLastingFolder = "logs";
   void mark(const std::string& name, Mark mark);
   bool is_marked(const std::string& name, Mark mark) const;
+  /// Keeps other processes waiting here, until the result is dropped. They go on without it after
+  /// a while, since this one may have been paused.
+  std::shared_ptr<void> lock(const std::string& name) const;
 
  private:
   static constexpr std::uint8_t kWritten = 1;

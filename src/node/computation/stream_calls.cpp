@@ -23,7 +23,8 @@ int reset_watched(FILE* file, std::optional<Move> move, Call call) {
   auto stream = inputs == nullptr ? std::nullopt : inputs->streams().take(file);
   if (inputs != nullptr && move) {
     report([&] {
-      if (move->whence != SEEK_CUR && may_place(*inputs)) inputs->left_open().placing(fileno(file));
+      if (move->whence != SEEK_CUR && inputs->may_place())
+        inputs->left_open().placing(fileno(file));
       inputs->logs().seeking(fileno(file), move->offset, move->whence, file);
     });
   }
@@ -40,8 +41,11 @@ int reset_watched(FILE* file, std::optional<Move> move, Call call) {
 
 void before_telling(FILE* file) {
   Inputs* const inputs = programs_inputs();
-  if (inputs != nullptr && may_place(*inputs))
-    report([&] { inputs->left_open().telling(fileno(file)); });
+  if (inputs != nullptr && inputs->may_place())
+    report([&] {
+      inputs->left_open().telling(fileno(file));
+      inputs->logs().telling(fileno(file));
+    });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <ctime>
 
 #include "base/hash.hpp"
 #include "node/computation/mapped_file.hpp"
@@ -44,6 +45,12 @@ std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {
 std::uint64_t hash_of_file(const std::string& path) {
   const MappedFile file(path);
   return hash_of_input(file.bytes(), file.bytes().size() <= kMaxKeptFileBytes);
+}
+
+std::int64_t file_time_ns() {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
 }  // namespace bellows::node

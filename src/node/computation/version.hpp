@@ -36,4 +36,7 @@ inline constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
 /// That, for a file that may or may not come to be kept. Throws Error.
 std::uint64_t hash_of_file(const std::string& path);
 
+/// Now, by the clock that files get their times from.
+std::int64_t file_time_ns();
+
 }  // namespace bellows::node

@@ -40,6 +40,19 @@ Function* sanitizers_or_next(const char* name) {
 /// A sanitizer that is linked into the program has weak definitions too, which come first. Without
 /// these few, the job would not know its inputs.
 #define BELLOWS_ALWAYS_STANDS_IN(...) BELLOWS_DEFINES(, sanitizers_or_next, __VA_ARGS__)
+/// For one that a static library would displace, so that the linker also wraps the calls to it. The
+/// body passes the call on to `real`, and may be run twice for one call.
+#define BELLOWS_WRAPS(name, Result, parameters, ...)           \
+  BELLOWS_STANDS_IN(name, Result, BELLOWS_UNPACK parameters) { \
+    const auto real = next_##name();                           \
+    __VA_ARGS__                                                \
+  }                                                            \
+  extern "C" [[gnu::weak]] Result __real_##name parameters;    \
+  extern "C" Result __wrap_##name parameters {                 \
+    const auto real = __real_##name;                           \
+    __VA_ARGS__                                                \
+  }
+#define BELLOWS_UNPACK(...) __VA_ARGS__
 // NOLINTEND(bugprone-macro-parentheses)
 
 /// What a call is about.
@@ -83,11 +96,6 @@ void report(Report make) {
   const int error = errno;
   pass_on(make);
   errno = error;
-}
-
-/// Whether a seek on this thread is one that LeftOpen has to hear of.
-inline bool may_place(const Inputs& inputs) {
-  return !inputs.is_in_main() && own_work() == Work::kProgram;
 }
 
 template <class Call>
