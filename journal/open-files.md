@@ -46,13 +46,14 @@ A job is stopped if it seeks back into what it has appended, or writes on in the
 
 ## One rule for positions
 
-The first form left a list of gaps. Each was given a program, and all but the last three below gave a wrong answer or lost lines.
+The first form left a list of gaps. All but the last three below have a test that failed.
 
 | Gap | What closed it |
 |---|---|
 | A read through a `dup`, or through `stdin` after `dup2` | A place belongs to the opening, which copies of a descriptor share |
 | A thread's seek let all later reads pass. A seek for writing lasted for ever | `Placing`: a place lasts for one iteration, kernel or thread, for reads and writes alike. A relative seek names no place |
 | A C++ stream that was moved with bytes in its buffer, or a static libstdc++ | Stand-ins for `filebuf`'s moves, and `--wrap` |
+| Python's buffer hid reads, which only a spot check then caught, and seeks, which stopped a correct script | At `run()` its open files stop reading ahead |
 | `ftell` and `stat` in `main()`, on a log that had lines at `create` | It gets a draft too, of its first size. That deleted a special case of `stat` |
 | `ftell`, rewrite the heading, and seek back | A seek to the end that the program was told of appends again |
 | Two kernels begin one log with `"w"` at once | The second waits for the first to close it or return, under a lock in JOB, for up to 20 s |

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from bellows import calls, launch, native, state
+from bellows import buffers, calls, launch, native, state
 from bellows.handles import Box, Edge, Field, Halo, Phase, Reduction, TileList, box_of
 from bellows.loop import Loop
 from bellows.tile import Halos, Tile
@@ -250,6 +250,8 @@ class Program:
 
                     compiled.prepare(self._watch.compiled)
                 launch.start_again_if_unwatched()
+                if launch.IS_FOR_JOB:
+                    buffers.drop_all()
                 status = native.run(program, callback, None)
             finally:
                 self._watch.release()

@@ -212,6 +212,25 @@ def test_a_job_may_warn_and_may_be_excused(job, way, unchecked):
     assert job.digest() == digest_alone(command, "8,16", BELLOWS_UNCHECKED="statics")
 
 
+def lector(mode, seeks, width):
+    Path("series").write_text("".join(f"{line:{width}}\n" for line in range(99)))
+    return python("lector.py", "series", mode, seeks)
+
+
+@pytest.mark.parametrize("mode", ["r", "rb"])
+def test_to_read_on_from_a_files_buffer_stops_a_job(job, mode):
+    job.run(1, lector(mode, "never", width=3))
+    assert job.runner.wait() == 1
+    assert "series from where it left off" in job.events.wait("failed")["why"]
+
+
+@pytest.mark.parametrize("mode", ["r", "rb"])
+def test_a_seek_within_a_files_buffer_counts(job, mode):
+    command = lector(mode, "each", width=999)
+    job.run(1, command, tile="8,8")
+    assert last_digest(job) == digest_alone(command, "8,8")
+
+
 def test_the_wheel_installs_with_pip(job, tmp_path, monkeypatch):
     monkeypatch.delenv("PYTHONPATH")
     venv = tmp_path / "venv"
