@@ -27,12 +27,13 @@ def main() -> None:
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
     add("--before", type=Path, metavar="DIR", help="another build's programs, to run alternately")
     add("--no-saves", action="store_true", help="instead of the default")
+    add("--no-mpi", action="store_true", help="hold kestrel and wave against the plain loop alone")
     asked = parser.parse_args()
     if len({nodes * threads for nodes, threads in asked.shapes}) > 1:
         parser.error("all shapes must have as many threads in all")
     builds = {"now": asked.bin, "before": asked.before}
     setups = [Setup(name, at.resolve(), not asked.no_saves) for name, at in builds.items() if at]
-    size = Size(asked.mib, tuple(asked.shapes), asked.steps)
+    size = Size(asked.mib, tuple(asked.shapes), asked.steps, not asked.no_mpi)
     print(f"{processor()}; {size.mib} MiB", flush=True)
     for name in asked.names:
         with tempfile.TemporaryDirectory() as folder:

@@ -18,6 +18,7 @@ class Size:
     mib: int = 4096
     shapes: tuple[tuple[int, int], ...] = ()
     steps: int = 192
+    with_mpi: bool = True
 
     def cores(self) -> int:
         nodes, threads = self.all_shapes()[0]
@@ -49,6 +50,14 @@ class Twin:
             {name: float(s) for name, s in re.findall(r"^phase (\S+) (\S+)", said, re.M)},
             {name: int(n) for name, n in re.findall(r"^checksum (\S+) (\S+)", said, re.M)},
         )
+
+
+def twins(command: list[object], size: Size) -> dict[str, Twin]:
+    found = {"plain": Twin.of(command, 1, size.cores())}
+    if size.with_mpi:
+        found["mpi"] = Twin.of(command, size.cores(), 1)
+        check("the MPI twin", found["mpi"].checksums, found["plain"].checksums)
+    return found
 
 
 def checksum(setup: Setup, job: Job, field: str) -> int:
@@ -113,19 +122,18 @@ def kestrel(rig: Rig, size: Size) -> Iterator[str]:
     last = 2 * iteration - 1  # The next superstep would clear the gradient.
     arguments: list[object] = ["--model", survey, "--observed", survey, "--steps", last]
     arguments += ["--frequency", 25, "--duration", n * 0.43 * 10 / 3000]
-    twin = [rig.bin / "kestrel-mpi", *arguments]
-    plain, mpi = Twin.of(twin, 1, size.cores()), Twin.of(twin, size.cores(), 1)
-    check("Kestrel's twin", mpi.checksums, plain.checksums)
-    # The plain loop has one thread for the phases between passes, so it is given MPI's times.
-    between_s = sum(mpi.step_s[name] for name in ("compare", "clear", "measure", "descend"))
+    rivals = twins([rig.bin / "kestrel-mpi", *arguments], size)
+    # The plain loop has one thread for the phases between passes, so it gets MPI's times, or none.
+    between = ("compare", "clear", "measure", "descend") if size.with_mpi else ()
+    between_s = sum(rivals["mpi"].step_s[name] for name in between)
 
     def iteration_s(rival: Twin) -> float:
         return (n * (rival.step_s["forward"] + rival.step_s["adjoint"]) + between_s) / iteration
 
     for name, setup, job in jobs(rig, size, ["kestrel", *arguments]):
-        check("Kestrel", checksum(setup, job, "gradient"), plain.checksums["gradient"])
-        forward = {"plain": plain.step_s["forward"], "mpi": mpi.step_s["forward"]}
-        whole = {"plain": iteration_s(plain), "mpi": iteration_s(mpi)}
+        check("Kestrel", checksum(setup, job, "gradient"), rivals["plain"].checksums["gradient"])
+        forward = {kind: rival.step_s["forward"] for kind, rival in rivals.items()}
+        whole = {kind: iteration_s(rival) for kind, rival in rivals.items()}
         yield f"{name} {against('forward', mean_s(job, iteration, iteration + n), **forward)}"
         yield f"{name} {against('iteration', mean_s(job, iteration - 1, last), **whole)}"
 
@@ -133,11 +141,10 @@ def kestrel(rig: Rig, size: Size) -> Iterator[str]:
 def wave(rig: Rig, size: Size) -> Iterator[str]:
     """A bare 8th-order wave, against a plain loop and MPI"""
     side, last = size.side(12, 3), 2 * size.steps
-    twin = [rig.bin / "bare-wave-mpi", side, last]
-    plain, mpi = Twin.of(twin, 1, size.cores()), Twin.of(twin, size.cores(), 1)
-    rivals = {"plain": plain.step_s["advance"], "mpi": mpi.step_s["advance"]}
+    found = twins([rig.bin / "bare-wave-mpi", side, last], size)
+    rivals = {kind: rival.step_s["advance"] for kind, rival in found.items()}
     for name, setup, job in jobs(rig, size, ["bare-wave", side, last]):
-        check("the wave", checksum(setup, job, "pressure"), plain.checksums["pressure"])
+        check("the wave", checksum(setup, job, "pressure"), found["plain"].checksums["pressure"])
         yield f"{name} {against(f'{side}^3', mean_s(job, size.steps, last), **rivals)}"
 
 
