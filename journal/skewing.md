@@ -71,6 +71,41 @@ The watch on files took the dynamic linker's lock after every call. It now looks
 `Sweeps` runs dataflows on random regions, with their threads' turns in random order, and cuts them short. It found two bugs in 600 seeds, both in the cut: a brake that came after a sweep had ended,
 and border tiles that were counted as arrived. 200 random programs at rest had shown neither.
 
+## Why a real survey did not gain
+
+At 1eca374b, `bench/run_skewing.py kestrel --shapes 1x32` gave speeds of 1.12 and 0.98. We believed that the tuner was giving up, and then doubted that the job skewed at all. **Both guesses were wrong.**
+A log of each stretch showed that nearly all were skewed, and that threads were inside their jobs for 99% of the time. But the job used only 10 of its 32 cores. A profile of processor time cannot show a sleep; one of context switches did.
+
+A survey's model is too large for the job to keep a copy, and Kestrel leaves it open. So after every job the watch on files asked whether it had changed, under a lock. On a compute thread that `stat()` is held by the
+seccomp filter until another thread has looked at it. A crew that waits for one member gives up its job, which calls for another look. Low bands have the most jobs, and were the worst.
+
+Zen 3, 4 GiB, passes of 144 supersteps, ms a superstep in the second iteration, one run each. The plain loop took 57.5 forward and 49.7 back.
+
+| | 1 x 32: forward, iteration | 4 x 8 |
+|---|---|---|
+| As it was | 79, 133 | 99, 96 |
+| With no look at the file (for timing only) | 44, 37 | 49, 52 |
+
+The rest was saves. The budget holds a stretch with a save against one without. But a stretch is longer than a save, so each had a save in it, and was held against those of the tuner's first, slow trials. Saves seemed free,
+and came every 3 s, at a cost of about a tenth.
+
+### What bounds a stretch
+
+Each variant took its turn within one job, with no saves. Ranges are over three or four stretches. Those marked * give wrong answers, and show only the most that could be gained.
+
+| Bands of 3 | 1 x 32 | 4 x 8, on a busier host |
+|---|---|---|
+| As built | 30-34 | 42-47 |
+| * No ghost copies across x; none across y and z | 29-31; 28-33 | |
+| * Lanes do not wait for each other | 29-32 | 38-40 |
+| * All three; and that with bands of 4 | 28-29; 28-31 | 35-42 |
+| Ghost cells across x pulled by the reader | 29-34 | |
+| Prefetching the ghost cells to be written; the ends of rows | 29-33; 28-36 | |
+| A waiting thread leaves after a seventh of the time; after many times as long | | 46-60; 41-46 |
+| Two lanes; one lane and bands of 2 | | 51-56; 57-63 |
+
+So on one node all copying and waiting come to about 7%, though a profile gives them 20%: the other threads use the memory meanwhile. None of these was kept.
+
 ## What is left
 
 1. **The real survey's 0.8.** It had about the speed of whole tiles. On 8 threads the same job does skew, with no lock in its profile. We believed that the tuner had given up after one short or disturbed stretch, and mended that. **It was not enough.** At 1eca374b, `bench/run_skewing.py kestrel --shapes 1x32` on Zen 3 gave 55.3 ms for the forward pass against the plain loop's 61.9, and 57.5 for an iteration against 56.1: speeds of 1.12 and 0.98. That run took 167 s. Two more, on a busier host, had printed nothing when they were stopped at 175 s. Whether the job skews at all on 32 threads is still to be found.
