@@ -178,6 +178,13 @@ void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_redu
 void bellows_any_box(bellows_program* program, bellows_phase phase);
 void bellows_appends(bellows_program* program, bellows_phase phase, bellows_field list);
 
+/* The kernel may send the list's items, or write the field's ghost cells, so far beyond its tile,
+ * corners included. One more superstep delivers the items, and adds the ghosts to their owners. */
+void bellows_sends(bellows_program* program, bellows_phase phase, bellows_field list,
+                   bellows_halo reach);
+void bellows_accumulates(bellows_program* program, bellows_phase phase, bellows_field field,
+                         bellows_halo reach);
+
 void bellows_expect_steps(bellows_program* program, int64_t steps);
 void bellows_stop_after(bellows_program* program, int64_t steps);
 
@@ -222,6 +229,10 @@ void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t c
 
 /* A superstep's items go to the list's end: by `order`, and where that is equal, by their bytes. */
 void bellows_append(const bellows_tile* tile, bellows_field list, const void* item, int64_t order);
+
+/* A copy of the item goes to the list of the tile that has the cell (i, j, k). */
+void bellows_send(const bellows_tile* tile, bellows_field list, int64_t i, int64_t j, int64_t k,
+                  const void* item);
 
 /* `element` is 0, unless the reduction is an array. */
 void bellows_reduce(const bellows_tile* tile, bellows_reduction reduction, int64_t element,

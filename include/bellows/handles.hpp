@@ -46,7 +46,7 @@ struct AnyField {
   std::uint32_t id;
 };
 
-/// A short list of T in each tile, which moves and is saved with the tile.
+/// A list of T in each tile, which moves and is saved with the tile.
 template <class T>
 struct TileList {
   std::uint32_t id = kNoId;

@@ -101,6 +101,22 @@ class [[nodiscard]] PhaseBuilder {
     return *this;
   }
 
+  /// The kernel may send items of this list to cells within `reach` of its tile, corners included:
+  /// see Tile::send(). Loop::run() then takes one more superstep, which delivers them.
+  template <class T>
+  PhaseBuilder& sends(TileList<T> list, Halo reach = {}) {
+    definition_.add_handover(spec(), list.id, true, reach);
+    return *this;
+  }
+
+  /// As writes(), and the kernel may also write the ghost cells within `reach`, corners included.
+  /// One more superstep adds them to the cells that they stand for. Those beyond a fixed edge stand
+  /// for none, and are dropped.
+  PhaseBuilder& accumulates(AnyField field, Halo reach = {}) {
+    definition_.add_handover(spec(), field.id, false, reach);
+    return *this;
+  }
+
   /// `function` takes a Tile<Globals>&, and must be a pure function of it.
   template <class Function>
   Phase kernel(Function function) {

@@ -114,6 +114,35 @@ class Tile {
     context_.append(list.id, order, {reinterpret_cast<const char*>(&item), sizeof item});
   }
 
+  /// For a phase that declares sends(): a copy of `item` goes to the end of the list of the tile
+  /// that has `cell`, which may be this one. Across a periodic edge, the cell before 0 is -1 or the
+  /// last. Items arrive by where their senders lie, x varying fastest, and then in the order of
+  /// sending.
+  template <class T>
+  void send(TileList<T> list, const Triple& cell, std::type_identity_t<T> item) {
+    detail::clear_padding<T>(reinterpret_cast<std::byte*>(&item), 1);
+    context_.send(list.id, cell, {reinterpret_cast<const char*>(&item), sizeof item});
+  }
+
+  /// Calls `move(item)` on each item of a list that the phase updates and sends. It may change the
+  /// item, and gives the cell that it is in now. Those that have left the tile are sent there, and
+  /// the others keep their order.
+  template <class T, class Move>
+  void migrate(TileList<T> list, Move&& move) {
+    const ListView<T> items = write(list);
+    const Box own = whole();
+    T* kept = items.begin();
+    for (T& item : items) {
+      const Triple cell = move(item);
+      if (own.contains(cell[0], cell[1], cell[2])) {
+        *kept++ = item;
+      } else {
+        send(list, cell, item);
+      }
+    }
+    items.resize(kept - items.begin());
+  }
+
   /// Combines `value` into this tile's partial. Keep a local total in a loop, and call this once.
   template <class T>
   void reduce(Reduction<T> reduction, std::type_identity_t<T> value) {

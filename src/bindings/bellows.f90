@@ -29,7 +29,7 @@ module bellows
     procedure :: sum => add_sum
     procedure :: min => add_min
     procedure :: max => add_max
-    procedure :: phase, reads, swaps, expect_steps, stop_after, run
+    procedure :: phase, reads, sends, accumulates, swaps, expect_steps, stop_after, run
   end type
   interface bellows_program
     module procedure new_program
@@ -300,6 +300,22 @@ contains
     do n = 1, size(fields)
       call bellows_reads(program%handle, phase, fields(n), halo%sides)
     end do
+  end subroutine
+
+  subroutine sends(program, phase, list, reach)
+    class(bellows_program), intent(in) :: program
+    type(bellows_phase), intent(in) :: phase
+    type(bellows_field), intent(in) :: list
+    type(bellows_halo), intent(in) :: reach
+    call bellows_sends(program%handle, phase, list, reach%sides)
+  end subroutine
+
+  subroutine accumulates(program, phase, field, reach)
+    class(bellows_program), intent(in) :: program
+    type(bellows_phase), intent(in) :: phase
+    type(bellows_field), intent(in) :: field
+    type(bellows_halo), intent(in) :: reach
+    call bellows_accumulates(program%handle, phase, field, reach%sides)
   end subroutine
 
   subroutine swaps(program, phase, first, second)

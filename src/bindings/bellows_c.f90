@@ -180,6 +180,20 @@ module bellows_c
       type(bellows_phase), value :: phase
       type(bellows_field), value :: list
     end subroutine
+    subroutine bellows_sends(program, phase, list, reach) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_field), value :: list
+      type(c_halo), value :: reach
+    end subroutine
+    subroutine bellows_accumulates(program, phase, field, reach) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_field), value :: field
+      type(c_halo), value :: reach
+    end subroutine
     subroutine bellows_expect_steps(program, steps) bind(c)
       import
       type(c_ptr), value :: program
@@ -230,6 +244,13 @@ module bellows_c
       type(bellows_field), value :: list
       type(*), intent(in) :: item
       integer(c_int64_t), value :: order
+    end subroutine
+    subroutine bellows_send(tile, list, i, j, k, item) bind(c)
+      import
+      type(c_ptr), value :: tile
+      type(bellows_field), value :: list
+      integer(c_int64_t), value :: i, j, k
+      type(*), intent(in) :: item
     end subroutine
     subroutine bellows_reduce(tile, reduction, element, number) bind(c)
       import

@@ -27,7 +27,7 @@ module bellows_tiles
     ! The same memory in one dimension, to pass to a routine that declares the bounds itself.
     generic :: input => input_r4, input_r8, input_i4, input_i8
     generic :: output => output_r4, output_r8, output_i4, output_i8
-    procedure :: cells, list_size, read_list, write_list, append, reduce, emit
+    procedure :: cells, list_size, read_list, write_list, append, send, reduce, emit
     procedure, private :: read1d_r4, read2d_r4, read3d_r4, read4d_r4
     procedure, private :: read1d_r8, read2d_r8, read3d_r8, read4d_r8
     procedure, private :: read1d_i4, read2d_i4, read3d_i4, read4d_i4
@@ -148,6 +148,17 @@ contains
     type(*), intent(in) :: item
     integer, intent(in), optional :: order
     call bellows_append(tile%handle, list, item, int(or_else(order, 0), c_int64_t))
+  end subroutine
+
+  ! `cell` has an index, from 1, for each of the grid's dimensions.
+  subroutine send(tile, list, cell, item)
+    class(bellows_tile), intent(in) :: tile
+    type(bellows_field), intent(in) :: list
+    integer, intent(in) :: cell(:)
+    type(*), intent(in) :: item
+    integer(c_int64_t) :: at(3)
+    at = three(cell, 1) - 1
+    call bellows_send(tile%handle, list, at(1), at(2), at(3), item)
   end subroutine
 
   subroutine reduce(tile, reduction, number, element)

@@ -248,6 +248,18 @@ void bellows_appends(bellows_program* program, bellows_phase phase, bellows_fiel
   if (auto* spec = find(program, phase)) spec->appends.push_back(list.id);
 }
 
+void bellows_sends(bellows_program* program, bellows_phase phase, bellows_field list,
+                   bellows_halo reach) {
+  if (auto* spec = find(program, phase))
+    program->definition.add_handover(*spec, list.id, true, from_c(reach));
+}
+
+void bellows_accumulates(bellows_program* program, bellows_phase phase, bellows_field field,
+                         bellows_halo reach) {
+  if (auto* spec = find(program, phase))
+    program->definition.add_handover(*spec, field.id, false, from_c(reach));
+}
+
 void bellows_expect_steps(bellows_program* program, int64_t steps) {
   program->definition.expected_steps = static_cast<std::uint64_t>(steps);
 }

@@ -45,6 +45,12 @@ KernelCall& call_of(const bellows_tile* tile) {
   return *static_cast<KernelCall*>(tile->runtime);
 }
 
+std::string_view bytes_of(const KernelCall& call, bellows_field list, const void* item) {
+  const std::vector<grid::FieldSpec>& fields = call.definition.fields;
+  if (list.id >= fields.size()) throw Error("it used a field that this program did not declare");
+  return {static_cast<const char*>(item), fields[list.id].element_bytes};
+}
+
 grid::RawView raw_view(const bellows_tile* tile, bellows_field field, bool is_for_writing) {
   grid::KernelContext& context = call_of(tile).context;
   return is_for_writing ? context.write(field.id) : context.read(field.id);
@@ -129,13 +135,14 @@ void* bellows_write_list(const bellows_tile* tile, bellows_field list, int64_t c
 }
 
 void bellows_append(const bellows_tile* tile, bellows_field list, const void* item, int64_t order) {
-  call_of(tile).foreign.serve([&] {
-    const KernelCall& call = call_of(tile);
-    const std::vector<grid::FieldSpec>& fields = call.definition.fields;
-    if (list.id >= fields.size()) throw Error("it used a field that this program did not declare");
-    call.context.append(list.id, order,
-                        {static_cast<const char*>(item), fields[list.id].element_bytes});
-  });
+  KernelCall& call = call_of(tile);
+  call.foreign.serve([&] { call.context.append(list.id, order, bytes_of(call, list, item)); });
+}
+
+void bellows_send(const bellows_tile* tile, bellows_field list, int64_t i, int64_t j, int64_t k,
+                  const void* item) {
+  KernelCall& call = call_of(tile);
+  call.foreign.serve([&] { call.context.send(list.id, {i, j, k}, bytes_of(call, list, item)); });
 }
 
 void bellows_reduce(const bellows_tile* tile, bellows_reduction reduction, int64_t element,

@@ -110,6 +110,12 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
   for (const Halo& halo : halos_of(definition, definition.phases)) {
     least_edge = std::max(least_edge, Index{4} * halo.depth);
   }
+  for (const PhaseSpec& phase : definition.phases) {
+    for (const auto& [field, is_of_items, reach] : phase.handovers) {
+      const Index factor = std::ranges::max(definition.fields[field].coarsen);
+      least_edge = std::max({least_edge, Index{4} * reach.depth, (reach.depth + 1) * factor});
+    }
+  }
   const std::vector<Index>& extent = definition.grid.extent;
   const Index wanted = wanted_tiles(definition, max_nodes);
   const CountLimits limits = count_limits(definition);

@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "grid/coarse.hpp"
 #include "grid/frames.hpp"
+#include "grid/transit.hpp"
 #include "grid/user_code.hpp"
 
 namespace bellows::grid {
@@ -93,11 +94,11 @@ void validate_swaps(const Definition& definition, const PhaseSpec& phase) {
   }
 }
 
-void validate_fields(const std::vector<FieldSpec>& fields) {
+void validate_fields(const std::vector<FieldSpec>& fields, std::uint32_t transit) {
   if (fields.empty()) throw Error("the program has no fields: declare one with field()");
   std::set<std::string_view> names;
   for (const FieldSpec& field : fields) {
-    if (!is_plain_name(field.name)) {
+    if (!is_plain_name(field.name) && &field - fields.data() != transit) {
       throw Error("'{}' cannot name a field: use letters, digits, '_' and '-'", field.name);
     }
     const bool has_lists = std::ranges::any_of(fields, &FieldSpec::per_tile);
@@ -110,6 +111,12 @@ void validate_fields(const std::vector<FieldSpec>& fields) {
 }
 
 void validate_uses(const Definition& definition, const PhaseSpec& phase) {
+  for (const HandoverSpec& handover : phase.handovers) {
+    if (const std::optional<int> depth = unfit_depth(handover.reach)) {
+      throw Error("phase '{}' hands '{}' over to a depth of {}: it must be from 0 to {}",
+                  phase.name, definition.fields[handover.field].name, *depth, kMaxHaloDepth);
+    }
+  }
   std::map<std::uint32_t, Access> changes;
   for (const FieldUse& use : phase.uses) {
     if (use.field >= definition.fields.size()) {
@@ -225,7 +232,8 @@ void validate(const Grid& grid) {
 
 void validate(const Definition& definition) {
   validate(definition.grid);
-  validate_fields(definition.fields);
+  validate_fields(definition.fields, definition.transit);
+  validate_handovers(definition);
   for (const FieldSpec& field : definition.fields) validate_layout(field, definition.grid);
   validate_edges(definition);
   validate_names(definition.reductions);

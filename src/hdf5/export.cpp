@@ -14,6 +14,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "grid/frames.hpp"
+#include "grid/transit.hpp"
 #include "hdf5/skeleton.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -186,6 +187,7 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
   std::vector<std::uint32_t> chosen = options.fields;
   for (int field = 0; options.fields.empty() && field < manifest.schema().fields_size(); ++field)
     chosen.push_back(field);
+  std::erase(chosen, grid::transit_of(manifest.schema()));
   manifest.mutable_snapshot()->clear_fields();
   for (const std::uint32_t field : chosen) {
     for (const std::uint32_t piece : grid::pieces_of(manifest.schema(), field))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstring>
 #include <new>
 #include <vector>
 
@@ -26,5 +27,12 @@ struct OnCacheLine {
 };
 
 using AlignedBytes = std::vector<std::byte, OnCacheLine<std::byte>>;
+
+/// With an allocator of its own, a vector's insert() would copy byte by byte.
+inline void append_bytes(AlignedBytes& to, const void* from, std::size_t bytes) {
+  if (bytes == 0) return;
+  to.resize(to.size() + bytes);
+  std::memcpy(to.data() + to.size() - bytes, from, bytes);
+}
 
 }  // namespace bellows::grid

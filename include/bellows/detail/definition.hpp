@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -7,6 +8,7 @@
 #include <limits>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -51,6 +53,9 @@ class KernelContext {
   virtual const AlignedBytes& read_list(std::uint32_t field) = 0;
   virtual AlignedBytes& write_list(std::uint32_t field) = 0;
   virtual void append(std::uint32_t field, std::int64_t order, std::string_view item) = 0;
+  virtual void send(std::uint32_t /*list*/, const Triple& /*cell*/, std::string_view /*item*/) {
+    throw std::logic_error("it sent an item, which only the kernel of a phase with sends() can");
+  }
   virtual std::byte* partial(std::uint32_t reduction) = 0;
   virtual void emit(std::string_view line) = 0;
 
@@ -154,6 +159,13 @@ struct FieldUse {
   Halo halo{.depth = 0};
 };
 
+/// What a phase hands to the tile's neighbours: a list's items, or a field's ghost cells.
+struct HandoverSpec {
+  std::uint32_t field = 0;
+  bool is_of_items = false;
+  Halo reach;  ///< With corners, and with every side spelt out.
+};
+
 struct PhaseSpec {
   std::string name;
   std::vector<FieldUse> uses;
@@ -162,6 +174,7 @@ struct PhaseSpec {
   Kernel kernel;
   bool any_box = false;
   std::vector<std::uint32_t> appends{};  ///< Lists. They are not among the `uses`.
+  std::vector<HandoverSpec> handovers{};
 };
 
 /// What the user has said to `bellows amend`, for where the job's record cannot tell.
@@ -172,6 +185,9 @@ struct Takeover {
   Globals globals = Globals::kMustAgree;
   bool are_reductions_in_order = false;  ///< Those without names are listed as they were before.
 };
+
+/// Of the list Definition::transit. No program can give a field such a name.
+inline constexpr std::string_view kTransitName = "(in transit)";
 
 struct Definition {
   Grid grid;
@@ -189,6 +205,28 @@ struct Definition {
   std::uint64_t most_steps = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::function<void()>> preflights;
   std::uint64_t expected_steps = 0;
+  /// The runtime's own list, if any phase has handovers. They wait there for one superstep.
+  std::uint32_t transit = kNoId;
+
+  void add_handover(PhaseSpec& phase, std::uint32_t field, bool is_of_items, const Halo& halo) {
+    if (transit == kNoId) {
+      transit = static_cast<std::uint32_t>(fields.size());
+      FieldSpec& list = fields.emplace_back();
+      list.name = kTransitName;
+      list.type = "u8";
+      list.element_bytes = 1;
+      list.per_tile = true;
+    }
+    if (phase.handovers.empty()) phase.uses.push_back({transit, Access::kWrite});
+    if (!is_of_items) phase.uses.push_back({field, Access::kWrite});
+    Halo reach{.depth = 0, .corners = true, .below = {}, .above = {}};
+    for (int d = 0; d < 3 && d < std::ssize(grid.extent); ++d) {
+      reach.below[d] = halo.reach(d, -1);
+      reach.above[d] = halo.reach(d, 1);
+      reach.depth = std::max({reach.depth, reach.below[d], reach.above[d]});
+    }
+    phase.handovers.push_back({field, is_of_items, reach});
+  }
 };
 
 }  // namespace bellows::grid

@@ -15,6 +15,7 @@
 #include "cli/commands/export_writers.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
+#include "grid/transit.hpp"
 #include "node/machine.hpp"
 #include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -92,8 +93,10 @@ std::vector<std::uint32_t> fields_named(const Job& job, const std::vector<std::s
   std::vector<std::uint32_t> fields;
   for (const std::string& name : wanted) {
     const auto field = static_cast<std::uint32_t>(std::ranges::find(names, name) - names.begin());
-    if (field == names.size())
+    if (field == names.size() || name == grid::kTransitName) {
+      std::erase(names, grid::kTransitName);
       throw Error("{} has no field '{}'; choose among {}", job.name, name, fmt::join(names, ","));
+    }
     if (std::ranges::count(fields, field) == 0) fields.push_back(field);
   }
   return fields;

@@ -21,7 +21,7 @@ Example:
   const auto add_size = [&](const char* name, std::uint64_t& bytes, const char* help) {
     add(name, bytes, "SIZE", help)->required()->transform(CLI::AsSizeValue(false));
   };
-  add_size("--state", options->state_bytes, "All the fields of the whole grid");
+  add_size("--state", options->state_bytes, "All the fields and particles of the whole grid");
   add("--frames", options->frame_bytes, "SIZE",
       "All its stored frames, beside those (default: none)")
       ->transform(CLI::AsSizeValue(false));

@@ -15,6 +15,8 @@
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/box_call.hpp"
 #include "grid/tile/edges.hpp"
+#include "grid/tile/parcels.hpp"
+#include "grid/transit.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -99,12 +101,23 @@ Rehearsal::Rehearsal(const Definition& definition, const PhaseSpec& phase, Kerne
   }
 }
 
+/// The tile's own cells, and the ghost cells that the phase accumulates.
+Box Rehearsal::results_box(std::uint32_t field, const ArrayShape& shape) const {
+  const Halo* const accumulated = reach_of(phase_, field);
+  return accumulated != nullptr ? grown(shape.own(), *accumulated) : shape.own();
+}
+
 bool Rehearsal::is_poisoned(std::uint32_t field, Poison::Place place) const {
   return poison_.field.value_or(field) == field && poison_.place.value_or(place) == place;
 }
 
 char Rehearsal::filler(std::uint32_t field, Poison::Place place) const {
   return is_poisoned(field, place) ? static_cast<char>(poison_.byte) : '\0';
+}
+
+/// A kernel may clear the whole of an array that it accumulates, so that is not poisoned.
+char Rehearsal::output_filler(std::uint32_t field) const {
+  return reach_of(phase_, field) != nullptr ? '\0' : filler(field, Poison::Place::kBeyondHalo);
 }
 
 /// Fields whose strides are the same in the real tile have the same ones here too.
@@ -155,7 +168,7 @@ Rehearsal::Cells Rehearsal::input_of(std::uint32_t field, const ArrayShape& shap
 
 Rehearsal::Cells Rehearsal::output_of(std::uint32_t field, const ArrayShape& shape) const {
   Cells output(shape.bytes());
-  std::memset(output.data(), filler(field, Poison::Place::kBeyondHalo), output.size());
+  std::memset(output.data(), output_filler(field), output.size());
   const char byte =
       access_[field] == Access::kWrite ? '\0' : filler(field, Poison::Place::kUnwrittenCells);
   shape.fill(output.data(), shape.own(), Bytes(definition_.fields[field].value_bytes(), byte));
@@ -167,8 +180,8 @@ Rehearsal::Cells& Rehearsal::destination(std::uint32_t field, Copy& copy) const 
 }
 
 RawView Rehearsal::view(std::uint32_t field, Cells& cells, bool is_writing) const {
-  const Halo* halo =
-      allowance(definition_.fields[field], access_[field], halos_[field], is_writing);
+  const Halo* halo = allowance(definition_.fields[field], access_[field], halos_[field], is_writing,
+                               reach_of(phase_, field));
   RawView view = copies_.at(field).shape.view(cells.data(), halo);
   if (box != whole) view.allowed = real_.read(field).allowed;
   return view;
@@ -201,6 +214,10 @@ void Rehearsal::append(std::uint32_t field, std::int64_t, std::string_view item)
   appended_[field] = hash_bytes(item, appended_[field]);
 }
 
+void Rehearsal::send(std::uint32_t list, const Triple& cell, std::string_view item) {
+  send_item(definition_, phase_, *this, list, cell, item);
+}
+
 std::byte* Rehearsal::partial(std::uint32_t reduction) {
   real_.partial(reduction);
   List& partial = partials_[reduction];
@@ -215,6 +232,8 @@ void Rehearsal::emit(std::string_view line) {
 /// The cells of an array that the kernel may have changed.
 std::optional<Box> Rehearsal::writable(std::uint32_t field, bool is_destination) const {
   const ArrayShape& shape = copies_.at(field).shape;
+  // Whatever is deposited further out is lost, even within the margin.
+  if (is_destination && reach_of(phase_, field) != nullptr) return results_box(field, shape);
   const bool is_harmless =
       access_[field] > Access::kRead && stage_.forbids == Stage::Forbids::kHarmfulWrites;
   const bool has_scratch = is_destination && definition_.fields[field].has_fixed_layout;
@@ -245,7 +264,7 @@ bool Rehearsal::has_spoilt_input(std::uint32_t field, const Copy& copy) const {
 /// It uses the output up, so that its memory is free for the check of the input.
 bool Rehearsal::has_spoilt_output(std::uint32_t field, Copy& copy) const {
   Cells output = std::move(copy.output);
-  const char byte = filler(field, Poison::Place::kBeyondHalo);
+  const char byte = output_filler(field);
   copy.shape.fill(output.data(), writable(field, true).value_or(copy.shape.own()),
                   Bytes(definition_.fields[field].value_bytes(), byte));
   return static_cast<char>(output.front()) != byte ||
@@ -273,6 +292,12 @@ void Rehearsal::check_writes(std::uint32_t field, Copy& copy) const {
         "it wrote to '{}', which its phase only reads: declare updates(), or work on a copy",
         spec.name));
   }
+  if (!spec.per_tile && reach_of(phase_, field) != nullptr) {
+    throw slip(fmt::format(
+        "it wrote to '{}' beyond its ghost cells, or through read(): give accumulates() a greater "
+        ".depth",
+        spec.name));
+  }
   if (box != whole) throw box_slip(fmt::format("it wrote to '{}' outside its box", spec.name));
   throw slip(
       fmt::format("it wrote to '{}' outside the tile's own cells, or through read()", spec.name));
@@ -285,8 +310,9 @@ Bytes Rehearsal::result_of(std::uint32_t field, Copy& copy) {
   if (access_[field] > Access::kRead && spec.per_tile) {
     result = as_text(write_list(field));
   } else if (access_[field] > Access::kRead) {
-    result.resize(copy.shape.bytes(copy.shape.own()));
-    copy.shape.gather(destination(field, copy).data(), copy.shape.own(), result.data());
+    const Box cells = results_box(field, copy.shape);
+    result.resize(copy.shape.bytes(cells));
+    copy.shape.gather(destination(field, copy).data(), cells, result.data());
   }
   if (spec.clear_padding != nullptr) {
     spec.clear_padding(reinterpret_cast<std::byte*>(result.data()),

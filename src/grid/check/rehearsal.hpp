@@ -77,6 +77,7 @@ class Rehearsal final : public KernelContext {
   const AlignedBytes& read_list(std::uint32_t field) override;
   AlignedBytes& write_list(std::uint32_t field) override;
   void append(std::uint32_t field, std::int64_t order, std::string_view item) override;
+  void send(std::uint32_t list, const Triple& cell, std::string_view item) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 
@@ -94,8 +95,10 @@ class Rehearsal final : public KernelContext {
   };
 
   ArrayShape shape_of(std::uint32_t field) const;
+  Box results_box(std::uint32_t field, const ArrayShape& shape) const;
   bool is_poisoned(std::uint32_t field, Poison::Place place) const;
   char filler(std::uint32_t field, Poison::Place place) const;
+  char output_filler(std::uint32_t field) const;
   void call_kernel(std::span<const Box> parts);
   Cells input_of(std::uint32_t field, const ArrayShape& shape) const;
   Cells output_of(std::uint32_t field, const ArrayShape& shape) const;

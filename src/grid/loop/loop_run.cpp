@@ -124,7 +124,8 @@ void LoopRun::hold_opening(std::vector<std::string> lines) {
 /// The body has paused or returned, so the decision can be completed.
 void LoopRun::conclude() {
   decision_.output = std::exchange(output_, {}).take();
-  if (step >= definition_.most_steps) decision_.phase.reset();
+  trail_.set_awaits_delivery(decision_.phase && runtime_phases_.is_delivery(*decision_.phase));
+  if (step >= definition_.most_steps && !trail_.awaits_delivery()) decision_.phase.reset();
   if (!decision_.phase) decision_.globals = globals;
   decision_.is_inside_iteration = decision_.phase && !may_export_;
   omit_cursors_globals();
@@ -236,6 +237,8 @@ void LoopRun::run(Phase phase, std::optional<Index> frame) {
   if (phase.id >= runtime_phases_.cell_reading())
     throw Error("it ran a phase that this program did not declare");
   run_superstep(phase.id, name_frame(definition_, definition_.phases[phase.id], frame));
+  if (!definition_.phases[phase.id].handovers.empty())
+    run_superstep(runtime_phases_.delivery(phase.id), "");
 }
 
 const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component) {

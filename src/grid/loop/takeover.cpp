@@ -33,6 +33,7 @@ class Handover {
     refuse_ambiguity(differences);
     if (!is_accepted(differences)) run = with_old_globals(differences);
     check_planned_phase(*run);
+    check_delivery(*run);
     if (trail_.has_pending()) {
       run->hold_opening({trail_.opening().begin(), trail_.opening().end()});
     } else {
@@ -165,6 +166,17 @@ class Handover {
         "if this program lists them in the same order, pass `--unchecked reductions`, and give "
         "them names so as not to be asked again",
         differences.ambiguous_kernel);
+  }
+
+  /// What is in transit would be lost.
+  void check_delivery(const LoopRun& run) const {
+    const auto next = run.decision().phase;
+    if (!trail_.awaits_delivery() ||
+        (next && short_hash_of(definition_.phases[*next]) == trail_.pending()))
+      return;
+    throw TakeoverRefused(
+        "the job's last phase sent or accumulated other things than it does in this program, and "
+        "they are still in transit; resume the job and stop it elsewhere");
   }
 
   /// A job that was made with between() has its next phase in the trail, and not in its globals.

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "grid/frames.hpp"
+#include "grid/transit.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -53,6 +54,11 @@ std::vector<Halo> margins_of(const Definition& definition, std::vector<Halo> mar
   };
   for (std::size_t field = 0; field < margins.size(); ++field) {
     margins[field] = joined(asked(field), margins[field], definition.grid);
+  }
+  for (const PhaseSpec& phase : definition.phases) {
+    for (const auto& [field, is_of_items, reach] : phase.handovers) {
+      if (!is_of_items) margins[field] = joined(margins[field], reach, definition.grid);
+    }
   }
   for (bool settled = false; !std::exchange(settled, true);) {
     for (const PhaseSpec& phase : definition.phases) {
@@ -111,11 +117,13 @@ void check_faces(const Definition& definition, const std::vector<Halo>& halos,
       const ArrayShape shape(definition.fields[id], own, own);
       bytes += shape.bytes(shape.face(offset, halos[id]));
     }
-    if (bytes <= Blueprint::kMaxFaceBytes) continue;
+    const std::size_t most =
+        Blueprint::kMaxFaceBytes - (definition.transit == kNoId ? 0 : Blueprint::kMaxListBytes);
+    if (bytes <= most) continue;
     throw Error(
         "a tile would send {} MiB of halo to one neighbour, and the most is {}: use smaller tiles "
         "(--tile)",
-        bytes >> 20, Blueprint::kMaxFaceBytes >> 20);
+        bytes >> 20, most >> 20);
   }
 }
 
@@ -165,7 +173,9 @@ bool reaches(const Halo& halo, const Offset& offset) {
 }
 
 // The margin of a field that has changed is filled afresh, so a kernel may spoil it.
-const Halo* allowance(const FieldSpec& field, Access access, const Halo& halo, bool is_writing) {
+const Halo* allowance(const FieldSpec& field, Access access, const Halo& halo, bool is_writing,
+                      const Halo* accumulated) {
+  if (is_writing && accumulated != nullptr) return accumulated;
   const bool is_destination = is_writing || access == Access::kUpdate;
   if (is_destination && field.has_fixed_layout) return nullptr;
   return is_writing && access != Access::kUpdate ? &kNoHalo : &halo;
@@ -184,6 +194,7 @@ void check_halos(const Definition& definition, const Tiling& tiling) {
                 halo_fields, Blueprint::kMaxHaloFields);
   }
   check_faces(definition, halos, tiling);
+  check_handovers(definition, tiling);
 }
 
 Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cut)
@@ -198,8 +209,9 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
     if (halos[id].depth > 0) halo_fields.push_back(id);
     piece_count += 1 + definition->fields[id].frames.value_or(0);
   }
-  if (!halo_fields.empty()) {
-    sides = offsets_of(dimensions, std::ranges::any_of(halos, &Halo::corners));
+  const bool hands_over = definition->transit != kNoId;
+  if (hands_over || !halo_fields.empty()) {
+    sides = offsets_of(dimensions, hands_over || std::ranges::any_of(halos, &Halo::corners));
   }
   for (const PhaseSpec& phase : definition->phases) {
     phases.push_back(plan_of(*definition, access_of(*definition, phase), phase));

@@ -25,7 +25,8 @@ std::vector<Offset> offsets_of(std::size_t dimensions, bool corners);
 bool reaches(const Halo& halo, const Offset& offset);
 
 /// What a kernel may touch through read() or write(): this halo, or if null, the whole array.
-const Halo* allowance(const FieldSpec& field, Access access, const Halo& halo, bool is_writing);
+const Halo* allowance(const FieldSpec& field, Access access, const Halo& halo, bool is_writing,
+                      const Halo* accumulated = nullptr);
 
 /// Throws Error if tiles so cut could not exchange the program's halos.
 void check_halos(const Definition& definition, const Tiling& tiling);
@@ -34,6 +35,8 @@ void check_halos(const Definition& definition, const Tiling& tiling);
 struct Blueprint {
   /// A face is never split, and a message can hold little more.
   static constexpr std::size_t kMaxFaceBytes = std::size_t{140} << 20;
+  /// Of one tile's list. That of the things in transit may have to fit in one face.
+  static constexpr std::size_t kMaxListBytes = std::size_t{64} << 20;
   /// A face names its fields by the bits of one word.
   static constexpr std::size_t kMaxHaloFields = 64;
 

@@ -5,14 +5,29 @@
 
 #include "base/check.hpp"
 #include "grid/slip.hpp"
+#include "grid/tile/parcels.hpp"
+#include "grid/transit.hpp"
 
 namespace bellows::grid {
 namespace {
 
-constexpr std::size_t kMaxListBytes = std::size_t{64} << 20;
-
 bool needs_copy(Access access) {
   return access == Access::kWrite || access == Access::kOverwrite;
+}
+
+/// A cloud may gather on any tile, so only memory limits a list that is sent.
+void check_length(const Definition& definition, std::uint32_t field, const AlignedBytes& list) {
+  constexpr std::size_t kMost = Blueprint::kMaxListBytes;
+  const auto sends = [&](const PhaseSpec& phase) { return reach_of(phase, field) != nullptr; };
+  if (list.size() <= kMost || std::ranges::any_of(definition.phases, sends)) return;
+  if (field == definition.transit) {
+    throw beyond_limit(fmt::format(
+        "it hands more than {} MiB to its neighbours at once: use smaller tiles (--tile)",
+        kMost >> 20));
+  }
+  throw beyond_limit(
+      fmt::format("its list '{}' has outgrown {} MiB: keep that much data in a field, or in frames",
+                  definition.fields[field].name, kMost >> 20));
 }
 
 }  // namespace
@@ -66,8 +81,10 @@ FieldData& KernelRun::destination(std::uint32_t field) {
 
 RawView KernelRun::view(std::uint32_t field, FieldData& data, bool is_writing) const {
   const FieldSpec& spec = blueprint_.definition->fields[field];
-  return shapes_[field].view(arrays_.empty() ? data.cells.data() : arrays_[array_of_field_[field]],
-                             allowance(spec, plan_.access[field], plan_.halos[field], is_writing));
+  const Halo* const accumulated = phase_ != nullptr ? reach_of(*phase_, field) : nullptr;
+  return shapes_[field].view(
+      arrays_.empty() ? data.cells.data() : arrays_[array_of_field_[field]],
+      allowance(spec, plan_.access[field], plan_.halos[field], is_writing, accumulated));
 }
 
 RawView KernelRun::read(std::uint32_t field) {
@@ -98,6 +115,11 @@ void KernelRun::append(std::uint32_t field, std::int64_t, std::string_view item)
   list.insert(list.end(), bytes.begin(), bytes.end());
 }
 
+void KernelRun::send(std::uint32_t list, const Triple& cell, std::string_view item) {
+  if (phase_ == nullptr) throw breach("it sent an item, which only a phase with sends() can");
+  send_item(*blueprint_.definition, *phase_, *this, list, cell, item);
+}
+
 std::byte* KernelRun::partial(std::uint32_t reduction) {
   // Start kernels declare nothing, so once they make one reduction they make all.
   const std::vector<ReductionSpec>& specs = blueprint_.definition->reductions;
@@ -126,11 +148,7 @@ void KernelRun::settle(std::uint32_t field) {
     std::swap(data, copies_[field]);
     if (!spec.per_tile) Buffer::recycle(std::move(copies_[field].cells));
   }
-  if (data.list.size() > kMaxListBytes) {
-    throw beyond_limit(fmt::format(
-        "its list '{}' has outgrown {} MiB: keep that much data in a field, or in frames",
-        spec.name, kMaxListBytes >> 20));
-  }
+  check_length(*blueprint_.definition, field, data.list);
   if (spec.clear_padding == nullptr) return;
   if (spec.per_tile) {
     spec.clear_padding(data.list.data(), data.list.size() / spec.element_bytes);

@@ -37,6 +37,7 @@ class KernelRun final : public KernelContext {
   const AlignedBytes& read_list(std::uint32_t field) override;
   AlignedBytes& write_list(std::uint32_t field) override;
   void append(std::uint32_t field, std::int64_t order, std::string_view item) override;
+  void send(std::uint32_t list, const Triple& cell, std::string_view item) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 

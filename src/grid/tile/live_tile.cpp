@@ -13,6 +13,7 @@
 #include "grid/tile/box_call.hpp"
 #include "grid/tile/edges.hpp"
 #include "grid/tile/gathering.hpp"
+#include "grid/tile/parcels.hpp"
 #include "grid/tile/runtime_phases.hpp"
 #include "grid/tile/seams.hpp"
 
@@ -35,7 +36,8 @@ LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
       id_(id),
       box_{blueprint_->tiling.lower(id), blueprint_->tiling.upper(id)},
       fields_(blueprint_->fields.size()),
-      versions_(fields_.size()) {
+      versions_(fields_.size()),
+      arrivals_(blueprint_->definition->transit == kNoId ? 0 : kWays) {
   for (Side side = 0; side < blueprint_->sides.size(); ++side) {
     if (blueprint_->tiling.neighbour(id, blueprint_->sides[side]))
       neighbours_ |= SideSet{1} << side;
@@ -59,7 +61,7 @@ void LiveTile::start() {
     for (const Kernel& kernel : blueprint_->definition->starts) kernel(run);
     start_ = run.finish();
   });
-  add_seams(start_);
+  add_seams(start_, {});
   measure_lists();
   for (const std::uint32_t field : blueprint_->halo_fields) fill_outside(field);
 }
@@ -97,12 +99,15 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
       spec.kernel(call);
       check_halos(guarded);
     });
+    if (!spec.handovers.empty()) wrap_parcels(definition, blueprint_->tiling, spec, run);
+    if (RuntimePhases(definition).is_delivery(phase))
+      deliver_parcels(definition, spec, std::exchange(arrivals_, std::vector<Bytes>(kWays)), run);
     return run.finish();
   });
 
   count_superstep(phase);
   for (const std::uint32_t field : blueprint_->phases[phase].changed) fill_outside(field);
-  add_seams(partial);
+  add_seams(partial, spec);
   if (phase == RuntimePhases(definition).gathering()) {
     const std::uint32_t field = gathered_in(definition, globals);
     partial.add_gathered(id_, part_to_gather(definition.fields[field], box_, pack(field)));
@@ -126,13 +131,15 @@ void LiveTile::measure_lists() {
   list_bytes_.store(bytes, std::memory_order_relaxed);
 }
 
-/// Of the fields that have just changed. The others were compared when they last did.
-void LiveTile::add_seams(Partial& partial) const {
+/// Of the fields that have just changed. The others were compared when they last did. Those that
+/// the phase has accumulated agree only after their delivery.
+void LiveTile::add_seams(Partial& partial, const PhaseSpec& phase) const {
   const Definition& definition = *blueprint_->definition;
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     const FieldSpec& spec = definition.fields[field];
     if (versions_[field].step != step_ || spec.staggered == std::array<bool, 3>{}) continue;
     if (!fields_[field].cells) continue;  // The start stores no frame.
+    if (reach_of(phase, field) != nullptr) continue;
     partial.add_seams(spec.name, seam_term(blueprint_->tiling, id_, spec, shapes_[field],
                                            fields_[field].cells.data(), shapes_[field].own()));
   }
@@ -236,20 +243,28 @@ const char* LiveTile::scatter_halos(FieldSet set, Side side, const char* packed)
   return packed;
 }
 
-// A face is a FieldSet and then the cells of each, or no bytes at all if it holds no cells.
+/// For the neighbour on that side.
+std::string_view LiveTile::parcel(Side side) const {
+  if (arrivals_.empty()) return {};
+  return parcel_for(fields_[blueprint_->definition->transit].list, blueprint_->sides[side]);
+}
+
+// A face is a FieldSet, the cells of each, and a parcel; or no bytes at all if it holds nothing.
 SharedBytes LiveTile::pack_face(FieldSet set, Side side) const {
   static const SharedBytes kNoCells = share({});
   std::size_t bytes = 0;
   for_each_face(set, side, [&](const ArrayShape& shape, const std::byte*, const Box& box) {
     bytes += shape.bytes(box);
   });
-  if (bytes == 0) return kNoCells;
-  Bytes face(sizeof set + bytes, '\0');
+  const std::string_view handed = parcel(side);
+  if (bytes + handed.size() == 0) return kNoCells;
+  Bytes face(sizeof set + bytes + handed.size(), '\0');
   std::memcpy(face.data(), &set, sizeof set);
   char* packed = face.data() + sizeof set;
   for_each_face(set, side, [&](const ArrayShape& shape, const std::byte* cells, const Box& box) {
     packed = shape.gather(cells, box, packed);
   });
+  std::ranges::copy(handed, packed);
   return share(std::move(face));
 }
 
@@ -289,6 +304,8 @@ void LiveTile::fill_halo(Side side, const Tile& neighbour) {
     from.copy(giver.fields_[field].cells.data(), from.face(opposite(towards), halo), shapes_[field],
               fields_[field].cells.data(), shapes_[field].halo(towards, halo));
   }
+  if (!arrivals_.empty())
+    arrivals_[way_of(towards)] = giver.parcel(blueprint_->sides.size() - 1 - side);
 }
 
 Face LiveTile::halo(Side side) const {
@@ -299,6 +316,7 @@ Face LiveTile::halo(Side side) const {
   for_each_halo(kAll, side, [&](const ArrayShape& shape, const std::byte* cells, const Box& box) {
     packed = shape.gather(cells, box, packed);
   });
+  if (!arrivals_.empty()) face += arrivals_[way_of(blueprint_->sides[side])];
   return {id_, side, step_, share(std::move(face))};
 }
 
@@ -309,13 +327,17 @@ void LiveTile::absorb(const Face& face) {
                 face.tile, face.side, face.step);
   }
   BELLOWS_CHECK(face.cells != nullptr);
+  std::string_view handed;
   if (const Bytes& bytes = *face.cells; !bytes.empty()) {
-    if (bytes.size() != sizeof(FieldSet) + halo_bytes(fields_in(bytes), face.side)) {
+    const std::size_t parcel_at = sizeof(FieldSet) + halo_bytes(fields_in(bytes), face.side);
+    if (arrivals_.empty() ? bytes.size() != parcel_at : bytes.size() < parcel_at) {
       throw Error("a face of {} bytes does not fit side {} of tile {}", bytes.size(), face.side,
                   id_);
     }
     scatter_halos(fields_in(bytes), face.side, bytes.data() + sizeof(FieldSet));
+    handed = std::string_view(bytes).substr(parcel_at);
   }
+  if (!arrivals_.empty()) arrivals_[way_of(blueprint_->sides[face.side])] = handed;
   absorbed_ |= SideSet{1} << face.side;
 }
 

@@ -75,10 +75,11 @@ class LiveTile final : public Tile {
   std::size_t rim_bytes() const;
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
+  std::string_view parcel(Side side) const;
   std::uint64_t hash_halo(std::size_t bit) const;
   FieldSet guard_halos(std::uint32_t phase);
   void check_halos(FieldSet guarded) const;
-  void add_seams(Partial& partial) const;
+  void add_seams(Partial& partial, const PhaseSpec& phase) const;
   void measure_lists();
   void count_superstep(std::uint32_t phase);
   void fill_outside(std::uint32_t field) { fill_outside(field, fields_[field].cells.data()); }
@@ -99,6 +100,8 @@ class LiveTile final : public Tile {
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;
+  /// The parcels in this step's faces, by the way to their senders. None if no phase has handovers.
+  std::vector<Bytes> arrivals_;
   TileFrames frames_{*blueprint_, id_};
   mutable Pins pins_;
   std::atomic<std::uint64_t> list_bytes_ = 0;

@@ -13,6 +13,8 @@ std::shared_ptr<const Definition> with_runtime_phases(
   add_cell_reading(*extended);
   for (PhaseSpec& phase : gathering_phases(*definition))
     extended->phases.push_back(std::move(phase));
+  for (PhaseSpec& phase : delivery_phases(*definition))
+    extended->phases.push_back(std::move(phase));
   return extended;
 }
 

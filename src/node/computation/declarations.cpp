@@ -61,9 +61,10 @@ class Hasher {
     add(field, access, halo);
   }
   void take(const grid::PhaseSpec& phase) {
-    const auto& [name, uses, swaps, reductions, kernel, any_box, appends] = phase;
+    const auto& [name, uses, swaps, reductions, kernel, any_box, appends, handovers] = phase;
     add(name, uses, swaps, reductions, kernel != nullptr);
     if (any_box) add(any_box, appends);
+    for (const auto& [field, is_of_items, reach] : handovers) add(field, is_of_items, reach);
   }
 
   std::uint64_t hash_ = 0;

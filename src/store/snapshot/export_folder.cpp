@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/tile/parcels.hpp"
+#include "grid/transit.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::store {
@@ -36,11 +38,18 @@ std::uint32_t count_shares(const grid::Selection& selection, const Skeleton& ske
 
 }  // namespace
 
+// Items that are in transit are listed with the tile that has sent them.
 Cells cells_of(CheckpointReader& checkpoint, const wire::Snapshot& snapshot) {
-  return [&checkpoint, fields = snapshot.fields(),
-          selection = grid::Selection(checkpoint.manifest().schema(), snapshot)](int nth,
-                                                                                 TileId tile) {
-    return selection.cut(nth, tile, checkpoint.read_field(tile, static_cast<int>(fields[nth])));
+  const wire::Schema& schema = checkpoint.manifest().schema();
+  return [&checkpoint, fields = snapshot.fields(), transit = grid::transit_of(schema),
+          selection = grid::Selection(schema, snapshot)](int nth, TileId tile) {
+    SharedBytes packed = checkpoint.read_field(tile, static_cast<int>(fields[nth]));
+    if (transit != kNoId && selection.field(nth).per_tile()) {
+      const SharedBytes parcels = checkpoint.read_field(tile, static_cast<int>(transit));
+      const Bytes sent = grid::items_in_transit(std::as_bytes(std::span(*parcels)), fields[nth]);
+      if (!sent.empty()) packed = share(*packed + sent);
+    }
+    return selection.cut(nth, tile, packed);
   };
 }
 

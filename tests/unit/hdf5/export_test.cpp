@@ -332,5 +332,38 @@ TEST(Skeleton, HoldsNoListInMemory) {
   EXPECT_GT(skeleton.size, 8 * list->size());
 }
 
+/// After the first superstep.
+class Interrupted final : public store::CheckpointReader {
+ public:
+  explicit Interrupted(const std::shared_ptr<const grid::Definition>& definition)
+      : run_(grid::engine_of(definition)) {
+    *manifest_.mutable_schema() = grid::describe(*definition);
+    run_.advance();
+  }
+
+  const wire::Manifest& manifest() const override { return manifest_; }
+  std::vector<grid::PackedField> read(TileId) override { return {}; }
+  SharedBytes read_field(TileId tile, int field) override {
+    return share(run_.tile(tile).pack(field));
+  }
+
+ private:
+  grid::SerialRun run_;
+  wire::Manifest manifest_;
+};
+
+TEST_F(Export, ItemsInTransitAreListedWithTheirSenders) {
+  Program program({.extent = {16}, .periodic = {true}});
+  const auto cells = program.tile_list<int>("cells");
+  program.start([=](auto& tile) {
+    for (const Index i : {7, 0}) tile.write(cells).push_back(tile.box().lower[0] + i);
+  });
+  program.phase("move").updates(cells).sends(cells).kernel(
+      [=](auto& tile) { tile.migrate(cells, [](int& cell) { return Triple{++cell}; }); });
+  Interrupted checkpoint(grid::repeated(program, 2));
+  export_checkpoint(checkpoint, path_, {});
+  EXPECT_THAT(read("per_tile/cells/values").values, ElementsAre(1, 8, 9, 16));
+}
+
 }  // namespace
 }  // namespace bellows::hdf5
