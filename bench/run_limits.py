@@ -9,7 +9,7 @@ from pathlib import Path
 
 from limits.compute import kestrel_forward, kestrel_longer, light_stencil, many_threads, tile_cost
 from limits.rig import Rig, Setup
-from limits.twins import elastic_twin, flow_twin, multigrid_twin, rtm_twin
+from limits.twins import elastic_twin, flow_twin, multigrid_twin, pic_twin, rtm_twin
 
 ROOT = Path(__file__).resolve().parents[1]
 SCENARIOS = {
@@ -23,6 +23,7 @@ SCENARIOS = {
         elastic_twin,
         rtm_twin,
         multigrid_twin,
+        pic_twin,
         many_threads,
     )
 }

@@ -20,6 +20,7 @@ if(MPI_C_FOUND)
 endif()
 
 add_subdirectory(multigrid)
+add_subdirectory(pic)
 add_subdirectory(rtm)
 
 add_executable(heat-c heat.c)

@@ -52,6 +52,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Values that are set once](values-set-once.md): three tests that tell one from a table, and why none is enough alone.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.
 - [Coarse fields, and long iterations](coarse-fields.md): levels on the same tiles, gathers, and four places to keep an iteration's results.
+- [Particles](particles.md): items and ghost sums in the faces, and when they are delivered.
 - [Stored frames](frames.md): one blob for the live tile and its saves, and what that costs when it is damaged.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.

@@ -93,3 +93,12 @@ def multigrid_twin(rig):
     for case in (["--class", "B"], ["--class", "C"]):
         twin = partial(mpirun, 4, [rig.bin / "multigrid-mpi", *case])
         yield from against_twin(rig, ["multigrid", *case], twin, ((1, 4), (4, 1)), is_same)
+
+
+def pic_twin(rig):
+    """examples/pic against its MPI twin on 4 cores, with even and with skewed clouds"""
+    for size, particles, skewed in ((1024, 2 * 10**6, 0.99), (2048, 16 * 10**6, 0.995)):
+        for ratio in (1, skewed):
+            case = [size, particles, 100, ratio]
+            twin = partial(mpirun, 4, [rig.bin / "pic-mpi", *case])
+            yield from against_twin(rig, ["pic", *case], twin, ((1, 4), (4, 1)), operator.eq)

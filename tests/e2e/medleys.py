@@ -1,7 +1,8 @@
 """Runs a different program for each seed, on real nodes that come, go and die, and compares its
 output with the same computation on whole arrays. It is too long for the suite.
 
-Usage: medleys.py FIRST_SEED LAST_SEED FOLDER. A failed seed's job is left in FOLDER.
+Usage: medleys.py FIRST_SEED LAST_SEED FOLDER [swarm]. A failed seed's job is left in FOLDER.
+With `swarm`, the programs have particles.
 """
 
 import itertools
@@ -20,7 +21,7 @@ STORM_S = 8
 
 
 def lines_of(*arguments):
-    return subprocess.check_output(program("medley", *arguments), text=True).splitlines()
+    return subprocess.check_output(program(*arguments), text=True).splitlines()
 
 
 def output_in(events):
@@ -58,14 +59,14 @@ def storm(job, dice):
             job.attempt("checkpoint")
 
 
-def play(job, seed):
+def play(job, seed, name):
     dice = random.Random(seed)
     most_nodes = dice.choice([2, 8, 32])
     tile = dice.choice([None, "30,30,30", "20000,200,40"] if seed % 2 else [None])
     tiling = {"tile": tile} if tile else {"max_nodes": most_nodes}
     job.create(
         2,
-        program("medley", seed, 10**9),
+        program(name, seed, 10**9),
         save_every=dice.choice([None, 1, 5, 23]),
         checkpoint_every=dice.choice([None, 1]),
         failure_timeout=4,
@@ -78,11 +79,11 @@ def play(job, seed):
     iterations = 20 + max([int(e["text"].split()[0]) for e in job.events.all("output")], default=0)
     for node in job.nodes.values():
         node.kill()
-    job.command("amend", "--", *program("medley", seed, iterations))
+    job.command("amend", "--", *program(name, seed, iterations))
     assert job.run(dice.randint(1, 3), threads=3).wait() == 0, job.runner.stderr
 
     events = job.events.all()
-    assert output_in(events) == lines_of(seed, iterations, "plain"), "the output differs"
+    assert output_in(events) == lines_of(name, seed, iterations, "plain"), "the output differs"
     # These would be mended by a rollback or an abort, and leave the answer right.
     for event in events:
         why = event.get("why", "")
@@ -94,12 +95,12 @@ def play(job, seed):
     return {kind: kinds.count(kind) for kind in ("step", "saved", "resize_commit", "rollback")}
 
 
-def main(first, last, folder):
+def main(first, last, folder, name="medley"):
     failures = 0
     for seed in range(int(first), int(last) + 1):
         try:
             with Job(Path(folder) / str(seed)) as job:
-                print(seed, "ok", play(job, seed), flush=True)
+                print(seed, "ok", play(job, seed, name), flush=True)
             shutil.rmtree(job.folder)
         except Exception:
             failures += 1
