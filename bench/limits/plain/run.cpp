@@ -45,6 +45,9 @@ class Call final : public grid::KernelContext {
   const grid::AlignedBytes& read_list(std::uint32_t field) override { return block_.list(field); }
   grid::AlignedBytes& write_list(std::uint32_t field) override { return block_.list(field); }
   void append(std::uint32_t, std::int64_t, std::string_view) override { lacks("appends"); }
+  void send(std::uint32_t, const bellows::Triple&, std::string_view) override {
+    lacks("particles");
+  }
   std::byte* partial(std::uint32_t reduction) override {
     return reinterpret_cast<std::byte*>(partials_.at(reduction).data());
   }

@@ -8,7 +8,6 @@
 #include <limits>
 #include <optional>
 #include <span>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -53,9 +52,7 @@ class KernelContext {
   virtual const AlignedBytes& read_list(std::uint32_t field) = 0;
   virtual AlignedBytes& write_list(std::uint32_t field) = 0;
   virtual void append(std::uint32_t field, std::int64_t order, std::string_view item) = 0;
-  virtual void send(std::uint32_t /*list*/, const Triple& /*cell*/, std::string_view /*item*/) {
-    throw std::logic_error("it sent an item, which only the kernel of a phase with sends() can");
-  }
+  virtual void send(std::uint32_t list, const Triple& cell, std::string_view item) = 0;
   virtual std::byte* partial(std::uint32_t reduction) = 0;
   virtual void emit(std::string_view line) = 0;
 

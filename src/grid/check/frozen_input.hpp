@@ -33,6 +33,7 @@ class FrozenInput final : public KernelContext {
   const AlignedBytes& read_list(std::uint32_t field) override { return lists_.at(field); }
   AlignedBytes& write_list(std::uint32_t field) override { return lists_.at(field); }
   void append(std::uint32_t, std::int64_t, std::string_view) override {}
+  void send(std::uint32_t, const Triple&, std::string_view) override {}
   std::byte* partial(std::uint32_t) override { return nullptr; }
   void emit(std::string_view) override {}
 

@@ -77,6 +77,9 @@ class BoxCall final : public KernelContext {
   const AlignedBytes& read_list(std::uint32_t field) override;
   AlignedBytes& write_list(std::uint32_t field) override;
   void append(std::uint32_t field, std::int64_t order, std::string_view item) override;
+  void send(std::uint32_t list, const Triple& cell, std::string_view item) override {
+    tile_.send(list, cell, item);
+  }
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
 

@@ -33,6 +33,7 @@ class EdgeContext final : public KernelContext {
   const AlignedBytes& read_list(std::uint32_t field) override { return real_.read_list(field); }
   AlignedBytes& write_list(std::uint32_t) override { refuse(); }
   void append(std::uint32_t, std::int64_t, std::string_view) override { refuse(); }
+  void send(std::uint32_t, const Triple&, std::string_view) override { refuse(); }
   std::byte* partial(std::uint32_t) override { refuse(); }
   void emit(std::string_view) override { refuse(); }
 

@@ -34,6 +34,9 @@ class LineHasher final : public grid::KernelContext {
     items = hash_bytes(item, items + order);
     real_.append(field, order, item);
   }
+  void send(std::uint32_t list, const Triple& cell, std::string_view item) override {
+    real_.send(list, cell, item);
+  }
   std::byte* partial(std::uint32_t reduction) override { return real_.partial(reduction); }
   void emit(std::string_view line) override {
     hash = hash_bytes(line, hash);
