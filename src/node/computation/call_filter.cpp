@@ -124,6 +124,8 @@ class Supervisor {
     process_ = getpid();
   }
 
+  /// A listener is made and closed by bare calls. So it is given to epoll by one too, or
+  /// ThreadSanitizer would take the next file with its number for a race.
   bool install_filter() {
     // Without the second, older kernels turn off some speculation, which slows the computing.
     constexpr auto kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
@@ -133,7 +135,7 @@ class Supervisor {
     if (listener < 0) return false;
     epoll_event wanted{.events = EPOLLIN, .data = {.fd = listener}};
     // Then its calls fail, where they would hang.
-    if (epoll_ctl(listeners_, EPOLL_CTL_ADD, listener, &wanted) != 0) close(listener);
+    if (syscall(SYS_epoll_ctl, listeners_, EPOLL_CTL_ADD, listener, &wanted) != 0) close(listener);
     return true;
   }
 
@@ -144,7 +146,7 @@ class Supervisor {
       if (epoll_wait(listeners_, &event, 1, -1) != 1) continue;
       const int listener = event.data.fd;
       if ((event.events & EPOLLHUP) != 0) {  // All that had this filter have ended.
-        epoll_ctl(listeners_, EPOLL_CTL_DEL, listener, nullptr);
+        syscall(SYS_epoll_ctl, listeners_, EPOLL_CTL_DEL, listener, nullptr);
         syscall(SYS_close, listener);
         continue;
       }
