@@ -11,7 +11,7 @@ from pathlib import Path
 
 import h5py
 import pytest
-from harness import GAUNTLET, HEAT, children_of, is_alive, program, wait_until
+from harness import GAUNTLET, HEAT, FlakyDisk, children_of, is_alive, program, wait_until
 
 
 def etcd_of(process):
@@ -157,6 +157,18 @@ def test_cancel_ends_everything(running):
     assert job.nodes["visitor"].wait() != 0
     assert watcher.wait() == 0 and json.loads(watcher.stdout.splitlines()[-1])["state"] == "failed"
     assert follower.wait() == 0 and follower.stdout == job.command("events")
+
+
+def test_cancel_ends_a_job_that_is_suspended_just_before_it_asks(running):
+    job = running(2)
+    disk = FlakyDisk(job.folder)
+    disk.spoil("open", "hang", "/runners")  # It looks there once it has seen the job run.
+    cancel = job.spawn("cancel", env=disk.env)
+    disk.wait_until_met()
+    job.attempt("suspend")
+    disk.mend()
+    assert cancel.wait() == 0, cancel.stderr
+    assert "cancelled" in job.refused("node")
 
 
 @pytest.mark.parametrize("how", ["created", "suspended", "killed"])

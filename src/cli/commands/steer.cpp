@@ -278,7 +278,9 @@ void suspend_running_job(const Job& job) {
 
 void cancel_job(const Job& job) {
   slurm::withdraw(job);
-  const wire::JobStatus last = cancel_even_on_a_full_disk(job);
+  wire::JobStatus last = cancel_even_on_a_full_disk(job);
+  // A suspension may have come first. Under Slurm, the withdrawal itself begins one.
+  while (!is_over(last)) last = cancel_even_on_a_full_disk(job);
   if (last.cause() != wire::CANCELLED) throw Error("nothing to cancel: {}", job.explain_end(last));
   print_line(fmt::format("{} (at step {})", last.outcome(), last.step()));
 }
