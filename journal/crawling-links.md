@@ -90,3 +90,4 @@ that it was lost, and not why. It can take its `sick` event back from the ledger
 of the ledger: 0.2 s in every 1.7 s. It looked once a second, and so could miss them all.
 That was rare, since it usually knows beforehand that the ledger is out of reach, and then begins no call: 20 more runs of the same code all passed. A coordinator with a retirement to see to now looks every 0.05 s,
 as it does for a verdict, and always before it calls again.
+[One long call](bugs/a-crawling-coordinator-left-unnamed.md) could still outlast its whole wait.

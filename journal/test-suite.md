@@ -20,6 +20,21 @@ A later run of CI showed another candidate, which these trials had not reached: 
 
 A slow disk finds more than a slow processor, and costs no cores. [The one failure whose name was known](bugs/an-abort-named-the-loss-and-not-its-cause.md) also needed a slow ledger.
 
+### One share of the processors for all the tests
+
+Linux shares the processors between sessions. Each node of `bellows run` has its own. All the tests, the nodes that they started themselves and the compilers had one between them.
+Now each worker of pytest has one, and so has each process that it starts. No limit or workload changed. These runs were side by side on 12 cores, with 8 to 24 workers each, so the load was alike but not equal.
+
+| Suite | Failures from starvation, with one session | With a session each |
+|---|---|---|
+| `e2e` | 7: four backtraces took over 5 s, one job got no further, and two tests fell ever further behind their job's history | 0 |
+| Its subset under ASan | 3 in the three most crowded rounds | 0 in four |
+| Its subset under TSan | 2 in one round: a newcomer "cannot keep up", which was true | 0 in two |
+
+A test now also counts a history's events without parsing them, which took nine tenths of that time.
+The same runs found [a false report](bugs/a-kill-during-the-leak-check-failed-the-stage.md), [a flaw of the checker](bugs/the-checker-asked-for-a-save-before-its-sync.md),
+and races in [`cancel`](bugs/cancel-lost-a-race-with-a-suspension.md) and in [a coordinator's retirement](bugs/a-crawling-coordinator-left-unnamed.md).
+
 ## The second time: 22 to 31 minutes
 
 We measured each test's processor time at 7a1920bd, on five cores that other work shared.

@@ -49,6 +49,21 @@ class Crawls : public Script {
     EXPECT_THAT(events("sick"), ElementsAre(machine(number).name));
     run_until([&] { return machine(number).process == nullptr; });
   }
+
+  void expect_named_though_writes_time_out(Seconds after) {
+    adjust_ = [](Scenario& scenario) {
+      scenario.fabric.face_scale = 100;
+      scenario.settings.set_failure_timeout_s(10);
+    };
+    begin(5);
+    run_for(0.13 * GetParam());
+    machine(0).swaps_time_out = after;
+    crawl(0, kCrawl);
+    run_until_event("lost");
+    EXPECT_THAT(events("sick"), ElementsAre("n0"));
+    crawl(0, 0);
+    machine(0).swaps_time_out.reset();
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Crawls, ::testing::Range(1, 9));
 
@@ -64,18 +79,12 @@ TEST_P(Crawls, TheCoordinatorIsRetired) {
 
 // It can take its announcement back from the ledger only in the moment between two calls.
 TEST_P(Crawls, TheCoordinatorIsNamedThoughEachWriteToTheLedgerTimesOut) {
-  adjust_ = [](Scenario& scenario) {
-    scenario.fabric.face_scale = 100;
-    scenario.settings.set_failure_timeout_s(10);
-  };
-  begin(5);
-  run_for(0.13 * GetParam());
-  machine(0).swaps_time_out = 2.2;  // Between two heartbeats.
-  crawl(0, kCrawl);
-  run_until_event("lost");
-  EXPECT_THAT(events("sick"), ElementsAre("n0"));
-  crawl(0, 0);
-  machine(0).swaps_time_out.reset();
+  expect_named_though_writes_time_out(2.2);  // Between two heartbeats.
+}
+
+// As when it is queued behind a read that has to time out first.
+TEST_P(Crawls, TheCoordinatorIsNamedThoughOneWriteToTheLedgerOutlastsItsWait) {
+  expect_named_though_writes_time_out(8);
 }
 
 TEST_P(Crawls, TheCoordinatorStaysIfAnotherHolderHasJustDied) {

@@ -395,6 +395,10 @@ void Detector::stand_down(const wire::Retirement& retirement) {
   const bool crawls = !context.report().crawl().empty();
   const bool has_waited = context.job_time() > retirement.at() + context.failure_timeout() / 2;
   if (office_.scribe.is_settled() || (crawls && has_waited)) {
+    // One call of the ledger can outlast the wait, and nothing is taken back during a call.
+    if (retirement_of(context.record(), context.self()) == nullptr && !retirement.has_on_trial())
+      name_itself_in_history(retirement);
+    if (naming_ == Naming::kUnderWay) return;
     // Over such a link the others learn of its end only by its silence, and whoever started it must
     // not see it exit while the job still counts on it.
     const Seconds linger_s =
@@ -406,12 +410,18 @@ void Detector::stand_down(const wire::Retirement& retirement) {
   const auto is_its_sickness = [&](const wire::Event& event) {
     return event.event() == "sick" && event.node() == retirement.name();
   };
-  if (!crawls || !office_.scribe.is_ledger_away() || !office_.scribe.retract(is_its_sickness))
-    return;
+  if (crawls && office_.scribe.is_ledger_away() && office_.scribe.retract(is_its_sickness))
+    name_itself_in_history(retirement);
+}
+
+void Detector::name_itself_in_history(const wire::Retirement& retirement) {
+  if (naming_ != Naming::kNotBegun) return;
+  naming_ = Naming::kUnderWay;
   auto event = office_.chronicle.event("sick");
   event.set_node(retirement.name());
   event.set_why(retirement.evidence());
   office_.chronicle.log(std::move(event));
+  office_.chronicle.after_writing(false, [this] { naming_ = Naming::kDone; });
 }
 
 /// The other holders were heard just now, but they may die before the ledger has taken this, or the

@@ -72,6 +72,7 @@ class Detector {
   void evict_the_sick();
   void resign_if_cut_from_ledger();
   void stand_down(const wire::Retirement& retirement);
+  void name_itself_in_history(const wire::Retirement& retirement);
   void put_out(NodeId node, const std::string& why, wire::Departure::Why how);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
   void await(NodeId node, const std::string& name, Seconds patience);
@@ -89,6 +90,8 @@ class Detector {
   std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
+  enum class Naming { kNotBegun, kUnderWay, kDone };
+  Naming naming_ = Naming::kNotBegun;  ///< Of this node as sick, without the ledger.
   const Seconds began_at_ = office_.context.now();
   Seconds unheard_since_ = kNever;  ///< Since then, verdicts have waited only for the save's sake.
   Seconds last_waited_at_ = -kNever;
