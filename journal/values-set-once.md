@@ -35,7 +35,7 @@ It cannot stop a correct program. A program that sets nothing pays nothing.
 
 **Repeating the decision in the node itself** would give the right answer and need no comparison. But every node would then open the loop's log again, and empty it.
 
-**Sending the bytes** would set a table's flag on a node whose heap lacks the table.
+**Sending the bytes** with no proof would set a table's flag on a node whose heap lacks the table.
 
 **Scrambling the variable** to see whether a call restores it needs no page protection. But any third value of a Fortran flag is true, so the table is built again, and looks like a blind store.
 
@@ -52,4 +52,33 @@ It cannot stop a correct program. A program that sets nothing pays nothing.
 ## What it costs and misses
 
 A scratch variable that threads share, that only some calls store, and that none reads back now stops the job. Under ThreadSanitizer so does a flag that is set by an exchange, whose branch comes too late. `--unchecked statics` lifts the first two tests.
-[Two kinds of latch](bugs/a-latch-that-matters-only-elsewhere.md) are still missed.
+
+## Latches
+
+All three tests missed [a latch whose only reader is on another node, and late](bugs/a-latch-that-matters-only-elsewhere.md). Kernel calls are too many to repeat, and decisions are few. So the two directions have different cures.
+None of the three could go: they catch what a kernel leaves for a kernel, and what the loop leaves on the heap.
+
+| For a latch of the loop | Why not. Only the last was built |
+|---|---|
+| Make its page unreadable in the node | A Fortran module's flag shares a page with the handles that every call reads. So nearly every program that warns once would fall back to comparing each call, at ten times the cost |
+| Give nodes the bytes, if the decision changed nothing else | A table that is built in the same decision would hide the latch |
+| **Give nodes a flag, if it guards nothing else** | |
+
+**The proof** (`latch_search.cpp`). A word is a flag if the decision sets it again when it alone is taken back. One copy then makes the decision as it is. Another is first given the flag, and the plain words that it guards.
+If both end with the same old memory and the same descriptors (`footprint.cpp`), the flag stands for nothing that a node would lack. Variables alone do not show that: a table may lie in a vector that `main()` allocated.
+A branch that prints leaves a line in a buffer, so printing is turned off in both copies (`muting.cpp`). Each node works this out from the setter, so no byte of it travels, and an amended program gets its own.
+A latch is also taken back for an earlier superstep. The loop runs ahead of the kernels, and so even a job of one node saw it too soon.
+
+**A kernel's latch** (`marks.cpp`) has no such proof, since an update in place has destroyed the call's input. Its words go up with the tally, stay in the cursor, and are given only to a copy.
+A word is cleared if the decision sets it too, as it would a table's flag, or if the copy gets stuck on it, as on a lock. Decisions that were made ahead of their time are kept, and are repeated when a word arrives.
+
+**Wrong guesses.** "A difference in lines needs a copy that may not ask for its place in a file." A Fortran loop with a log then had no verdict. Sixteen pairs of copies must now agree instead.
+"Only the call changes a copy's memory." Linux writes a thread's core into its thread-local block, so a copy that was moved spoilt the proof: in 8 of 80 jobs on crowded cores, and none of 150 runs alone.
+"Marking a Fortran statement as failed mutes it." Its items look at the unit first, and the copy crashed. It is now given a unit that does not exist.
+
+**What each gains.** Of the 32 cases in `tests/e2e/test_latches.py` that should pass, 25 failed before: 14 for want of the first cure, and 11 of the second. The programs are model-labelled, and were written with the code.
+
+**Cost.** Three runs each, before and after, on four cores of a crowded machine. `BELLOWS_TILE=4,4 heat 64 4000` took 1.06 to 1.13 s, and then 1.08 to 1.16 s.
+Jobs of `keeper` with 10,000 tiny supersteps on two nodes took 4.3 to 4.7 s both times with no variable. With a `static` table they took 5.7 to 7.2 s, and then 5.7 to 6.4 s; with a table in the loop 7.4 to 8.0 s, and then 7.6 to 9.1 s.
+A kernel's plain flag costs each decision a second copy, or about 0.15 ms: 6.4 to 7.5 s became 8.1 to 8.6 s. The two copies work at the same time, which gained nothing that could be measured there.
+For each setter a node builds the loop's tables about three times more, in copies, and hashes what `main()` has allocated twice in each trial.

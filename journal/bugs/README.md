@@ -10,8 +10,7 @@ The most harmful come first. Nearly each has a test that is expected to fail.
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
-- [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if a kernel sets it for another node, or reads the loop's only briefly and later.
-- [Some uses of a place in an open file are not followed](../open-files.md#what-remains): reads through a `dup`, and writing on after one seek. These have no test yet.
+- [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if a kernel sets it for another node's kernel, or if the loop allocates as it sets it.
 
 ### Work or records can be lost
 

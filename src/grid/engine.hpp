@@ -196,6 +196,11 @@ class Engine {
 
   /// For those of each cursor, before its superstep is computed or decided on.
   virtual void hear_of(std::string_view /*setters*/) const {}
+  /// What kernels have set in the variables of this process, for its tally.
+  virtual Bytes new_marks() const { return {}; }
+  /// For those of a tally of the supersteps `from` that one on. Gives the setters for the next
+  /// cursor. Throws Error if a decision that was made ahead of its time depends on one.
+  virtual Bytes heed(std::string_view /*marks*/, Step /*from*/) const { return {}; }
 };
 
 /// A job's digest is digest_text() of the wrapping sum of digest_term() over every field of every

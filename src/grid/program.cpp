@@ -91,11 +91,13 @@ class ProgramEngine final : public Engine {
   }
 
   Decision first_decision(const Partial& start) const override {
+    const auto held = hold(0);
     return checked({.total = start}, loop_.begin(start));
   }
 
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
                   const Partial& total, const Chapters& chapters) const override {
+    const auto held = hold(step);
     Decision decision = checked({step, phase, globals, trail, total, chapters},
                                 loop_.decide(step, phase, globals, trail, total, chapters));
     if (!definition_.is_in_check_mode) return decision;
@@ -109,6 +111,7 @@ class ProgramEngine final : public Engine {
 
   Decision take_over(Step step, std::string_view globals, std::string_view trail,
                      const Chapters& chapters) const override {
+    const auto held = hold(step);
     return loop_.take_over(step, globals, trail, chapters);
   }
 
@@ -116,7 +119,15 @@ class ProgramEngine final : public Engine {
     if (check_.hear_of && !setters.empty()) check_.hear_of(setters);
   }
 
+  Bytes new_marks() const override { return check_.new_marks ? check_.new_marks() : Bytes(); }
+
+  Bytes heed(std::string_view marks, Step from) const override {
+    return check_.heed ? check_.heed(marks, from) : Bytes();
+  }
+
  private:
+  std::shared_ptr<void> hold(Step step) const { return check_.hold ? check_.hold(step) : nullptr; }
+
   std::uint64_t bytes_of(const FieldSpec& spec, TileId tile) const {
     const Box box{tiling().lower(tile), tiling().upper(tile)};
     return points_of(spec, box).cells() * spec.element_bytes;

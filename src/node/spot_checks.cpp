@@ -52,6 +52,7 @@ class SpotChecker {
       : common_(std::move(common)), phase_(std::move(phase)), id_(id) {}
 
   void run(grid::KernelContext& real) try {
+    const Latches::Hold held = guard_ != nullptr ? guard_->hold(real.step) : Latches::Hold();
     if (Step step = real.step;
         suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
       check(real);
@@ -274,22 +275,34 @@ std::shared_ptr<const grid::Definition> with_spot_checks(
 // A decision that fails ahead of its time is made again, and must then fail again.
 grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
                               std::shared_ptr<ProvedSlip> proved) {
-  const auto check = [guard, proved = std::move(proved)](const grid::LoopInput& input,
-                                                         grid::Decision& decision) {
+  const auto as_loop = [proved = std::move(proved)](Step step, const auto& judge) {
     if (const auto fault = proved->fault()) throw grid::ProgramError(fault->kind(), fault->what());
     run_where_loop_runs([&] {
-      const grid::InCall in_call({.function = "the loop", .step = input.step});
+      const grid::InCall in_call({.function = "the loop", .step = step});
       try {
-        thread_local std::uint64_t draws = 0;
-        guard->check_decision(input, decision, std::exchange(draws, own_draws()) != own_draws());
+        judge();
       } catch (const Error& error) {
         proved->note(error);
         grid::rethrow_from(*grid::own_call(), "failed");
       }
     });
+  };
+  const auto check = [guard, as_loop](const grid::LoopInput& input, grid::Decision& decision) {
+    as_loop(input.step, [&] {
+      thread_local std::uint64_t draws = 0;
+      guard->check_decision(input, decision, std::exchange(draws, own_draws()) != own_draws());
+    });
     decision.setters = guard->setters();
   };
-  return {check, [guard = std::move(guard)](std::string_view setters) { guard->hear_of(setters); }};
+  const auto heed = [guard, as_loop](std::string_view marks, Step from) {
+    as_loop(from, [&] { guard->heed(marks, from); });
+    return guard->setters();
+  };
+  return {check, std::bind_front(&StateGuard::hear_of, guard),
+          std::bind_front(&StateGuard::new_marks, guard), heed,
+          [guard = std::move(guard)](Step step) {
+            return std::make_shared<Latches::Hold>(guard->hold(step));
+          }};
 }
 
 }  // namespace bellows::node

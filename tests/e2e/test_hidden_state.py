@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 from harness import program
-from harness.known import still_open
 
 STEPS = 130
 TILE = "8,16"
@@ -201,8 +200,7 @@ def test_a_program_may_be_amended_to_do_without_its_latch(job):
     assert digest == digest_alone(program("keeper", "plain", STEPS))
 
 
-@still_open("a-latch-that-matters-only-elsewhere.md")
-def test_a_latch_that_a_kernel_reads_once_and_much_later_is_missed(job):
+def test_a_latch_that_a_kernel_reads_once_and_much_later_is_not_missed(job):
     job.run(1, program("keeper", "latched-kick", 50), tile=TILE)
     if job.runner.wait() == 0:
         job.command("amend", "--", *program("keeper", "latched-kick", STEPS))

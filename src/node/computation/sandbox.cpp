@@ -79,18 +79,12 @@ void leave_on_signals() {
 
 /// A store there would reach a file or another process, with no system call.
 bool protect_shared_memory(const void* except) {
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    void* first = nullptr;
-    void* end = nullptr;
-    char dash = 0;
-    std::string rights;
-    std::istringstream(line) >> first >> dash >> end >> rights;
-    if (!rights.ends_with('s') || first == except) continue;
-    if (mprotect(first, static_cast<char*>(end) - static_cast<char*>(first), PROT_READ) != 0)
-      return false;
-  }
-  return maps.eof();
+  const std::vector<Mapping> mappings = own_mappings();
+  return !mappings.empty() && std::ranges::all_of(mappings, [&](const Mapping& mapping) {
+    void* const first = reinterpret_cast<void*>(mapping.begin);
+    return !mapping.rights.ends_with('s') || first == except ||
+           mprotect(first, mapping.end - mapping.begin, PROT_READ) == 0;
+  });
 }
 
 /// So that nothing is written, and no file can be mapped afresh.
@@ -193,6 +187,20 @@ void confine(Seconds limit, const void* answer) try {
 }
 
 }  // namespace
+
+std::vector<Mapping> own_mappings() {
+  std::vector<Mapping> mappings;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    Mapping& mapping = mappings.emplace_back();
+    char dash = 0;
+    std::string unused;
+    std::istringstream(line) >> std::hex >> mapping.begin >> dash >> mapping.end >>
+        mapping.rights >> unused >> unused >> unused >> mapping.name;
+  }
+  if (!maps.eof()) mappings.clear();
+  return mappings;
+}
 
 void shut_off_files(int socket) {
   if (!lead_descriptors_nowhere(socket) || !protect_shared_memory(nullptr)) end_copy();

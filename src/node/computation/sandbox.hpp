@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/types.hpp"
@@ -46,6 +47,16 @@ class Sandbox {
 /// for several times that; or if this system has no means to confine it.
 std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit,
                                     const std::optional<Words>& if_it_fails = {});
+
+struct Mapping {
+  std::uintptr_t begin = 0;
+  std::uintptr_t end = 0;
+  std::string rights;
+  std::string name;
+};
+
+/// Of this process. None if they cannot be read.
+std::vector<Mapping> own_mappings();
 
 // For a copy of this process that makes many calls. Each ends the process if it fails.
 

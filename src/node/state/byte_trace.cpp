@@ -16,12 +16,7 @@ constexpr int kCalls = 4;
 constexpr int kAddressBits = 56;
 
 bool is_in_address(const Piece& byte) {
-  if (byte.variable->bytes < sizeof(void*)) return false;
-  // It may point just past the end of something.
-  const std::uintptr_t target = word_at(byte.address()) - 1;
-  if (target >> kAddressBits != 0) return false;
-  unsigned char is_resident = 0;
-  return mincore(reinterpret_cast<void*>(target - target % getpagesize()), 1, &is_resident) == 0;
+  return byte.variable->bytes >= sizeof(void*) && is_address(word_at(byte.address()));
 }
 
 /// Such as the line that a Fortran loop formats before it emits it.
@@ -55,6 +50,14 @@ Content content_of(const Piece& byte) {
 }
 
 }  // namespace
+
+bool is_address(std::uintptr_t word) {
+  // It may point just past the end of something.
+  const std::uintptr_t target = word - 1;
+  if (target >> kAddressBits != 0) return false;
+  unsigned char is_resident = 0;
+  return mincore(reinterpret_cast<void*>(target - target % getpagesize()), 1, &is_resident) == 0;
+}
 
 bool holds_address(const Variable& variable) {
   for (Piece byte{&variable, 0, 1}; byte.offset < variable.bytes; byte.offset += sizeof(void*)) {

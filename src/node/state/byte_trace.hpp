@@ -20,6 +20,7 @@ struct ByteTrace {
 /// What a byte is part of. The values of all but a plain one tell nothing.
 enum class Content : char { kPlain, kAddress, kText, kStream };
 
+bool is_address(std::uintptr_t word);
 bool holds_address(const Variable& variable);
 
 /// A byte that a call has changed.

@@ -25,6 +25,7 @@ void ChangeLog::note(const MemoryWatch::Change& change) {
   const Piece& piece = change.piece;
   History& history = histories_[piece];
   history.look = looks_;
+  history.is_taken = false;
   history.is_as_at_first = change.is_as_at_first;
   history.has_come_back |= change.is_as_at_first;
   if (++history.changes == 1) history.bytes = change.before;
@@ -61,6 +62,27 @@ std::vector<Piece> ChangeLog::changed_pieces() const {
     bytes += piece.bytes;
   }
   return pieces;
+}
+
+std::vector<Piece> ChangeLog::take_newly_set() {
+  std::vector<Piece> pieces;
+  for (auto& [piece, history] : histories_) {
+    if (!std::exchange(history.is_taken, true) && !history.is_as_at_first &&
+        history.changes < kOften)
+      pieces.push_back(piece);
+  }
+  return pieces;
+}
+
+void ChangeLog::excuse(const Piece& word) {
+  for (auto& [piece, history] : histories_) {
+    if (piece != word) continue;
+    history = {.changes = 1,
+               .look = history.look,
+               .bytes = history.bytes,
+               .is_as_at_first = history.is_as_at_first,
+               .is_taken = true};
+  }
 }
 
 std::vector<Piece> ChangeLog::suspects() const {

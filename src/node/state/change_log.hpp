@@ -29,6 +29,10 @@ class ChangeLog {
 
   /// Some of those that are not as they were: the latest, and a few of each variable.
   std::vector<Piece> changed_pieces() const;
+  /// Those that have changed since this was last asked, and do not keep changing.
+  std::vector<Piece> take_newly_set();
+  /// However often `word` has changed, that counts as once.
+  void excuse(const Piece& word);
   std::vector<Piece> suspects() const;
   /// Whether a suspect of the program's own has yet to be traced to a call.
   bool has_untraced_suspect() const;
@@ -50,6 +54,7 @@ class ChangeLog {
     std::map<std::pair<Caller, Piece>, char> values;  ///< That traced calls have left.
     bool is_as_at_first = false;
     bool has_come_back = false;  ///< To its first value, as a lock does.
+    bool is_taken = false;       ///< See take_newly_set().
     bool is_traced = false;
     bool is_written = false;  ///< By a traced call.
     bool is_harmless = false;

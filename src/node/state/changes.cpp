@@ -146,6 +146,26 @@ bool Changes::look_in_copy() {
   return !shared_.changed_variables().empty() || !mains_.changed_variables().empty();
 }
 
+std::vector<Piece> Changes::survey_in_copy() {
+  shared_.look(kForever);
+  return shared_.changed_pieces();
+}
+
+void Changes::make(const std::vector<WordChange>& words) {
+  Thread& thread = own_thread();
+  const std::lock_guard lock(mutex_);
+  std::ranges::for_each(words, &WordChange::make);
+  shared_.look(0);
+  for (const WordChange& word : words) shared_.excuse(word.piece);
+  take_stock(thread);
+  ++count_;
+}
+
+std::vector<Piece> Changes::take_newly_set() {
+  const std::lock_guard lock(mutex_);
+  return shared_.take_newly_set();
+}
+
 std::vector<const Variable*> Changes::changed_variables() {
   const std::vector<const Variable*> own = own_thread().log.changed_variables();
   const std::lock_guard lock(mutex_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/state/change_log.hpp"
+#include "node/state/word_change.hpp"
 
 namespace bellows::node {
 
@@ -16,6 +17,8 @@ class Changes {
  public:
   /// Call it on the thread of main(). Throws Error.
   explicit Changes(const void* frame);
+
+  const std::vector<Variable>& variables() const { return variables_; }
 
   /// How many have been seen, by any thread.
   std::uint64_t count() const { return count_.load(std::memory_order_acquire); }
@@ -28,6 +31,10 @@ class Changes {
   void look(Step step);
   /// For a copy of the process, which has only the thread of main().
   bool look_in_copy();
+  /// Likewise. It looks at all shared variables, however long that takes.
+  std::vector<Piece> survey_in_copy();
+  /// Makes changes of the runtime's own, for which no variable becomes a suspect.
+  void make(const std::vector<WordChange>& words);
 
   /// Those that are not as main() left them, with the likeliest to hold state first.
   std::vector<const Variable*> changed_variables();
@@ -43,6 +50,7 @@ class Changes {
 
   /// See ChangeLog.
   std::vector<Piece> changed_pieces(bool with_own);
+  std::vector<Piece> take_newly_set();
   std::vector<Piece> suspects();
   /// Gives the variable that the traces of `suspects` show to hold state, if any.
   const Variable* find_state(const std::vector<Piece>& suspects,

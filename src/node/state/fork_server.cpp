@@ -110,9 +110,11 @@ ForkServer::Copy::~Copy() {
   if (socket_ >= 0) close(socket_);
 }
 
-std::optional<Bytes> ForkServer::Copy::ask(std::string_view head, std::string_view body) const {
-  if (!send_bytes(socket_, head) || !send_bytes(socket_, body)) return std::nullopt;
-  return receive_bytes(socket_);
+std::optional<Bytes> ForkServer::Copy::ask(std::string_view head, std::string_view body,
+                                           const std::function<void()>& meanwhile) const {
+  const bool is_sent = send_bytes(socket_, head) && send_bytes(socket_, body);
+  if (meanwhile) meanwhile();
+  return is_sent ? receive_bytes(socket_) : std::nullopt;
 }
 
 ForkServer::ForkServer(const Prepare& prepare, const Answer& answer) {

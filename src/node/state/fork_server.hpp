@@ -23,8 +23,9 @@ class ForkServer {
     Copy& operator=(const Copy&) = delete;
     ~Copy();
 
-    /// Gives nothing if the copy has ended.
-    std::optional<Bytes> ask(std::string_view head, std::string_view body) const;
+    /// Gives nothing if the copy has ended. `meanwhile` runs here while the copy works.
+    std::optional<Bytes> ask(std::string_view head, std::string_view body,
+                             const std::function<void()>& meanwhile = {}) const;
 
    private:
     const int socket_;

@@ -23,13 +23,10 @@ constexpr Seconds kToSetUp = Reference::kToSetUp;
 constexpr Seconds kToSetUpForASample = 0.25;
 /// A copy makes a call several times over when it traces suspects.
 constexpr double kRunsInACopy = 8;
-/// After so many, a function is taken to emit timings, and its lines are compared no more.
-constexpr int kMostFalseAlarms = 3;
 /// By then kernels have set whatever is only scratch.
 constexpr std::uint64_t kCallsToClaim = 1000;
 constexpr double kShareForSamples = 0.002;
 constexpr Seconds kOverdraftForSamples = 0.2;
-constexpr double kShareForUnanswered = 0.02;
 
 std::uint64_t iteration_of(std::string_view trail) {
   wire::Trail parsed;
@@ -37,11 +34,17 @@ std::uint64_t iteration_of(std::string_view trail) {
   return parsed.iteration();
 }
 
+wire::Setters parse(std::string_view encoded) {
+  wire::Setters setters;
+  if (!setters.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()))) setters.Clear();
+  return setters;
+}
+
 }  // namespace
 
 StateGuard::StateGuard(std::shared_ptr<const grid::Definition> definition, const void* frame)
     : changes_(frame),
-      reference_(std::move(definition), [this] { return changes_.look_in_copy(); }),
+      reference_(std::move(definition), changes_),
       functions_(reference_.loop() + 1) {}
 
 void StateGuard::let_variables_change() {
@@ -49,8 +52,27 @@ void StateGuard::let_variables_change() {
   changes_.forget_values_of_main();
 }
 
-// A call that saw a change may have read what another thread had just written.
+void StateGuard::hear_of(std::string_view setters) {
+  const std::lock_guard lock(mutex_);
+  if (setters == last_heard_) return;
+  last_heard_ = setters;
+  const wire::Setters heard = parse(setters);
+  setters_.hear_of(heard);
+  marks_.hear_of(heard);
+}
+
+void StateGuard::heed(std::string_view marks, Step from) {
+  if (marks_.hear_of(parse(marks))) marks_.check_again(from);
+}
+
 void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
+  run_and_look(kernel, real, run);
+  marks_.collect();
+}
+
+// A call that saw a change may have read what another thread had just written.
+void StateGuard::run_and_look(FunctionId kernel, grid::KernelContext& real,
+                              const grid::Kernel& run) {
   set_once_.note_call(kernel, [&] { return real.step; });
   if (setters_.comes_into_force(real.step)) compare_all_tiles_again();
   if (changes_.lacks_values_of_main() && !takes_values_of_main())
@@ -80,9 +102,39 @@ bool StateGuard::takes_values_of_main() {
   return false;
 }
 
-// The last decision is always compared, which finds a count of iterations on the heap too.
 void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
                                 bool has_drawn) {
+  marks_.check(input, Reference::results_of(decision),
+               [&] { compare_decision(input, decision, has_drawn); });
+  latches_.note_decision(input.step);
+}
+
+// What a decision sets only because of a latch, it does not set in a copy that lacks it. And other
+// nodes must not keep a latch that the loop has changed again.
+void StateGuard::follow_latches(Step step, const Bytes& input) {
+  const std::vector<WordChange>& latched = latches_.in_force();
+  std::vector<Piece> pieces = changes_.changed_pieces(false);
+  for (const WordChange& word : latched) pieces.push_back(word.piece);
+  const auto answer = Reference::ask(reference_.make_copy_with(latched),
+                                     {reference_.loop(), kToSetUp}, input, {}, pieces);
+  if (!answer || answer->results == Results{}) return;
+  setters_.add(step, input, pieces, answer->set);
+  for (const SetByte& set : answer->set) {
+    marks_.pass_over(set.byte);
+    const Variable& variable = *set.byte.variable;
+    const auto holds_it = [&](const WordChange& word) {
+      return variable.is_several ? word.changes(set.byte) : word.piece.holds(set.byte);
+    };
+    if (set.content == Content::kPlain && std::ranges::any_of(latched, holds_it) &&
+        !setters_.add_anyway(step, input, variable) && !variable.is_librarys &&
+        !are_statics_unchecked())
+      throw changing_variable(variable);
+  }
+}
+
+// The last decision is always compared, which finds a count of iterations on the heap too.
+void StateGuard::compare_decision(const grid::LoopInput& input, const grid::Decision& decision,
+                                  bool has_drawn) {
   has_run_loop_ = true;
   const std::uint64_t changes = changes_.count();
   changes_.look(input.step);
@@ -90,6 +142,8 @@ void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decisi
   if (saw_change) loop_saw_change_ = true;
   set_once_.note_call(reference_.loop(), [&] { return iteration_of(input.trail); });
   const bool may_have_set = changes_at_decision_.exchange(changes_.count()) != changes_.count();
+  if (may_have_set && !latches_.in_force().empty())
+    follow_latches(input.step, Reference::input_of(input));
   const bool is_suspect = has_drawn || !decision.phase;
   if (!is_suspect && !changes_.has_shared() && !(loop_saw_change_ && changes_.has_any()) &&
       !setters_.has_foreign())
@@ -252,11 +306,6 @@ bool StateGuard::differs(const Call& call, const std::optional<Results>& results
   return false;
 }
 
-void StateGuard::Patience::note(bool has_answered, Seconds began) {
-  if (std::exchange(was_unanswered, !has_answered) && !has_answered)
-    rests_until = began + (steady_seconds() - began) / kShareForUnanswered;
-}
-
 // A copy that has built a table is used again, but is replaced ever less often, since what it has
 // set up may be just as stale as what this process has.
 std::optional<Results> StateGuard::ask(const Call& call) {
@@ -309,7 +358,10 @@ std::optional<Results> StateGuard::ask(const Call& call) {
 
 void StateGuard::judge_settings(const Call& call, const SetOnce::Call& judged,
                                 const std::vector<SetByte>& set, const Reference::Copy& copy) {
-  if (call.function == reference_.loop()) setters_.add(call.step, call.input, judged.asked, set);
+  if (call.function == reference_.loop()) {
+    setters_.add(call.step, call.input, judged.asked, set);
+    for (const SetByte& one : set) marks_.pass_over(one.byte);
+  }
   if (!are_statics_unchecked()) set_once_.judge(judged, set, copy);
 }
 
@@ -326,8 +378,9 @@ std::optional<Results> StateGuard::ask_with_setters(const Call& call) {
     idle.pop_back();
   }
   lock.unlock();
-  if (const std::size_t setters = setters_.count(); copy.setters != setters)
-    copy = {setters_.make_copy(), setters};
+  if (const std::size_t setters = setters_.count_before(step_of(call));
+      !copy.copy || copy.setters != setters)
+    copy = {setters_.make_copy(step_of(call)), setters};
   const auto answer = Reference::ask(copy.copy, {call.function, call.limit}, call.input);
   lock.lock();
   patience.note(answer.has_value(), began);
@@ -340,9 +393,9 @@ std::optional<Results> StateGuard::ask_with_setters(const Call& call) {
 // Two new copies must agree, with a run here between them. A timing in a line of output would not.
 bool StateGuard::differs_for_good(const Call& call, bool with_setters) const {
   const auto ask_new_copy = [&](bool may_measure) {
-    const auto answer =
-        Reference::ask(with_setters ? setters_.make_copy(may_measure) : reference_.make_copy(),
-                       {call.function, call.limit, may_measure}, call.input);
+    const auto answer = Reference::ask(
+        with_setters ? setters_.make_copy(step_of(call), may_measure) : reference_.make_copy(),
+        {call.function, call.limit, may_measure}, call.input);
     return answer ? std::optional(answer->results) : std::nullopt;
   };
   const std::optional<Results> theirs = ask_new_copy(true);

@@ -11,6 +11,8 @@
 
 #include "grid/slip.hpp"
 #include "node/state/changes.hpp"
+#include "node/state/latches.hpp"
+#include "node/state/marks.hpp"
 #include "node/state/reference.hpp"
 #include "node/state/set_once.hpp"
 #include "node/state/setters.hpp"
@@ -28,7 +30,8 @@ namespace bellows::node {
 /// - So is a variable that those calls are seen to count in, or, if threads share it, to set to one
 ///   value after another, or to leave a value in for a later call: see SetOnce.
 /// - If the loop has set a variable in another process, calls are also repeated in a copy that has
-///   set it too: see Setters.
+///   set it too: see Setters. What is a plain latch is set in this process as well: see Latches.
+/// - If a kernel has set one, in any process, decisions are repeated with that: see Marks.
 ///
 /// A process has one guard. See journal/hidden-state.md. Thread-safe.
 class StateGuard {
@@ -42,6 +45,9 @@ class StateGuard {
 
   bool has_main_set_thread_locals() const { return changes_.has_main_set_thread_locals(); }
 
+  /// Every call of a kernel or the loop needs one, until it has been checked.
+  Latches::Hold hold(Step step) { return latches_.hold(step); }
+
   /// Has `run` call the kernel on `real`. This and the next three throw a slip.
   void run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
   /// Call it on the thread that ran the loop. If that `has_drawn` a random number, the generator's
@@ -49,8 +55,11 @@ class StateGuard {
   void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn);
 
   /// What a cursor must carry, and what one has carried.
-  Bytes setters() const { return setters_.encode(); }
-  void hear_of(std::string_view setters) { setters_.hear_of(setters); }
+  Bytes setters() { return setters_.encode() + marks_.encode(); }
+  void hear_of(std::string_view setters);
+  /// Likewise for a tally of the supersteps `from` that one on. The second throws a slip.
+  Bytes new_marks() { return marks_.news(); }
+  void heed(std::string_view marks, Step from);
 
   /// For a superstep that spot checks look at. Within a small share of the time, it finds a
   /// variable that was set once and has come to matter since, and after a spot check, state on the
@@ -74,14 +83,6 @@ class StateGuard {
     bool may_have_set = false;  ///< What has changed last.
     bool ends_round = true;
     Step step = 0;  ///< Of a decision.
-  };
-
-  /// Copies that cannot repeat a function are seldom asked to.
-  struct Patience {
-    void note(bool has_answered, Seconds began);
-
-    bool was_unanswered = false;
-    Seconds rests_until = 0;
   };
 
   struct Function {
@@ -119,8 +120,15 @@ class StateGuard {
   static constexpr int kMostCopies = 8;
 
   bool has_any_change() const { return changes_.has_any() || setters_.has_any(); }
+  Step step_of(const Call& call) const {
+    return call.function == reference_.loop() ? call.step : call.round;
+  }
   bool is_due(FunctionId kernel, const grid::KernelContext& real);
   bool takes_values_of_main();
+  void run_and_look(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
+  void compare_decision(const grid::LoopInput& input, const grid::Decision& decision,
+                        bool has_drawn);
+  void follow_latches(Step step, const Bytes& input);
   void compare_all_tiles_again();
   void compare_real(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
   void compare_rehearsal(FunctionId kernel, grid::KernelContext& real, Seconds to_set_up);
@@ -140,6 +148,8 @@ class StateGuard {
   const Reference reference_;
   SetOnce set_once_{reference_};
   Setters setters_{reference_};
+  Latches latches_{reference_, setters_, std::bind_front(&Changes::make, &changes_)};
+  Marks marks_{reference_, changes_};
   std::counting_semaphore<kMostCopies> free_copies_{kMostCopies};
   std::atomic<bool> has_run_loop_ = false;
   std::atomic<bool> loop_saw_change_ = false;
@@ -147,6 +157,7 @@ class StateGuard {
   std::atomic<std::uint64_t> calls_without_mains_values_ = 0;
   std::atomic<bool> has_warned_ = false;
   std::mutex mutex_;
+  Bytes last_heard_;
   std::vector<Function> functions_;
   std::vector<IdleCopy> idle_for_kernels_;
   std::vector<IdleCopy> idle_for_loop_;

@@ -62,6 +62,10 @@ Bytes Piece::read() const {
   return copy;
 }
 
+Piece Piece::first_word() const {
+  return {variable, offset, std::min(bytes, kWordBytes - place_in_word(address()))};
+}
+
 void Image::add(const Piece& piece, std::uint64_t word) {
   const std::uintptr_t number = reinterpret_cast<std::uintptr_t>(piece.address()) / kWordBytes;
   const std::uintptr_t address = number / kLineWords * kLineWords * kWordBytes;
@@ -103,7 +107,8 @@ MemoryWatch::MemoryWatch(std::span<const Variable> variables, bool thread_local_
     const std::size_t block_bytes =
         std::clamp(variable->bytes / kBlocksInAVariable, kLeastBlockBytes, kMostBlockBytes);
     for (; piece.offset < variable->bytes; piece.offset += piece.bytes) {
-      piece.bytes = std::min(variable->bytes - piece.offset, block_bytes);
+      piece.bytes = std::min(variable->bytes - piece.offset,
+                             block_bytes - place_in_word(piece.address() + block_bytes));
       const std::uint64_t hash = hash_of(piece);
       blocks_.push_back({piece, hash, hash});
     }
@@ -145,10 +150,7 @@ void MemoryWatch::accept(const Variable& variable) {
 }
 
 void MemoryWatch::ignore(const Piece& whole) {
-  const auto is_within = [&](const Watched& watched) {
-    return watched.piece.variable == whole.variable &&
-           watched.piece.offset - whole.offset < whole.bytes;
-  };
+  const auto is_within = [&](const Watched& watched) { return whole.holds(watched.piece); };
   std::erase_if(words_, is_within);
   std::erase_if(blocks_, is_within);
 }

@@ -19,6 +19,12 @@ struct Piece {
 
   const std::byte* address() const { return variable->address() + offset; }
   Bytes read() const;
+  /// Up to the next aligned address.
+  Piece first_word() const;
+  /// Whether `part` begins within it.
+  bool holds(const Piece& part) const {
+    return variable == part.variable && part.offset - offset < bytes;
+  }
   bool is_in_word_of(const Piece& other) const {
     return variable == other.variable && offset / 8 == other.offset / 8;
   }

@@ -1,10 +1,14 @@
 #include "node/state/reference.hpp"
 
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
 #include <new>
 #include <span>
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 #include "base/hash.hpp"
 #include "bellows/detail/bytes.hpp"
 #include "grid/check/frozen_input.hpp"
@@ -110,9 +114,9 @@ std::vector<Value> take_list(std::string_view& rest) {
   return values;
 }
 
-enum class Subject : char { kResults, kBlindStores };
+enum class Subject : char { kResults, kBlindStores, kTrial, kChange, kRead, kSurvey };
 
-Bytes head_of(Subject subject, const Reference::Question& question) {
+Bytes head_of(Subject subject, const Reference::Question& question = {}) {
   Bytes head;
   put(head, subject);
   put(head, question);
@@ -137,12 +141,17 @@ grid::Decision decide(const grid::TimeLoop& loop, std::string_view rest) {
 
 }  // namespace
 
-Reference::Reference(std::shared_ptr<const grid::Definition> definition,
-                     std::function<bool()> has_written)
+void Patience::note(bool has_answered, Seconds began) {
+  constexpr double kShareForUnanswered = 0.02;
+  if (std::exchange(was_unanswered, !has_answered) && !has_answered)
+    rests_until = began + (steady_seconds() - began) / kShareForUnanswered;
+}
+
+Reference::Reference(std::shared_ptr<const grid::Definition> definition, Changes& changes)
     : definition_(std::move(definition)),
       kernels_(kernels_of(*definition_)),
       loops_definition_(grid::with_runtime_phases(definition_)),
-      has_written_(std::move(has_written)),
+      changes_(changes),
       server_(shut_off_files, std::bind_front(&Reference::answer, this)) {}
 
 Bytes Reference::input_of(FunctionId kernel, grid::KernelContext& tile) const {
@@ -200,11 +209,12 @@ Results Reference::repeat_here(FunctionId function, const Bytes& input) const tr
 
 std::optional<Reference::Answer> Reference::ask(const Copy& copy, const Question& question,
                                                 const Bytes& input, const std::vector<Piece>& bytes,
-                                                const std::vector<Piece>& pieces) {
+                                                const std::vector<Piece>& pieces,
+                                                const std::function<void()>& meanwhile) {
   Bytes head = head_of(Subject::kResults, question);
   put_list(head, bytes);
   put_list(head, pieces);
-  const std::optional<Bytes> answer = copy->ask(head, input);
+  const std::optional<Bytes> answer = copy->ask(head, input, meanwhile);
   if (!answer) return std::nullopt;
   std::string_view rest = *answer;
   return Answer{take<Results>(rest), take<bool>(rest), take_list<ByteTrace>(rest),
@@ -221,17 +231,100 @@ std::vector<SetByte> Reference::blind_stores(const Copy& copy, const Question& q
   return take_list<SetByte>(rest);
 }
 
+Reference::Copy Reference::make_copy_with(const std::vector<WordChange>& words) const {
+  Copy copy = make_copy();
+  if (!words.empty()) change(copy, words);
+  return copy;
+}
+
+bool Reference::change(const Copy& copy, const std::vector<WordChange>& words) {
+  Bytes head = head_of(Subject::kChange);
+  put_list(head, words);
+  return copy->ask(head, {}).has_value();
+}
+
+std::optional<Bytes> Reference::read(const Copy& copy, const std::vector<Piece>& pieces) {
+  Bytes head = head_of(Subject::kRead);
+  put_list(head, pieces);
+  return copy->ask(head, {});
+}
+
+std::vector<Piece> Reference::changed_pieces(const Copy& copy) {
+  const std::optional<Bytes> answer = copy->ask(head_of(Subject::kSurvey), {});
+  if (!answer) return {};
+  std::string_view rest = *answer;
+  return take_list<Piece>(rest);
+}
+
+std::optional<Reference::Trial> Reference::try_with(const Copy& copy, const Question& question,
+                                                    const Bytes& input,
+                                                    const std::vector<WordChange>& words,
+                                                    const std::vector<Piece>& pieces) {
+  Bytes head = head_of(Subject::kTrial, question);
+  put_list(head, words);
+  put_list(head, pieces);
+  const std::optional<Bytes> answer = copy->ask(head, input);
+  if (!answer || answer->empty()) return std::nullopt;
+  std::string_view rest = *answer;
+  return Trial{take<std::uint64_t>(rest), take_list<WordChange>(rest)};
+}
+
+// After an exit the copy is fit only to say so.
+Results Reference::repeat_in_copy(FunctionId function, const Bytes& input) {
+  if (std::exchange(must_catch_exits_, false)) {
+    on_exit([](int, void* self) { std::longjmp(static_cast<Reference*>(self)->at_exit_, 1); },
+            this);
+    std::signal(SIGABRT, std::exit);
+  }
+  if (setjmp(at_exit_) == 0) return repeat(function, input, copys_loop_);
+  has_exited_ = true;
+  return {};
+}
+
+Bytes Reference::answer_trial(FunctionId function, std::string_view head, const Bytes& input,
+                              Footprint& footprint) const {
+  const std::vector<WordChange> words = take_list<WordChange>(head);
+  const std::vector<Piece> pieces = take_list<Piece>(head);
+  const Bytes before = read_all(pieces);
+  const std::optional<std::uint64_t> hash = footprint.measure([&] {
+    std::ranges::for_each(words, &WordChange::make);
+    if (repeat(function, input, copys_loop_) == Results{}) throw Error("the call was cut short");
+  });
+  if (!hash) return {};
+  std::vector<WordChange> changes = changes_since(pieces, before);
+  std::erase_if(changes, [&](const WordChange& word) {
+    return !word.is_of_one_byte() && footprint.is_new_address(word.after);
+  });
+  Bytes answer;
+  put(answer, *hash);
+  put_list(answer, changes);
+  return answer;
+}
+
 Bytes Reference::answer(std::string_view head, const Bytes& input) {
   const auto subject = take<Subject>(head);
   const auto question = take<Question>(head);
+  if (has_exited_) throw Error("the copy has exited");
+  if (subject == Subject::kRead) return read_all(take_list<Piece>(head));
+  Bytes answer;
+  if (subject == Subject::kSurvey) {
+    put_list(answer, changes_.survey_in_copy());
+    return answer;
+  }
+  if (subject == Subject::kChange) {
+    std::ranges::for_each(take_list<WordChange>(head), &WordChange::make);
+    must_catch_exits_ = true;
+    return answer;
+  }
+  std::optional<Footprint> footprint;
+  if (subject == Subject::kTrial) footprint.emplace();
   if (!std::exchange(is_confined_, true)) fake_output(question.may_measure);
   limit_time(question.limit);
   std::optional<Results> results;
-  const auto call = [&] {
-    results = results.value_or(repeat(question.function, input, copys_loop_));
-  };
-  Bytes answer;
-  if (subject == Subject::kBlindStores) {
+  const auto call = [&] { results = results.value_or(repeat_in_copy(question.function, input)); };
+  if (footprint) {
+    answer = answer_trial(question.function, head, input, *footprint);
+  } else if (subject == Subject::kBlindStores) {
     put_list(answer, find_blind_stores(take_list<SetByte>(head), call));
   } else {
     const std::vector<Piece> bytes = take_list<Piece>(head);
@@ -239,7 +332,7 @@ Bytes Reference::answer(std::string_view head, const Bytes& input) {
     const std::vector<SetByte> set =
         find_set_bytes(take_list<Piece>(head), [&] { traces = trace_calls(bytes, call); });
     put(answer, *results);
-    put(answer, has_written_());
+    put(answer, changes_.look_in_copy());
     put_list(answer, traces);
     put_list(answer, set);
   }

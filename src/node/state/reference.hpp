@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csetjmp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -9,6 +10,8 @@
 #include "grid/loop/time_loop.hpp"
 #include "grid/program.hpp"
 #include "node/state/byte_trace.hpp"
+#include "node/state/changes.hpp"
+#include "node/state/footprint.hpp"
 #include "node/state/fork_server.hpp"
 
 namespace bellows::node {
@@ -22,6 +25,17 @@ struct Results {
   std::uint64_t lines = 0;
 
   bool operator==(const Results&) const = default;
+};
+
+/// After so many, a function is taken to emit timings, and its lines are compared no more.
+inline constexpr int kMostFalseAlarms = 3;
+
+/// Copies that cannot repeat a function are seldom asked to.
+struct Patience {
+  void note(bool has_answered, Seconds began);
+
+  bool was_unanswered = false;
+  Seconds rests_until = 0;
 };
 
 /// Repeats calls of a program's functions in copies of the process as main() left it. A copy leaves
@@ -48,9 +62,14 @@ class Reference {
     std::vector<SetByte> set;       ///< Of the pieces that were asked about.
   };
 
-  /// Call it on the thread of main(), before any of the program's functions has run. `has_written`
-  /// is asked in a copy. Throws Error.
-  Reference(std::shared_ptr<const grid::Definition> definition, std::function<bool()> has_written);
+  struct Trial {
+    std::uint64_t footprint = 0;
+    std::vector<WordChange> plain_changes;  ///< Those that lead to no new memory.
+  };
+
+  /// Call it on the thread of main(), before any of the program's functions has run. `changes` is
+  /// used only in copies. Throws Error.
+  Reference(std::shared_ptr<const grid::Definition> definition, Changes& changes);
 
   FunctionId loop() const { return kernels_.size(); }
 
@@ -69,21 +88,41 @@ class Reference {
   /// Gives nothing if the copy has ended. `bytes` are pieces of one byte each.
   static std::optional<Answer> ask(const Copy& copy, const Question& question, const Bytes& input,
                                    const std::vector<Piece>& bytes = {},
-                                   const std::vector<Piece>& pieces = {});
+                                   const std::vector<Piece>& pieces = {},
+                                   const std::function<void()>& meanwhile = {});
   /// For a copy that has just `set` those bytes in that call. See find_blind_stores().
   static std::vector<SetByte> blind_stores(const Copy& copy, const Question& question,
                                            const Bytes& input, const std::vector<SetByte>& set);
 
+  /// In a copy that has been changed, a call that exits or aborts counts as one that throws.
+  Copy make_copy_with(const std::vector<WordChange>& words) const;
+  /// False if the copy has ended.
+  static bool change(const Copy& copy, const std::vector<WordChange>& words);
+  static std::optional<Bytes> read(const Copy& copy, const std::vector<Piece>& pieces);
+  /// Of its shared variables.
+  static std::vector<Piece> changed_pieces(const Copy& copy);
+  /// For a copy that has made no call. It makes those changes and then the call, and tells what
+  /// both together have left: see Footprint.
+  static std::optional<Trial> try_with(const Copy& copy, const Question& question,
+                                       const Bytes& input, const std::vector<WordChange>& words,
+                                       const std::vector<Piece>& pieces);
+
  private:
   Results repeat(FunctionId function, const Bytes& input, const grid::TimeLoop& loop) const;
+  Results repeat_in_copy(FunctionId function, const Bytes& input);
   Bytes answer(std::string_view head, const Bytes& input);
+  Bytes answer_trial(FunctionId function, std::string_view head, const Bytes& input,
+                     Footprint& footprint) const;
 
   const std::shared_ptr<const grid::Definition> definition_;
   const std::vector<grid::PhaseSpec> kernels_;
   const std::shared_ptr<const grid::Definition> loops_definition_;
-  const std::function<bool()> has_written_;
+  Changes& changes_;
   const grid::TimeLoop copys_loop_{*loops_definition_};
   bool is_confined_ = false;
+  bool must_catch_exits_ = false;
+  bool has_exited_ = false;
+  std::jmp_buf at_exit_{};
   const ForkServer server_;
 };
 

@@ -26,13 +26,12 @@ void Setters::add(Step step, const Bytes& input, const std::vector<Piece>& piece
     std::erase_if(set, [&](const SetByte& one) {
       return one.content == Content::kStream || covered_.contains(place_of(one));
     });
-    return !set.empty() && all_.setters_size() < kMostSetters &&
-           encoded_.size() + input.size() <= kMostBytes;
+    return !set.empty() && !has(input) && has_room_for(input);
   };
   if (!has_news()) return;
   if (has_foreign_) {
     lock.unlock();
-    const std::vector<SetByte> by_others = repeat_all(reference_.make_copy(), pieces);
+    const std::vector<SetByte> by_others = repeat_before(kNever, reference_.make_copy(), pieces);
     lock.lock();
     for (const SetByte& one : by_others) covered_.insert(place_of(one));
     if (!has_news()) return;
@@ -48,19 +47,40 @@ void Setters::add(Step step, const Bytes& input, const std::vector<Piece>& piece
   keep(setter);
 }
 
+bool Setters::add_anyway(Step step, const Bytes& input, const Variable& variable) {
+  const std::lock_guard lock(mutex_);
+  if (has(input)) return true;
+  if (!has_room_for(input)) return false;
+  wire::Setter setter;
+  setter.set_step(step);
+  setter.set_input(input);
+  setter.add_names(variable.name);
+  keep(setter);
+  return true;
+}
+
+bool Setters::has(const Bytes& input) const {
+  return std::ranges::count(all_.setters(), input, &wire::Setter::input) > 0;
+}
+
+bool Setters::has_room_for(const Bytes& input) const {
+  return all_.setters_size() < kMostSetters && encoded_.size() + input.size() <= kMostBytes;
+}
+
+wire::Setters Setters::all() const {
+  const std::lock_guard lock(mutex_);
+  return all_;
+}
+
 Bytes Setters::encode() const {
   const std::lock_guard lock(mutex_);
   return encoded_;
 }
 
-void Setters::hear_of(std::string_view encoded) {
+void Setters::hear_of(const wire::Setters& heard) {
   const std::lock_guard lock(mutex_);
-  wire::Setters heard;
-  if (encoded == encoded_ ||
-      !heard.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())))
-    return;
   for (const wire::Setter& setter : heard.setters()) {
-    if (std::ranges::count(all_.setters(), setter.input(), &wire::Setter::input) > 0) continue;
+    if (has(setter.input())) continue;
     has_foreign_ = true;
     keep(setter);
   }
@@ -90,20 +110,27 @@ bool Setters::pass(Step step) {
   return has_passed;
 }
 
-Reference::Copy Setters::make_copy(bool may_measure) const {
+std::size_t Setters::count_before(Step step) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count_if(all_.setters(), [&](const auto& one) { return one.step() < step; });
+}
+
+Reference::Copy Setters::make_copy(Step step, bool may_measure) const {
   Reference::Copy copy = reference_.make_copy();
-  repeat_all(copy, {}, may_measure);
+  repeat_before(step, copy, {}, may_measure);
   return copy;
 }
 
-std::vector<SetByte> Setters::repeat_all(const Reference::Copy& copy,
-                                         const std::vector<Piece>& pieces, bool may_measure) const {
+std::vector<SetByte> Setters::repeat_before(Step step, const Reference::Copy& copy,
+                                            const std::vector<Piece>& pieces,
+                                            bool may_measure) const {
   std::unique_lock lock(mutex_);
   const wire::Setters all = all_;
   lock.unlock();
   std::vector<SetByte> set;
   const Reference::Question question{reference_.loop(), Reference::kToSetUp, may_measure};
   for (const wire::Setter& setter : all.setters()) {
+    if (setter.step() >= step) break;
     if (const auto answer = Reference::ask(copy, question, setter.input(), {}, pieces))
       set.insert(set.end(), answer->set.begin(), answer->set.end());
   }

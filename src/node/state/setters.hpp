@@ -23,10 +23,13 @@ class Setters {
   /// kept if no other setter sets them, and there is room.
   void add(Step step, const Bytes& input, const std::vector<Piece>& pieces,
            std::vector<SetByte> set);
+  /// For one that has changed a latch again. False if there is no room.
+  bool add_anyway(Step step, const Bytes& input, const Variable& variable);
 
   /// For the cursor. Empty if there are none.
   Bytes encode() const;
-  void hear_of(std::string_view encoded);
+  void hear_of(const wire::Setters& heard);
+  wire::Setters all() const;
 
   bool has_any() const { return count_ > 0; }
   std::size_t count() const { return count_; }
@@ -40,17 +43,21 @@ class Setters {
     return step > next_step_.load(std::memory_order_relaxed) && pass(step);
   }
 
-  /// One that has made them all. If it cannot, it has ended.
-  Reference::Copy make_copy(bool may_measure = true) const;
+  std::size_t count_before(Step step) const;
+  /// One that has made all those. If it cannot, it has ended.
+  Reference::Copy make_copy(Step step, bool may_measure = true) const;
 
  private:
   static constexpr Step kNever = ~Step{0};
 
   bool pass(Step step);
+  bool has(const Bytes& input) const;
+  bool has_room_for(const Bytes& input) const;
   void keep(const wire::Setter& setter);
   /// Gives what they have set of `pieces`.
-  std::vector<SetByte> repeat_all(const Reference::Copy& copy, const std::vector<Piece>& pieces,
-                                  bool may_measure = true) const;
+  std::vector<SetByte> repeat_before(Step step, const Reference::Copy& copy,
+                                     const std::vector<Piece>& pieces,
+                                     bool may_measure = true) const;
 
   const Reference& reference_;
   std::atomic<std::size_t> count_ = 0;

@@ -69,6 +69,12 @@ grid::ProgramError other_results_than_with(const std::vector<std::string>& set_b
                   list_of(set_by_loop), kCure));
 }
 
+grid::ProgramError depends_on_kernels(const std::vector<const Variable*>& set_by_kernels) {
+  return grid::slip(
+      fmt::format("it is impure: it depends on {}, which a kernel has set: use a reduction",
+                  list_of(set_by_kernels)));
+}
+
 grid::ProgramError lacks_value_of_main(const std::vector<const Variable*>& variables) {
   return grid::slip(
       fmt::format("it depends on what main() has put in {}, which is thread-local or "

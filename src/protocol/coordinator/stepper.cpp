@@ -23,6 +23,11 @@ grid::Partial decode(const Bytes& encoded) {
   return std::move(*partial);
 }
 
+/// Setters only grow, and a decision that was made ahead of its time may lack the last.
+Bytes later_of(const Bytes& setters, const Bytes& others) {
+  return setters.size() < others.size() ? others : setters;
+}
+
 /// What one of so many supersteps sent. The last has the remainder.
 wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
   const auto part = [=](std::uint64_t bytes) {
@@ -151,10 +156,15 @@ bool Stepper::has_decided() {
                                 .globals = cursor.globals(),
                                 .trail = cursor.trail(),
                                 .chapters = chapters};
+    engine->hear_of(cursor.setters());
+    const Step first = tally.step() - tally.earlier_size();
+    const bool has_news = is_restoring || !tally.marks().empty();
+    const Bytes setters = has_news ? engine->heed(tally.marks(), first) : Bytes();
     decided.decision =
         !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
         : is_new      ? engine->first_decision(total)
                  : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
+    decided.decision.setters = later_of(decided.decision.setters, setters);
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
@@ -179,7 +189,7 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   cursor.set_trail(std::move(decision.trail));
   office_.chapters.add(decision.chapters);
   if (decision.chapters) cursor.mutable_chapters()->set_last(decision.chapters->id());
-  cursor.set_setters(decision.setters.empty() ? before.setters() : decision.setters);
+  cursor.set_setters(later_of(decision.setters, before.setters()));
   cursor.set_is_debut(decision.is_debut);
   cursor.set_inside_iteration(decision.is_inside_iteration);
   cursor.mutable_snapshots()->Assign(decision.snapshots.begin(), decision.snapshots.end());
@@ -207,6 +217,7 @@ void Stepper::end_restoring() {
         "program's as well, give that a series of its own",
         step));
   }
+  office_.next_cursor->clear_setters();  // The decision has those that hold for this program.
   office_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), step, *office_.next_cursor);
 }

@@ -11,6 +11,8 @@
 namespace bellows::protocol {
 namespace {
 
+constexpr std::size_t kMostBytesOfMarks = std::size_t{64} << 10;
+
 void add(wire::Traffic& sum, const wire::Traffic& more) {
   sum.set_halo_bytes(sum.halo_bytes() + more.halo_bytes());
   sum.set_follow_bytes(sum.follow_bytes() + more.follow_bytes());
@@ -54,6 +56,9 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     sum.set_busy_sum_s(sum.busy_sum_s() + step.busy_sum_s());
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());
+    // What is left out comes again with the next tally.
+    if (sum.marks().size() < kMostBytesOfMarks && sum.marks().find(step.marks()) == Bytes::npos)
+      sum.mutable_marks()->append(step.marks());
   }
   sum.set_step(first.step());
   sum.set_partial(merged(parts, [](const auto& step) -> const Bytes& { return step.partial(); }));
