@@ -2,6 +2,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <span>
 
 #include "base/check.hpp"
 #include "plan/geometry.hpp"
@@ -109,9 +110,15 @@ class KeeperPlan {
     close_kept(owner);
   }
 
+  std::ptrdiff_t drained_tiles() const {
+    const auto is_leavers = [&](NodeIndex owner) {
+      return owner != kNobody && problem_.nodes[owner].leaving;
+    };
+    return std::ranges::count_if(problem_.owners, is_leavers);
+  }
+
   bool is_shallow_drain() const {
-    const auto is_leavers = [&](NodeIndex owner) { return problem_.nodes[owner].leaving; };
-    const auto drained = std::ranges::count_if(problem_.owners, is_leavers);
+    const auto drained = drained_tiles();
     return !problem_.keepers.empty() && drained > 0 && 2 * drained < std::ssize(owner_of_);
   }
 
@@ -251,6 +258,7 @@ class KeeperPlan {
 
   void cut_pieces() {
     const Geometry geometry(problem_.tiling);
+    const bool is_deep = 2 * drained_tiles() >= std::ssize(owner_of_);
     std::vector<std::vector<Geometry::Part>> parts(owners_.size());
     for (const Share& share : shares_) {
       if (share.tiles == 0) continue;
@@ -260,7 +268,14 @@ class KeeperPlan {
       part->share += share.tiles;
     }
     for (const NodeIndex owner : rules_.ring()) {
-      geometry.bisect(owners_[owner].open, bytes_, parts[owner], keepers_);
+      // A deep drain's save has two copies once the tiles that do not move have reached their
+      // keepers. So every keeper gets its share of those.
+      auto& open = owners_[owner].open;
+      const auto moving = std::ranges::stable_partition(open, [&](TileId tile) {
+                            return !is_deep || problem_.owners[tile] == owner;
+                          }).begin();
+      for (const auto tiles : {std::span(open.begin(), moving), std::span(moving, open.end())})
+        geometry.bisect(tiles, bytes_, parts[owner], keepers_);
     }
   }
 

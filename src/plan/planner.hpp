@@ -14,6 +14,9 @@ namespace bellows::plan {
 /// Gives nothing if the tiles do not fit in the nodes that stay, or none stays.
 std::optional<Assignment> choose_owners(const Problem& problem);
 
+/// Only the leavers' tiles may move.
+void forbid_trades(Problem& problem);
+
 /// With more threads than tiles, a node can be left out at no cost in time. But whoever granted it
 /// expects to see it used, so it gets a tile that another can spare, unless that slows the job.
 /// choose_owners() ends with this.
@@ -27,8 +30,7 @@ Assignment choose_keepers(const Problem& problem, const Assignment& owners);
 /// Owners after a loss, each among its tile's `holders` (never empty), so that no tile has to move
 /// before the job steps again. Tiles stay with Problem::owners (which holds kNobody for the lost)
 /// where that is a holder, except that a holder which stays is preferred to a leaver.
-Assignment choose_owners_among(const Problem& problem,
-                               const std::vector<std::vector<NodeIndex>>& holders);
+Assignment choose_owners_among(const Problem& problem, const Holders& holders);
 
 /// Problem::work, with zero for every tile that is only a small part of a node's share. The others
 /// are what makes it hard to even out the work after a loss.
@@ -36,8 +38,10 @@ std::vector<double> work_of_costly_tiles(const Problem& problem);
 
 /// A few keepers take over all of a lost node's tiles. This passes some of their own tiles on to
 /// the other `holders` of those, which evens out the work without moving a byte.
-Assignment spread_among(const Problem& problem, const std::vector<std::vector<NodeIndex>>& holders,
-                        Assignment owners);
+Assignment spread_among(const Problem& problem, const Holders& holders, Assignment owners);
+
+/// What the busiest of `nodes` has to fetch, for each tile to be on its one.
+double most_bytes_lacking(const Problem& problem, const Holders& holders, const Assignment& nodes);
 
 /// The `count` nodes, not leaving already, that are cheapest to drain; `spared` only if it must be.
 std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count, NodeIndex spared);

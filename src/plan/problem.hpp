@@ -14,6 +14,8 @@ inline constexpr NodeIndex kNobody = std::numeric_limits<NodeIndex>::max();
 
 /// One node for each tile.
 using Assignment = std::vector<NodeIndex>;
+/// For each tile, the nodes that have a saved copy.
+using Holders = std::vector<std::vector<NodeIndex>>;
 
 struct Node {
   double speed = 1;  ///< Work done in a second, by all its threads.

@@ -16,8 +16,7 @@ namespace {
 /// Relieves the busiest node, a tile at a time, for as long as that shortens the superstep.
 class Spreading {
  public:
-  Spreading(const Problem& problem, const std::vector<std::vector<NodeIndex>>& holders,
-            Assignment owners)
+  Spreading(const Problem& problem, const Holders& holders, Assignment owners)
       : problem_(problem),
         holders_(holders),
         owners_(std::move(owners)),
@@ -116,15 +115,14 @@ class Spreading {
   }
 
   const Problem& problem_;
-  const std::vector<std::vector<NodeIndex>>& holders_;
+  const Holders& holders_;
   Assignment owners_;
   std::vector<Load> loads_;
 };
 
 }  // namespace
 
-Assignment choose_owners_among(const Problem& problem,
-                               const std::vector<std::vector<NodeIndex>>& holders) {
+Assignment choose_owners_among(const Problem& problem, const Holders& holders) {
   Assignment owners(holders.size(), kNobody);
   std::vector<double> work(problem.nodes.size());
   std::vector<std::uint64_t> live_bytes(problem.nodes.size());
@@ -161,6 +159,15 @@ Assignment choose_owners_among(const Problem& problem,
   return owners;
 }
 
+double most_bytes_lacking(const Problem& problem, const Holders& holders, const Assignment& nodes) {
+  std::vector<double> bytes(problem.nodes.size());
+  for (TileId tile = 0; tile < nodes.size(); ++tile) {
+    if (std::ranges::count(holders[tile], nodes[tile]) == 0)
+      bytes[nodes[tile]] += problem.bytes[tile];
+  }
+  return std::ranges::max(bytes);
+}
+
 std::vector<double> work_of_costly_tiles(const Problem& problem) {
   constexpr double kCostly = 0.2;
   const double share = std::reduce(problem.work.begin(), problem.work.end()) /
@@ -170,8 +177,7 @@ std::vector<double> work_of_costly_tiles(const Problem& problem) {
   return work;
 }
 
-Assignment spread_among(const Problem& problem, const std::vector<std::vector<NodeIndex>>& holders,
-                        Assignment owners) {
+Assignment spread_among(const Problem& problem, const Holders& holders, Assignment owners) {
   Assignment best = Spreading(problem, holders, owners).spread();
   // A node that has come by two costly tiles is not relieved by passing one on: the next node would
   // be as busy, until it had passed on many cheap ones. So costly tiles are also spread as if there

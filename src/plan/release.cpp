@@ -207,6 +207,13 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
   return estimate_release(drain);
 }
 
+void forbid_trades(Problem& problem) {
+  problem.frozen.resize(problem.owners.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (!problem.nodes[problem.owners[tile]].leaving) problem.frozen[tile] = true;
+  }
+}
+
 std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count, NodeIndex spared) {
   const std::vector<double> owned = owned_bytes(problem);
   std::map<std::uint32_t, int> on_host;

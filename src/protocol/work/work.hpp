@@ -106,7 +106,7 @@ class Work : private Replicas::Rules {
   Saves saves_;
   Scrubber scrubber_;
   DiskWitness witness_{context_};
-  Restore restore_{context_, copies_};
+  Restore restore_{context_, copies_, receiver_};
   Specimens specimens_;
   Fingerprints fingerprints_;
   Judge judge_{context_, receiver_};

@@ -17,7 +17,7 @@ Situation after_a_loss(int nodes, std::uint64_t capacity) {
     situation.indices[node + 1] = node;
     situation.ids.push_back(node + 1);
   }
-  forbid_trades(problem);
+  plan::forbid_trades(problem);
   return situation;
 }
 

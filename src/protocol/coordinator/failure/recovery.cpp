@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
-#include <numeric>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -31,28 +30,6 @@ bool is_working(const wire::Member& member) {
 bool may_enlist(const wire::Record& record, const wire::Member& member) {
   return !member.working() && retirement_of(record, member.info().id()) == nullptr &&
          !is_distrusted(record, member);
-}
-
-struct Plan {
-  std::optional<wire::Layout> layout;
-  bool fits = true;
-};
-
-/// At a pinch, small lists fit in what the process has set aside for itself, as a few faces do.
-std::uint64_t few_list_bytes(const Situation& situation) {
-  const auto& units = situation.list_units;
-  return std::min(
-      tuning::kFewFacesBytes / 4,
-      std::reduce(units.begin(), units.end(), std::uint64_t{0}) * tuning::kListUnitBytes);
-}
-
-bool fits(const plan::Problem& problem, const plan::Assignment& owners,
-          std::vector<std::uint64_t> room) {
-  for (std::size_t tile = 0; tile < owners.size(); ++tile) {
-    if (room[owners[tile]] < problem.live_bytes[tile]) return false;
-    room[owners[tile]] -= problem.live_bytes[tile];
-  }
-  return true;
 }
 
 }  // namespace
@@ -519,14 +496,16 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
     busy_ = false;
     office_.needs_review = true;
     if (era != office_.draft().era() || has_ended(office_.draft())) return;
-    Plan& plan = planned.value.value();
+    RestorePlan& plan = planned.value.value();
     if (!plan.layout) return cannot_fit();
     // A leaver may have been let go meanwhile.
     const auto works = [&](NodeId node) {
       const auto* member = find_member(office_.draft(), node);
       return member != nullptr && member->working();
     };
-    if (!std::ranges::all_of(plan.layout->nodes(), works)) return;
+    if (!std::ranges::all_of(plan.layout->nodes(), works) ||
+        !std::ranges::all_of(plan.holders, works, &wire::Restore::Holder::node))
+      return;
     const Step step = restore.cursor().step();
     if (!plan.fits && std::exchange(overflowed_at_, step) != step) {
       office_.chronicle.warn(
@@ -536,6 +515,12 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
     }
     restore.set_packed(!plan.fits || office_.draft().has_halt() || should_write_first(restore));
     if (!plan.fits && is_on_disk(restore.cursor())) return;
+    if (!plan.holders.empty()) {
+      if (restore.packed()) return;
+      restore.mutable_holders()->Assign(plan.holders.begin(), plan.holders.end());
+      restore.set_fetch_by(office_.context.job_time() + 2 * plan.fetching_s +
+                           office_.context.failure_timeout());
+    }
     office_.changes.commit_restore(restore, std::move(*plan.layout));
     if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();
   };
@@ -557,12 +542,22 @@ void Recovery::discharge_the_empty_handed() {
   }
 }
 
-/// A second copy that survives stays where it is, on a leaver too: the links of those who stay are
-/// needed for the drain, which makes a save of its own.
+std::optional<Notice> Recovery::notice_left() const {
+  const Seconds now = office_.context.job_time();
+  const Seconds in_hand = tuning::kTimeInHand * release_within(office_.context.settings());
+  Notice notice{.pulse = survey_.pulse()};
+  notice.pulse.can_repair = false;
+  notice.pulse.step_left_s = notice.pulse.step_s;
+  for (const auto& member : office_.draft().members()) {
+    if (!member.working() || !is_wanted_back(office_.draft(), member)) continue;
+    notice.to_drain_s = std::min(notice.to_drain_s, member.deadline() - now - in_hand);
+    notice.at_most_s = std::min(notice.at_most_s, member.last_deadline() - now);
+  }
+  return notice.at_most_s < kNever ? std::optional(notice) : std::nullopt;
+}
+
 void Recovery::restore_from_memory(Save save) {
   survey_.assume_lists(save.list_units);
-  Situation situation = survey_.situation(is_working);
-  for (const auto& holders : save.holders) BELLOWS_CHECK(!holders.empty());
   wire::Restore restore;
   restore.set_source(wire::Restore::MEMORY);
   restore.set_cut(save.cut.id);
@@ -571,24 +566,13 @@ void Recovery::restore_from_memory(Save save) {
   for (const auto& member : office_.draft().members()) {
     if (member.working()) room.push_back(capacity_at_a_pinch(member.info().memory_bytes()));
   }
-  BELLOWS_CHECK(room.size() == situation.ids.size());
-  const std::uint64_t for_lists = few_list_bytes(situation);
-  for (auto& bytes : room) bytes += std::min(UINT64_MAX - bytes, for_lists);
-  auto work = [room, situation = std::move(situation), save = std::move(save)]() mutable {
-    auto& problem = situation.problem;
-    problem.owners.resize(save.holders.size(), plan::kNobody);
-    const auto owners =
-        plan::spread_among(problem, save.holders, plan::choose_owners_among(problem, save.holders));
-    for (auto& node : problem.nodes) node.leaving = false;
-    problem.keepers.assign(owners.size(), plan::kNobody);
-    for (std::size_t tile = 0; tile < owners.size(); ++tile) {
-      for (const auto holder : save.holders[tile]) {
-        if (holder != owners[tile]) problem.keepers[tile] = holder;
-      }
-    }
-    return Plan{make_layout(situation, owners), fits(problem, owners, room)};
-  };
-  commit_when_planned(restore, std::move(work));
+  const bool may_fetch =
+      !has_fetching_failed_ && !office_.draft().has_halt() && !should_write_first(restore);
+  commit_when_planned(
+      restore, [situation = survey_.situation(is_working), holders = std::move(save.holders), room,
+                notice = may_fetch ? notice_left() : std::nullopt] {
+        return plan_from_memory(situation, holders, room, notice);
+      });
 }
 
 /// A save that is still in memory is given up only for a checkpoint that has come as far. The one
@@ -609,11 +593,8 @@ void Recovery::restore_from_disk(Step in_memory) {
 }
 
 void Recovery::lay_out_afresh(wire::Restore restore) {
-  commit_when_planned(std::move(restore), [situation = survey_.situation(is_working)]() mutable {
-    situation.problem.owners.clear();
-    situation.problem.keepers.clear();
-    const auto owners = plan::choose_owners(situation.problem);
-    return owners ? Plan{make_layout(situation, *owners)} : Plan{};
+  commit_when_planned(std::move(restore), [situation = survey_.situation(is_working)] {
+    return plan_afresh(situation);
   });
 }
 
@@ -637,12 +618,19 @@ void Recovery::check_restore() {
     const auto why = office_.report_of(node).cannot_restore();
     if (why.empty()) continue;
     office_.chronicle.warn("cannot restore from a damaged copy: " + why);
+    has_fetching_failed_ = has_fetching_failed_ || !record.restore().holders().empty();
     return begin(why);
   }
+  if (record.restore().holders().empty() ||
+      office_.context.job_time() < record.restore().fetch_by())
+    return;
+  has_fetching_failed_ = true;
+  begin("the saved tiles are too slow in leaving the leavers");
 }
 
 void Recovery::restored() {
   has_restored_ = true;
+  has_fetching_failed_ = false;
   fallback_.reset();
   const auto& record = office_.context.record();
   const auto& restore = record.restore();

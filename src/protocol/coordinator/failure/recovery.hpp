@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/coordinator/failure/fallback.hpp"
+#include "protocol/coordinator/failure/restore_plan.hpp"
 #include "protocol/coordinator/failure/salvage.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
@@ -76,7 +77,7 @@ class Recovery {
   struct Save {
     Cut cut;
     wire::Cursor cursor;
-    std::vector<std::vector<plan::NodeIndex>> holders;
+    plan::Holders holders;
     std::vector<std::uint32_t> list_units;
   };
 
@@ -93,6 +94,7 @@ class Recovery {
   bool waits_for_absentees();
   std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
+  std::optional<Notice> notice_left() const;
   void restore_from_memory(Save save);
   void halt();
   void restore_from_disk(Step in_memory);
@@ -112,6 +114,7 @@ class Recovery {
   bool busy_ = false;
   bool has_restored_ = false;     ///< In this term.
   bool has_read_failed_ = false;  ///< So a save that is still in memory has to be written again.
+  bool has_fetching_failed_ = false;
   Seconds began_at_ = 0;
   Seconds took_office_at_ = office_.context.now();
   std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.

@@ -166,7 +166,7 @@ Situation Planning::situation_for(Aim aim) const {
     add_to_waves(situation, office_.draft().resizes());
   }
   // A survivor would compute both the tiles it gives and those it gets, and stall the job.
-  if (aim == Aim::kDrain) forbid_trades(problem);
+  if (aim == Aim::kDrain) plan::forbid_trades(problem);
   if (aim != Aim::kWave) return situation;
 
   const bool carries_on = uplinks_.recall_plan(situation, waiting_newcomers());

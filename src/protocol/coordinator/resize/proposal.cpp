@@ -110,13 +110,6 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
 
 }  // namespace
 
-void forbid_trades(plan::Problem& problem) {
-  problem.frozen.resize(problem.owners.size());
-  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
-    if (!problem.nodes[problem.owners[tile]].leaving) problem.frozen[tile] = true;
-  }
-}
-
 void replace_resizes(Situation& situation,
                      const google::protobuf::RepeatedPtrField<wire::Resize>& resizes) {
   auto& shadows = situation.problem.shadows;

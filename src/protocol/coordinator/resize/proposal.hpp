@@ -26,9 +26,6 @@ struct Proposal {
   Moves put_off;  ///< For later waves, as the uplinks have no room for them yet.
 };
 
-/// Only the leavers' tiles may move.
-void forbid_trades(plan::Problem& problem);
-
 /// Sets a situation up for a plan that replaces these resizes, and keeps their shadows if it can.
 void replace_resizes(Situation& situation,
                      const google::protobuf::RepeatedPtrField<wire::Resize>& resizes);

@@ -37,6 +37,12 @@ void Copies::keep_only(Cut cut, const std::set<TileId>& tiles) {
   std::erase_if(held.unreadable, [&](TileId tile) { return !tiles.contains(tile); });
 }
 
+void Copies::list(Cut cut, const wire::Cursor& cursor) {
+  Held& held = cuts_[cut];
+  if (held.use == Use::kCheckpoint) held.use = Use::kSave;
+  if (!held.cursor) set_cursor(cut, cursor);
+}
+
 void Copies::drop_snapshots() {
   std::erase_if(cuts_, [](const auto& entry) { return entry.second.use == Use::kSnapshot; });
 }

@@ -30,6 +30,8 @@ class Copies {
 
   /// Drops all other cuts. Copies can be added only to these.
   void keep_only(std::span<const Listed> listed);
+  /// For a cut that is being restored, of which this node may have nothing so far.
+  void list(Cut cut, const wire::Cursor& cursor);
   /// For a cut that no job will go on from.
   void keep_only(Cut cut, const std::set<TileId>& tiles);
   void drop_snapshots();

@@ -7,7 +7,7 @@
 
 #include "base/check.hpp"
 #include "grid/slip.hpp"
-#include "protocol/work/save/shelving.hpp"
+#include "protocol/work/save/copy_errand.hpp"
 
 namespace bellows::protocol {
 
@@ -50,6 +50,8 @@ void Duty::take_share() {
   target_ = context_.layout(goal_.layout());
   source_ = context_.layout(goal_.source_layout());
   if (!source_) source_ = target_;
+  restored_from_ = holders_in(is_repair(goal_) ? context_.record().restore()
+                                               : wire::Restore::default_instance());
   losses_before_ = copies_.losses(cut_);
   // What troubled an earlier revision may have passed.
   if (goal_.is_moving()) {
@@ -194,7 +196,8 @@ void Duty::pull_in_order(std::vector<TileId> tiles) {
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const Need need = missing_.at(tile);
     const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);
-    return std::tuple(need, need == Need::kFreesLeaver ? -std::ptrdiff_t(source) : 0, tile);
+    return std::tuple(need, restored_from_.contains(tile),
+                      need == Need::kFreesLeaver ? -std::ptrdiff_t(source) : 0, tile);
   });
   for (const TileId tile : tiles) pull_for_goal(tile);
 }
@@ -204,6 +207,7 @@ void Duty::pull_in_order(std::vector<TileId> tiles) {
 void Duty::pull_for_goal(TileId tile) {
   const bool frees_leaver = missing_.at(tile) == Need::kFreesLeaver;
   std::vector<NodeId> sources(frees_leaver ? tuning::kTriesToFree : 1, owner_of(*source_, tile));
+  if (restored_from_.contains(tile)) sources = restored_from_.at(tile);
   if (goal_.is_moving()) sources = holders_before(tile);
   sources.push_back(owner_of(*target_, tile));
   std::erase(sources, context_.self());
@@ -224,28 +228,14 @@ std::vector<NodeId> Duty::holders_before(TileId tile) const {
 
 void Duty::pull(TileId tile, std::vector<NodeId> sources) {
   const bool is_extra = missing_.at(tile) == Need::kExtra;
-  Errand errand;
-  errand.pull.set_tile(tile);
-  errand.pull.set_step(cut_.step);
-  errand.pull.set_cut(cut_.id);
+  const auto earlier = is_snapshot() ? store::Copy{} : copies_.newest(tile);
+  Errand errand = errand_for_copy(context_, shared_.tasks, cut_, tile, earlier, holder_of(tile));
   errand.pull.set_purpose(is_extra ? wire::SAVE : goal_.purpose());
   errand.frees_source = missing_.at(tile) == Need::kFreesLeaver;
   errand.sources = std::move(sources);
-  const auto earlier = is_snapshot() ? store::Copy{} : copies_.newest(tile);
-  errand.prepare = [duty = weak_from_this(), earlier, is_extra](wire::Pull& pull) {
+  errand.prepare = [duty = weak_from_this(), is_extra](wire::Pull& pull) {
     if (const auto alive = duty.lock(); alive && !is_extra)
       pull.set_purpose(alive->goal_.purpose());
-    for (const auto& field : earlier.fields) pull.add_have(field.version + 1);
-  };
-  errand.deliver = [&shared = shared_, tile, earlier, hold = holder_of(tile)](Cargo cargo,
-                                                                              auto done) {
-    auto work = [tile, earlier, cargo = std::move(cargo), shelf = shared.context.config().shelf] {
-      return shelve(tile, cargo, earlier, *shelf);
-    };
-    shared.tasks.run(Pool::kCopy, "shelve", tile, std::move(work), [done, hold](auto copy) {
-      done();
-      hold(std::move(copy));
-    });
   };
   pulling_.insert(tile);
   shared_.receiver.add(std::move(errand));

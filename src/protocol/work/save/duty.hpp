@@ -107,6 +107,8 @@ class Duty : public std::enable_shared_from_this<Duty> {
   std::vector<TileId> put_off_;  ///< To be pulled.
   std::set<TileId> pulling_;
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
+  std::map<TileId, std::vector<NodeId>>
+      restored_from_;  ///< For a repair: the leavers that have a tile.
   std::map<TileId, std::string> troubles_;
   bool owns_any_ = false;
   bool lacks_own_tile_ = false;  ///< For good.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/work/save/copy_errand.hpp"
 #include "protocol/work/save/frames.hpp"
 #include "protocol/work/save/shelving.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -18,7 +19,14 @@ void Restore::begin(const std::vector<TileId>& tiles, std::function<void(Restore
   gives_up_at_ = context_.now() + tuning::kDiskPatience;
   const auto source = context_.record().restore().source();
   if (source == wire::Restore::CHECKPOINT && !tiles.empty()) return from_checkpoint();
+  const Cut cut = cut_of(context_.record().restore());
+  const auto holders = holders_in(context_.record().restore());
   for (const TileId tile : tiles) {
+    if (holders.contains(tile) &&
+        (copies_.find(cut, tile) == nullptr || copies_.is_unreadable(cut, tile))) {
+      from_holders(tile, holders.at(tile));
+      continue;
+    }
     const Make start = [engine = context_.config().engine, tile] { return engine->start(tile); };
     run(tile, source == wire::Restore::MEMORY ? from_memory(tile) : start);
   }
@@ -41,6 +49,21 @@ Restore::Make Restore::from_memory(TileId tile) const {
     }
     return engine->adopt(tile, step, fields, {});
   };
+}
+
+/// The copy stays, as the owner's copy of the save.
+void Restore::from_holders(TileId tile, std::vector<NodeId> holders) {
+  const Cut cut = cut_of(context_.record().restore());
+  copies_.list(cut, context_.record().restore().cursor());
+  const auto hold = [this, cut, tile](Result<store::Copy> copy) {
+    if (!copy.value) return fail(copy.error, false, tile);
+    copies_.add(cut, std::move(*copy.value));
+    run(tile, from_memory(tile));
+  };
+  Errand errand = errand_for_copy(context_, tasks_, cut, tile, {}, hold);
+  errand.pull.set_purpose(wire::REPAIR);
+  errand.sources = std::move(holders);
+  receiver_.add(std::move(errand));
 }
 
 void Restore::from_checkpoint() {

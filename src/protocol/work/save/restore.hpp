@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/bulk/receiver.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/work/save/copies.hpp"
 
@@ -20,7 +21,8 @@ class Restore {
     std::vector<grid::Face> faces;
   };
 
-  Restore(Context& context, Copies& copies) : context_(context), copies_(copies) {}
+  Restore(Context& context, Copies& copies, Receiver& receiver)
+      : context_(context), copies_(copies), receiver_(receiver) {}
 
   void begin(const std::vector<TileId>& tiles, std::function<void(Restored)> each);
   /// Tries again what is worth it, and says so if no tile has come from a checkpoint for long.
@@ -30,6 +32,7 @@ class Restore {
   using Make = std::function<std::unique_ptr<grid::Tile>()>;
 
   Make from_memory(TileId tile) const;
+  void from_holders(TileId tile, std::vector<NodeId> holders);
   void from_checkpoint();
   void run(TileId tile, Make make);
   void not_made(TileId tile, const Result<Restored>& result);
@@ -37,6 +40,7 @@ class Restore {
 
   Context& context_;
   Copies& copies_;
+  Receiver& receiver_;
   Tasks tasks_{context_.world()};
   std::function<void(Restored)> each_;
   std::set<TileId> awaited_;
