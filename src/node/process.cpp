@@ -69,7 +69,7 @@ int exit_code_of(const Outcome& outcome) {
 /// The node has left the job, and nothing but a last copy is worth its machine.
 void watch_exit(const Outcome& outcome) {
   if (outcome.may_be_missed) {
-    return watchdog::must_move_on(kWaitForTasksToRejoin, protocol::tuning::kLongestReserve,
+    return watchdog::must_move_on(kWaitForTasksToRejoin, protocol::tuning::kLongestHolding,
                                   EXIT_FAILURE, kHangsWhenFenced);
   }
   if (outcome.kind == Outcome::Kind::kFenced)

@@ -26,7 +26,7 @@ class Node::Parts {
  public:
   Parts(World& world, NodeConfig config, Copies earlier)
       : context_(world, std::move(config)), copies_(std::move(earlier)) {
-    copies_.hold_in_reserve();
+    copies_.keep_for_return();
   }
 
   void receive(const wire::Peer& from, wire::Message message);
@@ -45,7 +45,7 @@ class Node::Parts {
   void dispatch(const wire::Peer& from, wire::Message message);
   void advance_parts();
   void follow_view();
-  void wait_in_reserve();
+  void hold_copies();
   void accuse(const wire::Suspicion& suspicion);
   void seek_coordinator();
   void take_office(wire::Record record, const wire::Succession* succession);
@@ -80,7 +80,7 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
   if (context_.has_stopped() || from.id == context_.self()) return;
   contacts_.note_running();
   if (!from.address.empty()) contacts_.heard(from.id);
-  const bool asks_to_join = message.has_join() && !message.join().is_for_reserve();
+  const bool asks_to_join = message.has_join() && !message.join().offers_copies();
   const bool expects_answer = message.has_order() || message.has_tally() || asks_to_join ||
                               message.has_suspicion() || message.has_ack();
   // Its probes are answered even so: a ledger that went back may have made it the coordinator.
@@ -212,20 +212,20 @@ void Node::Parts::seek_coordinator() {
   election_->advance();
 }
 
-void Node::Parts::wait_in_reserve() {
+void Node::Parts::hold_copies() {
   coordinator_.reset();
   election_.reset();
   if (work_) {
     work_.reset();
     speed_test_.end();
-    copies_.hold_in_reserve();
+    copies_.keep_for_return();
   }
-  exit_.wait_in_reserve([this](auto record) { broadcast_.adopt(std::move(record)); });
+  exit_.hold_copies([this](auto record) { broadcast_.adopt(std::move(record)); });
 }
 
 void Node::Parts::advance_parts() {
   follow_view();
-  if (exit_.is_in_reserve()) return wait_in_reserve();
+  if (exit_.is_holding()) return hold_copies();
   exit_.advance(coordinator_.has_value(), election_ && election_->is_awaited());
   exit_.hold_deadline();
   if (context_.has_stopped()) return;

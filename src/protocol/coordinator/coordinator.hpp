@@ -89,6 +89,7 @@ class Coordinator {
   Resizer resizer_;
   Deadline deadline_;
   Demands demands_;
+  Holders holders_{office_};
   Recovery recovery_;
   LastCopy last_copy_;
   Releaser releaser_;

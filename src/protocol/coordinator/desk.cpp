@@ -27,7 +27,7 @@ void Desk::refuse(const wire::Peer& from, std::string why) {
 void Desk::receive(const wire::Peer& from, const wire::Join& join) {
   const auto& draft = office_.draft();
   if (join.info().id() != from.id || find_member(draft, from.id) != nullptr) return;
-  if (join.is_for_reserve()) return hear_offer(join);
+  if (join.offers_copies()) return parts_.recovery.holders().hear_offer(join);
   if (why_departed(draft, from.id)) return;  // It will read that in the ledger.
   if (join.amendments() != draft.amendments()) return refuse(from, wire::kAmendedSince);
   // A request to join may have queued on its way, so the quickest of them tells its age best.
@@ -37,23 +37,6 @@ void Desk::receive(const wire::Peer& from, const wire::Join& join) {
       applicants_.try_emplace(from.id, Applicant{now, now, join.info()}).first->second;
   applicant.started_by = std::min(applicant.started_by, now - join.age_s());
   call(from, applicant);
-}
-
-/// Taken back, it will say again that it is leaving. It may be lost again and again, but that costs
-/// nothing while the job would be waiting for absentees anyway.
-void Desk::hear_offer(const wire::Join& join) {
-  const auto& draft = office_.draft();
-  const auto word = dismissal_of(draft, join.info().id());
-  if (!word.is_taking_stock() || word.is_in_reserve() || join.amendments() != draft.amendments())
-    return;
-  int& taken = offers_taken_[join.info().id()];
-  if (taken >= tuning::kMostReturns && parts_.recovery.absentees().empty()) return;
-  ++taken;
-  wire::Member member;
-  *member.mutable_info() = join.info();
-  member.set_working(true);
-  member.set_joined_at(office_.context.job_time());
-  office_.changes.hold_in_reserve(member, member.joined_at() + tuning::kLongestReserve);
 }
 
 void Desk::call(const wire::Peer& from, const Applicant& applicant) {

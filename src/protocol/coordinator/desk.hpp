@@ -44,7 +44,6 @@ class Desk {
   };
 
   void refuse(const wire::Peer& from, std::string why);
-  void hear_offer(const wire::Join& join);
   void call(const wire::Peer& from, const Applicant& applicant);
   void admit(const wire::Peer& from);
   bool is_name_free(const wire::Peer& from, const std::string& name);
@@ -58,7 +57,6 @@ class Desk {
   Office& office_;
   std::map<NodeId, Applicant> applicants_;                 ///< Those that are not admitted yet.
   std::map<std::uint64_t, wire::Peer> awaits_checkpoint_;  ///< By request.
-  std::map<NodeId, int> offers_taken_;                     ///< By leaver.
   wire::Reply last_checkpoint_answer_;
   std::size_t waiting_replies_ = 0;
 };

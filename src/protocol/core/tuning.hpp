@@ -321,7 +321,7 @@ inline constexpr Seconds kWaitForLastCopy = 120;
 inline constexpr Seconds kWaitDespiteLeavers = kWaitForLastCopy / 2;
 /// How long a node that has been put out stays with its copies, if the repair does not end. It
 /// outlasts that wait, for the other holder.
-inline constexpr Seconds kLongestReserve = 1.5 * kWaitForLastCopy;
+inline constexpr Seconds kLongestHolding = 1.5 * kWaitForLastCopy;
 /// How many times a leaver's offer of its copies is taken, unless the job is waiting anyway. One
 /// whose link comes and goes must not keep a recovery from ever ending.
 inline constexpr int kMostReturns = 3;

@@ -119,7 +119,7 @@ wire::Dismissal dismissal_of(const wire::Record& record, NodeId node) {
   dismissal.set_is_taking_stock(is_taking_stock(record));
   for (const auto& departure : record.departures()) {
     if (departure.id() != node) continue;
-    dismissal.set_is_in_reserve(departure.has_reserve());
+    dismissal.set_must_stay(departure.has_staying());
     dismissal.set_deadline(departure.deadline());
   }
   return dismissal;

@@ -44,15 +44,15 @@ void Broadcast::adopt(std::shared_ptr<const View> view, const wire::News* receiv
       context_.world().disconnect(node);
   }
   dismiss_released_below(context_.self(), *previous);
-  if (context_.record().coordinator() == context_.self()) dismiss_reserves(previous->record());
+  if (context_.record().coordinator() == context_.self()) dismiss_holders(previous->record());
 }
 
 /// They look in the ledger too, but a sick node may not reach it.
-void Broadcast::dismiss_reserves(const wire::Record& previous) {
+void Broadcast::dismiss_holders(const wire::Record& previous) {
   for (const auto& was : previous.departures()) {
-    if (was.has_reserve() && why_departed(context_.record(), was.id()) &&
-        !dismissal_of(context_.record(), was.id()).is_in_reserve())
-      dismiss(peer_of(was.reserve().member()));
+    if (was.has_staying() && why_departed(context_.record(), was.id()) &&
+        !dismissal_of(context_.record(), was.id()).must_stay())
+      dismiss(peer_of(was.staying()));
   }
 }
 

@@ -30,7 +30,7 @@ class Broadcast {
  private:
   void adopt(std::shared_ptr<const View> view, const wire::News* received);
   void forward(const View* previous, const wire::News* received);
-  void dismiss_reserves(const wire::Record& previous);
+  void dismiss_holders(const wire::Record& previous);
   void dismiss_released_below(NodeId node, const View& previous);
   void send_order(NodeId child);
   void send_orders();

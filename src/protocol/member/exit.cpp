@@ -36,7 +36,7 @@ void Exit::advance(bool is_coordinating, bool is_awaited) {
 /// for such a node only so long, but cannot take it back without a ledger.
 bool Exit::stays_to_rejoin() {
   may_be_missed_ = may_be_missed_ &&
-                   !context_.due(std::max(began_at_, ledger_missed_at_) + tuning::kLongestReserve);
+                   !context_.due(std::max(began_at_, ledger_missed_at_) + tuning::kLongestHolding);
   if (!may_be_missed_) return false;
   if (context_.due(next_ledger_look_)) {
     next_ledger_look_ = kNever;
@@ -111,7 +111,7 @@ void Exit::receive(const wire::Dismissal& dismissal) {
 }
 
 void Exit::obey(const wire::Dismissal& dismissal) {
-  if (reserve_ && is_newer(*reserve_, dismissal)) return;
+  if (dismissal_ && is_newer(*dismissal_, dismissal)) return;
   if (!context_.has_view()) {
     may_be_missed_ = may_be_missed_ && dismissal.is_taking_stock();
     return leave_as(dismissal.why(), dismissal.evidence());
@@ -119,11 +119,11 @@ void Exit::obey(const wire::Dismissal& dismissal) {
   note_request(dismissal);
   may_be_missed_ = has_copies_to_offer(dismissal);
   // Any other node than a leaver joins again with its copies.
-  if (!dismissal.is_in_reserve() && !(may_be_missed_ && leave_by_ != kNever))
+  if (!dismissal.must_stay() && !(may_be_missed_ && leave_by_ != kNever))
     return leave_as(dismissal.why(), dismissal.evidence());
   context_.again();
-  if (std::exchange(reserve_, dismissal)) return;
-  in_reserve_since_ = context_.now();
+  if (std::exchange(dismissal_, dismissal)) return;
+  holding_since_ = context_.now();
   context_.world().log(
       "this node is out of the job, but stays while its saved tiles may be needed");
 }
@@ -154,23 +154,23 @@ void Exit::offer_copies(const wire::Record& record) {
   wire::Message message;
   *message.mutable_join()->mutable_info() = context_.config().info;
   message.mutable_join()->set_amendments(context_.settings().amendments());
-  message.mutable_join()->set_is_for_reserve(true);
+  message.mutable_join()->set_offers_copies(true);
   context_.send_once(peer_of(*coordinator), message);
 }
 
 /// Returns whether it has come.
-bool Exit::await_end_of_reserve() {
+bool Exit::await_end_of_holding() {
   // One that hears of it only at its deadline has stayed for these very copies. The job is given
   // the time to ask for them.
   const Seconds until =
       std::clamp(own_deadline() - tuning::kExitMargin,
-                 in_reserve_since_ + std::min(context_.failure_timeout(), tuning::kLongestReserve),
-                 in_reserve_since_ + tuning::kLongestReserve);
-  if (!reserve_.value().is_taking_stock()) return context_.due(until);
+                 holding_since_ + std::min(context_.failure_timeout(), tuning::kLongestHolding),
+                 holding_since_ + tuning::kLongestHolding);
+  if (!dismissal_.value().is_taking_stock()) return context_.due(until);
   // The job has yet to find out whether it needs them, and cannot ask for them without a ledger.
   if (!await_last_moments(until)) return false;
   const bool may_be_needed = unaided_.reason_to_stay(list_copies_()).has_value();
-  const Seconds longest = std::max(in_reserve_since_, ledger_missed_at_) + tuning::kLongestReserve;
+  const Seconds longest = std::max(holding_since_, ledger_missed_at_) + tuning::kLongestHolding;
   return context_.has_passed(may_be_needed ? longest : until);
 }
 
@@ -183,12 +183,14 @@ void Exit::look_for_the_end() {
   };
   tasks_.run(Pool::kHistory, "look up", {}, read, [this](const Result<std::uint64_t>& term) {
     next_look_for_end_ = context_.after(4 * tuning::kElectionRound);
-    if (reserve_ && term.value >= reserve_->term()) leave_as(reserve_->why(), reserve_->evidence());
+    if (dismissal_ && term.value >= dismissal_->term())
+      leave_as(dismissal_->why(), dismissal_->evidence());
   });
 }
 
-void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
-  if (await_end_of_reserve()) return leave_as(reserve_.value().why(), reserve_.value().evidence());
+void Exit::hold_copies(const std::function<void(wire::Record)>& adopt) {
+  if (await_end_of_holding())
+    return leave_as(dismissal_.value().why(), dismissal_.value().evidence());
   look_for_the_end();
   if (!context_.due(next_ledger_look_)) return;
   next_ledger_look_ = kNever;
@@ -196,18 +198,18 @@ void Exit::wait_in_reserve(const std::function<void(wire::Record)>& adopt) {
     next_ledger_look_ = context_.after(tuning::kElectionRound);
     if (!entry) ledger_missed_at_ = context_.now();
     // Or the job's wait for these copies could run out meanwhile.
-    if (!entry && reserve_ && !reserve_->is_in_reserve()) offer_copies(context_.record());
+    if (!entry && dismissal_ && !dismissal_->must_stay()) offer_copies(context_.record());
     auto record = entry ? wire::unpack_record(entry->value) : std::nullopt;
-    if (!record || !reserve_ || is_newer(*reserve_, *record)) return;
+    if (!record || !dismissal_ || is_newer(*dismissal_, *record)) return;
     if (find_member(*record, context_.self()) != nullptr) return adopt(std::move(*record));
     leave(*record);
-    if (!reserve_->is_in_reserve()) offer_copies(*record);
+    if (!dismissal_->must_stay()) offer_copies(*record);
   }));
 }
 
 bool Exit::is_taken_back() {
-  if (reserve_ && is_newer(context_.record(), *reserve_)) reserve_.reset();
-  return !reserve_;
+  if (dismissal_ && is_newer(context_.record(), *dismissal_)) dismissal_.reset();
+  return !dismissal_;
 }
 
 void Exit::leave_as(wire::Departure::Why why, const std::string& evidence) {
@@ -222,7 +224,7 @@ void Exit::leave_as(wire::Departure::Why why, const std::string& evidence) {
   const auto* self = context_.has_view() ? context_.view().member(context_.self()) : nullptr;
   const bool is_leaver = why == wire::Departure::RECLAIMED || leave_by_ != kNever ||
                          (self != nullptr && self->has_deadline());
-  // With no view it cannot be a reserve.
+  // With no view it cannot be put back.
   if (is_leaver && (context_.has_view() || !may_be_missed_)) {
     return context_.stop(Kind::kFailed,
                          "this node was counted as lost before it could be released");

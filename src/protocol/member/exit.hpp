@@ -35,9 +35,9 @@ class Exit {
   void receive(const wire::Dismissal& dismissal);
 
   /// It has been put out, but stays with its saved copies in case the other holders die first.
-  bool is_in_reserve() const { return reserve_.has_value(); }
+  bool is_holding() const { return dismissal_.has_value(); }
   /// To be called again and again meanwhile. `adopt` is given a record that has this node again.
-  void wait_in_reserve(const std::function<void(wire::Record)>& adopt);
+  void hold_copies(const std::function<void(wire::Record)>& adopt);
   /// For a view that has this node. Returns false if that is from before it was put out.
   bool is_taken_back();
 
@@ -50,7 +50,7 @@ class Exit {
   void say_why_it_stays(const std::string& reason);
   Seconds own_deadline();
   bool await_last_moments(Seconds last_moment);
-  bool await_end_of_reserve();
+  bool await_end_of_holding();
   void look_for_the_end();
   void leave_as(wire::Departure::Why why, const std::string& evidence);
 
@@ -58,7 +58,7 @@ class Exit {
   std::function<wire::Inventory()> list_copies_;
   UnaidedExit unaided_;
   Tasks tasks_;
-  std::optional<wire::Dismissal> reserve_;                ///< The newest, while it says to stay.
+  std::optional<wire::Dismissal> dismissal_;              ///< The newest, while it says to stay.
   bool may_be_missed_ = context_.config().may_be_missed;  ///< See Outcome.
   // By this node's own clock.
   Seconds began_at_ = context_.now();
@@ -67,7 +67,7 @@ class Exit {
   Seconds next_look_ = 0;
   Seconds next_ledger_look_ = 0;
   Seconds next_look_for_end_ = 0;
-  Seconds in_reserve_since_ = 0;
+  Seconds holding_since_ = 0;
   Seconds ledger_missed_at_ = -kNever;
   Seconds needed_at_ = -kNever;  ///< When it last had to stay, past its deadline.
 };

@@ -118,7 +118,10 @@ wire::Record Hearsay::claim() const {
   }
   if (is_amended || (wire::is_resumable(record) && !context_.has_view())) {
     record.clear_members();
-    for (auto& departure : *record.mutable_departures()) departure.clear_reserve();
+    for (auto& departure : *record.mutable_departures()) {
+      if (departure.has_staying()) departure.clear_awaited_until();
+      departure.clear_staying();
+    }
     record.set_state(wire::STARTING);
     record.clear_outcome();
     record.clear_cause();

@@ -136,7 +136,6 @@ void Detector::probe_those_awaited() {
 
 void Detector::review() {
   probe_those_awaited();
-  if (office_.draft().has_restore()) awaited_until_.clear();
   const auto is_ripe = [&](const auto& entry) {
     return is_refused(entry.first) ||
            office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
@@ -431,14 +430,10 @@ void Detector::put_out(NodeId node, const std::string& why, wire::Departure::Why
   const wire::Member member = *find_member(record, node);
   const bool may_be_missed = !contacts_.is_gone(node) && !recovery_.can_do_without(member) &&
                              last_copy_.is_left_to_others_by(node);
-  const Seconds now = office_.context.job_time();
-  Seconds until = now + tuning::kLongestReserve;
-  if (is_wanted_back(record, member))
-    until = std::min(until, member.last_deadline() - office_.last_moments());
   evict(node, why, how);
   const bool comes_back =
       why_departed(record, node) == wire::Departure::LOST && !is_set_aside(record, node);
-  if (may_be_missed && !comes_back && until > now) office_.changes.hold_in_reserve(member, until);
+  if (may_be_missed && !comes_back) recovery_.holders().keep(member);
 }
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {
@@ -459,13 +454,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     verdicts_.push_back({member, office_.context.now()});
   const Seconds patience = is_needed && how != wire::Departure::REFUSED ? patience_for(member) : 0;
   office_.changes.remove(node, how);
-  if (patience > 0) await(node, name, patience);
-}
-
-/// Once in a recovery, or nodes that come and go could keep it waiting for good.
-void Detector::await(NodeId node, const std::string& name, Seconds patience) {
-  const Seconds until = office_.context.job_time() + patience;
-  office_.changes.await(node, awaited_until_.try_emplace(name, until).first->second);
+  if (patience > 0) recovery_.holders().await(node, name, patience);
 }
 
 Seconds Detector::time_waited() const {
@@ -498,7 +487,7 @@ bool Detector::review(const Verdict& verdict) {
   };
   if (!office_.scribe.retract(is_its_loss)) return false;
   office_.changes.reinstate(verdict.member);
-  awaited_until_.erase(info.name());
+  recovery_.holders().forget(info.name());
   probe(info.id());
   return true;
 }

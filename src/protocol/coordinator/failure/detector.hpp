@@ -75,7 +75,6 @@ class Detector {
   void name_itself_in_history(const wire::Retirement& retirement);
   void put_out(NodeId node, const std::string& why, wire::Departure::Why how);
   void evict(NodeId node, const std::string& why, wire::Departure::Why how);
-  void await(NodeId node, const std::string& name, Seconds patience);
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);
 
@@ -87,7 +86,6 @@ class Detector {
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Seconds next_probing_ = kNever;
-  std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
   Links links_{office_, contacts_};
   Seconds resigns_at_ = kNever;
   enum class Naming { kNotBegun, kUnderWay, kDone };

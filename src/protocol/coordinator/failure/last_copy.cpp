@@ -44,10 +44,10 @@ bool LastCopy::is_safe_with(const Stays& stays) const {
     const auto counts = [&](NodeId node) { return node != flawed && is_left(node); };
     return office_.catalog.cover(kept_cut(office_), counts) >= Cover::kOne;
   }
-  if (recovery_.is_save_listed_by(is_left)) return true;
+  if (is_save_listed_by(office_, survey_, is_left)) return true;
   // Too many have died, and nothing is left to protect.
-  return recovery_.has_stock() && !recovery_.is_save_listed_by([](NodeId) { return true; }) &&
-         recovery_.absentees().empty() && recovery_.reserves().empty();
+  return has_stock(office_) && !is_save_listed_by(office_, survey_, [](NodeId) { return true; }) &&
+         !recovery_.holders().are_awaited();
 }
 
 bool LastCopy::is_safe_without(NodeId node) const {
@@ -57,7 +57,7 @@ bool LastCopy::is_safe_without(NodeId node) const {
 bool LastCopy::is_left_to_others_by(NodeId node) const {
   if (!is_at_stake()) return false;
   if (office_.draft().has_restore()) return is_safe_without(node);
-  return recovery_.is_save_listed_by([node](NodeId other) { return other != node; });
+  return is_save_listed_by(office_, survey_, [node](NodeId other) { return other != node; });
 }
 
 bool LastCopy::may_need(NodeId node, const Stays& is_there) const {
@@ -68,7 +68,7 @@ bool LastCopy::may_need(NodeId node, const Stays& is_there) const {
     return !member.working() || !is_there(other) || office_.report_of(other).has_inventory();
   };
   if (!record.has_restore() && std::ranges::all_of(record.members(), has_listed))
-    return !recovery_.is_save_listed_by(is_there);
+    return !is_save_listed_by(office_, survey_, is_there);
   if (office_.catalog.has_heard(node)) {
     const auto needs_it = [&](Cut cut) {
       const bool is_last = cut == kept_cut(office_) || cut.step == office_.saved_step;

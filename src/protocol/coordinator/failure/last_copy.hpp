@@ -23,8 +23,8 @@ class LastCopy {
     kMustStay,
   };
 
-  LastCopy(Office& office, Contacts& contacts, const Recovery& recovery)
-      : office_(office), contacts_(contacts), recovery_(recovery) {}
+  LastCopy(Office& office, const Survey& survey, Contacts& contacts, const Recovery& recovery)
+      : office_(office), survey_(survey), contacts_(contacts), recovery_(recovery) {}
 
   /// Whether the last save would be no worse off if only these working members were left.
   bool is_safe_with(const Stays& stays) const;
@@ -49,6 +49,7 @@ class LastCopy {
   bool is_at_stake() const;
 
   Office& office_;
+  const Survey& survey_;
   Contacts& contacts_;
   const Recovery& recovery_;
   Seconds next_ping_ = 0;

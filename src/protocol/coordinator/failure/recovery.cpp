@@ -1,10 +1,6 @@
 #include "protocol/coordinator/failure/recovery.hpp"
 
 #include <algorithm>
-#include <iterator>
-#include <map>
-#include <set>
-#include <tuple>
 #include <utility>
 
 #include "base/check.hpp"
@@ -24,12 +20,6 @@ bool has_working_members(const wire::Record& record) {
 
 bool is_working(const wire::Member& member) {
   return member.working();
-}
-
-/// Nothing checks the tiles that a recovery gives out, so they go to no node that is in doubt.
-bool may_enlist(const wire::Record& record, const wire::Member& member) {
-  return !member.working() && retirement_of(record, member.info().id()) == nullptr &&
-         !is_distrusted(record, member);
 }
 
 }  // namespace
@@ -57,6 +47,7 @@ void Recovery::stop_for_disk(const std::string& why) {
 void Recovery::begin(const std::string& why) {
   if (has_ended(office_.draft())) return;
   began_at_ = office_.context.now();
+  holders_.recovery_begins();
   // Those who were lost before a save have nothing of it to bring back.
   const auto& order = office_.context.order();
   if (office_.draft().has_restore() && order.era() == office_.draft().era() && order.has_kept() &&
@@ -158,23 +149,6 @@ bool Recovery::is_about_to_hand_over() const {
   return must_go && choose_successor(office_) != nullptr;
 }
 
-bool Recovery::has_stock() const {
-  return std::ranges::all_of(office_.draft().members(), [&](const wire::Member& member) {
-    return !member.working() || office_.report_of(member.info().id()).has_inventory();
-  });
-}
-
-bool Recovery::is_save_listed_by(const std::function<bool(NodeId)>& counts) const {
-  const auto is_counted = [&](const wire::Member& member) {
-    return member.working() && counts(member.info().id());
-  };
-  const auto save = find_save(survey_.situation(is_counted));
-  if (!save || save->cursor.step() >= office_.saved_step) return save.has_value();
-  // An older one counts only once it is known that there is no better.
-  return has_stock() && find_save(survey_.situation(is_working)).value_or(*save).cursor.step() ==
-                            save->cursor.step();
-}
-
 /// A repair needs no superstep either, and does without the disk, if the node can still copy. But
 /// it may never end, and the job may be waiting for that node's kernel meanwhile.
 void Recovery::write_save_first(NodeId node) {
@@ -196,10 +170,7 @@ void Recovery::write_save_first(NodeId node) {
 
 void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   const auto& record = office_.draft();
-  if (!is_short_of_copies() || reserves().empty()) office_.changes.dismiss_reserves();
-  // A successor could not tell that a save has been reported since they were lost.
-  if (office_.is_running() && office_.order().saved_step() > record.restore().cursor().step())
-    office_.changes.await_nobody();
+  holders_.review();
   if (record.restore().packed() && office_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
@@ -209,15 +180,15 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled()) return;
   // With their copies, the job may be able to do without one that it is waiting for.
-  if (!office_.silent.empty()) enlist_those_who_are_back();
+  if (!office_.silent.empty()) holders_.enlist_those_who_are_back();
   if (!office_.scribe.is_settled() || is_about_to_hand_over()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
-  if (!has_stock() || !office_.safekeeping.collect() || !knows_the_last_save()) return;
+  if (!has_stock(office_) || !office_.safekeeping.collect() || !knows_the_last_save()) return;
   auto situation = survey_.situation(is_working);
-  auto save = find_save(situation);
+  auto save = find_save(office_, situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
-  if (lacks_save && (take_back_reserves() || waits_for_absentees())) return;
+  if (lacks_save && holders_.call_back()) return;
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
     if (save && !is_on_disk(save->cursor)) return restore_from_memory(std::move(*save));
@@ -230,100 +201,6 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   } else if (!enlist_everyone()) {
     restore_from_disk(save ? save->cursor.step() : 0);
   }
-}
-
-/// From a loss until the save that the job goes back to has its second copies again, or is on disk.
-bool Recovery::is_short_of_copies() const {
-  const auto& record = office_.draft();
-  const auto& order = office_.order();
-  if (!record.has_restore()) return true;
-  if (record.restore().source() != wire::Restore::MEMORY ||
-      record.restore().cursor().step() <= order.checkpoint_step())
-    return false;
-  return !office_.is_running() || (is_repair(order.kept()) && office_.lacks_second_copies());
-}
-
-std::vector<wire::Member> Recovery::reserves() const {
-  std::vector<wire::Member> found;
-  for (const auto& departure : office_.draft().departures()) {
-    // Job time can jump when no coordinator has handed it on.
-    const Seconds left = departure.reserve().until() - office_.context.job_time();
-    if (left > 0 && left < 2 * tuning::kLongestReserve &&
-        member_named(office_.draft(), departure.name()) == nullptr)
-      found.push_back(departure.reserve().member());
-  }
-  return found;
-}
-
-/// They are as sick as they were, and go again by the rule of the last copy.
-bool Recovery::take_back_reserves() {
-  const auto members = reserves();
-  for (const auto& member : members) {
-    office_.changes.reinstate(member);
-    office_.changes.announce("joined", member);
-  }
-  return !members.empty();
-}
-
-/// Nodes that were put out may only be cut off or paused, and would come back with the copies that
-/// are missing. The wait costs less than the work. Leavers stay meanwhile, since they would take
-/// their copies along, so a wait that has been long ends in time for them. That is not for one that
-/// came back too late to go on time: it has stayed for this very save.
-std::vector<wire::Departure> Recovery::absentees() const {
-  const auto& record = office_.draft();
-  const Seconds now = office_.context.job_time();
-  if (!is_short_of_copies() || office_.is_save_on_disk()) return {};
-  const auto ends_the_wait = [&](const wire::Member& member) {
-    const Seconds due_at = member.last_deadline() - office_.last_moments();
-    return member.working() && member.has_deadline() && member.joined_at() < due_at && due_at < now;
-  };
-  const bool has_time = !office_.context.has_passed(std::max(began_at_, took_office_at_) +
-                                                    tuning::kWaitDespiteLeavers) ||
-                        std::ranges::none_of(record.members(), ends_the_wait);
-  const auto counts = [&](const wire::Departure& departure) {
-    if (departure.awaited_until() == 0) return false;
-    if (const auto* back = member_named(record, departure.name())) {
-      const Seconds due_at = back->last_deadline() - office_.last_moments();
-      const bool has_stayed = !record.has_restore() && back->joined_at() >= due_at;
-      return may_enlist(record, *back) && (!back->has_deadline() || due_at > now || has_stayed);
-    }
-    // Job time can jump when no coordinator has handed it on.
-    const Seconds left = departure.awaited_until() - now;
-    return has_time && left > 0 && left < 2 * tuning::kWaitForLastCopy;
-  };
-  std::vector<wire::Departure> found;
-  std::ranges::copy_if(record.departures(), std::back_inserter(found), counts);
-  return found;
-}
-
-bool Recovery::may_need_copies_of(const wire::Member& member) const {
-  const auto was_awaited = [&](const wire::Departure& departure) {
-    return departure.awaited_until() != 0 && departure.name() == member.info().name();
-  };
-  return is_short_of_copies() && !office_.is_save_on_disk() &&
-         may_enlist(office_.draft(), member) &&
-         std::ranges::any_of(office_.draft().departures(), was_awaited);
-}
-
-void Recovery::enlist_those_who_are_back() {
-  for (const auto& absentee : absentees()) {
-    if (const auto* back = member_named(office_.draft(), absentee.name()))
-      office_.changes.set_working(back->info().id(), true);
-  }
-}
-
-bool Recovery::waits_for_absentees() {
-  if (absentees().empty()) return false;
-  enlist_those_who_are_back();
-  if (const auto still = absentees(); !still.empty()) {
-    office_.chronicle.remind(
-        "absentees",
-        fmt::format("nodes that were counted as lost, such as {}, may have the only copies of the "
-                    "last save. The job waits {:.0f} s for them, and then goes on from the last "
-                    "checkpoint",
-                    still[0].name(), still[0].awaited_until() - office_.context.job_time()));
-  }
-  return true;
 }
 
 /// A save is quicker to go back to than a checkpoint that is a little further on. But not one that
@@ -365,9 +242,9 @@ void Recovery::start_when_enough_have_joined() {
     last_arrival = std::max(last_arrival, member.joined_at());
   }
   // The job is about to stop, and a node that is back may have the save.
-  if (staying == 0) enlist_those_who_are_back();
-  if (staying == 0 || record.suspending()) take_back_reserves();
-  if (has_working_members(record) || (staying > 0 && record.suspending() && waits_for_absentees()))
+  if (staying == 0) holders_.enlist_those_who_are_back();
+  if (staying == 0 || record.suspending()) holders_.put_back();
+  if (has_working_members(record) || (staying > 0 && record.suspending() && holders_.call_back()))
     return;
   if (staying == 0) return office_.end_job(wire::suspension(kAllReleased));
   if (record.suspending()) return office_.end_job(suspension_of(record));
@@ -440,52 +317,6 @@ bool Recovery::knows_the_last_save() {
     for (const auto& save : inventory.saves()) newest = std::max(newest, save.step());
   }
   return newest <= kept || office_.context.has_passed(began_at_ + tuning::kDiskPatience);
-}
-
-/// The last save, if every tile still has a copy of it. A newer one will do if leavers were freed
-/// for it, though the history could not be told that it was kept. Failing those, any that a node
-/// keeps is better than an older checkpoint: a history that lacks a rollback names a save long
-/// gone.
-std::optional<Recovery::Save> Recovery::find_save(const Situation& situation) const {
-  std::map<Cut, Save> saves;
-  std::set<Cut> has_cursor;
-  std::vector<std::tuple<Cut, TileId, plan::NodeIndex>> unreadable;
-  Step last = office_.saved_step;
-  std::set<Step, std::greater<>> candidates;
-  for (plan::NodeIndex node = 0; node < situation.ids.size(); ++node) {
-    const auto& inventory = office_.report_of(situation.ids[node]).inventory();
-    last = std::max(last, inventory.kept_step());
-    if (inventory.kept_step() > office_.order().checkpoint_step())
-      candidates.insert(inventory.kept_step());
-    for (const auto& listed : inventory.saves()) {
-      const Cut cut = cut_of(listed);
-      auto& save = saves[cut];
-      save.cut = cut;
-      save.holders.resize(office_.context.tile_count());
-      if (listed.has_cursor() && has_cursor.insert(cut).second) save.cursor = listed.cursor();
-      const auto tiles = tiles_of(listed, office_.context.tile_count());
-      for (const TileId tile : tiles) save.holders[tile].push_back(node);
-      save.list_units.resize(save.holders.size());
-      for (int nth = 0; nth < listed.list_units_size(); ++nth)
-        save.list_units[tiles.at(nth)] = listed.list_units(nth);
-      for (const TileId tile : listed.unreadable()) unreadable.emplace_back(cut, tile, node);
-    }
-  }
-  for (const auto& [cut, tile, node] : unreadable) {
-    if (auto& holders = saves[cut].holders.at(tile); holders.size() > 1) std::erase(holders, node);
-  }
-  const auto is_lost = [](const auto& holders) { return holders.empty(); };
-  if (!office_.is_save_on_disk()) candidates.insert(office_.saved_step);
-  candidates.insert({std::max(last, Step{office_.draft().freed_by_save()}), last});
-  for (const Step step : candidates) {
-    for (const Cut cut : has_cursor) {
-      const std::uint64_t last_chapter = saves[cut].cursor.chapters().last();
-      const bool has_chapters = grid::id_of(office_.chapters.find(last_chapter)) == last_chapter;
-      if (cut.step == step && has_chapters && std::ranges::none_of(saves[cut].holders, is_lost))
-        return saves[cut];
-    }
-  }
-  return std::nullopt;
 }
 
 template <class Work>

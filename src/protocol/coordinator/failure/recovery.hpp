@@ -6,8 +6,10 @@
 #include <vector>
 
 #include "protocol/coordinator/failure/fallback.hpp"
+#include "protocol/coordinator/failure/holders.hpp"
 #include "protocol/coordinator/failure/restore_plan.hpp"
 #include "protocol/coordinator/failure/salvage.hpp"
+#include "protocol/coordinator/failure/stock.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/core/tasks.hpp"
@@ -18,9 +20,10 @@ namespace bellows::protocol {
 /// nodes hold, picks where to start from, and commits a layout to start under.
 class Recovery {
  public:
-  Recovery(Office& office, Survey& survey, Checkpointer& checkpointer)
+  Recovery(Office& office, Survey& survey, Holders& holders, Checkpointer& checkpointer)
       : office_(office),
         survey_(survey),
+        holders_(holders),
         checkpointer_(checkpointer),
         fallback_(office,
                   [this](const std::string& why) {
@@ -46,16 +49,7 @@ class Recovery {
   /// Whether the job can go on without a rollback if this member is lost.
   bool can_do_without(const wire::Member& member) const;
 
-  /// While stock is taken: every working member has listed its copies.
-  bool has_stock() const;
-  /// Whether these have between them listed every tile of the last save.
-  bool is_save_listed_by(const std::function<bool(NodeId)>& counts) const;
-  /// Those who were put out, and may yet bring copies of it back.
-  std::vector<wire::Departure> absentees() const;
-  /// Whether it is one of those, and has come back while the save is short of copies.
-  bool may_need_copies_of(const wire::Member& member) const;
-  /// Those who were put out, and have stayed with their copies.
-  std::vector<wire::Member> reserves() const;
+  Holders& holders() const { return holders_; }
   bool has_read_failed() const { return has_read_failed_; }
 
   /// The job cannot go on with a node that has the last copy of a saved tile. So the save goes to
@@ -74,13 +68,6 @@ class Recovery {
   void restored();
 
  private:
-  struct Save {
-    Cut cut;
-    wire::Cursor cursor;
-    plan::Holders holders;
-    std::vector<std::uint32_t> list_units;
-  };
-
   bool should_write_first(const wire::Restore& restore) const;
   bool is_about_to_hand_over() const;
   void start_when_enough_have_joined();
@@ -88,11 +75,6 @@ class Recovery {
   bool enlist_everyone();
   void check_restore();
   bool knows_the_last_save();
-  bool is_short_of_copies() const;
-  bool take_back_reserves();
-  void enlist_those_who_are_back();
-  bool waits_for_absentees();
-  std::optional<Save> find_save(const Situation& situation) const;
   void discharge_the_empty_handed();
   std::optional<Notice> notice_left() const;
   void restore_from_memory(Save save);
@@ -107,6 +89,7 @@ class Recovery {
 
   Office& office_;
   Survey& survey_;
+  Holders& holders_;
   const Checkpointer& checkpointer_;
   Fallback fallback_;
   Salvage salvage_;

@@ -194,32 +194,29 @@ void Draft::reinstate(const wire::Member& member) {
   *record_.add_members() = member;
 }
 
-void Draft::await(NodeId departed, Seconds until) {
+void Draft::await(NodeId departed, Seconds until, const wire::Member* staying) {
+  // A ledger that went back may never have heard of it.
+  if (staying != nullptr && !why_departed(record_, departed))
+    note_departure(edit(), staying->info(), wire::Departure::LOST);
   for (auto& departure : *edit().mutable_departures()) {
-    if (departure.id() == departed) departure.set_awaited_until(until);
+    if (departure.id() != departed) continue;
+    departure.set_awaited_until(until);
+    if (staying != nullptr) *departure.mutable_staying() = *staying;
+  }
+}
+
+void Draft::await_no_longer(const std::function<bool(const wire::Departure&)>& is_done) {
+  const auto ends = [&](const auto& it) { return it.awaited_until() != 0 && is_done(it); };
+  if (std::ranges::none_of(record_.departures(), ends)) return;
+  for (auto& departure : *edit_aside().mutable_departures()) {
+    if (!ends(departure)) continue;
+    departure.clear_awaited_until();
+    departure.clear_staying();
   }
 }
 
 void Draft::await_nobody() {
-  dismiss_reserves();
-  if (std::ranges::none_of(record_.departures(), &wire::Departure::awaited_until)) return;
-  for (auto& departure : *edit_aside().mutable_departures()) departure.clear_awaited_until();
-}
-
-void Draft::hold_in_reserve(const wire::Member& departed, Seconds until) {
-  // A ledger that went back may never have heard of it.
-  if (!why_departed(record_, departed.info().id()))
-    note_departure(edit(), departed.info(), wire::Departure::LOST);
-  for (auto& departure : *edit().mutable_departures()) {
-    if (departure.id() != departed.info().id()) continue;
-    *departure.mutable_reserve()->mutable_member() = departed;
-    departure.mutable_reserve()->set_until(until);
-  }
-}
-
-void Draft::dismiss_reserves() {
-  if (std::ranges::none_of(record_.departures(), &wire::Departure::has_reserve)) return;
-  for (auto& departure : *edit_aside().mutable_departures()) departure.clear_reserve();
+  await_no_longer([](const wire::Departure& /*departure*/) { return true; });
 }
 
 void Draft::refuse(NodeId departed) {

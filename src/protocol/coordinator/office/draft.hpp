@@ -41,12 +41,10 @@ class Draft {
   void remove(NodeId node, wire::Departure::Why why);
   /// Undoes remove().
   void reinstate(const wire::Member& member);
-  /// One that has gone may come back with its saved copies, until that job time.
-  void await(NodeId departed, Seconds until);
+  /// One that has gone is a holder until that job time. See Departure.
+  void await(NodeId departed, Seconds until, const wire::Member* staying = nullptr);
+  void await_no_longer(const std::function<bool(const wire::Departure&)>& is_done);
   void await_nobody();
-  /// One that is out is to stay with its saved copies, until that job time at most.
-  void hold_in_reserve(const wire::Member& departed, Seconds until);
-  void dismiss_reserves();
   /// One that has gone turns out to have been sick.
   void refuse(NodeId departed);
   void keep(wire::Receipt receipt);

@@ -246,7 +246,7 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (node == office_.context.self()) return false;
   if (!leaver.working()) {
-    return !recovery_.may_need_copies_of(leaver) &&
+    return !recovery_.holders().may_need_copies_of(leaver) &&
            (!leaver.queued() || !receives_in_drain(office_.draft(), node));
   }
   // The job is writing its last save to disk, and then lets every node go.

@@ -142,7 +142,7 @@ std::string Copies::damage(Cut cut) const {
   return cuts_.contains(cut) ? cuts_.at(cut).damage : "";
 }
 
-void Copies::hold_in_reserve() {
+void Copies::keep_for_return() {
   revision_ +=
       std::erase_if(cuts_, [](const auto& entry) { return !entry.second.is_checked_save(); });
   for (auto& [cut, held] : cuts_) held.use = Use::kSave;

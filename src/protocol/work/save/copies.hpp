@@ -73,7 +73,7 @@ class Copies {
 
   /// For a node that joins again, since the other holders may have died just as it was put out.
   /// It keeps what a job could go on from, no longer knows which cut is kept, and builds on none.
-  void hold_in_reserve();
+  void keep_for_return();
 
   /// Rises whenever an inventory would change.
   std::uint64_t revision() const { return revision_; }

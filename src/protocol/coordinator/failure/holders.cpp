@@ -1,0 +1,156 @@
+#include "protocol/coordinator/failure/holders.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "protocol/coordinator/failure/stock.hpp"
+
+namespace bellows::protocol {
+
+// ---- Who is a holder.
+
+/// Once in a recovery, or nodes that come and go could keep it waiting for good.
+void Holders::await(NodeId departed, const std::string& name, Seconds patience) {
+  const Seconds until = office_.context.job_time() + patience;
+  office_.changes.await(departed, awaited_until_.try_emplace(name, until).first->second);
+}
+
+void Holders::keep(const wire::Member& departed) {
+  const Seconds now = office_.context.job_time();
+  Seconds until = now + tuning::kLongestHolding;
+  if (is_wanted_back(office_.draft(), departed))
+    until = std::min(until, departed.last_deadline() - office_.last_moments());
+  if (until > now) office_.changes.await(departed.info().id(), until, &departed);
+}
+
+/// Put back, it will say again that it is leaving. It may be lost again and again, but that costs
+/// nothing while the job would be waiting for others anyway.
+void Holders::hear_offer(const wire::Join& join) {
+  const auto& draft = office_.draft();
+  const auto word = dismissal_of(draft, join.info().id());
+  if (!word.is_taking_stock() || word.must_stay() || join.amendments() != draft.amendments())
+    return;
+  int& taken = offers_taken_[join.info().id()];
+  if (taken >= tuning::kMostReturns &&
+      std::ranges::all_of(awaited(), &wire::Departure::has_staying))
+    return;
+  ++taken;
+  wire::Member member;
+  *member.mutable_info() = join.info();
+  member.set_working(true);
+  member.set_joined_at(office_.context.job_time());
+  keep(member);
+}
+
+void Holders::review() {
+  const auto& record = office_.draft();
+  if (record.has_restore()) awaited_until_.clear();
+  office_.changes.await_no_longer([&](const wire::Departure& departure) {
+    return departure.has_staying() && (!has_stayed(departure) || !is_short_of_copies());
+  });
+  // A successor could not tell that a save has been reported since they were lost.
+  if (office_.is_running() && office_.order().saved_step() > record.restore().cursor().step())
+    office_.changes.await_nobody();
+}
+
+/// From a loss until the save that the job goes back to has its second copies again, or is on disk.
+bool Holders::is_short_of_copies() const {
+  const auto& record = office_.draft();
+  const auto& order = office_.order();
+  if (!record.has_restore()) return true;
+  if (record.restore().source() != wire::Restore::MEMORY ||
+      record.restore().cursor().step() <= order.checkpoint_step())
+    return false;
+  return !office_.is_running() || (is_repair(order.kept()) && office_.lacks_second_copies());
+}
+
+/// Job time can jump when no coordinator has handed it on.
+bool Holders::is_in_time(const wire::Departure& departure) const {
+  const Seconds left = departure.awaited_until() - office_.context.job_time();
+  return left > 0 &&
+         left < 2 * (departure.has_staying() ? tuning::kLongestHolding : tuning::kWaitForLastCopy);
+}
+
+bool Holders::has_stayed(const wire::Departure& departure) const {
+  return departure.has_staying() && is_in_time(departure) &&
+         member_named(office_.draft(), departure.name()) == nullptr;
+}
+
+/// The wait costs less than the work. Leavers stay meanwhile, since they would take their copies
+/// along, so a wait that has been long ends in time for them. That is not for one that came back
+/// too late to go on time: it has stayed for this very save.
+bool Holders::may_wait() const {
+  const auto ends_the_wait = [&](const wire::Member& member) {
+    const Seconds due_at = member.last_deadline() - office_.last_moments();
+    return member.working() && member.has_deadline() && member.joined_at() < due_at &&
+           due_at < office_.context.job_time();
+  };
+  return !office_.context.has_passed(waiting_since_ + tuning::kWaitDespiteLeavers) ||
+         std::ranges::none_of(office_.draft().members(), ends_the_wait);
+}
+
+std::vector<wire::Departure> Holders::awaited() const {
+  const auto& record = office_.draft();
+  const bool is_at_stake = is_short_of_copies() && !office_.is_save_on_disk();
+  const auto counts = [&, has_time = may_wait()](const wire::Departure& departure) {
+    if (has_stayed(departure)) return true;
+    if (departure.awaited_until() == 0 || !is_at_stake) return false;
+    const auto* back = member_named(record, departure.name());
+    if (back == nullptr) return has_time && is_in_time(departure);
+    const Seconds due_at = back->last_deadline() - office_.last_moments();
+    const bool came_late = !record.has_restore() && back->joined_at() >= due_at;
+    return may_enlist(record, *back) &&
+           (!back->has_deadline() || due_at > office_.context.job_time() || came_late);
+  };
+  std::vector<wire::Departure> found;
+  std::ranges::copy_if(record.departures(), std::back_inserter(found), counts);
+  return found;
+}
+
+bool Holders::may_need_copies_of(const wire::Member& member) const {
+  const auto was_awaited = [&](const wire::Departure& departure) {
+    return departure.awaited_until() != 0 && departure.name() == member.info().name();
+  };
+  return is_short_of_copies() && !office_.is_save_on_disk() &&
+         may_enlist(office_.draft(), member) &&
+         std::ranges::any_of(office_.draft().departures(), was_awaited);
+}
+
+// ---- Calling them back.
+
+void Holders::enlist_those_who_are_back() {
+  for (const auto& holder : awaited()) {
+    if (const auto* back = member_named(office_.draft(), holder.name()))
+      office_.changes.set_working(back->info().id(), true);
+  }
+}
+
+/// They are as sick as they were, and go again by the rule of the last copy.
+bool Holders::put_back() {
+  auto holders = awaited();
+  std::erase_if(holders, [&](const wire::Departure& holder) { return !has_stayed(holder); });
+  for (const auto& holder : holders) {
+    office_.changes.reinstate(holder.staying());
+    office_.changes.announce("joined", holder.staying());
+  }
+  return !holders.empty();
+}
+
+bool Holders::call_back() {
+  if (put_back()) return true;
+  if (!are_awaited()) return false;
+  enlist_those_who_are_back();
+  if (const auto still = awaited(); !still.empty()) {
+    office_.chronicle.remind(
+        "holders",
+        fmt::format("nodes that were counted as lost, such as {}, may have the only copies of the "
+                    "last save. The job waits {:.0f} s for them, and then goes on from the last "
+                    "checkpoint",
+                    still[0].name(), still[0].awaited_until() - office_.context.job_time()));
+  }
+  return true;
+}
+
+}  // namespace bellows::protocol

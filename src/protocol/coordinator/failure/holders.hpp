@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/coordinator/office/office.hpp"
+
+namespace bellows::protocol {
+
+/// A saved copy outlives its node's membership. A node that was put out while it may be alive is a
+/// *holder* for a limited time, and a recovery that lacks a tile calls it back. It may only have
+/// been cut off or paused, or be too sick to compute.
+class Holders {
+ public:
+  explicit Holders(Office& office) : office_(office) {}
+
+  /// For one that is silent, and would join again by itself.
+  void await(NodeId departed, const std::string& name, Seconds patience);
+  /// For one that would exit. It is told to stay.
+  void keep(const wire::Member& departed);
+  /// A leaver has found itself counted as lost, and still has its copies.
+  void hear_offer(const wire::Join& join);
+  /// Its loss has been taken back.
+  void forget(const std::string& name) { awaited_until_.erase(name); }
+
+  void recovery_begins() { waiting_since_ = office_.context.now(); }
+  void review();
+
+  /// Whether any may yet bring copies that the save is short of.
+  bool are_awaited() const { return !awaited().empty(); }
+  /// Whether it is one that has joined again, while the save is short of copies.
+  bool may_need_copies_of(const wire::Member& member) const;
+
+  /// Has those that have joined again list their copies.
+  void enlist_those_who_are_back();
+  /// Puts back those that have stayed. Returns whether there were any.
+  bool put_back();
+  /// Calls all back. Returns whether a recovery should wait for what comes of it.
+  bool call_back();
+
+ private:
+  bool is_short_of_copies() const;
+  bool is_in_time(const wire::Departure& departure) const;
+  bool has_stayed(const wire::Departure& departure) const;
+  bool may_wait() const;
+  std::vector<wire::Departure> awaited() const;
+
+  Office& office_;
+  Seconds waiting_since_ = office_.context.now();
+  std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
+  std::map<NodeId, int> offers_taken_;
+};
+
+}  // namespace bellows::protocol
