@@ -43,6 +43,20 @@ def test_a_release_survives_its_coordinator(new_job, way, fate):
     assert released["deadline"] == pytest.approx(asked["deadline"], abs=1)
 
 
+def test_after_a_loss_with_little_notice_left_the_survivors_fetch_the_save(new_job):
+    job = new_job(mbit=2 * MBIT, pace=1).start(6)
+    victim, *leavers = job.followers()[:4]
+    job.faults.pause(victim)  # So that the drain cannot commit.
+    job.release(leavers, "--within", 40)
+    job.faults.kill(victim)
+    rollback = job.client.wait("rollback")
+    for name in leavers:
+        job.client.wait("released", node=name)
+    job.settle()
+    assert rollback["source"] == "memory"
+    assert job.client.wait("step", layout=rollback["layout"])["nodes"] == 2
+
+
 def test_a_coordinator_that_dies_as_it_leaves(new_job):
     job = new_job(mbit=MBIT).start(5)
     coordinator, other = job.coordinator(), job.followers()[0]
