@@ -110,6 +110,40 @@ TEST(Scale, ANewCoordinatorDoesNotDrainASkewedJobAsIfItWereEven) {
   EXPECT_LT(figures["acts"][0]["stall_s"], 1);
 }
 
+// The seeds have just crossed, and the crash wastes all of them.
+TEST(Scale, ACrashInADeepReclaimLeavesTimeInHand) {
+  const auto figures = play({.nodes = 46,
+                             .tiles = 512,
+                             .state_bytes = 46 * 6e12 / 256,
+                             .acts = {{.release = 36, .crash_after_s = 33}}});
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["acts"][0]["release_s"], 110);
+  EXPECT_EQ(figures["acts"][0]["rollbacks"], 1);
+  EXPECT_LT(figures["acts"][0]["stall_s"], 2);
+}
+
+// The first to come cannot know of the others, and would get four times their share.
+TEST(Scale, ARegrowInDribsTakesTheWiresTimeAndThreeSupersteps) {
+  constexpr Seconds kOnTheWire = 28;
+  constexpr Seconds kSuperstep = 18.3;
+  const auto figures = play({.nodes = 7,
+                             .tiles = 729,
+                             .state_bytes = 32 * 6e12 / 256,
+                             .superstep_s = kSuperstep,
+                             .acts = {{.grant = 25, .over_s = 30}}});
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["acts"][0]["in_use_s"], kOnTheWire + 3 * kSuperstep);
+  EXPECT_LT(figures["acts"][0]["rest"]["superstep_s"], 1.4 * kSuperstep * 7 / 32);
+}
+
+// At first its busiest node takes over a minute.
+TEST(Scale, AJobWithVeryLongSuperstepsIsBalanced) {
+  const auto figures =
+      play({.nodes = 14, .tiles = 1728, .state_bytes = 1.5e12, .superstep_s = 18.3, .skew = true});
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["rest"]["superstep_s"], 1.15 * 18.3);
+}
+
 // The second request comes while survivors are slowed by the shadows of the first.
 TEST(Scale, ARequestDuringADrainGetsNoFalseWarning) {
   const auto figures = play({.nodes = 48,

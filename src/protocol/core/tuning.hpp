@@ -96,6 +96,10 @@ inline constexpr double kWorthwhile = 2 * kNoise;
 inline constexpr double kSpareBelow = 0.7;
 /// Of an even share: the least that a newcomer is given, however many are expected after it.
 inline constexpr double kLeastEarlyShare = 0.85;
+/// A wave is planned again once there are so many times the nodes that it was planned for, unless
+/// it has this much of its seeds. See journal/regrowing.md.
+inline constexpr double kGrowthThatOutdatesAWave = 1.25;
+inline constexpr double kNearlySeeded = 0.7;
 /// Of the best rate that newcomers have had across an uplink: above the first it can serve more of
 /// them, and below the second it has too many.
 inline constexpr double kUplinkKeepsUp = 0.8;

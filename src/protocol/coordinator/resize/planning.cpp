@@ -61,10 +61,22 @@ bool Planning::should_take_on_newcomers(const wire::Resize& resize) const {
          office_.context.job_time() > resize.began_at() + stall_budget(office_.context.settings());
 }
 
+/// Its newcomers would get far more than their share among all who have come since. They would be
+/// the last to start, and then the slowest, and could pass nothing on until their switch.
+bool Planning::is_outgrown(const wire::Resize& wave) const {
+  const auto& record = office_.draft();
+  const double seeded = static_cast<double>(office_.bytes_done(wave)) / wave.bytes();
+  if (has_target(record) || seeded > tuning::kNearlySeeded) return false;
+  const auto planned = record.resizes().rbegin()->to_count();
+  const double present =
+      std::min<double>(planned + waiting_newcomers().size(), office_.context.tile_count());
+  return present >= tuning::kGrowthThatOutdatesAWave * wave.to_count();
+}
+
 /// Balancing gives way to them. A drain takes them on, if it is short of receivers and has far to
 /// go.
 bool Planning::wants_newcomers(const wire::Resize& resize) const {
-  if (resize.wave()) return false;
+  if (resize.wave()) return is_outgrown(resize);
   const auto& view = office_.context.view();
   const auto is_sender = [&](NodeId node) { return is_draining(*view.member(node)); };
   const auto senders = std::ranges::count_if(view.record().layout().nodes(), is_sender);

@@ -63,6 +63,7 @@ class Planning {
   Standing standing() const {
     return {Premise(office_.draft()), office_.order().cursor().layout(), survey_.censuses()};
   }
+  bool is_outgrown(const wire::Resize& wave) const;
   bool wants_newcomers(const wire::Resize& resize) const;
   bool has_room_beside(const wire::Resize& drain) const;
   bool has_room_for_wave() const;

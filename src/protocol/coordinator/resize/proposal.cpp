@@ -103,7 +103,12 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
     return after <= (1 + (employs ? 1 : -1) * tuning::kWorthwhile) * before ? *owners
                                                                             : only_employ(problem);
   if (aim == Aim::kDrain) return owners;
-  limit_overlap(problem, std::max(before, after) + tuning::kMostOverlap * stall_budget_s, *owners);
+  // A boundary waits for shadows only within what noise leaves of the budget. A long superstep may
+  // leave nothing, and its slowest node would then never get to run one.
+  limit_overlap(
+      problem,
+      (1 - tuning::kNoise) * std::max(before, after) + tuning::kMostOverlap * stall_budget_s,
+      *owners);
   return plan::step_time(problem, *owners) < (1 - tuning::kWorthwhile) * before ? *owners
                                                                                 : problem.owners;
 }
