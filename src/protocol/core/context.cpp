@@ -204,7 +204,8 @@ void Context::watch_tasks(bool is_in_a_call) {
   const Seconds gap = now() - std::exchange(tasks_watched_at_, now());
   const Seconds passed = std::min(gap, 2 * heartbeat_interval());
   const bool uses_scratch = config_.shelf->is_using_disk();
-  const Seconds limit = std::max(tuning::kLongestTask, 2 * failure_timeout()) +
+  // The coordinator first sees whether others hang too, and saves wait through that as well.
+ const Seconds limit = std::max(tuning::kLongestTask, 2 * failure_timeout()) - tuning::kLasting +
                         static_cast<double>(engine().live_bytes(0)) / tuning::kSlowestBytesPerS;
   const bool had_hung = !std::exchange(hung_task_, {}).empty();
   hung_pools_.clear();
