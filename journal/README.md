@@ -32,6 +32,10 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
 - [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
+- [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.
+- [Growing back](regrowing.md): early newcomers that got four times their share, and balancing that never committed.
+- [Holders](holders.md): one list of nodes that are out of the job with copies.
+- [The finer rules](finer-rules.md): what the page on the protocol no longer says.
 - [Keeping deadlines](deadlines.md): streams of demands, copies that left too early, and what an exemption hid.
 - [Estimates](estimates.md): how long a release will take, the memory that it needs, and where that is wrong.
 - [Layouts](planner-layouts.md): moving few bytes while regions stay compact.

@@ -27,7 +27,9 @@ PREDICATE = re.compile(
 )
 ARMING = re.compile(r"\.(due|after|wake_at)\(")
 
-REPLACED = re.compile(r"\b(?:SaveOrder|SaveLevel|[Dd]eput(?:y|ies)|[Ss]tandbys?)\b")
+REPLACED = re.compile(
+    r"\b(?:SaveOrder|SaveLevel|[Dd]eput(?:y|ies)|[Ss]tandbys?|Reserve|[Aa]bsentees?)\b"
+)
 
 
 def writers(folder):
@@ -70,7 +72,7 @@ def constants(folder):
 def second_designs(folder):
     for file in sorted(folder.rglob("*.?pp")):
         for name in sorted(set(REPLACED.findall(file.read_text()))):
-            yield f"{file.name}: goals and extras do the work of {name}; see journal/reconciler.md"
+            yield f"{file.name}: goals, extras and holders do the work of {name}; see docs/protocol.md"
 
 
 def main():
