@@ -1,6 +1,6 @@
 # A crash in a deep reclaim: restore without the leavers
 
-**The problem.** 50 nodes of 64 go in 75 s. We killed a survivor at nine moments of that, in the simulator. From the 30th second on, every run reached the deadline, and most went on with one copy.
+**The problem.** 50 nodes of 64 go in 75 s. We killed a survivor at nine moments of that, in the simulator. From the 30th second on, every run reached the deadline, where leavers go on the strength of the disk.
 So did a crash at 72 s, four seconds before the end.
 
 **The cause.** A rollback drops every shadow. The tiles came to life on the leavers again, and a second drain sent them as seeds, and then made a whole new cut. Even a few tiles on leavers cost that cut.

@@ -8,7 +8,7 @@ Each had its own field in the record, its own time limit and its own test, and t
 | A third role for members, beside working and spare | The tree would carry their inventories, and they could serve a repair | Every loop over the members would have to leave them out. A sick node may reach neither the tree nor the ledger. Silent nodes would still need a list of their own |
 | One list outside the membership | One limit, and one way to call them back | Their copies help only a recovery that lacks a tile, and not the repair |
 
-**The choice** is the second. The first was weighed by reading, and was not built. A departure has one time limit, and says whether its node stays. `coordinator/failure/holders` has all the logic, and `recovery.cpp` went from 678 lines to about 400.
+**The choice** is the second. The first was weighed by reading, and was not built. A departure has one time limit, and says whether its node stays. `coordinator/failure/holders` has all the logic, and `recovery.cpp` went from 678 lines to 497.
 
 **It gains nothing that a user sees,** and it loses one thing. A node that was set aside used to be waited for even after the repair had ended. Its copies could matter then only after two more losses.
 
