@@ -205,7 +205,7 @@ void Context::watch_tasks(bool is_in_a_call) {
   const Seconds passed = std::min(gap, 2 * heartbeat_interval());
   const bool uses_scratch = config_.shelf->is_using_disk();
   // The coordinator first sees whether others hang too, and saves wait through that as well.
- const Seconds limit = std::max(tuning::kLongestTask, 2 * failure_timeout()) - tuning::kLasting +
+  const Seconds limit = std::max(tuning::kLongestTask, 2 * failure_timeout()) - tuning::kLasting +
                         static_cast<double>(engine().live_bytes(0)) / tuning::kSlowestBytesPerS;
   const bool had_hung = !std::exchange(hung_task_, {}).empty();
   hung_pools_.clear();
