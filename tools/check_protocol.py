@@ -72,7 +72,7 @@ def constants(folder):
 def second_designs(folder):
     for file in sorted(folder.rglob("*.?pp")):
         for name in sorted(set(REPLACED.findall(file.read_text()))):
-            yield f"{file.name}: goals, extras and holders do the work of {name}; see docs/protocol.md"
+            yield f"{file.name}: goals and holders do the work of {name}; see docs/protocol.md"
 
 
 def main():
