@@ -77,7 +77,13 @@ std::byte* BufferPool::take(std::size_t size) {
   if (size < kLeastPooled) {
     return static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
   }
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (!bins_.contains(size)) {
+    // A list has another length at every save, so the spares that it leaves would never be taken.
+    lock.unlock();
+    free_while([&](std::size_t spare, const Bin&) { return !kept_.contains(spare); });
+    lock.lock();
+  }
   return take_pooled(size);
 }
 

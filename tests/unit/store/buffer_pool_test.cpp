@@ -99,5 +99,12 @@ TEST(Buffer, IsNotRecycledWhileAnotherHoldsIt) {
   EXPECT_EQ(pinned.text(), "cells");
 }
 
+TEST(PoolOfLists, LengthsThatNeverComeAgainLeaveNoSparesBehind) {
+  BufferPool pool;
+  for (std::size_t size = 1 << 20; size < (1 << 20) + 100; ++size)
+    pool.give_back(pool.take(size), size);
+  EXPECT_LT(pool.spare_bytes(), 2U << 20);
+}
+
 }  // namespace
 }  // namespace bellows
