@@ -31,6 +31,8 @@ constexpr unsigned kNeededApiLevel = 6;  // Linux 5.7.
 constexpr std::size_t kRoomBytes = std::size_t{32} << 20;
 /// In place of a thread's id, for all that the program has started.
 constexpr pid_t kProgramsThreads = 0;
+/// AT_FDCWD, with a mark in the half of the register that the filter sees and the system ignores.
+constexpr std::uint64_t kOwnFolder = 0xbe110575'00000000 | static_cast<std::uint32_t>(AT_FDCWD);
 
 struct Thread {
   const std::atomic<bool>* is_inside = nullptr;  ///< Null until it is watched.
@@ -46,8 +48,12 @@ std::vector<sock_filter> compile_filter() {
   if (filter == nullptr) return {};
   // A child may be a program for another architecture.
   bool is_whole = seccomp_attr_set(filter, SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ALLOW) == 0;
-  for (const FileSyscall& call : file_syscalls())
-    is_whole = is_whole && seccomp_rule_add(filter, SCMP_ACT_NOTIFY, call.number, 0) == 0;
+  const scmp_arg_cmp is_not_own{.arg = 0, .op = SCMP_CMP_NE, .datum_a = kOwnFolder};
+  for (const FileSyscall& call : file_syscalls()) {
+    const unsigned conditions = call.number == SYS_newfstatat ? 1 : 0;
+    is_whole = is_whole && seccomp_rule_add_array(filter, SCMP_ACT_NOTIFY, call.number, conditions,
+                                                  &is_not_own) == 0;
+  }
   std::vector<sock_filter> code(BPF_MAXINSNS);
   const int file = memfd_create("filter", MFD_CLOEXEC);
   const ssize_t bytes = is_whole && seccomp_export_bpf(filter, file) == 0
@@ -239,6 +245,12 @@ void watch_programs_thread(bool inherits_filter) {
   own_thread.has_filter = inherits_filter;
   own_thread.depth = 1;
   watch_once(kProgramsThreads);
+}
+
+std::optional<struct stat> status_of(const std::string& path) {
+  struct stat status{};
+  if (syscall(SYS_newfstatat, kOwnFolder, path.c_str(), &status, 0) != 0) return std::nullopt;
+  return status;
 }
 
 std::vector<Call> take_own() {

@@ -36,6 +36,9 @@ bool is_installed_here();
 /// For a new thread, all of whose calls are the program's.
 void watch_programs_thread(bool inherits_filter);
 
+/// As stat(), for the runtime's own use. No filter holds it, so it wakes no other thread.
+std::optional<struct stat> status_of(const std::string& path);
+
 /// What has been caught since the last time: of this thread's kernels, or of the program's threads.
 std::vector<Call> take_own();
 std::vector<Call> take_threads();

@@ -72,9 +72,9 @@ void InputWatch::end() {
   const Inside inside;
   FileUses uses = inputs_.take_uses_by_call();
   if (const auto changed = inputs_.kept().find_changed()) uses[*changed].has_spoilt_copy = true;
-  // Whoever takes the threads' uses has cleared `is_at_ease_` before, so that is read last.
+  // Whoever takes the threads' uses has cleared `is_at_ease_` before, so that is read later.
   if (!uses.empty() || inputs_.may_have_uses_by_threads() || inputs_.has_unreadable() ||
-      library_loadings() != loadings_seen_ || !is_at_ease_)
+      library_loadings() != loadings_seen_ || !is_at_ease_ || has_watched_changed())
     check(std::move(uses));
 }
 
@@ -97,7 +97,10 @@ void InputWatch::check(FileUses uses) {
   if (call_filter::has_overflowed())
     fail_for_breach("the program names too many files by bare system calls; use the C library's");
   look_at_watched();
-  is_at_ease_ = watched_.empty();
+  if (may_watch_too_many_ && !watched_.empty()) return;
+  last_watched_ = std::make_shared<WatchedFiles>(watched_);
+  is_watching_ = !watched_.empty();
+  is_at_ease_ = true;
 }
 
 void InputWatch::judge(const std::string& name, const FileUse& use) {
@@ -231,14 +234,27 @@ void InputWatch::watch(const std::string& name, const Version& version) {
 }
 
 /// One that has been deleted, or replaced by another file, stays as it was for whoever has it open.
-void InputWatch::look_at_watched() {
+std::map<std::string, Version> InputWatch::changed_among(const WatchedFiles& files) {
   std::map<std::string, Version> changed;
-  for (const auto& [name, file] : watched_) {
-    struct stat now{};
-    if (stat(name.c_str(), &now) == 0 && now.st_ino == file.inode &&
-        version_of(now) != file.version)
-      changed.emplace(name, version_of(now));
+  for (const auto& [name, file] : files) {
+    const auto now = call_filter::status_of(name);
+    if (now && now->st_ino == file.inode && version_of(*now) != file.version)
+      changed.emplace(name, version_of(*now));
   }
+  return changed;
+}
+
+/// Every call ends in this, so threads must not take turns at the disk. See journal/skewing.md.
+bool InputWatch::has_watched_changed() {
+  if (!is_watching_) return false;
+  std::unique_lock lock(mutex_);
+  const auto files = last_watched_;
+  lock.unlock();
+  return !changed_among(*files).empty();
+}
+
+void InputWatch::look_at_watched() {
+  const std::map<std::string, Version> changed = changed_among(watched_);
   if (changed.empty() && !(may_watch_too_many_ && steady_seconds() >= next_weeding_)) return;
   forget_closed();
   for (const auto& [name, now] : changed) {

@@ -48,6 +48,10 @@ class InputWatch final : public grid::CallWatch {
     std::string real_name;  ///< Without its folder, once links have been followed.
   };
 
+  using WatchedFiles = std::map<std::string, Watched>;
+
+  static std::map<std::string, Version> changed_among(const WatchedFiles& files);
+  bool has_watched_changed();
   void check(FileUses uses);
   void judge(const std::string& name, const FileUse& use);
   void judge_input(const wire::Ingredient& input, const FileUse& use);
@@ -70,14 +74,16 @@ class InputWatch final : public grid::CallWatch {
 
   // While nothing is watched and this count stands, end() takes no lock.
   std::atomic<std::uint64_t> loadings_seen_;
-  std::atomic<bool> is_at_ease_ = false;
+  std::atomic<bool> is_at_ease_ = false;  ///< The last check has left nothing to do.
+  std::atomic<bool> is_watching_ = false;
 
   std::mutex mutex_;
   std::exception_ptr failure_;
   std::set<std::string> libraries_;              ///< The paths of those that are settled.
   std::map<std::string, Version> files_;         ///< Those that are settled.
   std::multimap<std::string, FileUse> pending_;  ///< They wait here if JOB's disk fails.
-  std::map<std::string, Watched> watched_;
+  WatchedFiles watched_;
+  std::shared_ptr<const WatchedFiles> last_watched_;  ///< When it was last at ease.
   bool may_watch_too_many_ = false;
   Seconds next_weeding_ = 0;
 };
