@@ -28,6 +28,12 @@ void SaveBudget::watch() {
 }
 
 void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double supersteps) {
+  // Every long stretch may have a part of some save in it, and they get quicker as nodes tune their
+  // schedules. But no save speeds one up, so each sets a bound to what is usual.
+  if (supersteps > tuning::kStepsInStretch) {
+    Seconds& bound = undisturbed_.try_emplace(phase, kNever).first->second;
+    bound = std::min(bound, took / supersteps);
+  }
   const auto usual = undisturbed_.find(phase);
   if (usual == undisturbed_.end()) {
     if (!is_saving_) undisturbed_[phase] = took / supersteps;
