@@ -54,25 +54,6 @@ struct Leapfrog {
     return courant * courant;
   }
 
-  /// Asks for the cells that the box's next row is the first to use. A box has too few rows for the
-  /// processor to foresee that. See journal/skewing.md.
-  template <class T, class... More>
-  [[gnu::always_inline]] void fetch_row_after(Index j, Index k, const Sums<T>& sums,
-                                              const More&... more) const {
-    constexpr Index kCellsInCacheLine = 16;
-    if (++j == size[1]) {
-      j = 0;
-      if (++k == size[2]) return;
-    }
-    const Index row = j * sums[0].dj + k * sums[0].dk;
-    for (Index i = 0; i < size[0]; i += kCellsInCacheLine) {
-      for (const Rows<T>& sum : sums) __builtin_prefetch(sum.first + row + i);
-      __builtin_prefetch(previous(j, k) + i);
-      __builtin_prefetch(pressure(j, k + Wave::kHaloDepth) + i);
-      (__builtin_prefetch(more(j, k) + i), ...);
-    }
-  }
-
   template <class Row>
   [[gnu::always_inline]] void step_row(Index j, Index k, const Row velocity) const {
     const float* const u = pressure(j, k);
@@ -104,13 +85,11 @@ struct Leapfrog {
 // Both passes do all their work on a row before the next, while its pressure is in the cache. One
 // loop over all the sums also keeps several streams from memory going at once.
 
-template <class Velocities, class... Model>
+template <class Velocities>
 [[gnu::always_inline]] inline void shoot(const Leapfrog& leapfrog, const Sums<float>& sums,
-                                         const Weights& weights, const Velocities& velocities,
-                                         const Model&... model) {
+                                         const Weights& weights, const Velocities& velocities) {
   for (Index k = 0; k < leapfrog.size[2]; ++k) {
     for (Index j = 0; j < leapfrog.size[1]; ++j) {
-      leapfrog.fetch_row_after(j, k, sums, model...);
       leapfrog.step_row(j, k, velocities(j, k));
       const float* const u = leapfrog.pressure(j, k);
       const Index row = j * sums[0].dj + k * sums[0].dk;
@@ -126,7 +105,7 @@ template <class Velocities, class... Model>
 BELLOWS_VECTORISED_512 void shoot_through_model(const Leapfrog leapfrog, const Sums<float> sums,
                                                 const Weights weights,
                                                 const Rows<const float> model) {
-  shoot(leapfrog, sums, weights, model, model);
+  shoot(leapfrog, sums, weights, model);
 }
 
 BELLOWS_VECTORISED_512 void shoot_through_earth(const Leapfrog leapfrog, const Sums<float> sums,
@@ -143,7 +122,6 @@ BELLOWS_VECTORISED_512 void step_back(const Leapfrog leapfrog, const Sums<const 
   for (Index k = 0; k < leapfrog.size[2]; ++k) {
     for (Index j = 0; j < leapfrog.size[1]; ++j) {
       const float* const velocity = model(j, k);
-      leapfrog.fetch_row_after(j, k, sums, model, gradients);
       leapfrog.step_row(j, k, velocity);
       const float* const u = leapfrog.pressure(j, k);
       float* const gradient = gradients(j, k);
