@@ -347,7 +347,12 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   // NFS remembers for a minute that a name was absent, unless its folder is opened.
   job.list("");
   if (job.list(kFinalStatusFolder).empty()) return std::nullopt;
-  auto bytes = read_file(job, path);
+  std::optional<Bytes> bytes;
+  try {
+    bytes = read_file(job, path);
+  } catch (const Error&) {
+    if (job.size(path)) throw;  // Otherwise the job has just been resumed.
+  }
   if (!bytes) return std::nullopt;
   wire::JobStatus status;
   try {

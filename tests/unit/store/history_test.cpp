@@ -395,6 +395,19 @@ TEST(History, AFinalStatusIsSeenByAClientThatRemembersItsAbsence) {
   }
 }
 
+/// Whoever resumes the job removes it, which may be between any two of a reader's calls.
+TEST(History, AFinalStatusThatIsRemovedAsItIsReadIsNoError) {
+  for (int removed_at = 0, calls = 0; removed_at <= calls; ++removed_at) {
+    const auto disk = std::make_shared<FakeDisk>();
+    open(disk, 1)->write_final_status({});
+    calls = 0;
+    disk->on_call = [&] {
+      if (calls++ == removed_at) disk->remove(final_status_path(1));
+    };
+    EXPECT_NO_THROW(read_final_status(*disk)) << removed_at;
+  }
+}
+
 TEST(History, KeepsLayoutsWithTheirNames) {
   const auto disk = std::make_shared<FakeDisk>();
   const auto writer = open(disk, 1);
