@@ -72,6 +72,28 @@ bool KeeperRules::has_memory_to_keep(NodeIndex node, double bytes) const {
          static_cast<double>(nodes_[node].capacity_bytes);
 }
 
+std::map<std::uint32_t, double> KeeperRules::at_risk_across_racks() const {
+  if (racks_ != Racks::kOther) return {};
+  std::map<std::uint32_t, double> at_risk;
+  std::map<std::uint32_t, double> stable;
+  double all_stable = 0;
+  for (const NodeIndex index : ring_) {
+    const Node& node = nodes_[index];
+    const bool is_stable = !node.preemptible && !node.leaving;
+    if (node.preemptible) at_risk[node.rack] += owned_[index].bytes;
+    stable[node.rack] += is_stable;
+    all_stable += is_stable;
+  }
+  std::map<std::uint32_t, double> shares;
+  for (const auto& [from, bytes] : at_risk) {
+    const double keepers = all_stable - stable.at(from);
+    for (const auto& [to, count] : stable) {
+      if (to != from && count > 0) shares[to] += bytes / keepers;
+    }
+  }
+  return shares;
+}
+
 std::vector<double> KeeperRules::quotas(bool preemptible_only) const {
   double total = 0;
   double at_risk = 0;
@@ -84,11 +106,13 @@ std::vector<double> KeeperRules::quotas(bool preemptible_only) const {
   }
   const double even = total / std::max(1.0, stable + preemptible);
   std::vector<double> quotas(nodes_.size());
+  auto across_racks = at_risk_across_racks();
   double rest = preemptible_only ? at_risk : total;
   for (const NodeIndex node : ring_) {
     if (nodes_[node].leaving || nodes_[node].preemptible) continue;
     const double room = nodes_[node].capacity_bytes - owned_[node].live_bytes;
-    quotas[node] = std::max(even, std::min({at_risk / stable, room, kStableOverload * even}));
+    const double wanted = std::max(at_risk / stable, across_racks[nodes_[node].rack]);
+    quotas[node] = std::max(even, std::min({wanted, room, kStableOverload * even}));
     rest -= quotas[node];
   }
   for (const NodeIndex node : ring_) {

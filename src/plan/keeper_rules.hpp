@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "plan/problem.hpp"
@@ -42,6 +43,9 @@ class KeeperRules {
   }
   Racks rack_rule(bool across) const;
   bool has_memory_to_keep(NodeIndex node, double bytes) const;
+  /// By rack: the bytes of other racks' preemptible owners that fall to each of its stable nodes.
+  /// Empty unless copies must cross racks.
+  std::map<std::uint32_t, double> at_risk_across_racks() const;
 
   struct Owned {
     std::uint32_t tiles = 0;

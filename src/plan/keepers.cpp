@@ -225,7 +225,10 @@ class KeeperPlan {
         if (excess(keeper) > limit || excess(keeper) + crowding >= least) continue;
         if (!rules_.allows(share.owner, keeper)) continue;
         const double shared = mate_uses(share.owner, keeper) ? owner.piece * owner.tile_bytes : 0;
-        const double score = excess(keeper) + crowding + shared;
+        // Any other share goes before one that would be left on preemptible nodes alone.
+        const bool exposes =
+            problem_.nodes[share.owner].preemptible && problem_.nodes[keeper].preemptible;
+        const double score = excess(keeper) + crowding + shared + (exposes ? quotas_[from] : 0);
         if (score < least) std::tie(best_share, to, least) = std::tuple(index, keeper, score);
       }
     }

@@ -110,6 +110,23 @@ TEST(Keepers, PreemptibleNodesAreKeptOnOthersUpToAPoint) {
   EXPECT_LE(peak_bytes(most, most.keepers), 1.55);
 }
 
+// Nodes 0 and 2 are in one rack, and 1 and 3 in the other.
+TEST(Keepers, PreemptibleNodesAreKeptOnOthersThoughOneRackHasMoreOfTheirTiles) {
+  Problem problem = even_problem(cubes(6, 4, 1), 4);
+  for (NodeIndex node = 0; node < 4; ++node) {
+    problem.nodes[node].rack = node % 2;
+    problem.nodes[node].preemptible = node >= 2;
+  }
+  for (TileId larger = 6; larger <= 9; ++larger) {
+    problem.owners.clear();
+    for (TileId tile = 0; tile < 24; ++tile)
+      problem.owners.push_back(tile < 12 ? tile / 6 : tile < 12 + larger ? 2 : 3);
+    problem.keepers.clear();
+    problem.keepers = choose_keepers(problem, problem.owners);
+    for (TileId tile = 12; tile < 24; ++tile) EXPECT_LT(problem.keepers[tile], 2u) << larger;
+  }
+}
+
 TEST(Keepers, ARecoveryCopiesOnlyWhatWasLost) {
   Problem problem = placed(16, [](Node&, int) {});
   Assignment owners = problem.owners;
