@@ -47,6 +47,18 @@ TEST_P(Releases, ADrainOutlastsAStreamOfReclaimedReceivers) {
   });
 }
 
+TEST_P(Releases, ALeaverThatHasLeftTheTreeIsNotReportedWhileALossLeavesOneCopy) {
+  begin(5);
+  run_until_event("saved");
+  node(4).demand_release(120);
+  run_until([&] { return !protocol::find_member(cluster().record(), node(4).id())->working(); });
+  coordinator().cut_power();
+  run_until_event("released");
+  if (!events("checkpoint").empty()) return;
+  for (int tile = 0; tile < cluster().record().layout().owners_size(); ++tile)
+    EXPECT_GE(holds(1, tile) + holds(2, tile) + holds(3, tile), 2) << tile;
+}
+
 TEST_P(Releases, ADeadlineThatComesToBeAtRiskIsWarnedOfInTime) {
   begin_slowly(4, 0, 0.1);
   ask_for(3);

@@ -242,10 +242,20 @@ bool Releaser::leaves_tree_first(const wire::Member& leaver) {
   return false;
 }
 
+/// A loss may come between a leaver's going from the tree and its report. That is to find the save
+/// on two nodes or on disk, so it waits while the deadline allows.
+bool Releaser::waits_for_repair(const wire::Member& leaver) const {
+  if (office_.is_save_on_disk() || (office_.is_running() && !office_.lacks_second_copies()))
+    return false;
+  return office_.context.job_time() < leaver.deadline() - office_.last_moments() &&
+         std::ranges::count(office_.draft().workers(), leaver.info().name()) > 0;
+}
+
 bool Releaser::may_go(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   if (node == office_.context.self()) return false;
   if (!leaver.working()) {
+    if (waits_for_repair(leaver)) return false;
     return !recovery_.holders().may_need_copies_of(leaver) &&
            (!leaver.queued() || !receives_in_drain(office_.draft(), node));
   }

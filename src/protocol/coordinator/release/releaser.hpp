@@ -47,6 +47,7 @@ class Releaser {
   void say_who_stays();
   bool is_out_of_time(const wire::Member& leaver) const;
   bool leaves_tree_first(const wire::Member& leaver);
+  bool waits_for_repair(const wire::Member& leaver) const;
   bool may_go(const wire::Member& leaver);
   bool has_no_tiles(NodeId node) const;
   bool is_needed_for_saves(NodeId node) const;
