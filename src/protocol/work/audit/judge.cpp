@@ -66,6 +66,7 @@ void Judge::read(const std::string& path) {
 void Judge::recheck(const Cargo& own) {
   // A tile computes in the memory that it is made of.
   const auto copy = [cargo = own]() mutable {
+    check(cargo);  // A damaged specimen says nothing of how this node computes.
     for (auto& piece : cargo.pieces) piece.bytes = Buffer::copy_of(piece.bytes.text());
     return std::move(cargo);
   };
