@@ -1,7 +1,7 @@
 // Diffusion on a machine that fails on demand. A node with FRAIL_SWITCHES set looks in that folder
 // for these files. None of them changes any result.
 //
-// - flip: once, a bit flips in a copy of a tile, just after that was hashed. The file then goes.
+// - flip: once, a bit flips in a copy that it made, just after that was hashed. The file then goes.
 // - flip-rock: the same, in the copy of a field that never changes, which later saves share.
 // - no-memory: there is no memory for a copy of a tile.
 // - disk-full: writing a spilled copy fails.
@@ -34,6 +34,10 @@ constexpr std::size_t kRockBytes = sizeof(Rock) * 64 * 64;
 // What such a thread hashes is a spot check's result, and no copy.
 thread_local bool runs_kernels = false;
 
+// What arrives may be an audit's specimen, which is computed from as soon as it has been checked. A
+// bit that flipped then would rightly put the job in doubt.
+thread_local bool checks_an_arrival = false;
+
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
   return fs::path(folder != nullptr ? folder : "/dev/no-switches") / name;
@@ -51,6 +55,16 @@ bool is_spill_file(int descriptor) {
 
 }  // namespace
 
+// The linker puts this around protocol::check(const Cargo&).
+extern "C" void __real__ZN7bellows8protocol5checkERKNS0_5CargoE(const void* cargo);
+extern "C" void __wrap__ZN7bellows8protocol5checkERKNS0_5CargoE(const void* cargo) {
+  struct Mark {
+    Mark() { checks_an_arrival = true; }
+    ~Mark() { checks_an_arrival = false; }
+  } const mark;
+  __real__ZN7bellows8protocol5checkERKNS0_5CargoE(cargo);
+}
+
 // Every copy of a tile is hashed, on its way out or in, by the task that has just allocated it.
 extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::size_t size,
                                                        std::uint64_t seed) {
@@ -61,6 +75,7 @@ extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::s
     flip_a_bit(bytes);
   if (size != kCopyBytes) return hash;
   if (exists(switch_file("no-memory"))) throw std::bad_alloc();
+  if (runs_kernels || checks_an_arrival) return hash;
   if (unlink(switch_file("flip").c_str()) == 0) flip_a_bit(bytes);
   return hash;
 }
