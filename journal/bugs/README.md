@@ -83,6 +83,10 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 ## Fixed
 
+- [A coordinator whose link crawled left without being named as sick](a-crawling-coordinator-left-unnamed.md)
+- [A process that was killed during its leak check failed the `asan` stage](a-kill-during-the-leak-check-failed-the-stage.md)
+- [A leaver was reported released just after a loss had left the save with one copy](a-leaver-was-reported-just-after-a-loss.md)
+- [A test's flipped bit struck an audit and not a save](a-tests-flipped-bit-struck-an-audit.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)
 - [A deck that HDF5 opened for writing too was taken for an output](a-deck-was-taken-for-an-output.md)
@@ -132,9 +136,11 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A node whose mount or memory failed before it joined never exited](a-joiner-with-a-hung-mount-never-exits.md)
 - [A joining node that was cut off left a moment after its deadline](a-joining-node-left-a-moment-late.md)
 - [A loop that sought once, and then read on, got a wrong answer](a-loop-that-seeks-once-reads-on-unseen.md)
+- [Both copies of a tile were on preemptible nodes, though the core had room](an-extra-kept-another-extras-copies.md)
 - [An output that served as a switch gave a wrong answer](an-output-can-serve-as-a-switch.md)
 - [A value that the loop had set once was lost with its node](a-value-that-the-loop-set-once-was-lost.md)
 - [An abort named the loss of a newcomer, and not its cause](an-abort-named-the-loss-and-not-its-cause.md)
+- [The checker asked to be shown a save whose event was not yet durable](the-checker-asked-for-a-save-before-its-sync.md)
 - [The watchdog's last line was lost if the log was slow](the-watchdogs-last-line-was-lost.md)
 - [A node whose mount hung kept a finished job from ending](a-judge-whose-mount-hung-held-the-end.md)
 - [A leaver that was cut off with the last copy was not waited for, if the job knew of its deadline](a-known-leaver-is-not-waited-for.md)
@@ -237,6 +243,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Both copies of a tile could be in one rack, or on one host, unannounced](both-copies-in-one-place.md)
 - [A moment's failure of Slurm's controller stalled a job, or ended it](busy-slurm-controller-ended-the-job.md)
 - [`cancel` dropped the decisions that only the ledger had](cancel-dropped-what-only-the-ledger-had.md)
+- [`cancel` failed, and left the job suspended](cancel-lost-a-race-with-a-suspension.md)
 - [With the ledger away, `cancel` stopped the supersteps and let no node go](cancel-without-the-ledger-froze-the-job.md)
 - [A checkpoint was restored into another tiling](checkpoint-of-another-tiling-was-restored.md)
 - [A checkpoint waited for as long as resizes held up a save](checkpoint-waited-behind-a-slow-save.md)
