@@ -30,6 +30,8 @@ That also brought the release without a crash from 77 s to 71, and the node-seco
 The worst case is thus 113 s with even costs and 117 with skewed ones, against an aim of 110. With supersteps of 0.5 s and only 8 tiles a node, it still reaches the deadline.
 What bounds it is 102 shares on 13 links, which is 61 s, after a window of the seeds' 29 s and one superstep of 18.
 
+On real processes (`bench/run.py deep-crash-late`: 64 nodes on shaped links, a crash at 35 s), the last leaver went after 107 s, with two copies. That is one run, on a machine whose cores were all busy.
+
 ## What was not built
 
 **Copies first, and then seeds in slices,** would make a crash nearly free, and a model has it lose half as many node-seconds. But it brings 150 shares to the survivors where a new cut brings 114. That is 84 s on the wire, and 98 to 110 with the last superstep.

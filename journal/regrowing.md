@@ -18,6 +18,8 @@ From the simulator, with the state of 64 nodes of 23 GB and one seed:
 The 148 is one missed boundary. We took 1.25 so that dribs at the usual size, whose waves last 8 s, are left alone. With a crash at 20 s the wait is 89 s before and after, since a recovery also plans for all at once.
 On the slower links that case went from 142 s to 130, against an aim of 111: a save that was under way kept over a third of the links.
 
+On real processes (`bench/run.py regrow`, with the crash) the longest wait was 109 s, against an aim of 83, and the busiest node ended at 1.02 times even. That is one run, on a machine whose cores were all busy.
+
 The cost is some twenty `resize_abort` events, and the seeds that are dropped.
 
 **We had planned to cap a wave's size.** On paper that makes every large grant take two rounds, since nothing tells whether more nodes will follow. Trimming waves in place needs no aborts, but cannot take back what a wave has committed. Neither was built.
