@@ -86,6 +86,6 @@ A bare 8th-order wave on 560³ cells, with 32 threads of Zen 3, in three runs. T
 | with temporal blocking, the best of seven | 24-26 |
 | Devito, a development version after 4.8.23, the best of six blockings | 28-31 |
 
-YASK's own tuner was not used, and may do better. `bench/run_skewing.py wave --mib 2048` gives the figure to put beside these, which is still missing.
+YASK's own tuner was not used, and may do better. `bench/run_skewing.py wave --mib 2048` gave 22.9 ms, in one run on another host, where its plain loop took 36.7.
 
 A kernel that added to its box's first cell, only in an eighth of the tiles and only after superstep 40, was stopped by a spot check in all four jobs, at supersteps 445 to 652. No node was blamed.

@@ -1,7 +1,7 @@
 # Several supersteps while the cells are in cache
 
 A stencil that takes one step at a time is bound by memory, under MPI as under Bellows. For phases with [`any_box()`](any-box.md), a node now takes small boxes
-through several supersteps at once, on the same tiles, with the same faces and the same bits. With 32 threads of Zen 3, a synthetic shot of Kestrel went from 60 ms a superstep to 31. This stands, but a real survey has yet to show that gain: see the last section.
+through several supersteps at once, on the same tiles, with the same faces and the same bits. With 32 threads of Zen 3, a synthetic shot of Kestrel went from 60 ms a superstep to 31. This stands. A real survey, with its saves, has 1.4 to 1.8 times the plain loop's speed on one node.
 
 ## The schedule
 
@@ -106,12 +106,40 @@ Each variant took its turn within one job, with no saves. Ranges are over three 
 
 So on one node all copying and waiting come to about 7%, though a profile gives them 20%: the other threads use the memory meanwhile. None of these was kept.
 
+On another host bands of 3 took 32-37. Wider tips took 32-37, fronts of four planes 35-41, and tasks four times as long 32-35. Prefetching the next row of every field, within Kestrel's kernel, took 31-33.
+But built properly (69b21a53) it gained only 2 to 3%, and cost the plain loop 8%, as it would presumably cost whole tiles. It was taken out.
+
+What remains is the kernel's own time, about 28 ms, where by arithmetic it would need 9 from the cache, and 14 for its traffic to memory. We read no counters. So twice the plain loop is about the ceiling of this schedule on these machines, before any save.
+
+### The two fixes
+
+- **The watch** (b0c196b0) still looks after every job, but holds no lock meanwhile, and marks its call so that the filter lets it pass. To look less often would have let a result out that came from a changed file.
+- **The budget** (f5245da6) takes every long stretch as a bound on what is usual, with a save in it or not.
+
+| 1 x 32, one run each | Forward | Iteration |
+|---|---|---|
+| Neither, from the table above | 79 | 133 |
+| The watch alone, passes of 192 | 40.3 | 39.0 |
+| Both, next on the same host, which had grown quieter | 37.3 | 35.2 |
+
+With both, saves came about every 10 s instead of every 3. Then `bench/run_skewing.py kestrel`, with every gradient equal to the plain loop's:
+
+| Forward / iteration | Plain loop | 1 x 32 | 4 x 8 |
+|---|---|---|---|
+| Passes of 192, just before a rebase | 60.0 / 54.4 | 38.0 / 39.0 | 54.6 / 47.8 |
+| The same at e0b66d39, on a busier host; MPI took 77.3 / 71.9 | 65.4 / 58.3 | 38.3 / 39.5 | **65.5 / 66.2** |
+| Passes of 480 | 68.0 / 61.2 | 37.4 / 34.1 | 42.8 / 45.0 |
+
+With no saves, a node of 4 GiB had a peak of 5,149 MiB resident when it skewed, and 5,240 when it did not.
+
 ## What is left
 
-1. **The real survey's 0.8.** It had about the speed of whole tiles. On 8 threads the same job does skew, with no lock in its profile. We believed that the tuner had given up after one short or disturbed stretch, and mended that. **It was not enough.** At 1eca374b, `bench/run_skewing.py kestrel --shapes 1x32` on Zen 3 gave 55.3 ms for the forward pass against the plain loop's 61.9, and 57.5 for an iteration against 56.1: speeds of 1.12 and 0.98. That run took 167 s. Two more, on a busier host, had printed nothing when they were stopped at 175 s. Whether the job skews at all on 32 threads is still to be found.
-2. **Elastic.** Staggering adds one to the reach, and every phase pays the whole reach, so a band of 2 is a single time step. It needs a reach for each phase and direction.
+1. **Several nodes, and busy hosts.** On 4 x 8 a stretch with no save takes 39 to 47 ms. Seams and shells are 14% of that, and lanes' waiting for each other a tenth. A thread that loses its core, to the network's thread or to the host, stops its whole crew.
+   On a host that withheld a third of the processor time, the plate of 4 GiB took 20 to 25 ms, against 12 above.
+2. **Elastic** still gains nothing. On that host it took 170 to 277 ms skewed and about 100 whole, and the tuner gave up after seven stretches. Every phase pays the whole reach, so a band of 2 is a single time step. We meant to give each phase its own. But both read two cells in every direction, so by their declarations that would gain nothing.
 3. **Zen 5** was not measured quietly. By arithmetic, bands of 3 still move 19 bytes a cell, against 64. That is 7 of the spike's 15 ms there, and a thread does not compute while it waits for them. Taller diamonds, or fetching the next front ahead, would show whether that is the cause.
 4. **Resizes** suspend skewing, so supersteps then take about twice as long, and shadows are no quicker than before. A save costs one superstep on whole tiles for its fingerprint.
 5. **Other phases keep their barrier** beyond four supersteps or 60 ms. Now that a stretch can be cut short, that limit can rise, once each superstep's tally is sent as it ends.
 6. **Sockets.** A crew takes any task, wherever its memory is.
 7. **Small messages** still cross three threads.
+8. **A node of 23 GB** took 350 to 470 ms on whole tiles. Five of those seldom fit in a stretch of 1.8 s, so it began to skew only after 44 supersteps, and then took 255 to 334 in stretches of five or six. It needs the tallies of item 5.
