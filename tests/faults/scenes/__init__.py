@@ -2,6 +2,7 @@
 
 from . import (
     alone,
+    fetches,
     ledgers,
     long_jobs,
     losses,
@@ -26,5 +27,6 @@ _PARTS = (
     alone,
     slurm,
     long_jobs,
+    fetches,
 )
 SCENES = {scene.__name__.lower(): scene for part in _PARTS for scene in part.SCENES}
