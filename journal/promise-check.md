@@ -813,3 +813,31 @@ Of 27 faulty ones, 21 were stopped, and **six finished with a wrong answer.** Fo
 One kept a value on the heap, which [is a stated limit](../docs/variables.md#what-can-be-missed).
 
 **Not exercised:** `hundred`, `heavy`, Slurm, strangers, wrong clocks, NFS, coarse fields and programs in Python. All ran on four cores of a machine whose load was 50 to 160, so no stall is a clean measurement.
+
+## The fifteenth check
+
+Made as [fetching restores](a-crash-in-a-reclaim.md), [waves that are planned again](regrowing.md), [the list of holders](holders.md), one executor and particles came in, by someone who had written none of them.
+`scenes/fetches.py` is new, and has had no second reader. Its programs have frames, particles and coarse fields, and two are in Python.
+
+| Version | Scenes | Seeds from | Rounds | No breach |
+|---|---|--:|--:|--:|
+| `5d403a16` | The five new ones, and 17 others | 1600000 | 221 | 175 |
+| `ed53e0bf` | The five new ones | 1606000 | 40 | 28 |
+
+The 261 rounds had 1,414 faults, 4,950 `released` events, 1,254 rollbacks and resumes, and 554 waves that were aborted for more nodes. Clients saw 206 recoveries fetch from leavers, and a second fault met 43 of those.
+**260 jobs were held to a reference, and none had a wrong answer. No loss of a single node went back past a save.** Both jobs of 112 nodes had no breach.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| D32 | `lone` 1603049 | **New. After one node was paused, the job stood for 60 s more.** It had gone back to the step that it stood at, which holds it for the repair, and a checkpoint had fallen due. Tried alone on both versions, it stood in 6 trials of 6, and in none of 8 without checkpoints |
+| D24 | `days` 1603020 | **New.** Beside a slow store, a leaver that had held no copy for 108 s was never released. It exited with 1 at its deadline. By the code, it was still writing its part of a checkpoint |
+| D62 | 3, as `fetches` 1602082 | A leaver was reported released together with a loss that left one copy. The save was kept. `a65cb239` addresses that, and it did not come again in 31 such rounds |
+| B16, B3 | 4 of `lastcopies`, 2 of `hosts` | One holder died, and the other was [silent for longer than the wait](bugs/a-majority-gave-up-the-save.md); or the host that died had every working node |
+| B7, D22, D24, D49 | 10, as `fetches` 1602026 and 1602047 | Notices of 20 s or less were missed after a fault, by the last resort or by leavers that went unaided. In several the recovery chose to drain again, and the drain took too long |
+| B10 | 27, as `tightfetches` 1602055 | Stalls of up to 12 s, the longest with particles and little memory. Such a job stalled for 3 s at a save with no resize at all. `regrows` 1602093 stood for 7 s just after a shrink from 16 nodes to 3, on links of 8 Mbit/s |
+| D39, D45, D49 | 5 | Exit codes, as before, and two warnings that no fault explains |
+
+Nine rounds were the new scenes' own mistake. Eight had a reference with another tiling, and agree with the right one. One waited for a save in a job of one tile.
+`checker/` judged the records too. It also reports three rounds with a sick node that was not named, five with a node lost as soon as a firewall refused it, and two each with overdue saves and with a save on one host. Not all of those were read.
+
+**Not exercised:** `heavy`, Slurm, strangers, old ledgers, wrong nodes, wrong clocks and NFS. Some twenty jobs shared eight cores, at a load of 100 to 280, so no stall or missed notice is a clean measurement.
