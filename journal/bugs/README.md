@@ -86,6 +86,9 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A coordinator whose link crawled left without being named as sick](a-crawling-coordinator-left-unnamed.md)
 - [A process that was killed during its leak check failed the `asan` stage](a-kill-during-the-leak-check-failed-the-stage.md)
 - [A leaver was reported released just after a loss had left the save with one copy](a-leaver-was-reported-just-after-a-loss.md)
+- [After one loss, a job stood for a minute with its repair done](a-checkpoint-held-up-a-repair.md)
+- [Beside a slow store, a leaver with no copies was never released](a-leaver-that-wrote-a-part-was-not-released.md)
+- [`status` failed at the moment that a job was resumed](status-failed-as-a-job-was-resumed.md)
 - [A test's flipped bit struck an audit and not a save](a-tests-flipped-bit-struck-an-audit.md)
 - [A thread that watches a changing file stops the job](a-watching-thread-stops-the-job.md)
 - [A log that is opened with `"r+"` is written into the job's copy](a-log-spoilt-the-jobs-copy.md)

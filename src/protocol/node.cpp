@@ -234,8 +234,8 @@ void Node::Parts::advance_parts() {
     if (auto tally = work_->advance()) gather_.set_own(std::move(*tally));
     chapter_fetcher_.advance();
     gather_.advance();
-    if (auto inventory = inventory_reporter_.advance(work_->awaits_copies()))
-      relay_.queue(std::move(*inventory));
+    const auto awaits = [this](Cut cut) { return work_->awaits_copies(cut); };
+    if (auto inventory = inventory_reporter_.advance(awaits)) relay_.queue(std::move(*inventory));
     relay_.advance();
     findings_.advance();
     watch_.advance();

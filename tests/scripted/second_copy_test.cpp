@@ -41,6 +41,34 @@ TEST_P(SecondCopy, LeaversThatAreDrainedStayUntilTheKeepersHaveTheirCopies) {
   lose_a_survivor();
 }
 
+TEST_P(SecondCopy, ALeaverThatOnlyWritesAPartIsReleasedByItsDeadline) {
+  begin_with_a_slow_store(0.05);
+  wire::Request request;
+  request.mutable_checkpoint();
+  client().ask(request);
+  run_for(3);
+  reclaim(2, 6, kNotice);  // More than there are nodes left to take their parts over.
+  EXPECT_LT(time_until_gone(2, 6), kNotice);
+  EXPECT_EQ(events("released").size(), 4U);
+  cluster().scenario().part_s = 1;
+}
+
+// The checkpoint is of the superstep that the job keeps out of until the repair has ended.
+TEST_P(SecondCopy, ACheckpointThatFallsDueInALossDoesNotHoldUpTheRepair) {
+  const auto more = [](Scenario& scenario) {
+    scenario.settings.set_save_every(1);
+    scenario.settings.set_checkpoint_every_s(3);
+  };
+  begin_at({.kernel_s = 0.6, .crossing_s = 0.005, .more = more, .is_timed = false}, 6, 0);
+  run_until_event("saved");
+  run_for(0.2);
+  node(3).cut_power();
+  run_until_event("rollback");
+  const Seconds restored_at = cluster().now();
+  run_until_event("step");
+  EXPECT_LT(cluster().now() - restored_at, 15);
+}
+
 TEST_P(SecondCopy, LeaversThatStillHaveTilesAreNotLetGo) {
   begin_with_a_slow_store(1);
   reclaim(5, 6, kNotice);

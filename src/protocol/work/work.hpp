@@ -43,7 +43,7 @@ class Work : private Replicas::Rules {
   std::optional<wire::Tally> advance();
 
   void fill(NodeGauges& gauges) const;
-  bool awaits_copies() const { return saves_.awaits_copies(); }
+  bool awaits_copies(Cut cut) const { return saves_.awaits_copies(cut); }
 
  private:
   std::optional<Run> next_run(const Replica& replica) const override;

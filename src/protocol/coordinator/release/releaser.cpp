@@ -265,7 +265,8 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
   const bool has_time = office_.context.job_time() < leaver.deadline() - office_.last_moments();
   if (has_time && std::ranges::any_of(office_.draft().retirements(), is_open)) return false;
-  if (is_safe_to_release(node) && last_copy_.is_safe_without(node)) return true;
+  if (has_no_tiles(node) && can_saves_spare(node) && last_copy_.is_safe_without(node)) return true;
+  if (is_out_of_time(leaver) && !may_own_tiles(leaver) && can_saves_spare(node)) stop_writing(node);
   const bool is_overdue = office_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
   return is_overdue && office_.is_save_on_disk() && release_exposed(leaver);
 }
@@ -292,8 +293,7 @@ bool Releaser::is_in_next_save(NodeId node) const {
   return office_.may_be_in(save.layout(), node) || office_.may_be_in(save.source_layout(), node);
 }
 
-bool Releaser::is_safe_to_release(NodeId node) const {
-  if (!has_no_tiles(node)) return false;
+bool Releaser::can_saves_spare(NodeId node) const {
   if (!office_.are_saves_on()) return true;
   const auto& kept = office_.order().kept();
   // After a recovery onto one node, leavers may have the only other copies.

@@ -52,7 +52,7 @@ class Releaser {
   bool has_no_tiles(NodeId node) const;
   bool is_needed_for_saves(NodeId node) const;
   bool is_in_next_save(NodeId node) const;
-  bool is_safe_to_release(NodeId node) const;
+  bool can_saves_spare(NodeId node) const;
   bool leaves_two_copies(NodeId node) const;
   bool release_exposed(const wire::Member& leaver);
   void stop_writing(NodeId leaver);

@@ -26,11 +26,14 @@ bool InventoryReporter::has_news(bool awaits_copies) const {
                                              copies_.losses(cut_of(order.kept())) > losses_);
 }
 
-std::optional<wire::Inventory> InventoryReporter::advance(bool awaits_copies) {
+std::optional<wire::Inventory> InventoryReporter::advance(const std::function<bool(Cut)>& awaits) {
   // A recovery takes stock by itself.
   if (!context_.is_stepping()) return std::nullopt;
   const auto is_to_list = [&](const wire::Goal* goal) { return is_listed(*goal); };
   if (std::ranges::none_of(goals_of(context_.order()), is_to_list)) return std::nullopt;
+  const bool awaits_copies = std::ranges::any_of(
+      goals_of(context_.order()),
+      [&](const wire::Goal* goal) { return is_listed(*goal) && awaits(cut_of(*goal)); });
   const Place& place = context_.places().newest();
   const Path path(context_.record().term(), place.shape, place.parent);
   const bool may_be_lost = path != told_by_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <tuple>
 
@@ -17,7 +18,7 @@ class InventoryReporter {
   InventoryReporter(Context& context, const Copies& copies) : context_(context), copies_(copies) {}
 
   /// Returns one if it is to be sent now.
-  std::optional<wire::Inventory> advance(bool awaits_copies);
+  std::optional<wire::Inventory> advance(const std::function<bool(Cut)>& awaits);
 
  private:
   using Path = std::tuple<std::uint64_t, std::uint64_t, NodeId>;  ///< Term, shape and parent.

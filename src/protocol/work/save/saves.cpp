@@ -107,6 +107,11 @@ bool Saves::awaits_copies() const {
   return std::ranges::any_of(duties_, [](const auto& it) { return it.second->awaits_copies(); });
 }
 
+bool Saves::awaits_copies(Cut cut) const {
+  const Duty* duty = duty_for(cut);
+  return duty != nullptr && duty->awaits_copies();
+}
+
 void Saves::advance(const LinkUse& link) {
   headroom_.advance(awaits_copies());
   disk_work_.advance(link, [this](Cut cut) { return duty_for(cut); });

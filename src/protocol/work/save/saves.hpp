@@ -38,6 +38,7 @@ class Saves : public Supply {
   void fill(wire::Tally& tally) const;
   bool is_writing_a_part() const { return disk_work_.is_needed(); }
   bool awaits_copies() const;
+  bool awaits_copies(Cut cut) const;
 
  private:
   void follow(const wire::Goal& goal, const wire::Writing& writing);
