@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import GAUNTLET, children_of, program, wait_until
 from harness.known import still_open
+from harness.processes import signal_all
 
 
 @pytest.fixture
@@ -244,8 +245,7 @@ def test_a_shell_that_waits_by_itself_may_become_the_node_that_resumes_a_job(job
 def test_cancel_needs_no_ledger_to_end_every_node(job):
     ledger = job.start(["a", "b", "c"], GAUNTLET.command(pace=0.1), failure_timeout=5)
     job.events.wait("step")
-    for pid in ledger.pid, *children_of(ledger.pid):
-        os.kill(pid, signal.SIGKILL)
+    signal_all([ledger.pid, *children_of(ledger.pid)], signal.SIGKILL)
     assert "cancel" in job.command("cancel")
     assert [node.wait() for node in job.nodes.values()] == [1, 1, 1]
     assert job.status()["state"] == "failed"

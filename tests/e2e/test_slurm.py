@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import GAUNTLET, Job, children_of, is_alive, program, put_end_near, wait_until
+from harness.processes import signal_all
 from harness.programs import ROOT
 from harness.slurm import CPUS, MEMORY_MIB, Slurm
 
@@ -71,9 +72,7 @@ def signal_machine(job, slurm, allocation, number):
     (node,) = (node for node in job.status()["nodes"] if node["host"] == machine)
     pids = [*descendants_of(slurm.batch_script_of(allocation)), node["pid"]]
     for each in (signal.SIGSTOP, number):
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, each)
+        signal_all(pids, each)
     return node["name"], pids
 
 
@@ -264,8 +263,7 @@ def test_a_leader_that_was_only_paused_steps_back(job, slurm, reference):
     etcd = etcd_among(pids)
     assert job.events.wait("rollback")["source"] == "memory"
     mark = job.events.mark()
-    for pid in pids:
-        os.kill(pid, signal.SIGCONT)
+    signal_all(pids, signal.SIGCONT)
     job.events.wait("joined", node=name, after=mark)
     job.wait_steady(3)
     assert leader_of(job, slurm) != first and not is_alive(etcd)
@@ -284,8 +282,7 @@ def test_a_leader_that_is_out_of_touch_steps_down(job, slurm, silent):
     for pid in stopped:
         os.kill(pid, signal.SIGSTOP)
     wait_until(lambda: "is out of touch" in story_of(job) and not is_alive(etcd), "it to notice")
-    for pid in filter(is_alive, stopped):
-        os.kill(pid, signal.SIGCONT)
+    signal_all(stopped, signal.SIGCONT)
     os.kill(others[0]["pid"], signal.SIGKILL)
     assert job.events.wait("rollback")["source"] == "memory"
     assert [lost["node"] for lost in job.events.all("lost")] == [others[0]["name"]]
@@ -362,9 +359,8 @@ def test_a_core_that_ends_before_its_checkpoint_is_still_renewed(job, slurm):
     slurm.run("scontrol", "update", f"JobId={core[0]}", NEAR_THE_LIMIT)
     wait_until(lambda: "it goes on as Slurm job" in story_of(job), "the next core")
     # As the time limit would, two minutes later. Slurm ends a node whose script has died.
-    for pid in [*map(slurm.batch_script_of, core), *(node["pid"] for node in nodes)]:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGKILL)
+    pids = [*map(slurm.batch_script_of, core), *(node["pid"] for node in nodes)]
+    signal_all(pids, signal.SIGKILL)
     rollback = job.events.wait("rollback")
     assert (rollback["source"], rollback["step"]) == ("checkpoint", step)
     assert not job.events.all("suspended")
@@ -687,8 +683,7 @@ def test_and_so_is_output_that_the_last_leader_did_not_live_to_tell(job, slurm):
     os.kill(script, signal.SIGSTOP)
     job.events.wait("output", after=job.events.mark())
     lines = [event["text"] for event in job.events.all("output")]
-    for pid in (node["pid"], script):
-        os.kill(pid, signal.SIGKILL)
+    signal_all((node["pid"], script), signal.SIGKILL)
     wait_for_empty_queue(slurm)
     mark = job.events.mark()
     job.command("submit", nodes=1)

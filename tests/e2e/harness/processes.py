@@ -1,6 +1,7 @@
 """Processes that a test owns. Each is ended by its id, and none outlives the test."""
 
 import contextlib
+import os
 import re
 import subprocess
 import time
@@ -25,6 +26,13 @@ def is_alive(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
     except OSError:
         return False
+
+
+def signal_all(pids, number):
+    """Any of them may have ended since they were listed, or be ended by one that is woken first."""
+    for pid in list(pids):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 def children_of(pid):
