@@ -4,7 +4,7 @@
 
 **Cause.** The test was wrong. Its program flipped a bit in the next tile that it hashed. The first save came so late that it met the first audit, in which this node was the judge. A specimen that is spoilt after its check gives another result, and the job was right to stop.
 
-**Fix.** The bit flips only in a copy that the node has made itself. The test always went on until one of those was struck, and its assertions are unchanged.
+**Fix.** The bit spares a specimen that is being checked, and a kernel's own hashes. The assertions are unchanged. A first fix spared every copy that arrived, and a second reading found that weaker.
 
 **A real bug behind it.** The bit could also strike the node's own specimen, after that was hashed. The node computed it again without looking at the hash, found a difference, and failed a sound job. It now checks the hash first, and skips a damaged one.
 With the flip put off by up to 2 s at random, 7 runs of 40 failed before that, and none after. No test aims at this yet.

@@ -22,6 +22,7 @@ if(BELLOWS_SANITIZE)
                         marsh medley orchard pacer probed reef slog stumbler thinker toil
                         PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
+target_link_libraries(frail PRIVATE bellows_protocol)
 # It stands in for the only function that is used of the hash library, and then calls that.
 target_link_options(frail PRIVATE LINKER:--no-as-needed
                     LINKER:--wrap=_ZN7bellows8protocol5checkERKNS0_5CargoE)

@@ -1,7 +1,7 @@
 // Diffusion on a machine that fails on demand. A node with FRAIL_SWITCHES set looks in that folder
 // for these files. None of them changes any result.
 //
-// - flip: once, a bit flips in a copy that it made, just after that was hashed. The file then goes.
+// - flip: once, a bit flips in a copy of a tile, just after that was hashed. The file then goes.
 // - flip-rock: the same, in the copy of a field that never changes, which later saves share.
 // - no-memory: there is no memory for a copy of a tile.
 // - disk-full: writing a spilled copy fails.
@@ -20,9 +20,12 @@
 #include <new>
 #include <thread>
 
+#include "protocol/bulk/cargo.hpp"
+
 namespace {
 
 using bellows::Index;
+using bellows::protocol::Cargo;
 namespace fs = std::filesystem;
 
 // Tests give it tiles of 64 x 64 cells, so that a copy is known by its size.
@@ -34,9 +37,9 @@ constexpr std::size_t kRockBytes = sizeof(Rock) * 64 * 64;
 // What such a thread hashes is a spot check's result, and no copy.
 thread_local bool runs_kernels = false;
 
-// What arrives may be an audit's specimen, which is computed from as soon as it has been checked. A
-// bit that flipped then would rightly put the job in doubt.
-thread_local bool checks_an_arrival = false;
+// An audit's specimen is computed from as soon as it has been checked. A bit that flipped then
+// would rightly put the job in doubt.
+thread_local bool checks_a_specimen = false;
 
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
@@ -56,11 +59,11 @@ bool is_spill_file(int descriptor) {
 }  // namespace
 
 // The linker puts this around protocol::check(const Cargo&).
-extern "C" void __real__ZN7bellows8protocol5checkERKNS0_5CargoE(const void* cargo);
-extern "C" void __wrap__ZN7bellows8protocol5checkERKNS0_5CargoE(const void* cargo) {
+extern "C" void __real__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& cargo);
+extern "C" void __wrap__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& cargo) {
+  checks_a_specimen = !cargo.specimen.empty();
   struct Mark {
-    Mark() { checks_an_arrival = true; }
-    ~Mark() { checks_an_arrival = false; }
+    ~Mark() { checks_a_specimen = false; }
   } const mark;
   __real__ZN7bellows8protocol5checkERKNS0_5CargoE(cargo);
 }
@@ -75,7 +78,7 @@ extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::s
     flip_a_bit(bytes);
   if (size != kCopyBytes) return hash;
   if (exists(switch_file("no-memory"))) throw std::bad_alloc();
-  if (runs_kernels || checks_an_arrival) return hash;
+  if (runs_kernels || checks_a_specimen) return hash;
   if (unlink(switch_file("flip").c_str()) == 0) flip_a_bit(bytes);
   return hash;
 }
