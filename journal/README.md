@@ -68,6 +68,7 @@ Each bug that reviewers found has [a page of its own](bugs/README.md). Together 
 - [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
+- [The manual](manual.md): a port from the docs alone, and why they are not half as long.
 - [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.
 
 ## What outlives a node

@@ -74,3 +74,17 @@ superstep have the node to themselves. In real jobs at S = 1 s, with the runtime
 superstep took 1.02 s on one node, and 0.259 s and 0.255 s on four nodes of 1 and 4 threads.
 
 Under `--noise`, zlib leaves 87% to 93% of each field's size.
+
+## Checks of the physics
+
+`tests/e2e/test_kestrel_physics.py` checks Kestrel against what is known from outside.
+
+| Check | Result |
+|---|---|
+| The wave in a uniform medium against the analytic one | 1.7% apart; 8% or more if the velocity is 1% off |
+| Energy that comes back from the edges | 0.5% of that without a sponge |
+| The gradient against central differences, in two directions | 0.03% and 0.8% apart |
+| Analytic shots in SEG-Y | the misfit is least at their own velocity |
+| Four iterations with three shots, 32 cells a side | the misfit falls 100-fold; 27% of the anomaly is left |
+
+`test_kestrel_survey.py` inverts SEG-Y files through a grow, a crash and a shrink from seven nodes to two, and compares the digest with that of one node.
