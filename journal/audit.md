@@ -1,11 +1,11 @@
 # Auditing the checks
 
-When a fault test fails, it is tempting to change the test. So someone who wrote none of the changes reads them all, and
+When a fault test fails, it is tempting to change the test. So an independent audit reads all such changes, and
 counts how many runs each one lets through. The first audit found an exemption that hid 18% of runs. This still stands, and
 is repeated after each set of changes.
 
 **The problem.** While the protocol was being debugged, some failures were answered by changing a check.
-Each change had a reason, and nobody had added them up. So someone who wrote none of them read them all.
+Each change had a reason, and nobody had added them up. So an independent audit read them all.
 
 **Counting, not arguing.** A reason in a comment does not say how much an exemption hides. A throwaway build
 of the simulator printed a line whenever an exemption saved a run that the first version of the check would
@@ -55,7 +55,7 @@ could be read. One was easier than first meant: `converge` ran on 8 Mbit/s links
 
 ## The second audit
 
-Someone who wrote none of them read the changes to tests and benchmarks since `791bc48`. A throwaway build ran that
+An independent audit read the changes to tests and benchmarks since `791bc48`. A throwaway build ran that
 commit's checks of stalls, releases and idle nodes beside the new ones, at `fd72295`. On seeds 1 to 30,000 and the
 regression seeds, the new checks passed no run that the old would have failed. They are still weaker than the
 bare promises. The counts are of those 30,000.
@@ -84,7 +84,7 @@ failure timeout for `stopping` and `storm` favours those designs. All nine plant
 
 ## The third audit
 
-Someone who wrote none of them read the changes to `tests/`, `bench/` and `run` from `661f7ec` to `491a858`, and each later
+An independent audit read the changes to `tests/`, `bench/` and `run` from `661f7ec` to `491a858`, and each later
 edit of the scripts that were new in that span. No seed was dropped, no test disabled, and no benchmark's gate moved.
 
 | Change | Evidence | Outcome |
@@ -105,14 +105,14 @@ edit of the scripts that were new in that span. No seed was dropped, no test dis
 The auditor also changed checks in `tests/faults/checker/` after false alarms.
 [They are listed](promise-check.md#the-fourth-check), and this audit does not vouch for them.
 
-A second reader then did, and found that each old check had been wrong, but that six of the new ones let a real breach through.
+A second reading then did, and found that each old check had been wrong, but that six of the new ones let a real breach through.
 They now need most of the ledger to be down and a `status` to have been asked; cap the clocks' lag; go by an event's first sighting
 and by a leaver's exit; order a loss and a join as the history does; and let an unanswered `--any N` excuse only N nodes, for 120 s.
 The 366 records of the last check were judged again, with the same breaches and no others.
 
 ## The fourth audit
 
-Someone who wrote none of the runtime, and did not read it, went through every change to `tests/` and `bench/scenarios/` since
+An independent audit, which did not read the runtime, went through every change to `tests/` and `bench/scenarios/` since
 `9af6f78`, declared or not. The same person first made good what the third audit had found, and closed four gaps in the checker.
 
 ### The five checks that had been weakened
@@ -139,11 +139,11 @@ for three levels at 586. The old pair passed only because the two tests built di
 | A 9 s stall beside a paused spare | The same | The same |
 | A leaver holds its machine for 260 s after a warning | A warning switched the check off | A warning excuses a short deadline, never the 120 s. A released node's process ends within 10 s |
 
-**The last commit before this round, `9af6f78`,** had been read only by its author. Two of its three changes are stricter. The third lifted the cap on the
+**The last commit before this audit, `9af6f78`,** had had no independent reading. Two of its three changes are stricter. The third lifted the cap on the
 clocks' lag, so that with a slow follower a kill could excuse a loss from seconds before it. The lag now only makes a loss count, and no longer excuses one.
 None of the three had a test, and each now has.
 
-### Changes made in this round
+### Changes made in this audit
 
 | Change | Outcome |
 |---|---|
@@ -210,7 +210,7 @@ seeds that once failed. These changed something that was there.
 | The simulator has two more pools of threads, and no call that only connects | follows the runtime; no bound moved |
 | The tests of the default tiling, of `connect`, of the eavesdropper's relay, and two fixtures of the controller | follow the code; none holds a promise less strictly |
 | A release while supersteps grow long must take 80 s, not 120 s; more files must be private; another input is edited | stricter |
-| The script of grows in a row got another workload, because it passed without its fix (`015286b`) | stricter, on its author's word that it now fails without the fix. Its limit is unchanged |
+| The script of grows in a row got another workload, because it passed without its fix (`015286b`) | stricter, on its commit's word that it now fails without the fix. Its limit is unchanged |
 | The random programs of `medleys.py` always print, and start on nodes that can hold them | a new test's own mistakes; more lines are compared |
 | A test of an estimate times the release from the request, and not from an earlier signal (`3095f5c`) | the test was wrong. The same story and the same 25% |
 | Over 30 seeds left the list of known failures | stricter |
@@ -225,7 +225,7 @@ excused a missing `refused` event. It now covers only a node that cannot allocat
 
 ## The sixth audit
 
-Every change to `tests/` from `9040c5d` to `22a8e53` was read by someone who wrote neither those changes nor the runtime.
+Every change to `tests/` from `9040c5d` to `22a8e53` was read independently of those changes and of the runtime.
 
 | Change | Outcome |
 |---|---|

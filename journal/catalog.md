@@ -25,7 +25,7 @@ Two sources can disagree, since a tally and an inventory travel apart. We consid
 
 ## What it costs in a resize
 
-One simulated run each, in the brief's proportions.
+One simulated run each, in the target's proportions.
 
 | | Last release, before | After | Control bytes at the busiest node, before | After |
 |---|--:|--:|--:|--:|

@@ -6,7 +6,7 @@
 
 **It stands,** for drains of up to about a quarter of the nodes. We had expected it to bring the mean release from 128 nodes to 78 down to 10 s. It does not: that drain still makes a new cut, and takes 14 s.
 
-All figures are from the simulator, with 64 MiB a node on links of 72 Mbit/s, which are the brief's proportions. Each is from one seed or a few.
+All figures are from the simulator, with 64 MiB a node on links of 72 Mbit/s, which are the target's proportions. Each is from one seed or a few.
 
 ## Small drains
 
@@ -46,7 +46,7 @@ On 14 nodes with the state of 64, a save takes so long that one is always overdu
 
 Seeds now have the links for as long as the last save took, before an overdue save goes first. A save under way begins again once the job has doubled, since it is then done sooner.
 
-In a regrow from 14 to 64 with one crash, at the brief's size and 14 Gbit/s, the longest wait of a newcomer fell from 218 s to 148 s. That was measured with a turn of twice the save's time, which put more than three minutes at risk in another script. The turn that we kept is half as long, and was not measured in that scene.
+In a regrow from 14 to 64 with one crash, at the target's size and 14 Gbit/s, the longest wait of a newcomer fell from 218 s to 148 s. That was measured with a turn of twice the save's time, which put more than three minutes at risk in another script. The turn that we kept is half as long, and was not measured in that scene.
 The aim of 110 s is missed. The first waves are too large, and waves share the links equally, so that all end late where one could end early.
 
 We also tried to queue a new leaver behind waves that were well on their way. It gained little, and was taken out.

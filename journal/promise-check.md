@@ -403,7 +403,7 @@ The 176 jobs that ended were exact, no save was lost, and the slowest release to
 ## The seventh check
 
 The campaign steers clear of many faults, and its checker has exemptions. So this check used [the frozen list](../tests/faults/PROMISES.md), the scenes of
-`promise_check.py`, and its judge, which has none. It was made by someone who had written neither the runtime nor the fixes in [bugs/](bugs/README.md).
+`promise_check.py`, and its judge, which has none. It was made independently of the runtime and of the fixes in [bugs/](bugs/README.md).
 Every node was a process of its own, on one machine. Each seed was new, and no round was played again or set aside.
 
 | Version | Command, in `tests/faults` | Seeds | Rounds | No breach | Faults |
@@ -464,7 +464,7 @@ judged at most by the campaign's checker, and D30 by nothing. No job ran on more
 
 ## The eighth check
 
-It was made as the seventh was, by someone who had written none of the runtime, while the last fixes came in. Eleven scenes are new: `longsteps`, `noledger`, `walled`, `crashes`, `scribe`,
+It was made as the seventh was, independently of the work on the runtime, while the last fixes came in. Eleven scenes are new: `longsteps`, `noledger`, `walled`, `crashes`, `scribe`,
 `wrong`, `chatty`, `relapse`, `strangers`, `copies` and `runs`. Every node was a process of its own, and each seed was new. One run (958000 to 958018, and 959000) was stopped after 20 s to free the processors, and is not counted.
 
 | Version | Command, in `tests/faults` | Seeds | Rounds | No breach | Faults |
@@ -525,7 +525,7 @@ They are counted above as they were judged.
 | `cancel` 950061, `crashes` 951040, `tight` 953106 | A hang | The scene paused an etcd that had gone, or waited for a job that it had given too few nodes |
 | `trio` 955110, 955149 | A hang, and D48 | A second member of the ledger was wiped 3.5 s after the first, which had not yet caught up. D36 allows one. The scene is unchanged |
 
-Two parts of the judge had had no second reader, and both were too lenient. `headless` took any exit of `run` for a refusal, and never asked that `amend` be refused.
+Two parts of the judge had had no second reading, and both were too lenient. `headless` took any exit of `run` for a refusal, and never asked that `amend` be refused.
 The rule that no rollback follows a release took the job's own `last_copy` as an excuse, or any loss since the last rollback, or a fault on any node. It now wants a fault on a node that was lost just then.
 The campaign's checker no longer excuses gaps in the history, a save that is lost to `exposed` or to a deadline, or what `status` claims without a coordinator.
 
@@ -536,7 +536,7 @@ D12, D21, D25, D27, D32, D34, D35, D37, D42 and D43 were judged at most by the c
 
 ## The ninth check
 
-It was made as the eighth was, by someone who had written none of the runtime but one small fix below. Ten scenes are new: `medleys`, `languages`, `slips`, `kestrels`, `lone`, `estimates`, `moves`, `slurm`,
+It was made as the eighth was, independently of the work on the runtime but for one small fix below. Ten scenes are new: `medleys`, `languages`, `slips`, `kestrels`, `lone`, `estimates`, `moves`, `slurm`,
 `wronger` and `hidden`. The judge now also holds deadlines to D21, and some warnings to what happened. Every node was a process of its own, and each seed was new.
 
 | Version | Command, in `tests/faults` | Seeds | Rounds | No breach | Faults |
@@ -602,7 +602,7 @@ They are counted above as they were judged.
 | `estimates` 980002 | A hang | Its program had not been built |
 | `trio` 978053 | A hang | As in the eighth check, members of the ledger lost their disks 4 s apart, before the last had caught up. D36 allows one. The ledger never came back, and the scene is unchanged |
 
-The new scenes and rules have had no second reader.
+The new scenes and rules have had no second reading.
 
 ### Not exercised
 
@@ -612,7 +612,7 @@ Warnings are judged only for gaps in the history, and for a few causes that were
 
 ## The tenth check
 
-Made at `a493a1a` by someone who had written none of the code. **Later versions were not checked.** Every node was a process of its own, and every seed but 982023 was new.
+Made at `a493a1a` independently of the work on the code. **Later versions were not checked.** Every node was a process of its own, and every seed but 982023 was new.
 
 | Command, in `tests/faults` | Seeds | Rounds | No breach |
 |---|---|--:|--:|
@@ -657,7 +657,7 @@ No loss of a single node went back past a save, and no fall back to the disk wen
 
 ### What the judge lets through
 
-The ninth check's scenes and rules now had their second reader. Nothing was changed.
+The ninth check's scenes and rules now had their second reading. Nothing was changed.
 
 - `checkpoint_is_kept` skips rollbacks from memory, and `leavers_go_in_time` allows a second. Each hid a breach above.
 - Any earlier `suspended` or `released` satisfies `suspend` and `release --wait`, and any earlier checkpoint of that step satisfies `checkpoint`.
@@ -671,10 +671,10 @@ As in the ninth check. D32 and B10 were not judged in the campaigns, and the sec
 
 ## The eleventh check
 
-Made after the fixes that followed the tenth, by someone who had written none of the runtime. Every node was a process of its own, and every seed was new. **Versions after `62803d9` were not checked.**
+Made after the fixes that followed the tenth, independently of the work on the runtime. Every node was a process of its own, and every seed was new. **Versions after `62803d9` were not checked.**
 
 First the judge was made stricter. A deadline has no slack, and a demand is timed even if it got no reply. `suspend`, `release --wait` and `checkpoint` need an event of their own time.
-A fault excuses blame or an exit only until the job has stepped on for 30 s, or its node has been replaced. `medleys` compares a digest. These changes have had no second reader, and they found nothing new.
+A fault excuses blame or an exit only until the job has stepped on for 30 s, or its node has been replaced. `medleys` compares a digest. These changes have had no second reading, and they found nothing new.
 
 | Version | Command, in `tests/faults` | Seeds | Rounds | No breach |
 |---|---|---|--:|--:|
@@ -712,7 +712,7 @@ Each finished the iteration that it had begun, as [is documented](../docs/one-co
 
 ## The twelfth check
 
-Made during the last fixes, by someone who had written none of the runtime. Every node was a process of its own, and every seed was new. **Versions after `7797e373` were not checked.**
+Made during the last fixes, independently of the work on the runtime. Every node was a process of its own, and every seed was new. **Versions after `7797e373` were not checked.**
 The first version was a trial merge, which is not in the history: `0c62469d` with the fixes that were then pending.
 
 | Version | Command, in `tests/faults` | Seeds | Rounds | No breach |
@@ -725,7 +725,7 @@ The first version was a trial merge, which is not in the history: `0c62469d` wit
 | `7797e373` | `--scenes hundred` | 1305000 | 1 | 1 |
 
 The further scenes kill nodes as soon as `checkpoint` returns, ask for both holders of a tile while their links come and go, and make checkpoints far more often than saves.
-A second checker, written for this check, judged saves, digests and lines. Neither it nor those scenes are in the tree, or have had a second reader.
+A second checker, written for this check, judged saves, digests and lines. Neither it nor those scenes are in the tree, or have had a second reading.
 
 The 366 rounds had 7,037 node processes, 2,703 faults, 1,376,106 supersteps, and 1,857 rollbacks and resumes.
 The machine's load was 45 to 230 on 32 cores, so **no stall here is a clean measurement.**
@@ -756,7 +756,7 @@ Five rounds of the further scenes were the check's own mistake: it waited for no
 
 ## The thirteenth check
 
-Made as the rule of releases and the catalog came in, by someone who had written neither. **After `f30b96e5` there were only five more rounds,** on `94a5bb83` with seeds from 1404000. None had a breach.
+Made as the rule of releases and the catalog came in, independently of that work. **After `f30b96e5` there were only five more rounds,** on `94a5bb83` with seeds from 1404000. None had a breach.
 
 **The judges were blind to a deadline that took a second copy.** They asked `layout` which step was saved, and the job had stopped naming one. They now go by the last `saved` event, and hold each release to D62.
 The new scene `aftermath` kills a survivor as leavers go beside a slow store. On `7a1920bd` its seed 1400002 falls from save 21 to step 0, and both judges now name the release. `days` plays a long job's faults on three racks, with real and skewed costs.
@@ -788,7 +788,7 @@ The strict judge still allows [a rollback to a save that is older than a checkpo
 
 ## The fourteenth check
 
-Made as the reconciler, stored frames, skewing and the sharing of paths came in, by someone who had written none of them. Three scenes are new. In `writes` one fault meets a checkpoint on its way to a slow store.
+Made as the reconciler, stored frames, skewing and the sharing of paths came in, independently of that work. Three scenes are new. In `writes` one fault meets a checkpoint on its way to a slow store.
 In `neighbours` other users' TCP fills the links. In `trims` a node dies beside the release of another. `--program` puts Kestrel or `rtm` into any scene.
 
 | Version | Scenes | Seeds from | Rounds | No breach |
@@ -816,8 +816,8 @@ One kept a value on the heap, which [is a stated limit](../docs/variables.md#wha
 
 ## The fifteenth check
 
-Made as [fetching restores](a-crash-in-a-reclaim.md), [waves that are planned again](regrowing.md), [the list of holders](holders.md), one executor and particles came in, by someone who had written none of them.
-`scenes/fetches.py` is new, and has had no second reader. Its programs have frames, particles and coarse fields, and two are in Python.
+Made as [fetching restores](a-crash-in-a-reclaim.md), [waves that are planned again](regrowing.md), [the list of holders](holders.md), one executor and particles came in, independently of that work.
+`scenes/fetches.py` is new, and has had no second reading. Its programs have frames, particles and coarse fields, and two are in Python.
 
 | Version | Scenes | Seeds from | Rounds | No breach |
 |---|---|--:|--:|--:|

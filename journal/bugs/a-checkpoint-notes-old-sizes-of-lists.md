@@ -1,6 +1,6 @@
 # A checkpoint noted the sizes that its lists had a moment earlier
 
-**How it showed.** A tester emptied 128 MiB of tile lists just after a resize, and suspended the job at once. Its checkpoint had 56 KB, but each resume on a node of 150 MB said that it "does not fit". Nothing was lost.
+**How it showed.** A test emptied 128 MiB of tile lists just after a resize, and suspended the job at once. Its checkpoint had 56 KB, but each resume on a node of 150 MB said that it "does not fit". Nothing was lost.
 By a reading of the code, lists that had just grown were missed in the same way, so that a resume might be tried on too few nodes.
 
 **Cause.** A checkpoint's manifest [noted the sizes of lists](lists-counted-for-nothing.md) as they were last measured, not as they were written. They are measured once a second at most.

@@ -1,6 +1,6 @@
 # A checkpoint that had been reported went missing from the history
 
-**How it showed.** Found by a tester of the promises. After a power cut just as `bellows checkpoint` had returned, the history had no such event, and `status` showed no checkpoint.
+**How it showed.** Found by a test of the promises. After a power cut just as `bellows checkpoint` had returned, the history had no such event, and `status` showed no checkpoint.
 The checkpoint was on disk, and was resumed from.
 
 **Cause.** The event was written, but nobody waited for it to be durable. So nobody learnt in time that the disk had refused it, either.

@@ -1,6 +1,6 @@
 # Of two nodes, a coordinator that has set itself aside is waited for as if it were cut off
 
-**How it showed.** Found by a tester who tried to break the fixes to audits. Two healthy nodes had a first superstep of 12 s, and `--kernel-timeout 4`. In most runs the job stood for about 130 s,
+**How it showed.** Found by a test that tried to break the fixes to audits. Two healthy nodes had a first superstep of 12 s, and `--kernel-timeout 4`. In most runs the job stood for about 130 s,
 and warned that a node "reaches no more than half of the job's nodes". It then went back to the start, and finished with the right digest.
 
 **Cause.** The coordinator sets itself aside for its long kernel, and asks to join again as a newcomer. Its old self answers no more, but its process lives, so nothing proves that it is gone.

@@ -1,10 +1,10 @@
 # A copy of a job that had been renamed deleted the original's checkpoints
 
-**How it showed.** Found by a tester of the operator's tools. `checkpoints` was a link to a larger disk. The finished job was renamed, and a copy of it was amended and run. That deleted the original's last checkpoint, and `export` of the original wrote the copy's state.
+**How it showed.** Found by a test of the operator's tools. `checkpoints` was a link to a larger disk. The finished job was renamed, and a copy of it was amended and run. That deleted the original's last checkpoint, and `export` of the original wrote the copy's state.
 
 **Cause.** A copy was refused only if its link led where the original's did, and the original was looked for under its old name.
 
-A tester of the first fix then did the same with a copy of a copy that had never run, since both name the same original.
+A test of the first fix then did the same with a copy of a copy that had never run, since both name the same original.
 
 **Fix.** Wherever the original is, a copy is refused for any link to a folder outside it. `touch JOB/links-are-its-own` is the user's word that no other job uses those.
 A job with such a link that is moved to another file system needs that too, since it cannot be told from a copy.

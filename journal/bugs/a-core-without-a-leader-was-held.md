@@ -1,6 +1,6 @@
 # Under Slurm, a core that could not start its ledger was held to its time limit
 
-**How it showed.** A job was submitted while a `bellows ledger` still served it, or where etcd did not work. The whole core stood idle, and was not given back. Found by a tester of the operator's tools.
+**How it showed.** A job was submitted while a `bellows ledger` still served it, or where etcd did not work. The whole core stood idle, and was not given back. Found by a test of the operator's tools.
 
 **Cause.** Only the leader among the batch scripts gave a core back, and a script leads only once it has started the ledger.
 

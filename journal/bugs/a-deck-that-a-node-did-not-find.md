@@ -1,6 +1,6 @@
 # A node that did not find a deck computed with the defaults
 
-**How it showed.** Found by a tester of programs. `main()` looked for its deck beside its own binary, and had defaults for a missing one. One process printed 1500, and the job 500, with no warning.
+**How it showed.** Found by a test of programs. `main()` looked for its deck beside its own binary, and had defaults for a missing one. One process printed 1500, and the job 500, with no warning.
 A deck that was found with `realpath`, and moved away while the job was suspended, gave 646.
 
 **Cause.** Nodes run a copy of the binary, which has no deck beside it. The door compared the job's inputs with its copies of them, and never asked whether `main()` had opened them.

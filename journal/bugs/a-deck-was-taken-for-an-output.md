@@ -1,6 +1,6 @@
 # A deck that HDF5 opened for writing too was taken for an output
 
-**How it showed.** Found by a tester of programs. `main()` opened its HDF5 deck with `H5F_ACC_RDWR`, and only read it. The deck was edited for the next run while the job was suspended, and the job finished with a blend of both.
+**How it showed.** Found by a test of programs. `main()` opened its HDF5 deck with `H5F_ACC_RDWR`, and only read it. The deck was edited for the next run while the job was suspended, and the job finished with a blend of both.
 
 **Cause.** HDF5 marks such a file as open, and clears the mark as it closes it. `create` saw a new time of modification, and took the file for an output, which is neither kept nor checked.
 

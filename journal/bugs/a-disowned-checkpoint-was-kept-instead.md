@@ -6,6 +6,6 @@ the job deletes its only usable checkpoint and keeps that one. With room enough,
 **Cause.** The furthest checkpoints were kept, whichever program had written them.
 
 **Fix.** One that an amendment has disowned does not count. It is deleted once a usable one has been published or read back.
-At first nothing was deleted if all were disowned, so a disk with room for two took no further checkpoint, as a tester found. Now only the furthest of those stays.
+At first nothing was deleted if all were disowned, so a disk with room for two took no further checkpoint, as a test found. Now only the furthest of those stays.
 
 **Test.** `Checkpoints.RoomIsNotMadeByKeepingOneThatIsDisowned`, `RoomIsMadeThoughAllAreDisowned` and `NorDoesThatCountAsOneOfTheTwo`, in `tests/unit/store/checkpoints_test.cpp`.

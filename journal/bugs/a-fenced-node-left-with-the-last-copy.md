@@ -1,6 +1,6 @@
 # A node that had been fenced off left with the last copy when it was asked for
 
-**How it showed.** Found by a tester of the core. Both holders of a tile were paused or cut off, and counted as lost, and the job waited for them. They got SIGTERM before they had joined again, and exited:
+**How it showed.** Found by a test of the core. Both holders of a tile were paused or cut off, and counted as lost, and the job waited for them. They got SIGTERM before they had joined again, and exited:
 at their deadline, or within seconds if a kernel was still running. The job went back to step 0, though no node had died.
 Reading the code showed a third way: a node was named in `bellows release` while it was cut off, and exited as soon as it heard so.
 

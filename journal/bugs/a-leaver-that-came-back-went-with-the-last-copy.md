@@ -1,6 +1,6 @@
 # A leaver that came back went with the last copy
 
-**How it showed.** A tester of [the fix that brings such leavers back](a-leaver-that-was-counted-as-lost-took-its-copies-along.md) cut a node off, sent it SIGTERM, and killed its partner. The leaver rightly stayed past its deadline, and the job waited for it.
+**How it showed.** A test of [the fix that brings such leavers back](a-leaver-that-was-counted-as-lost-took-its-copies-along.md) cut a node off, sent it SIGTERM, and killed its partner. The leaver rightly stayed past its deadline, and the job waited for it.
 When the cut healed, the job still went back to its start, in three ways:
 
 1. The leaver was taken back, and exited a second later, before its copies were repaired or on disk.

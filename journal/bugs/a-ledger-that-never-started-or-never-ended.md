@@ -1,6 +1,6 @@
 # A private ledger never started again, or never ended
 
-**How it showed.** Found by a tester of the operator's tools. `run` was killed just as its etcd made its data. Every later `run` waited for 120 s, and failed with no advice. So did one on a job whose ledger had had three members.
+**How it showed.** Found by a test of the operator's tools. `run` was killed just as its etcd made its data. Every later `run` waited for 120 s, and failed with no advice. So did one on a job whose ledger had had three members.
 And when a suspended job was moved, its `bellows ledger` warned for ever that it could not start etcd at the old path.
 
 **Cause.** With an empty log, etcd knows of no member, and neither starts nor exits. Its data was dropped only if it exited. The ledger took a folder that had gone for one that would come back.

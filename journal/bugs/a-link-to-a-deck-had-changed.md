@@ -1,6 +1,6 @@
 # A job could not go on once the link to its deck had changed
 
-**How it showed.** Found by a tester who tried to break [an earlier fix](a-link-to-a-virtual-dataset-gave-zeros.md), which had caused part of it. A deck was named through a link, which was then removed, edited into a plain file, or pointed elsewhere.
+**How it showed.** Found by a test that tried to break [an earlier fix](a-link-to-a-virtual-dataset-gave-zeros.md), which had caused part of it. A deck was named through a link, which was then removed, edited into a plain file, or pointed elsewhere.
 A program that printed the link's target aborted on every node. One that followed the link by hand, or opened only `canonical(link)`, was refused. But a kept deck may be edited.
 
 **Cause.** On nodes `lstat` gave the answer from the time of `create`, and `readlink` that of today. And nothing was noted of a link that the program followed without opening it.

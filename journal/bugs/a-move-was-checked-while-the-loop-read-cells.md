@@ -1,6 +1,6 @@
 # A move was checked while the loop only read cells
 
-**How it showed.** A loop read many cells with `loop.read` after each kernel. A node that computed wrongly was given tiles. Another turned wrong and was released, and the job finished with a wrong digest. Found by a tester.
+**How it showed.** A loop read many cells with `loop.read` after each kernel. A node that computed wrongly was given tiles. Another turned wrong and was released, and the job finished with a wrong digest. Found by a test.
 
 **Cause.** Each reading is a superstep that runs none of the program's code. A move is checked by computing a superstep twice, and a reading counted as one.
 

@@ -1,6 +1,6 @@
 # A passing error of the disk loaded a tile of zeros
 
-**How it showed.** Found by a tester of programs. One node's disk failed two calls of `open` in a row, while `bellows::load` read a virtual dataset. The job finished with that tile's cells as zeros, and no warning.
+**How it showed.** Found by a test of programs. One node's disk failed two calls of `open` in a row, while `bellows::load` read a virtual dataset. The job finished with that tile's cells as zeros, and no warning.
 
 **Cause.** HDF5 fills in zeros for a source that it cannot open, and reports nothing. We checked the sources afterwards, when the disk had recovered. A program that has defaults for a missing deck would do the same.
 

@@ -1,6 +1,6 @@
 # A copy that had been refused could not be mended as the message advised
 
-**How it showed.** Found by a tester of the operator's tools. A copy of a running job was refused, since parts of it were older than others. They were copied again, but it was then refused for good.
+**How it showed.** Found by a test of the operator's tools. A copy of a running job was refused, since parts of it were older than others. They were copied again, but it was then refused for good.
 
 **Cause.** The refused `run`, or a `bellows ledger` before it, had made the copy a job of its own. That seals its history, so the events that were copied later did not count.
 

@@ -1,7 +1,7 @@
 # A backup that was restored into JOB lost output, or mixed two programs' results
 
-**How it showed.** A tester of the operator's tools backed up a running job, the history first and the checkpoints later, and restored it in place. The job finished without 100 lines and 5 snapshots.
-The same tester undid an amendment by unpacking the earlier backup over JOB. That job finished with 150 lines and 8 snapshots of the amended program.
+**How it showed.** A test of the operator's tools backed up a running job, the history first and the checkpoints later, and restored it in place. The job finished without 100 lines and 5 snapshots.
+The same test undid an amendment by unpacking the earlier backup over JOB. That job finished with 150 lines and 8 snapshots of the amended program.
 
 **Cause.** Only [a copy in another folder](copy-of-a-running-job-lost-output.md) was checked for a history that is behind its checkpoint, and not even that if it seemed suspended. Nothing compared the settings with the history.
 

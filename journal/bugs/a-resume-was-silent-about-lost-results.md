@@ -1,6 +1,6 @@
 # A job finished without results that a restore had lost
 
-**How it showed.** Found by a tester who tried to break the check of restored backups. One backup had met `snapshots` first: restored in place, the job finished with 70 of its 100 files.
+**How it showed.** Found by a test that tried to break the check of restored backups. One backup had met `snapshots` first: restored in place, the job finished with 70 of its 100 files.
 Another was unpacked over a job that had gone on since, and cut 150 lines out of its history. `run` exited with 0 both times, and said nothing. A first mend only made it warn.
 
 **Cause.** Missing snapshots were looked for only in a copy in another folder, and damage to the history only by `events` and `report`. Neither kept the job from going on.

@@ -1,6 +1,6 @@
 # A short notice cost the save, though no node died
 
-**How it showed.** Found by a tester, in 24 of 24 runs. The coordinator and others were asked for at a few seconds' notice, while its successor's link was bad. The job went back to its last checkpoint.
+**How it showed.** Found by a test, in 24 of 24 runs. The coordinator and others were asked for at a few seconds' notice, while its successor's link was bad. The job went back to its last checkpoint.
 Of 145 such jobs under random faults, 4 lost a save.
 
 **Cause.** One leaver went at its deadline, as its other copies were on a node that had just been heard. That node was then put out, and the job should have [waited for it](a-majority-gave-up-the-save.md).

@@ -1,6 +1,6 @@
 # A snapshot of tile lists was gathered on one node, and killed it
 
-**How it showed.** Found by a tester of the programs' interface. A job had 512 MiB in lists on eight nodes of 512 MB. At its snapshot the coordinator grew to 1.4 GiB.
+**How it showed.** Found by a test of the programs' interface. A job had 512 MiB in lists on eight nodes of 512 MB. At its snapshot the coordinator grew to 1.4 GiB.
 Where memory was enforced, that killed one coordinator after another, until no node was left.
 
 **Cause.** Lists were taken to be short. The node that laid out the file gathered them all in its memory, twice over, as `export` did too. And they did not count towards the memory that snapshots under way may hold.

@@ -1,6 +1,6 @@
 # On a node, a stale cache seemed fresh
 
-**How it showed.** Found by a tester of programs. `main()` used a cached table only if it was no older than the deck. One process passed over a stale one. A job took it, and finished with another answer.
+**How it showed.** Found by a test of programs. `main()` used a cached table only if it was no older than the deck. One process passed over a stale one. A job took it, and finished with another answer.
 Where the table counted from the first superstep, the correct program was refused.
 
 **Cause.** Nodes read the job's copies of the inputs, and all of those had the time of `create`.

@@ -1,6 +1,6 @@
 # If the loop's body works for long in one iteration, releasing the coordinator stalls the job
 
-**How it showed.** A tester of the core ran a body that works for 10 ms after each of 1,000 supersteps, and released the coordinator after 700. One superstep of 0.03 s took 7.5 s, and the last of that iteration took 20 s.
+**How it showed.** A test of the core ran a body that works for 10 ms after each of 1,000 supersteps, and released the coordinator after 700. One superstep of 0.03 s took 7.5 s, and the last of that iteration took 20 s.
 
 **Cause.** The successor runs the body again from its top, to reach the same line with the same local variables. From then on each iteration is also [run twice](the-loop-kept-its-own-time.md), at its end. The job waits for both.
 

@@ -1,7 +1,7 @@
 # A trifling superstep stood in for the audit of a wrong kernel
 
 **How it showed.** One node of three erred in every call of the program's only kernel. If the loop also read a cell, or had a short phase, the job finished with a wrong digest in 10 of 15 runs.
-Found by a tester of the core.
+Found by a test of the core.
 
 **Cause.** Phases take turns to be audited, and so did the runtime's own phase for `loop.read`, which runs none of the program's code. And a long kernel's sample waits on disk for the job's end,
 where it was deleted as soon as any other sample of that node had passed.

@@ -1,6 +1,6 @@
 # `cancel` in a snapshot of the volume cancelled the original
 
-**How it showed.** Found by a tester of the operator's tools. The volume of a running job was frozen and copied, and the copy was mounted beside it. `bellows cancel` on the copy ended the original for good.
+**How it showed.** Found by a test of the operator's tools. The volume of a running job was frozen and copied, and the copy was mounted beside it. `bellows cancel` on the copy ended the original for good.
 
 **Cause.** A copy is known by its other inodes, and such a one has the same. So it was taken for a second mount of the original.
 

@@ -21,7 +21,7 @@ A halt is also in doubt if the difference was seen just before it began. [Some c
 within 3 s of a deadline. A halt may take up to 3 s. A lone node keeps and writes one more tile, and computes one more kernel at the end; its `amend` runs the earlier program once.
 If a halt cannot have every sample judged, `amend` needs the earlier program, or `--unchecked audits`. The order and the report each have a new field.
 
-**What the fix broke.** A tester who tried to break it found two faults in the lone node's sample.
+**What the fix broke.** A test that tried to break it found two faults in the lone node's sample.
 
 - It took the room of the job's only checkpoint, one tile for each restart, so the job could neither finish nor suspend. Now, if a job has only ever had one node and a checkpoint finds no room,
   with no older one to delete, the samples go, with a warning. That costs the second opinion which they were kept for, even if the disk was full only for a moment.

@@ -1,7 +1,7 @@
 # `amend` on a machine that computed wrongly cast doubt on sound nodes
 
 **How it showed.** A job was suspended on one sound machine, and amended on another, which erred in the new kernel only. A third, sound too, ran it to its end.
-There it stopped in doubt: "nodes a and c computed different results". Yet `a` had never run the new program. That happened in 3 of 3 runs. Found by a tester of the fixes to audits.
+There it stopped in doubt: "nodes a and c computed different results". Yet `a` had never run the new program. That happened in 3 of 3 runs. Found by a test of the fixes to audits.
 
 **Cause.** If all of a job's samples are of one host, `amend` [leaves one for the new program](amend-cleared-its-own-machine.md). The machine that runs `amend` vouches for that sample, or computes it, but it keeps the name of the earlier node.
 

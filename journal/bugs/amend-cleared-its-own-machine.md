@@ -1,6 +1,6 @@
 # `amend` on a machine that computed wrongly approved that machine's work
 
-**How it showed.** A one-node job was suspended on a wrong machine, and amended there. Sound nodes resumed it, and finished with a wrong digest. Found by a tester of the fixes to audits.
+**How it showed.** A one-node job was suspended on a wrong machine, and amended there. Sound nodes resumed it, and finished with a wrong digest. Found by a test of the fixes to audits.
 
 **Cause.** Only the earlier program can repeat a sample of its work, so `amend` has it do that, and then deleted the sample. On the same machine it errs in the same way, and agrees.
 

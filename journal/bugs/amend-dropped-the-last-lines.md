@@ -1,6 +1,6 @@
 # `amend` dropped the last lines of a job that it ended
 
-**How it showed.** Found by a tester of programs. The loop tested for the end at the top of its body, and printed its results there. A suspended job was amended with an earlier end. It finished at once, and printed nothing.
+**How it showed.** Found by a test of programs. The loop tested for the end at the top of its body, and printed its results there. A suspended job was amended with an earlier end. It finished at once, and printed nothing.
 
 **Cause.** All that the new program said at the step of the amendment was thrown away, since the history had what the old one had said there. But that may have been nothing.
 

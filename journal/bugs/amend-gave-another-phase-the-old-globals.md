@@ -1,6 +1,6 @@
 # `amend` gave one phase the globals that were meant for another
 
-**How it showed.** Found by a tester of programs. The loop ran sweeps until a solve had converged, added the time step to its clock, and advanced the cells. The job was stopped just after a solve, and amended with a tighter tolerance.
+**How it showed.** Found by a test of programs. The loop ran sweeps until a solve had converged, added the time step to its clock, and advanced the cells. The job was stopped just after a solve, and amended with a tighter tolerance.
 It finished at time 6, with the cells of time 5.
 
 **Cause.** A job that stops inside an iteration has its globals ready for the next phase, and those take the place of the new program's. Here the clock had been moved on for the advance. The new program first ran more sweeps, and then moved it on again.

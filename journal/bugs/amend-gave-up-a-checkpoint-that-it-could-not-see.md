@@ -1,6 +1,6 @@
 # `amend` gave up a checkpoint that it could not see
 
-**How it showed.** Found by a tester of the operator's tools. `JOB/checkpoints` was a link to a disk that was not mounted where `amend` ran. It sent a finished job back to step 0, and exited with 0.
+**How it showed.** Found by a test of the operator's tools. `JOB/checkpoints` was a link to a disk that was not mounted where `amend` ran. It sent a finished job back to step 0, and exited with 0.
 Once the disk was back, nothing would use the checkpoint, and the next run deleted it.
 
 **Cause.** `amend` took the furthest checkpoint that it found, and an amendment disowns all beyond that. It never asked which one the job had reported.

@@ -1,6 +1,6 @@
 # An amended job overwrote the last snapshot of its first run
 
-**How it showed.** Found by a tester of the clients. A job finished with a snapshot of all its cells, and was amended to go on with coarser ones. That file was replaced by a coarse one, with no word.
+**How it showed.** Found by a test of the clients. A job finished with a snapshot of all its cells, and was amended to go on with coarser ones. That file was replaced by a coarse one, with no word.
 
 **Cause.** The last iteration is run again by the new program. Where that asked for something else in the same series, its request won, and the file has the same name.
 

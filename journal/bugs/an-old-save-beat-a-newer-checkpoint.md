@@ -1,6 +1,6 @@
 # An old save was preferred to a far newer checkpoint
 
-**How it showed.** Found by a tester of the core. One of two nodes was paused and lost. The other worked on alone, wrote a checkpoint of step 9,402, and died. The first woke, and the job went on from its copies of step 1.
+**How it showed.** Found by a test of the core. One of two nodes was paused and lost. The other worked on alone, wrote a checkpoint of step 9,402, and died. The first woke, and the job went on from its copies of step 1.
 
 **Cause.** A recovery took any save that was whole, and never compared it with the disk.
 
@@ -8,7 +8,7 @@
 
 Later, every checkpoint of a job at rest was made to bring a save of the same superstep with it, and to be reported after that save. So one loss goes back to no earlier than the checkpoint, and is still made good from memory.
 The checkpoint waits for the second copies for a third of its interval, and 30 s at most.
-At first that made checkpoints fail on nodes with no room for another save, as a tester found. So a checkpoint whose save has failed does without. The next one tries again, since another tester saw one brief fault end such saves for good. After two failures in a row, checkpoints bring none until a save has succeeded.
+At first that made checkpoints fail on nodes with no room for another save, as a test found. So a checkpoint whose save has failed does without. The next one tries again, since another test saw one brief fault end such saves for good. After two failures in a row, checkpoints bring none until a save has succeeded.
 Another found that on links of 20 Mbit/s, with a large `--save-every`, checkpoints took 31 s and then 70 to 80 s, where each had taken 1 s: each waited for the rest of the last one's save, and then in vain for its own.
 So under `--save-every` a checkpoint brings no save if the last took over 30 s, and such a save is given up if it is still under way when the next checkpoint is wanted.
 

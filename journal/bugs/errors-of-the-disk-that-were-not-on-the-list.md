@@ -1,6 +1,6 @@
 # Errors of the disk that were not on our list still changed the answer
 
-**How it showed.** Found by a tester who tried to break [an earlier fix](a-passing-error-of-the-disk-gave-zeros.md). If `open` failed with EHOSTDOWN, EKEYEXPIRED, EPERM or EINTR, as on network mounts, a tile was still loaded as zeros.
+**How it showed.** Found by a test that tried to break [an earlier fix](a-passing-error-of-the-disk-gave-zeros.md). If `open` failed with EHOSTDOWN, EKEYEXPIRED, EPERM or EINTR, as on network mounts, a tile was still loaded as zeros.
 And one EIO went unnoticed on a deck that only kernels read, on a switch for which `main()` only asked, and on the second opening of a large input. Each job finished with a wrong answer, and no warning.
 
 **Cause.** We listed the errors that are faults, and for `open` and `stat` we heeded them only on files that were known to be inputs.

@@ -1,6 +1,6 @@
 # `export` passed over a missing checkpoint without a word
 
-**How it showed.** The newest manifest of a suspended job was deleted. `export` wrote the checkpoint before it, and exited with 0. Found by a tester of the operator's tools.
+**How it showed.** The newest manifest of a suspended job was deleted. `export` wrote the checkpoint before it, and exited with 0. Found by a test of the operator's tools.
 
 **Cause.** The checkpoints on disk were never compared with the last one that the history tells of.
 

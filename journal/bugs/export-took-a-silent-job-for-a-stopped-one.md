@@ -1,6 +1,6 @@
 # `export` took a job that was silent for a moment for one that had stopped
 
-**How it showed.** Found by a tester of the operator's tools. The coordinator and etcd were paused for 4 s. `export` wrote step 14 of a job at step 101, and exited with 0.
+**How it showed.** Found by a test of the operator's tools. The coordinator and etcd were paused for 4 s. `export` wrote step 14 of a job at step 101, and exited with 0.
 
 **Cause.** It asked for a checkpoint only if a node answered within a second.
 

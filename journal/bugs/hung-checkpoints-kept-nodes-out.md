@@ -4,6 +4,6 @@
 
 **Cause.** Each starting node read the manifests, to see whether JOB was [a badly restored backup](a-restored-backup-mixed-two-moments.md). Only then did it ask whether the job was running, in which case the answer does not count.
 
-**Fix.** It asks the coordinator first. A first fix also went by the locks in `runners`, and a tester showed that one lost node that lingered then switched the check off.
+**Fix.** It asks the coordinator first. A first fix also went by the locks in `runners`, and a test showed that one lost node that lingered then switched the check off.
 
 **Test.** `test_a_node_joins_though_the_checkpoints_hang` and `test_also_while_a_node_that_was_lost_lingers`, in `tests/e2e/test_job_folder.py`.

@@ -1,6 +1,6 @@
 # Kestrel, amended with new shots, inverted the old ones
 
-**How it showed.** Found by a tester of programs. The samples in the `--observed` file were replaced, and the job was amended. `amend` called the file new, but the misfit and the digest were those of the old one.
+**How it showed.** Found by a test of programs. The samples in the `--observed` file were replaced, and the job was amended. `amend` called the file new, but the misfit and the digest were those of the old one.
 
 **Cause.** Kestrel turns the traces into spectra once, in its start kernel, and an amended job does not start again. With a new geometry or frequency, new waves were fitted to the old spectra.
 

@@ -1,6 +1,6 @@
 # Kestrel inverted zeros for a missing part of its HDF5 shots
 
-**How it showed.** Found by a tester of Kestrel's inputs. The traces were a virtual dataset, with a file for each shot. With one of those deleted, before or after `create`, the job finished, and its misfit even looked better. So it was with external storage that was cut short.
+**How it showed.** Found by a test of Kestrel's inputs. The traces were a virtual dataset, with a file for each shot. With one of those deleted, before or after `create`, the job finished, and its misfit even looked better. So it was with external storage that was cut short.
 
 **Cause.** [The same bug in `bellows::load`](load-read-zeros-for-a-missing-source.md) had been mended, but Kestrel has a reader of its own.
 

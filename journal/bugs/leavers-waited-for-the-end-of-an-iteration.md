@@ -1,6 +1,6 @@
 # Leavers waited for the end of a long iteration
 
-**How it showed.** Found by a tester of the core. All nodes were asked back within 8 s, inside a long iteration of the time loop. The job computed on for 10 s, the nodes were killed, and nothing was on disk.
+**How it showed.** Found by a test of the core. All nodes were asked back within 8 s, inside a long iteration of the time loop. The job computed on for 10 s, the nodes were killed, and nothing was on disk.
 
 **Cause.** A checkpoint waits 10 to 30 s for the end of an iteration, so that it can be exported. That took no account of deadlines.
 

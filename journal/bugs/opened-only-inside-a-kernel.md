@@ -20,8 +20,8 @@ A kernel may also ask once, and keep the answer for a later superstep. So each t
 **What was left.** A kernel cannot be rehearsed if, on the first answer, it does more than compute: it opens a file, say, or waits for this one, or takes ten times as long. A rehearsal would do that for real, which the user has changed the file to prevent.
 Such a kernel is split at the second, fourth, eighth... question alone, and the copy ends at its first such call. So the file is missed if it also bears on the results. The case `busy-rare-switch` is expected to fail.
 
-A kernel that does such things only now and then is rehearsed until it first does. A tester of this fix found one that then waited, for 1000 polls, for a file that had long been there. So a rehearsal hears the truth once it has asked for a second, and four times the longest real run.
-That costs a poll or two. And a kernel whose rehearsal has made, renamed or removed more files than the real run is never rehearsed again. (At first any change by the real run hid those of the rehearsal, so a tester's kernel that also wrote a progress file dumped every time.) But that one rehearsal cannot be taken back: a dump that the user has turned off is still written once by each node's thread that meets it.
+A kernel that does such things only now and then is rehearsed until it first does. A test of this fix found one that then waited, for 1000 polls, for a file that had long been there. So a rehearsal hears the truth once it has asked for a second, and four times the longest real run.
+That costs a poll or two. And a kernel whose rehearsal has made, renamed or removed more files than the real run is never rehearsed again. (At first any change by the real run hid those of the rehearsal, so a test's kernel that also wrote a progress file dumped every time.) But that one rehearsal cannot be taken back: a dump that the user has turned off is still written once by each node's thread that meets it.
 To send it nowhere would break a program that reads it back or renames it. One case of `test_a_kernel_stops_the_dumps_that_a_file_has_turned_off` is expected to fail.
 
 **Fix.** [One rule for files](../files.md). A kernel may read only inputs, and a question must get the answer that it would have got at `create`. Twins, rehearsals and first answers are gone, and the unwanted dump with them.

@@ -1,6 +1,6 @@
 # Orders piled up for a newcomer that hung, until working nodes ran out of memory
 
-**How it showed.** A tester of the core paused a newcomer for 9 s, in a job with 60 KB of globals and supersteps of 2 ms. The node that passed orders on to it grew from 28 MiB to 1.2 GiB.
+**How it showed.** A test of the core paused a newcomer for 9 s, in a job with 60 KB of globals and supersteps of 2 ms. The node that passed orders on to it grew from 28 MiB to 1.2 GiB.
 Under a memory limit both working nodes died in turn, and the job went back to a checkpoint.
 
 **Cause.** No superstep waits for a newcomer. Every order for it was sent, and kept until it was counted. A new one took the place of the last only once the link had failed, a whole failure timeout later.

@@ -1,6 +1,6 @@
 # In C, the padding of a struct that is assigned whole gets into the digest
 
-**How it showed.** Found by a tester who tried to break the fixes for programs. A C program assigned whole structs to its globals and list items. Its numbers were right, but each run had another digest, and some jobs were stopped as impure.
+**How it showed.** Found by a test that tried to break the fixes for programs. A C program assigned whole structs to its globals and list items. Its numbers were right, but each run had another digest, and some jobs were stopped as impure.
 
 **Cause.** Such an assignment may copy whatever the stack held into the struct's padding. In C++ Bellows knows the type, and clears that. From C and Fortran it hears only the size.
 

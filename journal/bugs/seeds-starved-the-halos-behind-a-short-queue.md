@@ -6,7 +6,7 @@
 
 **Fix.** The superstep itself is measured. If it lasts longer than planned, whatever the cause, working nodes send few of a grow's seeds at once. At a quarter of the stall budget they start no more until it has ended. A drain is not held back so, since its deadline comes first.
 
-A tester found that this first made a grow six times as slow if the program worked for seconds between supersteps. So none now counts as overdue that is no longer than those before the grow.
+A test found that this first made a grow six times as slow if the program worked for seconds between supersteps. So none now counts as overdue that is no longer than those before the grow.
 
 **Test.** `Transfers.AGrowLeavesTheHalosTheirLinksThoughItCausesNoDelay`, `AGrowGoesOnWhileTheProgramWorksBetweenSupersteps`, and on real links `test_a_grow_starves_no_halos_behind_a_short_queue` in `tests/known`.
 

@@ -1,6 +1,6 @@
 # `submit` was refused just after `suspend`
 
-**How it showed.** Found by a tester of the operator's tools. `bellows suspend JOB && bellows submit JOB --nodes N` failed with "is in Slurm already".
+**How it showed.** Found by a test of the operator's tools. `bellows suspend JOB && bellows submit JOB --nodes N` failed with "is in Slurm already".
 
 **Cause.** The core's scripts run on for some seconds, to clear up. `submit` waited for a job's last allocations only if no core was among them.
 

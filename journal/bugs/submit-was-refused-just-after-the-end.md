@@ -1,6 +1,6 @@
 # `submit` was refused just after a job had finished
 
-**How it showed.** Found by a tester of the clients. A script waited for `finished`, amended the job to go on, and submitted it. It was told that the job was in Slurm already.
+**How it showed.** Found by a test of the clients. A script waited for `finished`, amended the job to go on, and submitted it. It was told that the job was in Slurm already.
 
 **Cause.** The core's scripts run on for some seconds. `submit` waited for them only if the job had been suspended or cancelled by hand.
 

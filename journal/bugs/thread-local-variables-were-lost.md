@@ -1,6 +1,6 @@
 # What `main()` had put into a thread-local variable was lost
 
-**How it showed.** Found by a tester of programs. A Fortran program set a constant in an OpenMP `threadprivate` variable. One process and check mode gave 108626, and every job 75413, with no warning.
+**How it showed.** Found by a test of programs. A Fortran program set a constant in an OpenMP `threadprivate` variable. One process and check mode gave 108626, and every job 75413, with no warning.
 
 **Cause.** One process runs kernels and the loop on the thread of `main()`. A node runs them on other threads, whose variables had their first values. All were wrong alike, so no comparison could tell.
 
@@ -15,7 +15,7 @@ So a node now looks whether `main()` has changed any thread-local variable of th
   Each tile is due in each of the first 32 supersteps, and then ever less often, down to one in 16, as far as the time allows.
   A kernel that takes over half a second on a tile is left out: two more runs could stall a resize, or pass for a hang.
 
-We had tried to give each thread a copy of what `main()` had set. A tester showed that this made correct programs race and give wrong answers, since a number may be a descriptor or a slot that must not be shared. So it was undone.
+We had tried to give each thread a copy of what `main()` had set. A test showed that this made correct programs race and give wrong answers, since a number may be a descriptor or a slot that must not be shared. So it was undone.
 To refuse every program whose `main()` touches such a variable would stop correct ones, which only use their scratch there.
 
 **What that missed.** It is a sample, so a variable that counts only in a few runs of a kernel, or in a long one, can be missed. To compare every run would put all of a node's work through one thread.

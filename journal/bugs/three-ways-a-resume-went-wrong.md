@@ -1,6 +1,6 @@
 # A resume stumbled over a moved folder, missing logs, or a mirror's leftovers
 
-**How it showed.** In three ways, none of which lost anything. Found by a tester of the operator's tools.
+**How it showed.** In three ways, none of which lost anything. Found by a test of the operator's tools.
 
 1. The folder in which the job was created had been renamed. `run` said that the job's program did not exist, though it did.
 2. `JOB/logs` had been deleted. `submit` succeeded, and Slurm then failed every allocation without a word.

@@ -1,6 +1,6 @@
 # Two complaints named the wrong trouble
 
-**How it showed.** A copy of an amended job warned that snapshots had not come with it, though they had. With the ledger away, `suspend` said that no coordinator had answered, though one had. Found by a tester of the operator's tools.
+**How it showed.** A copy of an amended job warned that snapshots had not come with it, though they had. With the ledger away, `suspend` said that no coordinator had answered, though one had. Found by a test of the operator's tools.
 
 **Cause.** The amendment had moved those snapshots aside, and they were looked for only where they had been written. A coordinator's "ask again" was taken for silence.
 
