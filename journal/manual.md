@@ -25,6 +25,7 @@ Both ended with the digest of a run alone, and their final exports equalled the 
 | `saved 0` after a shrink to one node read as lost work | tutorial |
 | Three pages said that kernels or the loop may write no file, and a fourth gave rules for doing so | API, tutorial, porting |
 | "Audit", "history", "fixed edge" and "share" were used before any definition | glossary, API, sizing |
+| The table of estimates gave 24 to 100 s for 16 leavers, where the command says 13 to 24 s | sizing |
 | The packages hold no Python module, and Python lacks coarse fields and particles | installing, Python |
 
 Two things remain. A job on one node warns of one copy "until the next save", though none can come. And `status` does not give [the time of each phase](phase-times.md).
@@ -46,5 +47,5 @@ Dropping the rarer limits and conditions would have made the promises read as st
 - Kestrel was 12% slower with tiles of 2 MiB, and 12 to 38% slower with 1 MiB. 64 tiles a node evened out a load in which some cells cost 40 times the rest.
 - A phase's first spot check takes the tile in the middle of the grid, and as many others as a node can check in 0.05 s. It is repeated after `amend`. Early checks of `any_box` also seek out tiles whose lists have items.
 - A tile is saved twice in one rack if the other racks would have to keep over 4.5 shares a node. A scratch disk that is silent for 20 s counts as failing.
-- `bellows estimate` for 6 TB on 256 nodes at 25 Gbit/s, with uplinks of 1:1, 2:1, 4:1 and 8:1: 64 nodes go in 26, 34, 56 and 109 s; 128 in 32, 34, 65 and 127 s; and 216 in 110, 110, 110 and 151 s.
+- `bellows estimate` for 6 TB on 256 nodes at 25 Gbit/s, with uplinks of 1:1, 2:1, 4:1 and 8:1: 128 nodes go in 32, 34, 65 and 127 s, and 216 in 110, 110, 110 and 151 s.
   From 512 nodes, 200 go in 15 s at 1:1, and in 60 s at 8:1.

@@ -1,6 +1,6 @@
 # `amend` rewrote the clock of a finished job
 
-**How it showed.** Found by a test that wrote programs from the documents. The loop ran a phase, and then added the time step to the time. The job finished at 10 with steps of 1, and was amended to steps of 0.25.
+**How it showed.** Found by writing programs from the documents. The loop ran a phase, and then added the time step to the time. The job finished at 10 with steps of 1, and was amended to steps of 0.25.
 It ended with a time of 20, and cells that had come to 20.75.
 
 **Cause.** The new program runs the last iteration again, to say whether it is still the last. What it did to the globals after the last superstep took the place of what the earlier program had done, so the time became 9.25.

@@ -1,6 +1,6 @@
 # Built by g++ 12, a struct with a long array in it lost real values
 
-**How it showed.** Found by a test that wrote programs from the documents. The globals held eight sources, each a `double` and an `int`, then a count and a time.
+**How it showed.** Found by writing programs from the documents. The globals held eight sources, each a `double` and an `int`, then a count and a time.
 Kernels saw the first source's strength as 0, and the job finished with a wrong answer. So it was with cells and list items. One process, check mode and a cluster all agreed on it.
 
 **Cause.** Bellows zeroes the unused bytes between a struct's members, with the compiler's `__builtin_clear_padding`. For an array of over 64 bytes whose items have such gaps, g++ 12 makes a loop, and then loses its place.

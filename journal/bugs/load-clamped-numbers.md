@@ -1,6 +1,6 @@
 # `bellows::load` put the field's largest number in place of any that was larger
 
-**How it showed.** Found by a test that wrote programs from the documents. 64-bit labels were loaded into a field of 32 bits. All above 2,147,483,647 became that number, and the job finished.
+**How it showed.** Found by writing programs from the documents. 64-bit labels were loaded into a field of 32 bits. All above 2,147,483,647 became that number, and the job finished.
 
 **Cause.** HDF5 does that unless it is asked to report it. It also makes 0 of a negative number for an unsigned field, and infinity of 1e300 for a `float`.
 
