@@ -16,7 +16,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [After one loss the job goes on from its save, even if a checkpoint is up to three minutes newer](an-old-save-beat-a-newer-checkpoint.md). The checkpoint stays on disk.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 
 ### A release can be late, or cost a rollback
@@ -83,6 +82,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 ## Fixed
 
+- [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [A coordinator whose link crawled left without being named as sick](a-crawling-coordinator-left-unnamed.md)
 - [A process that was killed during its leak check failed the `asan` stage](a-kill-during-the-leak-check-failed-the-stage.md)
 - [A leaver was reported released just after a loss had left the save with one copy](a-leaver-was-reported-just-after-a-loss.md)

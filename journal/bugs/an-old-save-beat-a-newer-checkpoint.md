@@ -12,12 +12,8 @@ At first that made checkpoints fail on nodes with no room for another save, as a
 Another found that on links of 20 Mbit/s, with a large `--save-every`, checkpoints took 31 s and then 70 to 80 s, where each had taken 1 s: each waited for the rest of the last one's save, and then in vain for its own.
 So under `--save-every` a checkpoint brings no save if the last took over 30 s, and such a save is given up if it is still under way when the next checkpoint is wanted.
 
-**Still open.** A checkpoint that is made during a resize or a release, or while saves fail or crawl, can still be up to three minutes ahead of the save, which one loss then goes back to.
-So can one that is made after two saves in a row have failed, until the next is due: a third failure could have a node retired, for a save that nobody had asked for.
-That costs time, and nothing that was confirmed: the checkpoint stays on disk until a further one is durable, a resume or a second loss goes on from it, and the supersteps come out the same.
-
-It cannot be mended without breaking another promise. While no save can be made, either the checkpoint is held back, and checkpoints no longer go on amid resizes and sick nodes. Or it is reported, and one loss either goes back behind it or needs the disk.
-The last was tried, on 1,500 seeds of the simulator, with a save beside every checkpoint outside a drain:
+A checkpoint that is made during a resize or a release, or while saves fail or crawl, brings no save. One loss then went back up to three minutes behind it.
+That lost nothing confirmed, since the checkpoint stayed on disk, but it wasted the work. To take always the further of the two was tried, on 1,500 seeds:
 
 | | Rollbacks from memory | Of those, behind a checkpoint | Single losses that needed the disk |
 |---|---|---|---|
@@ -27,9 +23,14 @@ The last was tried, on 1,500 seeds of the simulator, with a save beside every ch
 
 The last row was not kept. Those recoveries would read the whole state while leavers wait, or beside a sick mount, and would stand for as long as the disk hangs, though the nodes have all that is needed.
 
-The three minutes are also only an estimate, from the length of the last superstep. So one loss can be made good from a checkpoint that is a little less far ahead, which needs the disk but loses less (seed 40027690, in `tests/sim/known-failures.txt`).
+We concluded that this could not be mended without breaking another promise. That was wrong: the two objections are to an unbounded wait and to a needless one, and each has a price that the job knows.
+
+- It reads the checkpoint if the work since the save is longer, by 10 s, than the checkpoint took to write, or is over three minutes. The 10 s pay for being without a save until the next one.
+- It gives the disk as long as that work took, and then takes the save after all. So a disk that hangs doubles the cost of the loss at worst.
+
+The work is an estimate, from the length of the last superstep. Leavers gain by it, as a job that has gone back to a checkpoint needs none of their copies.
 
 **Test.** `Absentees.OldCopiesThatComeBackDoNotUndoALaterCheckpoint` and `NorDoesASaveThatIsMinutesBehindIt`; `Checkpoints.OneLossDoesNotGoBackBehindOne`, `OneIsNotHeldForLongByASaveThatCrawls` and `OnlyTheFirstWaitsForASaveThatCrawls`; `FullScratch.CheckpointsDoWithoutASaveThatDoesNotFit`; `ScratchThatMends.TheNextCheckpointBringsASaveAgain`.
-`OpenBugs.NoRollbackGoesBehindACheckpointThatWasMadeInADrain` and `ScratchThatMendsExpectedToFail.ItDoesSoAfterTwoFailuresToo` are expected to fail.
+`FurtherCheckpoint.*` and `ScratchThatMends.AfterTwoFailuresALossDoesNotGoBehindTheCheckpoint`.
 
-**Cost.** A recovery that takes the checkpoint needs the disk, and waits for one that does not answer. Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later. Under `--save-every`, after one slow save, checkpoints bring none until a save has been quick or another node coordinates. Without it, a checkpoint still waits for the save under way. A second try that fails delays its checkpoint by about 2 s, and counts against the node like any failed save.
+**Cost.** Each checkpoint costs a save, beyond `--save-every` and `--save-budget`, and can be reported up to 30 s later. Under `--save-every`, after one slow save, checkpoints bring none until a save has been quick or another node coordinates. Without it, a checkpoint still waits for the save under way. A second try that fails delays its checkpoint by about 2 s, and counts against the node like any failed save.

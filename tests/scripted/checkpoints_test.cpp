@@ -586,9 +586,12 @@ TEST_P(Checkpoints, OnlyTheFirstWaitsForASaveThatCrawls) {
   EXPECT_LT(time_one(), 10);
   EXPECT_LT(time_one(), 10);
   cluster().network().set_chunk_scale(cluster().scenario().fabric.chunk_scale);
+  // The old save is still whole, which shows only if those checkpoints cannot be read.
+  cluster().job_volume()->set_failing("checkpoints");
   node(GetParam() % 3).crash();
   run_until_event("rollback");
   EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
+  cluster().job_volume()->set_failing(std::nullopt);
 }
 
 TEST_P(Checkpoints, APowerCutDoesNotTakeOneOutOfTheHistory) {

@@ -19,27 +19,6 @@ class OpenBugs : public TimedScript {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugs, ::testing::Values(1));
 
-// ---- Saves.
-
-TEST_P(OpenBugs, NoRollbackGoesBehindACheckpointThatWasMadeInADrain) {
-  expect_to_fail("an-old-save-beat-a-newer-checkpoint.md", "behind a checkpoint");
-  adjust_ = [](Scenario& scenario) {
-    scenario.settings.set_save_every(100);
-    scenario.fabric.chunk_scale *= 10;
-  };
-  begin(3);
-  run_for(20);
-  node(2).demand_release(120);
-  run_until_event("resize_begin");
-  wire::Request request;
-  request.mutable_checkpoint();
-  client().ask(request);
-  run_until_event("checkpoint");
-  node(1).crash();
-  run_until_event("rollback");
-  require(restored_step() > 20, "it went behind a checkpoint");
-}
-
 // ---- Releases.
 
 // Its seed needs 110 s. To stand still from the first would be in time.

@@ -213,12 +213,15 @@ TEST_P(ScratchThatMends, TheNextCheckpointBringsASaveAgain) {
   EXPECT_TRUE(saves_again_after(1));
 }
 
-using ScratchThatMendsExpectedToFail = ScratchThatMends;
-INSTANTIATE_TEST_SUITE_P(Seeds, ScratchThatMendsExpectedToFail, ::testing::Values(1));
-
-TEST_P(ScratchThatMendsExpectedToFail, ItDoesSoAfterTwoFailuresToo) {
-  expect_to_fail("an-old-save-beat-a-newer-checkpoint.md", "brought no save");
-  require(saves_again_after(2), "the checkpoint brought no save");
+// Checkpoints no longer try for a save by then, as a third failure could have a node retired.
+TEST_P(ScratchThatMends, AfterTwoFailuresALossDoesNotGoBehindTheCheckpoint) {
+  saves_again_after(2);
+  run_for(30);
+  const Step reached = node(0).gauges().step;
+  take_checkpoint();
+  node(GetParam() % 2).crash();
+  run_until_event("rollback");
+  EXPECT_GE(restored_step(), reached);
 }
 
 }  // namespace

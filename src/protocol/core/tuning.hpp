@@ -393,6 +393,10 @@ inline constexpr int kLongestSpeedTest = 4;
 
 /// How long a recovery waits for the shared disk, before it makes do without.
 inline constexpr Seconds kDiskPatience = 60;
+
+/// A job that goes back to a checkpoint has no save for a while, so it must gain this much over
+/// one.
+inline constexpr Seconds kLeastGainFromDisk = 10;
 /// How long a job waits for snapshots that cannot be written, before it gives its nodes back.
 inline constexpr Seconds kLeastSnapshotPatience = 120;
 inline constexpr Seconds kMostSnapshotPatience = 3600;

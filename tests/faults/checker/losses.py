@@ -124,13 +124,14 @@ def a_stop_keeps_the_save(record):
 
 
 def rollback_keeps_the_save(record):
-    """While every tile has a copy, a rollback is from memory, to no earlier than the last save."""
+    """While every tile has a copy, a rollback is from memory and to the last save, or further."""
     for rollback in record.events("rollback"):
         claim = _last_claim(record, rollback["t"])
         if not claim:
             continue
         gone, owed = _gone(record, claim.t, rollback["t"]), _is_owed(record, claim, rollback["t"])
         in_memory = rollback["source"] == "memory"
+        owed = owed and rollback["step"] <= claim.step
         owed = owed and not record.went_by_way_of_the_disk(rollback, claim.step)
         owed = owed and not a_deadline_left_the_save_on_disk(record, rollback, claim.step, claim.t)
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):

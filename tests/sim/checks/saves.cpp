@@ -72,10 +72,6 @@ class SaveCheck : public Watcher {
         departed_.insert(process);
     }
     if (kind == "saved") on_saved(event.step());
-    if (kind == "step") time_of_step_[event.step()] = event.t();
-    // The work that is at risk began with that superstep, however long its save took.
-    if (kind == "saved")
-      saved_at_ = time_of_step_.try_emplace(event.step(), event.t()).first->second;
     // A successor may collect a save's event only after it has logged a later loss.
     if (takes_a_copy(event)) copy_taken_at_ = event.t();
     if (kind == "saved" && event.t() < copy_taken_at_) is_save_untouched_ = false;
@@ -160,9 +156,8 @@ class SaveCheck : public Watcher {
     const bool is_that_save = event.source() == "memory" || overflowed_.contains(event.step()) ||
                               (is_said_to_overflow_ && may_overflow) || is_exposed_;
     is_said_to_overflow_ = false;
-    // A checkpoint that is minutes further on is better than memory.
-    const Seconds reached_at = time_of_step_.try_emplace(event.step(), event.t()).first->second;
-    const bool is_further = saved_ && event.step() > *saved_ && reached_at > saved_at_ + 180;
+    // A checkpoint that is further on may be better than memory.
+    const bool is_further = saved_ && event.step() > *saved_;
     if (saved_ && one_loss_at_most() && !(survived && is_that_save) && !is_further) {
       cluster_.fail("saves: step {} was saved, but after {} lost it went back to {} from {}",
                     *saved_, losses_.size(), event.step(), event.source());
@@ -176,7 +171,6 @@ class SaveCheck : public Watcher {
   Step damaged_on_disk_ = 0;
   bool is_save_untouched_ = false;
   bool is_exposed_ = false;  ///< Since that save was reported.
-  Seconds saved_at_ = 0;
   Seconds copy_taken_at_ = 0;
   bool is_said_to_overflow_ = false;
   std::vector<const Machine*> losses_;                        ///< Since that save was reported.
@@ -190,7 +184,6 @@ class SaveCheck : public Watcher {
   std::set<Step> overflowed_;
   std::set<std::uint64_t> layouts_since_save_;
   std::map<Step, std::uint64_t> layout_of_step_;
-  std::map<Step, Seconds> time_of_step_;
 };
 
 }  // namespace

@@ -195,27 +195,34 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
     if (may_halt(began_at_ + tuning::kHaltAwaitsAudit)) halt();
     return;
   }
-  if (save && !(overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor)) &&
-      !is_outdone_by_disk(save->cursor.step())) {
-    restore_from_memory(std::move(*save));
+  const bool overflows = save && overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor);
+  if (!first_choice_at_) first_choice_at_ = office_.context.now();
+  reads_until_ =
+      save && !overflows ? *first_choice_at_ + worth_of_disk(save->cursor.step()) : kNever;
+  if (office_.context.has_passed(reads_until_)) {
+    restore_from_memory(std::move(save.value()));
   } else if (!enlist_everyone()) {
     restore_from_disk(save ? save->cursor.step() : 0);
   }
 }
 
-/// A save is quicker to go back to than a checkpoint that is a little further on. But not one that
-/// the job had long stopped keeping, or that would cost more work than may ever be at risk.
-bool Recovery::is_outdone_by_disk(Step save) const {
+/// How long it is worth trying to read a checkpoint that is further on than the save: as long as
+/// the work between them took. Zero if reading, which is taken to last as long as writing, gains
+/// little. A save that the job had long stopped keeping is only the last resort.
+Seconds Recovery::worth_of_disk(Step save) const {
   const auto& order = office_.order();
   const auto& record = office_.draft();
-  if (order.checkpoint_step() <= save || has_read_failed_ || has_open_dispute(record)) return false;
+  if (order.checkpoint_step() <= save || has_read_failed_ || has_open_dispute(record)) return 0;
   const auto keeps_it = [&](const wire::Member& member) {
     const Step kept = office_.report_of(member.info().id()).inventory().kept_step();
     // One that was at work may only not have heard yet that the save was kept.
     return (kept > 0 && kept <= save) || takes_part(record.layout(), member.info().id());
   };
+  if (std::ranges::none_of(record.members(), keeps_it)) return kNever;
   const Seconds work = static_cast<double>(order.checkpoint_step() - save) * order.step_s();
-  return work > tuning::kMostAtRisk || std::ranges::none_of(record.members(), keeps_it);
+  return work > std::min(order.checkpoint_s() + tuning::kLeastGainFromDisk, tuning::kMostAtRisk)
+             ? work
+             : 0;
 }
 
 /// What an earlier coordinator reported may have been found damaged since, or be gone.
@@ -440,6 +447,11 @@ void Recovery::check_restore() {
   const auto& record = office_.draft();
   if (office_.is_running()) return;
   if (record.restore().source() == wire::Restore::CHECKPOINT) {
+    if (office_.context.has_passed(reads_until_)) {
+      reads_until_ = kNever;
+      auto situation = survey_.situation(is_working);
+      if (find_save(office_, situation)) return begin("the checkpoint is too slow to read");
+    }
     const auto why = fallback_.review_reading();
     if (why) begin(*why);
     has_read_failed_ = has_read_failed_ || why;
@@ -461,6 +473,7 @@ void Recovery::check_restore() {
 
 void Recovery::restored() {
   has_restored_ = true;
+  first_choice_at_.reset();
   has_fetching_failed_ = false;
   fallback_.reset();
   const auto& record = office_.context.record();

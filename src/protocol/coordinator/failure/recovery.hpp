@@ -84,7 +84,7 @@ class Recovery {
   template <class Work>
   void commit_when_planned(wire::Restore restore, Work work);
   bool is_on_disk(const wire::Cursor& cursor) const;
-  bool is_outdone_by_disk(Step save) const;
+  Seconds worth_of_disk(Step save) const;
   void cannot_fit();
 
   Office& office_;
@@ -99,6 +99,8 @@ class Recovery {
   bool has_read_failed_ = false;  ///< So a save that is still in memory has to be written again.
   bool has_fetching_failed_ = false;
   Seconds began_at_ = 0;
+  std::optional<Seconds> first_choice_at_;  ///< Between save and disk, since the job last ran.
+  Seconds reads_until_ = kNever;            ///< Then it gives up the disk, and takes the save.
   Seconds took_office_at_ = office_.context.now();
   std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.
   std::uint64_t writes_first_in_ = 0;  ///< An era.
