@@ -131,7 +131,8 @@ def rollback_keeps_the_save(record):
             continue
         gone, owed = _gone(record, claim.t, rollback["t"]), _is_owed(record, claim, rollback["t"])
         in_memory = rollback["source"] == "memory"
-        owed = owed and rollback["step"] <= claim.step
+        reported = record.events("checkpoint", step=rollback["step"], before=rollback["t"])
+        owed = owed and not (reported and rollback["step"] > claim.step)
         owed = owed and not record.went_by_way_of_the_disk(rollback, claim.step)
         owed = owed and not a_deadline_left_the_save_on_disk(record, rollback, claim.step, claim.t)
         if (owed and not in_memory) or (in_memory and rollback["step"] < claim.step):
