@@ -33,6 +33,7 @@ namespace fs = std::filesystem;
 constexpr Seconds kLookGap = 0.05;
 constexpr Seconds kLongestLookGap = 0.5;  // A disk that hung for everyone shows nobody's death.
 constexpr Seconds kLongestPatience = 30;
+constexpr Seconds kLongDead = 86'400;  // More than any clock is wrong by.
 constexpr std::chrono::milliseconds kRemovalPatience{500};
 constexpr std::chrono::seconds kReadingPatience{2};
 constexpr const char* kNowhere = "nowhere";
@@ -91,11 +92,11 @@ struct Sign {
 
 /// Opens each file, since only that makes NFS ask its server. Some file systems cache its times all
 /// the same, so the beat is in its bytes too.
-std::vector<Sign> read_signs(const fs::path& folder) {
+std::vector<Sign> read_signs(const fs::path& folder, std::string_view ending = {}) {
   const std::string here = place_of(folder);
   std::vector<Sign> signs;
   for (const std::string& name : store::posix_disk(folder)->list("")) {
-    if (name.starts_with('.')) continue;
+    if (name.starts_with('.') || !name.ends_with(ending)) continue;
     const int file = open((folder / name).c_str(), O_RDONLY | O_CLOEXEC);
     if (file < 0 && (errno == ENOENT || errno == ESTALE)) continue;  // It has just been removed.
     if (file < 0) throw Error("cannot open {}: {}", (folder / name).string(), std::strerror(errno));
@@ -119,8 +120,9 @@ std::vector<Sign> read_signs(const fs::path& folder) {
 }
 
 /// Nothing if a file hangs, or no thread can be had to wait for it.
-std::optional<std::vector<Sign>> read_signs_promptly(const fs::path& folder) try {
-  std::packaged_task<std::vector<Sign>()> task([folder] { return read_signs(folder); });
+std::optional<std::vector<Sign>> read_signs_promptly(const fs::path& folder,
+                                                     const std::string& ending = {}) try {
+  std::packaged_task<std::vector<Sign>()> task([=] { return read_signs(folder, ending); });
   auto signs = task.get_future();
   std::thread reader(std::move(task));
   if (signs.wait_for(kReadingPatience) != std::future_status::ready) {
@@ -131,6 +133,18 @@ std::optional<std::vector<Sign>> read_signs_promptly(const fs::path& folder) try
   return signs.get();
 } catch (const std::system_error&) {
   return std::nullopt;
+}
+
+/// Each machine clears up after its own dead, so that the folder does not grow with every crash.
+/// A file from before the machine was restarted is known by its age.
+void remove_dead_of_this_host(const fs::path& folder) try {
+  const auto signs = read_signs_promptly(folder, "-" + host_name()).value_or(std::vector<Sign>());
+  for (const Sign& sign : signs) {
+    if (sign.is_dead || (!sign.is_locked && sign.changed_at < unix_seconds() - kLongDead))
+      unlink((folder / sign.name).c_str());
+  }
+} catch (const Error&) {
+  return;  // The next process here tries again.
 }
 
 }  // namespace
@@ -197,6 +211,7 @@ Presence::Presence(const fs::path& folder, const wire::Settings& job, IfAbsent i
     : file_(std::make_shared<File>(folder)) {
   if (!file_->make() && if_absent == IfAbsent::kStayAbsent)
     throw Error("cannot write in {}: {}", folder.string(), std::strerror(errno));
+  if (if_absent == IfAbsent::kMakeAgain) remove_dead_of_this_host(folder);
   std::thread(&File::keep_beating, file_, beat_gap(job), if_absent).detach();
 }
 

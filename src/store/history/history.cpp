@@ -17,6 +17,22 @@
 namespace bellows::store {
 namespace {
 
+constexpr std::size_t kMostLayouts = 500;
+constexpr std::size_t kRecentLayouts = 100;
+
+/// The first and the recent ones stay. The others are thinned out where they are closest together.
+std::vector<std::uint64_t> surplus_layouts(std::vector<std::uint64_t> kept) {
+  std::vector<std::uint64_t> surplus;
+  while (kept.size() > kMostLayouts) {
+    const std::size_t densest =
+        std::ranges::min(std::views::iota(std::size_t{1}, kept.size() - kRecentLayouts), {},
+                         [&](std::size_t i) { return kept[i + 1] - kept[i - 1]; });
+    surplus.push_back(kept[densest]);
+    std::erase(kept, surplus.back());
+  }
+  return surplus;
+}
+
 /// A writer syncs before it adds a batch to more than this.
 constexpr std::uint64_t kMostUnsyncedBytes = 1 << 20;
 
@@ -71,6 +87,8 @@ class SegmentWriter final : public HistoryWriter {
     *kept.mutable_members() = record.members();
     *kept.mutable_workers() = record.workers();
     write_whole(layout_path(record.layout().number()), wire::pack_record(kept));
+    for (const auto number : surplus_layouts(list_layouts(*job_)))
+      job_->remove(layout_path(number));
   }
 
   void write_final_status(const wire::JobStatus& status) override {

@@ -98,7 +98,7 @@ class HistoryWriter {
   /// has been appended so far.
   virtual bool is_deposed() = 0;
 
-  /// Keeps a committed layout, with its nodes' names, for reports.
+  /// Keeps a committed layout, with its nodes' names, for reports. Old ones are thinned out.
   virtual void keep_layout(const wire::Record& record) = 0;
 
   virtual void write_final_status(const wire::JobStatus& status) = 0;

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/check.hpp"
+#include "node/machine.hpp"
 
 namespace bellows::node {
 namespace {
@@ -43,6 +44,27 @@ TEST_F(Presences, OneElsewhereIsAliveIfItBeatsThoughItsLockDoesNotShow) {
   std::ofstream(file) << "2";
   EXPECT_TRUE(lookout_.look().at(0).is_alive);
   EXPECT_EQ(lookout_.look().at(0).who, "process 12 on far-away");
+}
+
+TEST_F(Presences, ANodeRemovesWhatTheDeadOfItsHostHaveLeft) {
+  const Presence first(folder_, job_, IfAbsent::kMakeAgain);
+  const std::string place = first.name().substr(0, first.name().find('-'));
+  const auto leave = [&](const std::string& name, int days_ago) {
+    std::ofstream(folder_ / name) << "1";
+    fs::last_write_time(folder_ / name,
+                        fs::file_time_type::clock::now() - std::chrono::days(days_ago));
+    return folder_ / name;
+  };
+  const auto killed = leave(place + "-0-12-" + host_name(), 0);
+  const auto before_restart = leave("earlier-0-13-" + host_name(), 2);
+  const auto through_another_mount = leave("beside-0-14-" + host_name(), 0);
+  const auto elsewhere = leave("elsewhere-0-15-far-away", 2);
+  const Presence second(folder_, job_, IfAbsent::kMakeAgain);
+  EXPECT_FALSE(fs::exists(killed));
+  EXPECT_FALSE(fs::exists(before_restart));
+  EXPECT_TRUE(fs::exists(through_another_mount));
+  EXPECT_TRUE(fs::exists(elsewhere));
+  EXPECT_TRUE(first.is_shown());
 }
 
 TEST_F(Presences, ACommandLearnsThatItWasTakenForDead) {

@@ -422,6 +422,21 @@ TEST(History, KeepsLayoutsWithTheirNames) {
   EXPECT_THROW(read_layout(*disk, 8), Error);
 }
 
+TEST(History, KeepsTheRecentLayoutsAndAnEvenChoiceOfTheRest) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  wire::Record record;
+  for (int number = 1; number <= 2000; ++number) {
+    record.mutable_layout()->set_number(number);
+    writer->keep_layout(record);
+  }
+  const auto kept = list_layouts(*disk);
+  ASSERT_EQ(kept.size(), 500U);
+  EXPECT_EQ(kept[0], 1U);
+  EXPECT_EQ(kept[400], 1901U);
+  for (std::size_t i = 1; i < kept.size(); ++i) EXPECT_LE(kept[i] - kept[i - 1], 10U);
+}
+
 TEST(History, AReaderThatSkipsToTheEndGetsOnlyWhatComesLater) {
   const auto disk = std::make_shared<FakeDisk>();
   Follower early(disk);
