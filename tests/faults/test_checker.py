@@ -79,6 +79,9 @@ class Story:
         self.history.append({"t": t, "event": event, **fields})
         return self.history[-1]
 
+    def read(self, t, event):
+        self.note(t, "event", index=self.history.index(event), event=event)
+
     def steps(self, t, numbers, **fields):
         return [self.event(t + i, "step", step=step, **fields) for i, step in enumerate(numbers)]
 
@@ -647,6 +650,35 @@ def test_a_node_that_was_released_since_is_no_holder():
     assert judge(story.record(), [losses.rollback_keeps_the_save]) == []
     story.again["holders"][0] = ["b", "c"]
     assert judge(story.record(), [losses.rollback_keeps_the_save])
+
+
+def hide_the_first_save(until, read_at=1.2, holders=("",) * 4):
+    """A story of its own, in which nothing follows the event, as in a long superstep."""
+    story = Story()
+    story.entries = [entry for entry in story.entries if entry["t"] <= 1]
+    story.history = [event for event in story.history if event["t"] <= 1]
+    story.read(read_at, story.event(1.1, "saved", step=1))
+    story.layout(until, 1, "abce", 0, holders)
+    return story
+
+
+@pytest.mark.parametrize(
+    "until, read_at, fault, is_breach",
+    [
+        (11, 1.2, None, False),
+        (12, 1.2, None, True),
+        (30, 25, None, False),
+        (29, 1.2, "hung_mount", False),
+        (31, 1.2, "hung_mount", True),
+        (12, 1.2, "hung_kernels", True),
+    ],
+)
+def test_a_sync_excuses_an_unshown_save_only_for_a_while(until, read_at, fault, is_breach):
+    story = hide_the_first_save(until, read_at)
+    if fault:
+        story.fault(1.15, "sickness", id=1, nodes=["a"], ailment=fault)
+        story.note(20, "healed", fault=1)
+    assert bool(judge(story.record(), [losses.save_is_on_two_hosts])) == is_breach
 
 
 @pytest.mark.parametrize(

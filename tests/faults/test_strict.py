@@ -6,6 +6,7 @@ from scenes.programs import Plain
 from test_checker import (
     Story,
     delay,
+    hide_the_first_save,
     take_a_second_copy,
     take_a_second_copy_after_a_loss,
     warn_and_go_at,
@@ -155,6 +156,27 @@ def test_a_release_may_leave_the_save_to_the_disk(story):
     take_a_second_copy(story)
     story.event(38, "checkpoint", step=31)
     assert breaches_of(story) == []
+
+
+@pytest.mark.parametrize("holders", [[""] * 4, []])
+@pytest.mark.parametrize(
+    "until, read_at, sign_of_the_sync, is_breach",
+    [
+        (2, 1.2, None, False),
+        (7, 1.2, None, True),
+        (24, 23, None, False),
+        (2, 1.2, lambda s: s.layout(1.5, 1, "abce", 1, ["ab", "bc", "ce", "ea"]), True),
+        (2, 1.2, lambda s: s.read(1.5, s.event(1.3, "output", step=1, text="later")), True),
+        (2, 1.2, lambda s: s.read(1.2, s.event(1.15, "output", step=1, text="with it")), False),
+    ],
+)
+def test_the_first_save_must_be_shown_once_it_can_be(
+    until, read_at, sign_of_the_sync, is_breach, holders
+):
+    story = hide_the_first_save(until, read_at, holders)
+    if sign_of_the_sync:
+        sign_of_the_sync(story)
+    assert ("B2" in dict(breaches_of(story))) == is_breach
 
 
 @pytest.mark.parametrize("gone, broken", [(100, []), (155, ["B8"])])

@@ -6,6 +6,9 @@ from typing import NamedTuple
 from .record import FATAL, LEDGER, SILENCING, SLACK_S
 from .releases import a_deadline_cut_a_drain_short, a_deadline_left_the_save_on_disk
 
+_SYNC_S = 10  # The longest that a busy disk may take to make an event durable.
+_FAULTS_OF_SYNCS = ("hung_mount", "stale_mount", "full_disk")
+
 
 class Claim(NamedTuple):
     """The job's word that a superstep is on two hosts."""
@@ -81,14 +84,22 @@ def _is_being_synced(record, saved, t):
     """A save is shown only once its event is durable, which is after a client can first read it.
 
     That is over once it has been shown, or the history has an event that was drafted after this one
-    was read, since the history is written one batch at a time.
+    was read, since the history is written one batch at a time. At the latest it is over `_SYNC_S`
+    after the event was read, or after the end of a fault that was dealt to the job's disk.
     """
+    read = record.told_at(saved)
+    cures = [
+        fault.ended
+        for fault in record.faults(after=saved["t"], before=t)
+        if fault.details.get("ailment", fault.what) in _FAULTS_OF_SYNCS
+    ]
+    if t > max([read, *cures]) + _SYNC_S:
+        return False
     polls = record.answers("layout") + record.answers("status")
     # A status with a note was read from the history, and is not the coordinator's word.
     shown = (p["answer"] for p in polls if saved["t"] < p["t"] < t and not p["answer"].get("note"))
     if any(answer["saved_step"] >= saved["step"] for answer in shown):
         return False
-    read = record.told_at(saved)
     return not any(read < event["t"] and record.told_at(event) < t for event in record.history)
 
 

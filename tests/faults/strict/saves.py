@@ -1,8 +1,10 @@
 """What was reported as saved is kept, and saves and checkpoints go on."""
 
-from math import inf
+from math import inf, nextafter
 
 from .record import ENDS, SLACK
+
+_SYNC_S = 5  # For the disk to make an event durable that a client can already read.
 
 
 def save_only_in_memory(r, saved_by, written_by):
@@ -16,15 +18,39 @@ def save_only_in_memory(r, saved_by, written_by):
     return None if any(event["step"] < save["step"] for event in restores) else save
 
 
+def _must_be_shown_from(r, save):
+    """A save is shown only once its event is durable. This is the first sign of that, or its limit.
+
+    The history is written one batch at a time, so an event that was drafted after this one had been
+    read is such a sign. So is an answer of the coordinator's that shows the save.
+    """
+    seen = {entry["index"]: entry["t"] for entry in reversed(r.of["event"])}
+    read = seen.get(r.history.index(save), save["t"])
+    later = (seen.get(i, event["t"]) for i, event in enumerate(r.history) if event["t"] > read)
+    shown = [
+        poll["t"]
+        for poll in r.polls("layout") + r.polls("status")
+        if poll["t"] > save["t"] and poll["answer"]["saved_step"] >= save["step"]
+        if not poll["answer"].get("note")
+    ]
+    return min(read + _SYNC_S, next(later, inf), *shown)
+
+
+def _save_that_stands(r, poll):
+    """To stop calling it saved does not take the event back."""
+    step, t = poll["answer"]["saved_step"], poll["t"]
+    save = r.last("saved", step=step, before=t) or save_only_in_memory(r, poll["began"], t)
+    if save and not step and poll["began"] <= _must_be_shown_from(r, save):
+        return save_only_in_memory(r, nextafter(save["t"], 0), t)
+    return save
+
+
 def save_has_two_holders(r):
     told = set()
     for poll in r.polls("layout"):
-        step, holders, t = poll["answer"]["saved_step"], poll["answer"]["holders"], poll["t"]
-        save = r.last("saved", step=step, before=t)
-        if not save and holders:  # To stop calling it saved does not take the event back.
-            save = save_only_in_memory(r, poll["began"], t)
-        step = save and save["step"]
-        if save and step not in told and any(len(set(names)) < 2 for names in holders or [[]]):
+        holders, t = poll["answer"]["holders"] or [[]], poll["t"]
+        save = any(len(set(names)) < 2 for names in holders) and _save_that_stands(r, poll)
+        if save and (step := save["step"]) not in told:
             since = {"after": save["t"], "before": t + SLACK}
             if not r.events("lost", "set_aside", "rollback", *ENDS, **since):
                 told.add(step)
