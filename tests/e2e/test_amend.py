@@ -38,7 +38,10 @@ def test_a_finished_job_goes_on_as_if_it_had_not_stopped(job, workload):
     assert len(list(job.path.glob("program/*"))) == 1
 
 
-@pytest.mark.parametrize("way", ["plain", "list", "late", "edge", "timed", "hot"])
+PACERS = ["plain", "list", "late", "edge", "timed", "hot"]
+
+
+@pytest.mark.parametrize("way", PACERS)
 def test_the_clock_of_a_finished_job_goes_with_its_cells(job, way):
     job.run(1, program("pacer", 1, 10, way))
     job.digest()
@@ -50,15 +53,17 @@ def test_the_clock_of_a_finished_job_goes_with_its_cells(job, way):
     assert way == "edge" or output_of(job)[-1] == "20.000000 20.000000"
 
 
-def test_a_time_step_that_the_old_end_had_cut_short_is_made_whole_on_request(job):
-    job.run(1, program("pacer", 1, 10))
+@pytest.mark.parametrize("way", PACERS)
+def test_a_time_step_that_the_old_end_had_cut_short_is_made_whole_on_request(job, way):
+    job.run(1, program("pacer", 1, 10, way))
     job.digest()
-    amendment = ("--", *program("pacer", 1, 20))
+    amendment = ("--", *program("pacer", 1, 20, way))
     assert "--unchecked new-globals" in job.refused("amend", *amendment)
     both = ("--unchecked", "old-globals", "--unchecked", "new-globals")
     assert "not both" in job.refused("amend", *both, *amendment)
     job.command("amend", *amendment, unchecked="new-globals")
-    assert go_on(job, 2) == solo(program("pacer", 1, 20))[1]
+    assert go_on(job, 2) == solo(program("pacer", 1, 20, way))[1]
+    assert output_of(job)[-1] == "20.000000 20.000000"
 
 
 @pytest.mark.parametrize("factor", [1, 1.01, 3])

@@ -108,6 +108,7 @@ TEST_P(Absentees, OneThatIsBackAloneWritesTheSaveBeforeTheJobSuspends) {
   request.mutable_suspend();
   GetParam() % 2 == 0 ? void(client().ask(request)) : node(1).demand_release(120);
   run_until([&] { return cluster().alive().empty(); });
+  EXPECT_THAT(events("checkpoint"), SizeIs(1));
   for (const int number : {0, 1}) start(number);
   run_until([&] { return cluster().record().state() == wire::RUNNING; });
   EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);

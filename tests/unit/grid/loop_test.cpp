@@ -79,6 +79,21 @@ TEST_F(TimeLoop, ABodyMayUseAVariableOfItsProcessWithinAnIteration) {
   EXPECT_EQ(job.globals().rounds, 20 * 21 / 2);
 }
 
+// A body in C or Fortran leaks what it has allocated if it is abandoned.
+TEST_F(TimeLoop, NoIterationIsAbandonedForACheck) {
+  int unfinished = 0;
+  const Body body = [&](auto& loop) {
+    ++unfinished;
+    loop.run(measure);
+    --unfinished;
+    return loop.iteration() < 20;
+  };
+  Job job(engine(body));
+  job.engine = engine(body);
+  job.finish();
+  EXPECT_EQ(unfinished, 1);
+}
+
 TEST_F(TimeLoop, MistakesAreNamed) {
   const auto running = [this](const Body& body) {
     return [=, this] { Job(engine(body)).finish(); };
