@@ -4,7 +4,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
-The most harmful come first. Nearly each has a test that is expected to fail.
+The most harmful come first. Each has a test that is expected to fail.
 
 ### A wrong answer can go unnoticed
 
@@ -44,6 +44,7 @@ Nothing is lost.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
+- [After a deep shrink, new nodes can wait three minutes for work](a-regrow-with-a-crash-is-slow.md) if links are slow and a node crashes.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
 

@@ -11,8 +11,8 @@ It is not known which of them that test met. With about 50 threads waiting for 3
 
 **Fix.** If the backtrace is not ready after 5 s, the crash is reported without it. The node's log still has the raw one.
 
-**Still open.** The second limit. If reports come over 2 s apart, a second node is put out. That was staged seven times, on three to six nodes, with crashes 2.5 to 6 s apart. Two or three nodes were put out, but the last save reached the disk every time. It has no test.
+**Still open.** The second limit. If reports come over 2 s apart, a second node is put out. That was staged seven times, on three to six nodes, with crashes 2.5 to 6 s apart. Two or three nodes were put out, but the last save reached the disk every time.
 
-**Test.** `test_a_slow_backtrace_costs_no_work`, in `tests/known`, since it starves a core.
+**Test.** `test_a_slow_backtrace_costs_no_work`, in `tests/known`, since it starves a core. `test_reports_of_one_crash_that_come_seconds_apart_cost_one_node_at_most`, beside it, is expected to fail.
 
 **Cost.** None.

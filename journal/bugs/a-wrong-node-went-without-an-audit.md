@@ -32,6 +32,8 @@ If a halt cannot have every sample judged, `amend` needs the earlier program, or
 Both came back in narrower forms, and were mended again.
 
 - In a job that had had nodes of two names, samples still held their room. Now they are judged at once, and the checkpoint waits up to 10 s for that. Test: `test_so_do_those_of_a_job_that_has_had_two_nodes`.
-  A sample that no other node can judge still keeps its room, since it may be the only proof of a wrong answer: that of a node which was left alone, or of nodes with no memory to judge. Delete `JOB/audits` if you trust them.
 - A sample's kernel could still outlast the timeout of its judges, if the job had stopped straight after its set-up. Now a sample says how long it took, and its judge is given four times that.
   A judge that really hangs is found that much later. Test: `test_nor_if_it_was_suspended_straight_after_that`.
+
+**Still open.** A sample that no other node can judge keeps its room, since it may be the only proof of a wrong answer: that of a node which was left alone, or of nodes with no memory to judge. Delete `JOB/audits` if you trust them.
+`test_so_does_that_of_a_node_that_was_left_alone` is expected to fail.

@@ -10,6 +10,4 @@ And the save could not be written in time, because the disk had only just got ro
 Of 37 runs that were then read, 26 had a disk that was full until the deadline or beyond. No leaver could be on time in those, and they fail because the job needs more than 20 s after that, to find a sick mount or to work off its snapshots.
 In most of the others, the only holder of the save had both a sick mount and a kernel, a task or a link that failed.
 
-**Test.** The `releases` lines of `tests/sim/known-failures.txt`.
-
-Its last two listed seeds, 12300241 and 12200315, pass since drains and pacing changed their timing, and are now regressions. That does not show that the bug has gone, and no failing seed is listed for it at present.
+**Test.** `test_leavers_go_on_time_beside_several_lasting_faults`, in `tests/known`, is expected to fail. It searches 3,000 seeds, since a listed one stops failing whenever the protocol's timing changes.

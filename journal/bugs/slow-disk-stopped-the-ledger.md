@@ -13,4 +13,4 @@ to 30 s. A member that is silent, or has had an election, is given up as before.
 **Cost.** It takes 2 s in place of 1.5 s to give up a member that has fallen silent.
 
 **Still open.** On such a disk a release takes about 25 s, and that of a coordinator about 30, since each of its several decisions waits for etcd. With a notice of 30 s, the coordinator missed it in two runs of five, and exited with 1.
-The default of 120 s leaves room. This has no test.
+The default of 120 s leaves room. `test_a_coordinator_goes_at_short_notice_though_each_sync_of_etcd_takes_2_s`, in `tests/known`, gives 20 s and is expected to fail.

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import program, wait_until
 from harness.job import Job
+from harness.known import still_open
 from harness.programs import BIN
 
 
@@ -238,10 +239,22 @@ def test_nor_if_it_was_suspended_straight_after_that(new_job):
         pytest.fail("a healthy judge was called sick")
 
 
+def suspension_lacks_room(job, disk, set_size):
+    """The disk has room for the state, and no tile more."""
+    specimens = [file.stat().st_size for file in job.path.glob("audits/*")]
+    set_size(shutil.disk_usage(disk).used - sum(specimens) + max(specimens) * 5 // 2)
+    job.spawn("suspend")
+
+    def has_failed():
+        return any("checkpoint failed" in it["why"] for it in job.events.all("warning"))
+
+    wait_until(lambda: has_failed() or job.events.all("checkpoint"), "the last checkpoint")
+    return has_failed()
+
+
 def fails_for_room(folder, small_disk, names):
-    """All but the last node are killed. The disk has room for the state, and no tile more."""
-    disk, set_size = small_disk
-    with Job(folder, disk / "job") as job:
+    """All but the last node are killed."""
+    with Job(folder, small_disk[0] / "job") as job:
         command = program("ballast", "--size", 128, "--steps", 10**6, "--pace", 0.05)
         job.create(1, command, tile="64,128", failure_timeout=2)
         job.ledger()
@@ -252,15 +265,7 @@ def fails_for_room(folder, small_disk, names):
             if count < len(names):
                 node.signal(signal.SIGKILL)
                 node.wait()
-        specimens = [file.stat().st_size for file in job.path.glob("audits/*")]
-        set_size(shutil.disk_usage(disk).used - sum(specimens) + max(specimens) * 5 // 2)
-        job.spawn("suspend")
-
-        def has_failed():
-            return any("checkpoint failed" in it["why"] for it in job.events.all("warning"))
-
-        wait_until(lambda: has_failed() or job.events.all("checkpoint"), "the last checkpoint")
-        return has_failed()
+        return suspension_lacks_room(job, *small_disk)
 
 
 @pytest.mark.parametrize("names", ["a", "aa"])
@@ -271,6 +276,19 @@ def test_a_lone_nodes_specimens_give_way_to_its_checkpoint(tmp_path, small_disk,
 def test_so_do_those_of_a_job_that_has_had_two_nodes(tmp_path, small_disk):
     if fails_for_room(tmp_path, small_disk, "ab"):
         pytest.fail("specimens hold the room of the only checkpoint")
+
+
+@still_open("a-wrong-node-went-without-an-audit.md")
+def test_so_does_that_of_a_node_that_was_left_alone(tmp_path, small_disk):
+    with Job(tmp_path, small_disk[0] / "job") as job:
+        command = program("ballast", "--size", 128, "--steps", 10**6, "--pace", 0.05)
+        job.start("ab", command, tile="64,128")
+        job.events.wait("saved")
+        job.nodes["a"].signal(signal.SIGKILL)
+        wait_until(lambda: list(job.path.glob("audits/*-*-*")), "a deposit")
+        job.events.wait("step", step=job.events.all("step")[-1]["step"] + 20)
+        if suspension_lacks_room(job, *small_disk):
+            pytest.fail("its specimen holds the room of the only checkpoint")
 
 
 @pytest.mark.parametrize("is_wrong", [False, True])

@@ -3,7 +3,9 @@
 import contextlib
 import subprocess
 
+import pytest
 from harness import program
+from harness.known import still_open
 
 
 @contextlib.contextmanager
@@ -30,3 +32,15 @@ def test_a_slow_backtrace_costs_no_work(job, cores):
             node.wait()
     assert job.events.all("failed")
     assert job.events.all("checkpoint")[-1]["step"] >= job.events.all("saved")[-1]["step"]
+
+
+@still_open("a-slow-backtrace-costs-nodes.md")
+def test_reports_of_one_crash_that_come_seconds_apart_cost_one_node_at_most(job):
+    job.create(4, program("fickle", "--in", "all"), tile="32,32", save_every=5)
+    job.ledger()
+    for number, name in enumerate("abcd"):
+        job.node(name, env={"FICKLE": f"exit_after_{4 * number}"})
+    assert "exit(0)" in job.events.wait("failed")["why"]
+    assert job.events.all("checkpoint")[-1]["step"] >= job.events.all("saved")[-1]["step"]
+    if len(lost := job.events.all("lost")) > 1:
+        pytest.fail(f"{len(lost)} nodes were put out")

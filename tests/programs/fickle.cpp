@@ -43,6 +43,10 @@ void sleep_for(double seconds) {
   if (how == "overflow") recurse_without_end(0);
   if (how == "abort") std::abort();
   if (how == "exit") std::exit(0);
+  if (how.starts_with("exit_after_")) {
+    sleep_for(std::stod(how.substr(how.rfind('_') + 1)));
+    std::exit(0);
+  }
   if (how == "_exit") _exit(3);
   if (how == "quick_exit") std::quick_exit(4);
   if (how == "killed") kill(getpid(), SIGKILL);
