@@ -80,9 +80,12 @@ class BellowsJob(Job):
         request.released, request.estimate_s = reply["names"], reply["estimate_s"]
 
     def crash(self, request, count, draw):
-        """Kills nodes that worked before the request, and are to work after it."""
+        """Kills nodes that worked before the request, and are to work after it, host by host."""
         moving = {*request.granted, *request.released}
-        victims = draw.sample([node for node in self.present() if node.name not in moving], count)
+        working = [node for node in self.present() if node.name not in moving]
+        each = min(count, self.scenario.host_nodes)
+        hosts = {node.slot // each for node in draw.sample(working, count // each)}
+        victims = [node for node in working if node.slot // each in hosts]
         request.crashed_at = time.time()
         for victim in victims:
             self._kill(victim, request.cuts_power)
