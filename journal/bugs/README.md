@@ -83,6 +83,8 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 ## Fixed
 
+- [A recovery did not ask leavers that had just left the tree](a-leaver-out-of-the-tree-was-not-asked.md)
+- [A damaged frame kept a job from ending](a-damaged-frame-kept-a-job-from-ending.md)
 - [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [A coordinator whose link crawled left without being named as sick](a-crawling-coordinator-left-unnamed.md)
 - [A process that was killed during its leak check failed the `asan` stage](a-kill-during-the-leak-check-failed-the-stage.md)

@@ -22,8 +22,11 @@ class EvictionCheck : public Watcher {
       if (fault.kind == kLostChunks) sickened_.insert(machine->name);
     }
     if (fault.kind == kFullScratch) out_of_scratch_.insert(fault.machines[0]->process);
-    if (fault.kind == kSpillDamage && cluster_.scenario().workload.takes_snapshots())
-      ++spoilt_copies_;
+    const Workload& workload = cluster_.scenario().workload;
+    const bool has_frames = workload.engine().frame_bytes(0) > 0;
+    if (fault.kind == kSpillDamage && (workload.takes_snapshots() || has_frames)) ++spoilt_copies_;
+    // A frame in the scratch is live state, so a node whose disk damages one is not healthy.
+    if (fault.kind == kSpillDamage && has_frames) sickened_.insert(fault.machines[0]->name);
     // It takes a node this long to find that a call hangs, and the coordinator to hold a trial.
     const Seconds to_decide = 6 * cluster_.scenario().settings.failure_timeout_s();
     if (fault.kind == kDiskFull || fault.kind == kSickMount)
@@ -129,7 +132,7 @@ class EvictionCheck : public Watcher {
     };
     if (std::ranges::any_of(written.events(), is_put_off)) return;
     if (has_a_verdict_lapsed(before, written)) return;
-    // The only copy of a tile for a snapshot was spoilt, so its superstep has to be run again.
+    // A frame, or the only copy of a tile for a snapshot, was spoilt.
     if (spoilt_copies_ > 0) return void(--spoilt_copies_);
     cluster_.fail("evictions: the job rolled back, and nobody was lost");
   }

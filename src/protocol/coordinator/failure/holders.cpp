@@ -138,8 +138,22 @@ bool Holders::put_back() {
   return !holders.empty();
 }
 
+/// Between its going from the tree and its release, a leaver lists no copies, but still has them.
+bool Holders::enlist_leavers() {
+  const auto& record = office_.draft();
+  bool has_enlisted = false;
+  for (const auto& member : record.members()) {
+    if (!member.has_deadline() || !may_enlist(record, member) ||
+        std::ranges::count(record.workers(), member.info().name()) == 0)
+      continue;
+    office_.changes.set_working(member.info().id(), true);
+    has_enlisted = true;
+  }
+  return has_enlisted;
+}
+
 bool Holders::call_back() {
-  if (put_back()) return true;
+  if (put_back() || (!office_.is_save_on_disk() && enlist_leavers())) return true;
   if (!are_awaited()) return false;
   enlist_those_who_are_back();
   if (const auto still = awaited(); !still.empty()) {

@@ -40,6 +40,7 @@ class Holders {
   bool call_back();
 
  private:
+  bool enlist_leavers();
   bool is_short_of_copies() const;
   bool is_in_time(const wire::Departure& departure) const;
   bool has_stayed(const wire::Departure& departure) const;

@@ -177,6 +177,7 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
     if (record.halt().is_for_disk() && salvage_.has_seen_mending()) office_.changes.clear_halt();
     return begin("the save has been written");
   }
+  if (office_.is_running()) return go_back_for_a_damaged_frame();
   if (record.has_restore()) return check_restore();
   if (busy_ || !office_.scribe.is_settled()) return;
   // With their copies, the job may be able to do without one that it is waiting for.
@@ -204,6 +205,17 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   } else if (!enlist_everyone()) {
     restore_from_disk(save ? save->cursor.step() : 0);
   }
+}
+
+/// A tile shares its frames with its saved copies, so saving again mends none. The tile's next
+/// kernel would fail and bring the keeper's copy in, but after the last superstep there is no next.
+void Recovery::go_back_for_a_damaged_frame() {
+  if (!office_.order().cursor().finished() || !office_.has_flawed_save() ||
+      office_.context.engine().frame_bytes(0) == 0 ||
+      std::exchange(went_back_for_, office_.flaw.cut()) == office_.flaw.cut())
+    return;
+  office_.chronicle.warn("rolling back, because of a bad copy on " + office_.flaw.what());
+  begin(office_.flaw.what());
 }
 
 /// How long it is worth trying to read a checkpoint that is further on than the save: as long as
@@ -445,7 +457,6 @@ void Recovery::cannot_fit() {
 
 void Recovery::check_restore() {
   const auto& record = office_.draft();
-  if (office_.is_running()) return;
   if (record.restore().source() == wire::Restore::CHECKPOINT) {
     if (office_.context.has_passed(reads_until_)) {
       reads_until_ = kNever;

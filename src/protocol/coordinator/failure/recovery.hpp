@@ -74,6 +74,7 @@ class Recovery {
   void say_that_it_waits(std::uint32_t nodes, bool has_run);
   bool enlist_everyone();
   void check_restore();
+  void go_back_for_a_damaged_frame();
   bool knows_the_last_save();
   void discharge_the_empty_handed();
   std::optional<Notice> notice_left() const;
@@ -103,6 +104,7 @@ class Recovery {
   Seconds reads_until_ = kNever;            ///< Then it gives up the disk, and takes the save.
   Seconds took_office_at_ = office_.context.now();
   std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.
+  std::uint64_t went_back_for_ = 0;    ///< A cut with a bad copy.
   std::uint64_t writes_first_in_ = 0;  ///< An era.
   std::uint64_t enlisted_in_ = 0;      ///< Once an era, or a trickle of newcomers would hold it up.
 };
