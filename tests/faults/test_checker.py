@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from checker import PROMISES, TIMED_PROMISES, Record, agreement, judge, losses
+from checker import PROMISES, TIMED_PROMISES, Record, agreement, doubts, judge, losses
 from checker.releases import exit_codes_are_true
 
 
@@ -695,6 +695,15 @@ def test_the_first_save_must_be_shown_once_its_event_is_durable(sign_of_the_sync
     if sign_of_the_sync:
         sign_of_the_sync(story)
     assert bool(judge(story.record(), [losses.save_is_on_two_hosts])) == bool(sign_of_the_sync)
+
+
+@pytest.mark.parametrize("step, breaches", [(16, 2), (18, 0)])
+def test_one_loss_may_go_to_a_checkpoint_only_if_it_is_beyond_the_save(step, breaches):
+    story = Story()
+    story.event(19.5, "checkpoint", step=step)
+    story.rollback.update(source="checkpoint", step=step)
+    checks = [losses.rollback_keeps_the_save, doubts.fallback_needs_two_faults]
+    assert len(judge(story.record(), checks)) == breaches
 
 
 def test_two_losses_may_fall_back_to_the_checkpoint():

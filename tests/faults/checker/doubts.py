@@ -29,11 +29,14 @@ def _killed(record, since, until):
 
 
 def fallback_needs_two_faults(record):
-    """A save is given up only if two hosts were hit, whatever `lost` and `exposed` say."""
+    """A save is given up only for a later checkpoint, or if faults were dealt to two hosts."""
     for rollback in record.events("rollback"):
         t = rollback["t"]
         saved = record.last_save(t)
         if rollback["source"] == "memory" or not saved:
+            continue
+        step = rollback["step"]
+        if step > saved["step"] and record.events("checkpoint", step=step, before=t):
             continue
         if record.went_by_way_of_the_disk(rollback, saved["step"]):
             continue

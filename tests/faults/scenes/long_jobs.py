@@ -235,4 +235,33 @@ class Trims(Days):
         self.end()
 
 
-SCENES = (Aftermath, Days, Neighbours, Writes, Trims)
+class Outruns(Days):
+    """A checkpoint that is made in a drain is far ahead of the save. Then one node dies."""
+
+    links = (4,)
+    paces = (2,)
+    program = staticmethod(Aftermath.program)
+
+    def play(self):
+        job, faults = self._job, self._faults
+        trouble = self.by_seed(None, "slow store", "damage", "second loss")
+        job.start(6, "--save-every", 10**6, "--checkpoint-every", 0)
+        time.sleep(25)
+        names, await_drain = self.members(), _awaiting(self._client, "resize_begin")
+        self.reclaim(names[3:])
+        await_drain()
+        step = job.checkpoint()
+        job.notes.add("note", trouble=trouble, checkpoint=step)
+        if trouble == "damage":
+            faults.damage_checkpoint(step, "part*", lambda path: path.write_bytes(b"spoilt"))
+        rate = {"slow store": 2e4, "second loss": 1e6}.get(trouble)
+        store = rate and faults.trouble("slow_store", rate)
+        if trouble == "second loss":
+            self.after(self._draw.uniform(0.5, 4), faults.kill, names[1])
+        self._keeps_the_save("B3", lambda: faults.kill(self._draw.choice([names[0], names[3]])))
+        if store:
+            store.heal()
+        self.end()
+
+
+SCENES = (Aftermath, Days, Neighbours, Writes, Trims, Outruns)
