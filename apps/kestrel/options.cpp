@@ -82,6 +82,9 @@ void add_testing_options(CLI::App& app, Options& options) {
   app.option_defaults()->group("Testing the runtime");
   app.add_option("--pace", options.pace_s, "Sleep so that a superstep costs these node-seconds")
       ->check(CLI::Range(0.0, 1e6).description(""));
+  app.add_option("--work", options.work, "Add this many rounds of arithmetic for each cell")
+      ->check(CLI::Range(0, 1'000'000).description(""))
+      ->excludes("--pace");
   app.add_flag("--skew", options.skew, "Make three regions 10, 20 and 40 times as costly");
   app.add_option("--slowdown", options.slowdown, "Multiply the pace on this node")
       ->envname("KESTREL_SLOWDOWN")

@@ -43,6 +43,7 @@ struct Options {
   bool traces = false;
 
   double pace_s = 0;
+  int work = 0;
   bool skew = false;
   double slowdown = 1;
   std::optional<std::uint64_t> noise_seed;

@@ -238,6 +238,7 @@ def test_kernels_are_pure_and_ignore_pace_and_skew(noise):
     plain = iterate(BELLOWS_CHECK="1")
     assert np.isfinite(float(re.search(r"iteration 0 misfit (\S+)", plain)[1]))
     assert iterate("--skew") == plain
+    assert iterate("--work", 3) == plain
     assert iterate("--skew", "--pace", 0.0002, KESTREL_SLOWDOWN="2") == plain
 
 

@@ -33,6 +33,14 @@ void burn(Index cells) {
   for (Index n = 0; n < cells; ++n) value = value * 0.5F + 1;
 }
 
+/// The same chain in registers, where its speed differs least between processors.
+void calculate(Index rounds) {
+  volatile float seed = 1;
+  float value = seed;
+  for (Index n = 0; n < rounds; ++n) value = value * 0.5F + 1;
+  seed = value;
+}
+
 }  // namespace
 
 void SharedProcessor::catch_up() {
@@ -60,7 +68,7 @@ void SharedProcessor::finish(double due_s) {
   faster_.notify_all();
 }
 
-Load::Load(const Options& options, const Triple& extent) {
+Load::Load(const Options& options, const Triple& extent) : rounds_per_cell_(options.work) {
   if (options.skew) {
     regions_ = {{quarter_box(extent, {0, 2, 1}), 10},
                 {quarter_box(extent, {3, 1, 3}), 20},
@@ -86,6 +94,7 @@ Load::Charge::Charge(Load& load, const Box& box) {
     due_s_ = processor_->begin(load.seconds_per_cell_ * static_cast<double>(box.cells() + extra));
   } else {
     burn(extra);
+    calculate(load.rounds_per_cell_ * box.cells());
   }
 }
 

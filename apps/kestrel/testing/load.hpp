@@ -34,7 +34,7 @@ class SharedProcessor {
   double overslept_s_ = 0;
 };
 
-/// The cost that --pace and --skew add to kernels. It never touches a result.
+/// The cost that --pace, --work and --skew add to kernels. It never touches a result.
 class Load {
  public:
   Load(const Options& options, const Triple& extent);
@@ -62,6 +62,7 @@ class Load {
   Index extra_cells(const Box& box) const;
 
   std::vector<Region> regions_;
+  Index rounds_per_cell_;
   double seconds_per_cell_;
   /// On the heap, since kernels may not keep changing a variable of main().
   std::unique_ptr<SharedProcessor> processor_ = std::make_unique<SharedProcessor>();
