@@ -7,7 +7,7 @@ from pathlib import Path
 
 from apart.client import ClientPart
 from apart.host import HostPart
-from apart.timetable import Timetable
+from apart.timetable import NOTICE_S, Timetable
 from harness import scenario
 from harness.processes import RunFailed
 
@@ -18,13 +18,14 @@ def parse_arguments():
     add("part", choices=["host", "client", "report"])
     add("scenario", type=Path, help="its file")
     add("--hosts", type=int, required=True, metavar="N", help="how many there are for nodes")
-    add("--out", type=Path, required=True, metavar="DIR", help="for the record; shared")
+    add("--out", type=Path, required=True, metavar="DIR", help="for the record")
     add("--job", type=Path, metavar="DIR", help="the job's folder, as this host sees it")
     add("--start", type=float, metavar="T", help="of the first nodes, in Unix time")
     add("--listen", default="127.0.0.1", metavar="ADDRESS", help="this host's")
     add("--index", type=int, help="host: which one this is, from 0")
     add("--local", type=Path, metavar="DIR", help="host: for its nodes' logs and scratch")
-    add("--victim", type=int, metavar="INDEX", help="host: who kills its nodes in a crash")
+    add("--program", choices=["wave", "kestrel"], default="wave")
+    add("--notice", type=float, default=NOTICE_S, metavar="S", help="for hosts to read the history")
     add("--ports", metavar="LOW-HIGH", help="client: as for `bellows create`")
     add("--clocks-differ", action="store_true", help="client: time events as they are seen")
     add("--scale", type=float, default=1, help="multiplies every count of nodes")
@@ -40,7 +41,7 @@ def parse_arguments():
 def main():
     options = parse_arguments()
     chosen = scenario.load(options.scenario).overridden(options.set).scaled(options.scale)
-    timetable = Timetable(chosen, options.hosts, options.start or 0)
+    timetable = Timetable(chosen, options.hosts, options.start or 0, options.notice)
     for folder in filter(None, (options.out, options.local)):
         folder.mkdir(parents=True, exist_ok=True)
     if options.part == "report":

@@ -109,6 +109,7 @@ Each bug has [a page of its own](bugs/README.md). Together [their fixes cost](co
 - [Hundreds of nodes on a quiet machine](hundreds-of-nodes.md): false timeouts, trickles of signals, and the width of the tree.
 - [Changing the tree](changing-the-tree.md): two trees at once, and what else held up a barrier on 1,000 nodes.
 - [Real machines](real-machines.md): the story on separate machines, with power cuts and partitions.
+- [200 of 256, on 256 machines](256-machines.md): the deep reclaim and the grow back, with real compute and crashes.
 - [The soak](soak.md): whether a long job's memory or descriptors grow.
 - [The redesign against the first version](against-the-first-version.md): the two run in turn, what became faster and what did not.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.

@@ -8,7 +8,9 @@ from harness.processes import Process, RunFailed
 from rig.programs import BIN
 from rig.recorder import GaveUp, Notes, Recorder
 
-from .timetable import Clock, slot_of
+from .timetable import Clock
+
+NODES_POLLED_A_SECOND = 128  # The answers cross the coordinator's link, and grow with the job.
 
 
 class ClientPart:
@@ -16,6 +18,11 @@ class ClientPart:
         self._timetable, self._options = timetable, options
         self._notes = Notes(options.out / "client.jsonl")
         self._client = Recorder(options.job, self._notes)
+        poll_s = timetable.scenario.nodes / NODES_POLLED_A_SECOND
+        self._client.poll_every_s = max(self._client.poll_every_s, poll_s)
+        self._history = []
+        self._client.on_event.append(self._history.append)
+        self._clock = Clock()
         self._give_up_at = time.time() + timetable.scenario.timeout_s
 
     def play(self):
@@ -26,8 +33,8 @@ class ClientPart:
         Process(map(str, ledger), self._options.out / "ledger.log")
         self._client.watch()
         try:
-            for index, resize in enumerate(self._timetable.scenario.resizes):
-                self._request(index, resize)
+            for index, act in enumerate(self._timetable.acts[1:], 1):
+                self._request(index, act)
             self._wait("the job's end", lambda: self._client.events("finished"))
         except GaveUp as error:
             raise RunFailed(str(error))
@@ -37,38 +44,38 @@ class ClientPart:
     def _create(self):
         options = self._options
         ports = ["--ports", options.ports] if options.ports else []
-        arguments = create_arguments(self._timetable.scenario, BIN / "bellows", BIN / "wave")
+        program = BIN / options.program
+        arguments = create_arguments(self._timetable.scenario, BIN / "bellows", program)
         self._must("create", *ports, *arguments)
         settings = json.loads((options.job / "settings.json").read_text())
         timeout = settings.get("failure_timeout_s", 10)
         self._notes.add("job", failure_timeout=timeout, clocks_differ=options.clocks_differ)
 
-    def _request(self, index, resize):
-        if index == 0:
-            Clock().sleep_until(self._timetable.first_request)
-        else:
-            self._wait("the last request to be met", self._is_settled)
-            steps = len(self._client.events("step")) + 1 + resize.after_steps
-            self._wait("the next request", lambda: len(self._client.events("step")) >= steps)
-        request = {"t": time.time(), "granted": self._timetable.granted() if resize.grant else []}
-        if resize.release:
-            # Whole hosts, or those who stay would have their neighbours' share of the link too.
-            names = sorted(self._states(), key=slot_of)[-resize.release :]
-            arguments = ["--names", ",".join(names), "--within", resize.within_s, "--json"]
-            reply = json.loads(self._must("release", *arguments))
+    def _request(self, index, act):
+        def is_timed():
+            if self._client.events("finished"):
+                raise RunFailed("the job ended before the scenario did: give it more steps")
+            return self._timetable.cues(self._history)[index:]
+
+        self._clock.sleep_until(self._wait("the last request to be met", is_timed)[0])
+        self._wait("leavers to join", lambda: all(self._has_joined(n) for n in act.leavers))
+        request = {"t": time.time(), "granted": list(act.arrivals)}
+        if act.leavers:
+            arguments = ["--names", ",".join(act.leavers), "--within", act.resize.within_s]
+            reply = json.loads(self._must("release", *arguments, "--json"))
             request |= {"released": reply["names"], "estimate_s": reply["estimate_s"]}
         self._notes.add("request", **request)
+        if act.victims and act.resize.cuts_power:
+            host, t = self._timetable.host_of(act.victims[0]), request["t"]
+            print(f"cut the power of host {host} at {t + act.resize.crash_after_s:.0f}", flush=True)
 
-    def _states(self):
-        status = self._client.poll("status")
-        return {node["name"]: node["state"] for node in status["nodes"]} if status else {}
-
-    def _is_settled(self):
-        joined = {event["node"] for event in self._client.events("joined")}
-        return joined >= set(self._timetable.granted()) and {*self._states().values()} == {"active"}
+    def _has_joined(self, name):
+        return self._client.events("joined", node=name)
 
     def _wait(self, what, condition):
-        self._client.wait_until(condition, what, every=0.3, timeout=self._give_up_at - time.time())
+        return self._client.wait_until(
+            condition, what, every=0.3, timeout=self._give_up_at - time.time()
+        )
 
     def _must(self, verb, *arguments):
         done = self._client.command(verb, *arguments)

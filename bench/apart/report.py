@@ -8,8 +8,10 @@ from harness import results, tables
 from harness.answers import References
 from harness.job import Node, Request
 from harness.series import Series
+from harness.timeline import Timeline
 from rig.programs import BIN
 
+from .jitter import Jitter
 from .timetable import slot_of
 
 
@@ -61,10 +63,43 @@ def _failure(record, scenario, nodes):
     return None
 
 
+def _line(*words, **figures):
+    return " ".join([*words, *(f"{key}={tables.number(value)}" for key, value in figures.items())])
+
+
+def _start_line(record, timetable, nodes):
+    first = timetable.acts[0].arrivals
+    launched = min(nodes[name].arrived for name in first)
+    return _line(
+        timetable.scenario.name,
+        "start",
+        joined_s=max(record.first("joined", node=name)["t"] for name in first) - launched,
+        started_s=record.first("started")["t"] - launched,
+    )
+
+
+def _superstep_lines(record, job):
+    """Each superstep, under the number of its request or as `rest`, with the machines' jitter."""
+    timeline = Timeline(job)
+    jitter = Jitter(e for kind in ("node_start", "stolen", "kernels") for e in record.entries(kind))
+    windows = {step: index for index, steps in enumerate(timeline.windows) for step in steps}
+    for step in timeline.supersteps:
+        label, sizes = "rest", [step.nodes]
+        if step in windows:
+            window = timeline.windows[windows[step]]
+            label, sizes = str(windows[step] + 1), [window[0].nodes_before, window[-1].nodes]
+        if record.events("rollback", after=step.start, before=step.end):
+            label = "rollback"
+        over_s = step.seconds - max(map(timeline.baseline, sizes))
+        counts = f"step={step.number} nodes={step.nodes}"
+        spread = asdict(jitter.between(step.start, step.end))
+        yield _line("superstep", label, counts, took_s=step.seconds, over_s=over_s, **spread)
+
+
 def report(timetable, options):
     """Returns whether the run failed or its answer was wrong."""
     scenario, merged = timetable.scenario, options.out / "record.jsonl"
-    programs = {"bellows": str(BIN / "bellows"), "program": str(BIN / "wave")}
+    programs = {"bellows": str(BIN / "bellows"), "program": str(BIN / options.program)}
     references = References(programs, options.out.parent / "references")
     reference = {"t": 0, "kind": "reference", **references.answer_for(scenario)}
     notes = [path.read_text() for path in options.out.glob("*.jsonl") if path != merged]
@@ -78,7 +113,8 @@ def report(timetable, options):
         job = {"events": record.history, "nodes": [asdict(node) for node in nodes.values()]}
         run["jobs"] = [job | {"requests": [asdict(each) for each in _requests(record, nodes)]}]
         run["exact"] = references.match(scenario, run)
-        print(Series.of(run))
+        print(Series.of(run), *_superstep_lines(record, run["jobs"][0]), sep="\n")
+        print(_start_line(record, timetable, nodes))
     (options.out / "record.json").write_text(json.dumps(run))
     print(*map(tables.every_figure, results.rows_of([run])), sep="\n")
     return bool(results.fault_of(run))

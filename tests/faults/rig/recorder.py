@@ -37,6 +37,7 @@ class Recorder:
         self.notes = notes
         self.on_event = []  # Called from the follower's thread, the moment an event is seen.
         self.patience_s = PATIENCE_S
+        self.poll_every_s = POLL_EVERY_S
         self.failures_expected = 0  # Any further `failed` event ends all waiting.
         self._launcher = launcher
         self._clocks_differ = clocks_differ
@@ -123,7 +124,7 @@ class Recorder:
     def _repeat(self, task):
         while not self._closing.is_set():
             task()
-            self._closing.wait(POLL_EVERY_S)
+            self._closing.wait(self.poll_every_s)
 
     def _follow(self):
         # Following ends at a suspension, and the next follower starts from the first event.
