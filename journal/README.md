@@ -63,6 +63,7 @@ Each bug has [a page of its own](bugs/README.md). Together [their fixes cost](co
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
 - [One rule for files](files.md): what replaced twins and first answers, and why the filter notifies and does not trap.
 - [Files that every process has open](open-files.md): positions, logs, and why every `main()` repeats the first.
+- [Four detours around the rule for files](file-detours.md): scripts, the code after `run()`, threads and zlib, and logs that are opened late.
 - [The time loop](time-loop.md): straight-line code that another node can take over, and amending a job.
 - [`amend` guesses nothing](amend-guesses-nothing.md): an exact replay and named reductions in place of probes.
 - [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.

@@ -60,7 +60,7 @@ The first form left a list of gaps. All but the last three below have a test tha
 | `system("rm -rf out; mkdir out")` in a later `main()` | `Commands` gives it the first status, and runs nothing |
 | A static NetCDF is stopped though it is correct | Left. The stop names the file, and loses nothing |
 | A crash in a node's `main()` loses its draft | Left. The first `main()` has written those lines, but for such as a node's name |
-| A script's doings, and `main()` after `run()` | Left. Neither is in the runtime's hands |
+| A script's doings, and `main()` after `run()` | [Closed later](file-detours.md) |
 
 Options that were weighed and not built:
 

@@ -11,12 +11,15 @@ The most harmful come first. Each has a test that is expected to fail.
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if a kernel sets it for another node's kernel, or if the loop allocates as it sets it.
+- [A library's buffer can hide that the loop reads on in a file](a-librarys-buffer-hides-a-position.md).
 
 ### Work or records can be lost
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
+- [Every node runs what `main()` starts by `popen` or `exec`](every-node-starts-what-popen-starts.md), which may remove the program's own outputs.
+- [A log that the loop opens late, and writes seldom by its descriptor, can be emptied](a-rare-log-looks-like-a-dump.md).
 
 ### A release can be late, or cost a rollback
 
@@ -47,6 +50,7 @@ Nothing is lost.
 - [After a deep shrink, new nodes can wait three minutes for work](a-regrow-with-a-crash-is-slow.md) if links are slow and a node crashes.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
+- [A statically linked NetCDF stops a correct program](a-static-netcdf-stops-a-correct-program.md). Name its file with `--unchecked`.
 
 ### A resize can stall a superstep beyond its budget
 

@@ -28,7 +28,7 @@ class CallWatch {
   /// Once the call has returned or thrown. What this throws is then what the call threw.
   virtual void end() = 0;
   /// Within a call of the loop. Another node may be the one to run what follows.
-  virtual void begin_iteration() = 0;
+  virtual void begin_iteration(Step first_step) = 0;
 
  protected:
   ~CallWatch() = default;

@@ -169,32 +169,44 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   return EXIT_FAILURE;
 }
 
+Ending play_part(const std::shared_ptr<const grid::Definition>& definition, Inputs* inputs,
+                 const void* frame) try {
+  if (const auto tile = take_variable(kDescribeVariable))
+    return {describe_self(*definition, *tile)};
+  if (inputs != nullptr) inputs->end_main();
+  if (const auto job = take_variable(kVerifyVariable)) return {verify_self(definition, *job)};
+  if (const auto options = take_variable(kNodeVariable)) {
+    const auto guard = std::make_shared<StateGuard>(definition, frame);
+    Ending ending;
+    const auto node = [&] {
+      ending = run_node(definition, guard, decode_options(*options));
+      return ending.exit_code;
+    };
+    ending.exit_code = guard->has_main_set_thread_locals() ? spare_main_thread(node) : node();
+    if (inputs != nullptr) inputs->kept().leave_private_copies();
+    return ending;
+  }
+  run_solo(definition, frame);
+  return {EXIT_SUCCESS};
+} catch (const std::exception& error) {
+  fmt::print(stderr, "bellows: {}\n", message_for(error));
+  return {EXIT_FAILURE};
+}
+
 }  // namespace
 
 // The argument lies among the caller's variables, which are watched, so it is not moved from.
-int run_program(std::shared_ptr<const grid::Definition> definition) try {
-  const void* const frame = __builtin_frame_address(0);
+// NOLINTNEXTLINE(performance-unnecessary-value-param)
+int run_program(std::shared_ptr<const grid::Definition> definition) {
   if (std::get_terminate() == report_uncaught_error) std::set_terminate(usual_terminate);
   grid::set_traps_aside();
   give_threads_large_stacks();
   Inputs* const inputs = watched_inputs();
   unsetenv(kKeptInputsVariable);
   unsetenv(kEarlierFolderVariable);
-  if (const auto tile = take_variable(kDescribeVariable)) return describe_self(*definition, *tile);
-  if (inputs != nullptr) inputs->end_main();
-  if (const auto job = take_variable(kVerifyVariable)) return verify_self(definition, *job);
-  if (const auto options = take_variable(kNodeVariable)) {
-    const auto guard = std::make_shared<StateGuard>(definition, frame);
-    const auto node = [&] { return run_node(definition, guard, decode_options(*options)); };
-    const int code = guard->has_main_set_thread_locals() ? spare_main_thread(node) : node();
-    if (inputs != nullptr) inputs->kept().leave_private_copies();
-    return code;
-  }
-  run_solo(definition, frame);
-  return EXIT_SUCCESS;
-} catch (const std::exception& error) {
-  fmt::print(stderr, "bellows: {}\n", message_for(error));
-  return EXIT_FAILURE;
+  Ending ending = play_part(definition, inputs, __builtin_frame_address(0));
+  if (inputs != nullptr) inputs->end_run(std::move(ending.wait_for_others));
+  return ending.exit_code;
 }
 
 }  // namespace bellows::node

@@ -47,6 +47,7 @@ using protocol::Outcome;
 
 constexpr Seconds kMetricsEvery = 0.5;
 constexpr Seconds kWaitForTasksAtExit = 0.05;
+constexpr Seconds kWaitForOthers = 5;
 constexpr Seconds kPatienceAtExit = 15;  // To clear up, before the watchdog ends the process.
 constexpr Seconds kPatienceWithJob = 2;  // For a look at JOB that the node can do without.
 
@@ -98,18 +99,38 @@ class Process {
     for (const std::string& what : shortcomings(options)) log_->info("warning: {}", what);
   }
 
-  int run() {
+  Ending run() {
     wait_for_first_ledger();
     // Once, since the node may have to join again while its link is down.
     listen_ = address_to_listen_on(options_.listen, job_);
     bulk_listen_ = address_to_listen_on(options_.bulk_listen, job_);
     housekeeper_.look_after(shelf_);
     for (bool is_rejoining = false;; is_rejoining = true) {
-      if (const std::optional<int> code = live_once(is_rejoining)) return *code;
+      if (const std::optional<int> code = live_once(is_rejoining))
+        return {*code, wait_for_others()};
     }
   }
 
  private:
+  /// `bellows run` stays among those who are at work.
+  std::function<void()> wait_for_others() const {
+    if (!has_finished_job_) return nullptr;
+    return [job = job_, settings = settings_] {
+      const Seconds give_up = steady_seconds() + kWaitForOthers;
+      const auto is_parent = [parent = fmt::format("process {} ", getppid())](const auto& other) {
+        return other.who.starts_with(parent);
+      };
+      try {
+        const Lookout lookout(job.way() / kRunnersFolder, settings);
+        do {
+          sleep_for(kWaitForTasksAtExit);
+        } while (!std::ranges::all_of(lookout.guess(), is_parent) && steady_seconds() < give_up);
+      } catch (const Error&) {
+        sleep_for(kWaitForOthers);
+      }
+    };
+  }
+
   std::shared_ptr<const grid::Definition> with_all_checks(
       std::shared_ptr<const grid::Definition> plain,
       const std::shared_ptr<StateGuard>& guard) const {
@@ -309,7 +330,10 @@ class Process {
   int leave(ProcessWorld& world, const Outcome& outcome) {
     const bool done = outcome.kind == Outcome::Kind::kDone;
     const int code = exit_code_of(outcome);
-    const bool idle = world.wait_for_tasks(kWaitForTasksAtExit) && !exports_.is_writing();
+    has_finished_job_ = outcome.has_finished_job;
+    // No other process does what main() has left to do.
+    const Seconds patience = has_finished_job_ ? kWaitForOthers : kWaitForTasksAtExit;
+    const bool idle = world.wait_for_tasks(patience) && !exports_.is_writing();
     if (done) {
       log_->info(outcome.why);
     } else {
@@ -345,23 +369,24 @@ class Process {
   std::string listen_;
   std::string bulk_listen_;
   bool may_be_missed_ = false;  ///< See Outcome.
-  protocol::Copies copies_;     ///< Between incarnations.
+  bool has_finished_job_ = false;
+  protocol::Copies copies_;  ///< Between incarnations.
   ExportWriter exports_{folder_.disk(), doorbell_, *log_};
 };
 
 }  // namespace
 
-int run_node(std::shared_ptr<const grid::Definition> definition,
-             const std::shared_ptr<StateGuard>& guard, const Options& options) {
+Ending run_node(std::shared_ptr<const grid::Definition> definition,
+                const std::shared_ptr<StateGuard>& guard, const Options& options) {
   watch_tls_allocations();
   raise_file_limit();
   watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
   watchdog::must_not_hang(options.patience_s);
-  const int code = Process(std::move(definition), guard, options).run();
+  Ending ending = Process(std::move(definition), guard, options).run();
   std::fflush(nullptr);
   // What the program does after its run is its own affair, until its machine is asked for.
-  watchdog::holds_nothing(code, "the node has ended, and the program was still busy");
-  return code;
+  watchdog::holds_nothing(ending.exit_code, "the node has ended, and the program was still busy");
+  return ending;
 }
 
 }  // namespace bellows::node

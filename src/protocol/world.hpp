@@ -99,6 +99,7 @@ struct Outcome {
   Seconds linger_s = 0;  ///< The process stays for this long, with its connections closed.
   /// It is fenced off with saved copies, and the job has yet to find out whether it needs them.
   bool may_be_missed = false;
+  bool has_finished_job = false;  ///< As its last coordinator.
 };
 
 /// All that the protocol asks of the outside, so that a process and a simulator run the same code.

@@ -10,6 +10,8 @@ foreach(program album almanac archivist ballast clerk clock dawdler dozer fickle
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE Bellows::bellows)
 endforeach()
+add_executable(steward steward.cpp)
+target_link_libraries(steward PRIVATE Bellows::bellows z)
 add_executable(scribe scribe.cpp)
 target_link_libraries(scribe PRIVATE Bellows::bellows)
 if(NOT BELLOWS_SANITIZE)
@@ -19,7 +21,7 @@ endif()
 # No test that is marked `sanitize` runs these.
 if(BELLOWS_SANITIZE)
   set_target_properties(almanac dawdler dozer frail glacier highway hoarder homebody large_scratch
-                        marsh medley orchard pacer probed reef slog stumbler thinker toil
+                        marsh medley orchard pacer probed reef slog steward stumbler thinker toil
                         PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()
 target_link_libraries(frail PRIVATE bellows_protocol)

@@ -48,6 +48,7 @@ class Supervisor {
   void look_after_processes(const node::Options& node);
   void replace(const Crew::Exit& exit, const node::Options& node);
   void give_up_if_deserted();
+  bool is_main_at_work(const wire::JobStatus& last) const;
 
   const Job& job_;
   CoordinatorClient coordinator_;
@@ -86,10 +87,18 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
     sleep_for(kPollGap);
   }
   const Seconds deadline = steady_seconds() + kExitPatience;
-  for (; !crew_.empty() && steady_seconds() < deadline && stop_signal() == 0; sleep_for(kPollGap)) {
-    crew_.take_roll();
-  }
+  const auto may_stay = [&] { return steady_seconds() < deadline || is_main_at_work(*last_); };
+  for (; !crew_.empty() && may_stay() && stop_signal() == 0; sleep_for(kPollGap)) crew_.take_roll();
   return *last_;
+}
+
+/// The node that has finished the job does what main() has left to do, however long that takes.
+bool Supervisor::is_main_at_work(const wire::JobStatus& last) const {
+  const auto is_that_node = [&](const wire::NodeStatus& node) {
+    const auto pid = static_cast<pid_t>(node.info().pid());
+    return node.info().name() == last.coordinator() && crew_.includes(pid) && kill(pid, 0) == 0;
+  };
+  return last.state() == wire::FINISHED && std::ranges::any_of(last.nodes(), is_that_node);
 }
 
 /// The nodes die with this process, so no failure to read JOB may end it.

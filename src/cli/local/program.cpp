@@ -57,6 +57,7 @@ bool settle_as_output(const Ingredient& file, wire::Computation& computation) {
 }
 
 void settle_main_files(wire::MainFiles& main_files, const auto& is_exempt) {
+  node::Commands::forget(main_files, is_exempt);
   auto& files = *main_files.mutable_files();
   const auto is_left_alone = [&](const auto& file) { return is_exempt(file.name()); };
   files.erase(std::remove_if(files.begin(), files.end(), is_left_alone), files.end());

@@ -175,7 +175,8 @@ void LoopRun::iterate() {
 
 bool LoopRun::run_body() {
   const FloatModeGuard float_mode;
-  if (CallWatch* const watch = call_watch.load(std::memory_order_acquire)) watch->begin_iteration();
+  if (CallWatch* const watch = call_watch.load(std::memory_order_acquire))
+    watch->begin_iteration(trail_.first_step());
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
   compare_last_globals(std::nullopt);

@@ -1,17 +1,22 @@
 #include "node/computation/commands.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <wordexp.h>
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <string_view>
 #include <vector>
 
+#include "base/check.hpp"
+#include "base/clock.hpp"
 #include "node/computation/file_index.hpp"
+#include "node/computation/file_names.hpp"
 #include "node/computation/version.hpp"
 #include "store/disk/files.hpp"
 
@@ -21,7 +26,9 @@ namespace {
 using Command = wire::MainFiles::Command;
 
 constexpr const char* kFile = "/main-commands";
-constexpr std::array kDestroyers{"rm", "rmdir", "unlink", "mv", "cp", "truncate", "-delete"};
+constexpr std::array kHarmless{"cat",   "cd",     "date",  "echo", "hostname", "ls",
+                               "mkdir", "printf", "sleep", "test", "touch",    "true"};
+constexpr std::streamsize kMaxScriptBytes = 64 << 10;
 
 /// With variables and patterns expanded, and without the shell's operators.
 std::vector<std::string> words_of(std::string text) {
@@ -49,19 +56,55 @@ bool empties_a_file(const std::string& text) {
   return false;
 }
 
-bool may_destroy(const std::string& text) {
-  return empties_a_file(text) || std::ranges::any_of(words_of(text), [](const std::string& word) {
-           return std::ranges::count(kDestroyers, std::filesystem::path(word).filename()) > 0;
-         });
+bool may_destroy(std::string text) {
+  if (empties_a_file(text)) return true;
+  for (std::size_t at = 0; (at = text.find_first_of("|&;(`", at)) != std::string::npos; ++at) {
+    if (at == 0 || text[at - 1] != '>') text[at] = '\n';
+  }
+  std::istringstream parts(text);
+  for (std::string program, rest; parts >> program; std::getline(parts, rest)) {
+    if (std::ranges::count(kHarmless, program) == 0) return true;
+  }
+  return false;
 }
 
-bool has_changed_since(const std::string& path, std::int64_t time_ns) {
+/// With those of the scripts that it names.
+std::vector<std::string> all_words_of(const std::string& text) {
+  std::vector<std::string> words = words_of(text);
+  for (const std::string& word : std::vector(words)) {
+    std::error_code absent;
+    if (!std::filesystem::is_regular_file(word, absent)) continue;
+    std::string script(kMaxScriptBytes, '\0');
+    script.resize(std::ifstream(word).read(script.data(), kMaxScriptBytes).gcount());
+    std::istringstream lines(script.starts_with("#!") || word.ends_with(".sh") ? script : "");
+    for (std::string line; std::getline(lines, line);)
+      std::ranges::copy(words_of(line), std::back_inserter(words));
+  }
+  return words;
+}
+
+/// Negative if there is no such file.
+std::int64_t changed_ns(const std::string& path) {
   struct stat status{};
-  return stat(path.c_str(), &status) == 0 &&
-         status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec >= time_ns;
+  if (stat(path.c_str(), &status) != 0) return -1;
+  return status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
+}
+
+bool is_in_working_folder(const std::string& path) {
+  return name_of(AT_FDCWD, path.c_str()).starts_with(name_of(AT_FDCWD, ".") + '/');
 }
 
 }  // namespace
+
+void Commands::forget(wire::MainFiles& found,
+                      const std::function<bool(const std::string&)>& is_declared) {
+  const auto begins_with_one = [&](const Command& command) {
+    const std::vector<std::string> words = words_of(command.text());
+    return !words.empty() && is_declared(name_of(AT_FDCWD, words.front().c_str()));
+  };
+  auto& commands = *found.mutable_commands();
+  commands.erase(std::remove_if(commands.begin(), commands.end(), begins_with_one), commands.end());
+}
 
 void Commands::write(store::Disk& job, const wire::Computation& computation) {
   wire::MainFiles record;
@@ -74,31 +117,58 @@ Commands::Commands(const std::string& folder) {
   if (folder.empty()) return;
   std::ifstream record(folder + kFile, std::ios::binary);
   if (record && !first_.ParseFromIstream(&record)) first_.Clear();
+  recorded_ns_ = version_of(folder + kFile).modified_ns;
+}
+
+bool Commands::must_repeat(const Command& first) const {
+  const auto is_missing = [](const std::string& path) { return answer_of(path) == kNotFound; };
+  const auto holds_work = [&](const std::string& path) {
+    return is_in_working_folder(path) && changed_ns(path) > recorded_ns_;
+  };
+  const auto missing = std::ranges::find_if(first.made(), is_missing);
+  if (missing == first.made().end()) return false;
+  const auto at_stake = std::ranges::find_if(first.made(), holds_work);
+  if (at_stake == first.made().end()) return true;
+  fmt::print(stderr,
+             "bellows: main() needs `{}` again, since {} is missing, but that may undo the job's "
+             "work in {}; restore the first, or make it by a command of its own, or give its "
+             "first word to `--unchecked` if every node may run it\n",
+             first.text(), *missing, *at_stake);
+  std::_Exit(EXIT_FAILURE);
 }
 
 int Commands::run(const std::string& text, int (*system)(const char*)) {
   if (!may_destroy(text)) return system(text.c_str());
-  const auto is_there = [](const std::string& path) { return answer_of(path) != kNotFound; };
   const auto first = std::ranges::find(first_.commands(), text, &Command::text);
-  Command command;
-  if (first != first_.commands().end() && std::ranges::all_of(first->made(), is_there)) {
-    command = *first;
+  Run run;
+  if (first != first_.commands().end() && !must_repeat(*first)) {
+    run.command = *first;
   } else {
-    const std::int64_t began_ns = file_time_ns();
-    command.set_text(text);
-    command.set_status(system(text.c_str()));
-    for (const std::string& word : words_of(text)) {
-      if (has_changed_since(word, began_ns)) command.add_made(word);
+    run.began_ns = file_time_ns();
+    run.command.set_text(text);
+    run.command.set_status(system(text.c_str()));
+    run.ended_ns = static_cast<std::int64_t>(unix_seconds() * 1e9);
+    for (const std::string& word : all_words_of(text)) {
+      // `mkdir -p` changes nothing where the folder is there already.
+      const bool may_be_local = answer_of(word) == kFoundFolder && !is_in_working_folder(word);
+      if (may_be_local || changed_ns(word) >= run.began_ns) run.command.add_made(word);
     }
   }
   const std::lock_guard lock(mutex_);
-  *own_.add_commands() = command;
-  return command.status();
+  return own_.emplace_back(std::move(run)).command.status();
+}
+
+void Commands::note_use(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  for (Run& run : own_) {
+    const std::int64_t at_ns = changed_ns(name);
+    if (at_ns >= run.began_ns && at_ns <= run.ended_ns) run.command.add_made(name);
+  }
 }
 
 void Commands::describe(wire::MainFiles& found) {
   const std::lock_guard lock(mutex_);
-  *found.mutable_commands() = own_.commands();
+  for (const Run& run : own_) *found.add_commands() = run.command;
 }
 
 }  // namespace bellows::node

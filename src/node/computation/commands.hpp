@@ -1,32 +1,50 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::node {
 
-/// The commands with which main() clears the way for its outputs, as `rm -rf out; mkdir out` does.
-/// A later main() would lose the job's work by them, so it is only told how they first ended. That
-/// is unless it misses something that they made, as on another machine's own disk. Thread-safe.
+/// The commands that main() starts. They may clear the way for its outputs, as `rm -rf out; mkdir
+/// out` does, and a later main() would lose the job's work by that. So it is only told how they
+/// first ended, unless it misses something that they made, as on another machine's own disk.
+/// Thread-safe.
 class Commands {
  public:
+  /// Has every main() run those whose first word `is_declared`.
+  static void forget(wire::MainFiles& found,
+                     const std::function<bool(const std::string&)>& is_declared);
   /// Once, when the process that has described it has ended. Throws Error.
   static void write(store::Disk& job, const wire::Computation& computation);
 
   /// `folder` is the computation's, as a whole path, or empty.
   explicit Commands(const std::string& folder);
 
-  /// As system() does, for main().
+  /// As system() does, for main(). Ends the process if the command can be neither run nor left out.
   int run(const std::string& text, int (*system)(const char*));
+  /// The first main() is about to use a file, which a command may have made without naming it.
+  void note_use(const std::string& name);
   void describe(wire::MainFiles& found);
 
  private:
+  struct Run {
+    wire::MainFiles::Command command;
+    std::int64_t began_ns = 0;
+    std::int64_t ended_ns = 0;
+  };
+
+  bool must_repeat(const wire::MainFiles::Command& first) const;
+
   wire::MainFiles first_;  ///< Constant.
+  std::int64_t recorded_ns_ = 0;
   std::mutex mutex_;
-  wire::MainFiles own_;
+  std::vector<Run> own_;
 };
 
 }  // namespace bellows::node

@@ -185,8 +185,14 @@ int make_watched(int folder, const char* path, Call call) {
   return outcome != 0 && errno == EEXIST && seems_absent ? 0 : outcome;
 }
 
+bool is_left_out(int folder, const char* path) {
+  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
+  return inputs != nullptr && inputs->is_left_out(folder, path);
+}
+
 template <class Call>
 int remove_watched(int folder, const char* path, Call call) {
+  if (is_left_out(folder, path)) return 0;
   Inputs* const inputs = path == nullptr ? nullptr : programs_inputs();
   if (inputs == nullptr) return call();
   const std::optional<int> spared = inputs->removing(folder, path);
@@ -198,6 +204,7 @@ int remove_watched(int folder, const char* path, Call call) {
 
 template <class Call>
 int rename_watched(int source, const char* from, int folder, const char* to, Call call) {
+  if (is_left_out(folder, to)) return 0;
   Inputs* const inputs = to == nullptr ? nullptr : programs_inputs();
   const bool may_replace = inputs == nullptr || inputs->replacing(folder, to);
   return remove_watched(source, from, [&] {
@@ -252,6 +259,7 @@ FILE* discard(FILE* file) {
 [[gnu::alias("write")]] ssize_t our_write(int, const void*, std::size_t);
 
 thread_local bool is_in_fortran_open = false;
+thread_local int last_opened = -1;
 
 /// libgfortran and libstdc++ write by write(), writev() and ftruncate() alone. That helps unless
 /// the program or a sanitizer has defined its own.
@@ -309,6 +317,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
     file = discard(file);
     errno = ESTALE;
   }
+  last_opened = descriptor_of(file);
   return file;
 }
 
@@ -499,6 +508,10 @@ BELLOWS_STANDS_IN(remove, int, const char* path) {
   return remove_watched(AT_FDCWD, path, [&] { return next_remove()(path); });
 }
 
+BELLOWS_STANDS_IN(rmdir, int, const char* path) {
+  return remove_watched(AT_FDCWD, path, [&] { return next_rmdir()(path); });
+}
+
 BELLOWS_STANDS_IN(unlinkat, int, int folder, const char* path, int flags) {
   return remove_watched(folder, path, [&] { return next_unlinkat()(folder, path, flags); });
 }
@@ -631,6 +644,7 @@ BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* 
 }
 
 BELLOWS_STANDS_IN(system, int, const char* command) {
+  if (command != nullptr && is_left_out(AT_FDCWD, ".")) return 0;
   Inputs* const inputs = command == nullptr ? nullptr : programs_inputs();
   return inputs == nullptr ? next_system()(command) : inputs->run_command(command, next_system());
 }
@@ -649,9 +663,14 @@ void set_in_fortran_open(bool is_in) {
   is_in_fortran_open = is_in;
 }
 
+int last_opened_descriptor() {
+  return last_opened;
+}
+
 Inputs* watched_inputs() {
   link_listing_calls();
   link_stream_calls();
+  link_zlib_calls();
   return Inputs::of_process();
 }
 

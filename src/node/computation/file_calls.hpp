@@ -11,8 +11,12 @@ Inputs* watched_inputs();
 /// For this thread. A static libgfortran cannot be told from the program by its address.
 void set_in_fortran_open(bool is_in);
 
+/// Of the file that this thread has last opened.
+int last_opened_descriptor();
+
 /// These do nothing. They are how that reaches the other files of stand-ins.
 void link_listing_calls();
 void link_stream_calls();
+void link_zlib_calls();
 
 }  // namespace bellows::node

@@ -47,6 +47,7 @@ struct FileUse {
   std::optional<Answer> first_answer;  ///< The last from before the program changed the file.
   bool is_replaced = false;            ///< Emptied, removed or renamed over, or so it was meant.
   bool is_written_by_library = false;  ///< By one of Opener::kKeepsPlaces.
+  bool is_compressed = false;  ///< Written by zlib, whose stream no other process can go on with.
 
   bool is_on_first_thread = false;
 };

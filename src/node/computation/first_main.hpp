@@ -49,6 +49,8 @@ class FirstMain {
   /// The same for all folders, which a command may have made.
   bool ran_command();
   bool has_drafts();
+  /// Whether the first main() has used that name.
+  bool has_met(const std::string& name) const { return files_.contains(name); }
   bool was_absent(const std::string& name) const;
 
   /// The program's descriptors that lead to drafts, each with the file's name.

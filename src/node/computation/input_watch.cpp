@@ -78,8 +78,8 @@ void InputWatch::end() {
     check(std::move(uses));
 }
 
-void InputWatch::begin_iteration() {
-  inputs_.begin_iteration();
+void InputWatch::begin_iteration(Step first_step) {
+  inputs_.begin_iteration(first_step);
 }
 
 void InputWatch::check(FileUses uses) {

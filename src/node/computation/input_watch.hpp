@@ -36,7 +36,7 @@ class InputWatch final : public grid::CallWatch {
   void begin() override;
   /// Throws Error if the program may have read something else than other nodes, and from then on.
   void end() override;
-  void begin_iteration() override;
+  void begin_iteration(Step first_step) override;
 
   /// Throws Error if any input of which the job has no copy has changed.
   void check_large_inputs();

@@ -108,6 +108,10 @@ const char* Inputs::opening(int folder, const char* path, int flags) {
   const std::optional<std::string> name =
       only_reads && !is_in_main_ ? std::nullopt : counted_name(folder, path);
   if ((flags & O_TMPFILE) == O_TMPFILE) return path;
+  if (is_left_out(folder, path)) {
+    if (const char* const draft = epilogue_.place_to_open(name_of(folder, path), flags))
+      return draft;
+  }
   if (name && is_in_main_) {
     note_first_answer(*name);
     if (const char* const place = first_main_.place_to_open(*name, flags, kept_.has(*name))) {
@@ -175,9 +179,12 @@ bool Inputs::opened(const Opened& file) {
 void Inputs::note_first_answer(const std::string& name) {
   if (!is_plain_ || !is_in_main_) return;
   const Answer answer = answer_of(name);
+  bool is_first_use = false;
   note(name, [&](FileUse& use) {
-    if (!use.is_made && !use.is_written && !use.is_replaced) use.first_answer = answer;
+    if (use.is_made || use.is_written || use.is_replaced) return;
+    is_first_use = std::exchange(use.first_answer, answer) != answer;
   });
+  if (is_first_use) commands_.note_use(name);
 }
 
 /// Begins to follow its position.
@@ -247,6 +254,12 @@ void Inputs::wrapped(FILE* stream) {
   struct stat status{};
   if (__freadable(stream) != 0 && fstat(fileno(stream), &status) == 0 && S_ISREG(status.st_mode))
     streams_.add({stream, name_of(fileno(stream), ""), __fwritable(stream) != 0});
+}
+
+void Inputs::compressing(const char* path) {
+  const Reporting reporting;
+  if (const auto name = is_in_main_ ? counted_name(AT_FDCWD, path) : std::nullopt)
+    note(*name, [](FileUse& use) { use.is_compressed = true; });
 }
 
 void Inputs::note_stream(const Streams::Stream& stream, Streams::Event event) {
@@ -416,6 +429,13 @@ void Inputs::removed(int folder, const char* path) {
     note(*name, [](FileUse& use) { use.is_removed = true; });
 }
 
+bool Inputs::is_left_out(int folder, const char* path) {
+  if (!epilogue_.has_begun()) return false;
+  const Reporting reporting;
+  const std::string name = name_of(folder, path);
+  return !is_the_machines(name) && epilogue_.leaves_out(name);
+}
+
 int Inputs::run_command(const char* command, int (*system)(const char*)) {
   const Inside inside;
   const int status = is_in_main_ ? commands_.run(command, system) : system(command);
@@ -501,11 +521,11 @@ void Inputs::leave_drafts() {
   }
 }
 
-void Inputs::begin_iteration() {
+void Inputs::begin_iteration(Step first_step) {
   const Reporting reporting;
   Placing::end_iteration();
   left_open_.begin_iteration();
-  logs_.begin_iteration();
+  logs_.begin_iteration(first_step);
 }
 
 void Inputs::end_main() {
@@ -520,6 +540,18 @@ void Inputs::end_main() {
   const std::lock_guard lock(mutex_);
   is_in_main_ = false;
   set_own_work(Work::kRuntime);
+}
+
+void Inputs::end_run(std::function<void()> wait_for_others) {
+  std::atexit([] {
+    if (Inputs* const inputs = of_process()) inputs->epilogue_.end();
+  });
+  if (wait_for_others) return epilogue_.perform(std::move(wait_for_others));
+  std::set<std::string> own;
+  for (const auto& [name, use] : is_plain_ ? FileUses() : uses_by_main()) {
+    if (use.is_written && !first_main_.has_met(name)) own.insert(name);
+  }
+  epilogue_.rehearse(std::move(own));
 }
 
 FileUses Inputs::uses_by_main() {

@@ -14,6 +14,7 @@
 #include "node/computation/call_filter.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/commands.hpp"
+#include "node/computation/epilogue.hpp"
 #include "node/computation/file_use.hpp"
 #include "node/computation/first_main.hpp"
 #include "node/computation/kept_inputs.hpp"
@@ -63,6 +64,7 @@ class Inputs {
   void duplicated(int descriptor, int copy);
   /// A stream has been made for an open descriptor.
   void wrapped(FILE* stream);
+  void compressing(const char* path);
   void reading(int descriptor);
   void writing(int descriptor);
   /// False if the call is to be left out.
@@ -83,6 +85,8 @@ class Inputs {
   /// Before it renames another over it. False if that is not to be done.
   bool replacing(int folder, const char* path);
   void removed(int folder, const char* path);
+  /// Whether a removal, a renaming or a command there is only to seem to succeed: see Epilogue.
+  bool is_left_out(int folder, const char* path);
   /// A command may make a folder that the program has just missed. Fortran has no other way.
   /// If that was there already, the command's failure means nothing, and this gives zero.
   int run_command(const char* command, int (*system)(const char*));
@@ -108,7 +112,9 @@ class Inputs {
   bool may_place() const;
   /// main() has called run(), and its thread is the runtime's from now on.
   void end_main();
-  void begin_iteration();
+  void begin_iteration(Step first_step);
+  /// run() is about to return. Only the process that has finished the job has a `wait_for_others`.
+  void end_run(std::function<void()> wait_for_others);
   FileUses uses_by_main();
   std::set<std::string> followed_by_main();
   std::int64_t began_ns() const { return began_ns_; }
@@ -161,6 +167,7 @@ class Inputs {
   FirstMain first_main_;
   Commands commands_;
   Logs logs_;
+  Epilogue epilogue_;
   const pid_t process_;
   std::atomic<bool> has_left_drafts_ = false;
   std::atomic<bool> is_in_main_ = true;

@@ -13,6 +13,7 @@ namespace bellows::node {
 namespace {
 
 thread_local LeftOpen::Placed inherited;
+thread_local Placing inheritance;  ///< It lasts for the thread's first turn.
 
 }  // namespace
 
@@ -40,6 +41,7 @@ bool LeftOpen::Handle::is_open() const {
 }
 
 bool LeftOpen::Handle::is_unplaced() const {
+  if (inheritance.has_lapsed()) inherited.clear();
   return !file->placing.holds() && std::ranges::count(inherited, file) == 0 && is_open();
 }
 
@@ -144,6 +146,7 @@ LeftOpen::Placed LeftOpen::placed() {
 
 void LeftOpen::inherit(Placed files) {
   inherited = std::move(files);
+  if (!inherited.empty()) inheritance.add();
 }
 
 void LeftOpen::end_main() {

@@ -1,12 +1,15 @@
 #include "node/computation/logs.hpp"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <stdio_ext.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <limits>
 #include <tuple>
 #include <utility>
 
@@ -14,6 +17,7 @@
 #include "node/computation/file_buffers.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/placing.hpp"
+#include "node/computation/version.hpp"
 
 // Null unless the program links libgfortran. With no unit, it flushes all.
 extern "C" [[gnu::weak]] void _gfortran_flush_i4(int* unit);  // NOLINT
@@ -25,11 +29,13 @@ using enum Outputs::Mark;
 
 constexpr std::size_t kMaxNames = 20'000;
 constexpr std::streamsize kTextSampleBytes = 4096;
+constexpr Seconds kLongestWait = 20;
+constexpr Step kNeverHeld = std::numeric_limits<Step>::max();
 constexpr pid_t kTheLoop = -1;
 constexpr pid_t kAThread = 0;  ///< Of the program's own, whose work has no end that could be seen.
 
 /// The locks on the files that this thread's kernel has begun, and that may turn out to be logs.
-thread_local std::map<std::string, std::shared_ptr<void>> being_begun;
+thread_local std::map<std::string, std::array<std::shared_ptr<void>, 2>> being_begun;
 
 pid_t own_caller() {
   const auto call = grid::own_call();
@@ -76,6 +82,7 @@ struct Logs::Log {
   /// It has outlasted the code that opened it, so every process is taken to have it open.
   bool is_shared = false;
   pid_t opener = 0;
+  Placing opening;                     ///< The turn in which that was.
   std::optional<off_t> first_seen_at;  ///< When the iteration that opened it was over.
 
   bool appends = false;
@@ -149,6 +156,14 @@ struct Logs::Log {
     set_appends(true);
     own_end = resting = end;
   }
+
+  void append_if_at_end() {
+    resting = offset();
+    left_at = told();
+    if (resting < own_end && !is_unit) return;
+    heading = resting;
+    append_from(resting);
+  }
 };
 
 Logs::Held Logs::hold(int descriptor) {
@@ -172,6 +187,7 @@ Logs::Held Logs::hold(int descriptor) {
 void Logs::add(std::shared_ptr<Log> log) {
   const int descriptor = log->descriptor;
   const std::lock_guard lock(mutex_);
+  if (log->opener == kAThread) is_any_threads_ = true;
   if (logs_.insert_or_assign(descriptor, std::move(log)).second) hint_.add(descriptor);
   needs_look_ = true;
 }
@@ -206,17 +222,35 @@ void Logs::mark(Log& log, Outputs::Mark mark) {
 
 bool Logs::is_first_beginning(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  if (begun_at_.size() >= kMaxNames) begun_at_.clear();
-  return begun_at_.insert_or_assign(name, own_step()).second;
+  if (begun_at_.size() >= kMaxNames) begun_at_.clear(), begun_again_.clear();
+  const bool is_first = begun_at_.insert_or_assign(name, own_step()).second;
+  if (!is_first) begun_again_.insert(name);
+  return is_first;
 }
 
-/// Whether it is a log shows only as the kernel that has begun it ends, so others wait for that.
 bool Logs::is_begun_elsewhere(const std::string& name) {
-  if (own_caller() <= 0) return outputs_.is_marked(name, kLog);
-  if (!being_begun.contains(name)) being_begun[name] = outputs_.lock(name);
+  if (own_caller() <= 0) {
+    // The iteration that began it begins it again, after a rollback.
+    const auto begun_at = outputs_.number_of(name, kHeld);
+    return outputs_.is_marked(name, kLog) || (begun_at && *begun_at < iterations_first_step_);
+  }
+  if (!being_begun.contains(name)) wait_for_other_kernel(name);
   const bool is_begun = outputs_.is_marked(name, kLog);
   if (is_begun) being_begun.erase(name);
   return is_begun;
+}
+
+/// Whether it is a log shows only as the kernel that has begun it ends, so others wait for that. If
+/// that takes long it is taken for one, unless this call is a repeat of that very call.
+void Logs::wait_for_other_kernel(const std::string& name) {
+  const grid::Call call = grid::own_call().value_or(grid::Call());
+  const auto file = outputs_.lock(name, kLongestWait);
+  const auto as_call =
+      outputs_.lock(fmt::format("{} {} {}", name, call.step, call.tile.value_or(0)), 0);
+  being_begun[name] = {file.value_or(nullptr), as_call.value_or(nullptr)};
+  if (file || !as_call || outputs_.is_marked(name, kLog)) return;
+  outputs_.mark(name, kJoined, version_of(name).size);
+  outputs_.mark(name, kLog);
 }
 
 bool Logs::is_resumed(const std::string& name, int flags) {
@@ -246,6 +280,7 @@ void Logs::opened(int descriptor, const std::string& name, int flags, FILE* stre
   log->inode = status.st_ino;
   log->is_shared = is_in_main_ || is_resumed;
   log->opener = own_caller();
+  if (!log->is_shared) log->opening.add();
   log->heading = log->own_end = is_resumed ? 0 : status.st_size;
   // What is written afresh may be written whole by two processes at once, as in an audit.
   const bool is_afresh = (flags & (O_TRUNC | O_EXCL)) != 0;
@@ -436,29 +471,43 @@ void Logs::share(Log& log) {
   log.is_shared = true;
   mark(log, kLog);
   if (log.is_placed || log.appends) return;
-  const off_t now = log.offset();
-  log.resting = now;
-  log.left_at = log.told();
-  if (now < log.own_end && !log.is_unit) return;
-  log.heading = now;
-  log.append_from(now);
+  const auto joined_at = outputs_.number_of(log.name, kJoined);
+  if (joined_at && std::cmp_greater(log.offset(), *joined_at))
+    log.is_misplaced = needs_look_ = true;
+  log.append_if_at_end();
 }
 
 /// A file that the loop has only forgotten to close is no log, so that has to go on writing.
-void Logs::outlast_call(Log& log) {
-  if (log.is_shared || log.opener != own_caller()) return;
+void Logs::outlast_iteration(Log& log) {
+  if (log.is_shared || log.opener > 0) return;
+  log.opening.has_lapsed();
+  if (log.opening.holds()) return;
   const off_t now = log.position();
-  if (log.opener != kTheLoop || log.first_seen_at.value_or(now) != now) share(log);
-  log.first_seen_at = now;
+  if (const auto before = std::exchange(log.first_seen_at, now)) {
+    if (before != now) share(log);
+    return;
+  }
+  // Until then it may be a log that has little to say, unless this process has begun it before.
+  // A bare descriptor needs no closing for its bytes to arrive, so it is the likeliest to be
+  // forgotten.
+  if (log.stream == nullptr && !log.has_statements) return;
+  std::unique_lock lock(mutex_);
+  const bool is_dump = begun_again_.contains(log.name);
+  lock.unlock();
+  outputs_.mark(log.name, kHeld, is_dump ? kNeverHeld : iterations_first_step_.load());
+  if (!is_dump && !log.is_placed && !log.appends) log.append_if_at_end();
 }
 
-void Logs::begin_iteration() {
-  for (const int descriptor : needs_look_ ? descriptors() : std::vector<int>()) {
+void Logs::begin_iteration(Step first_step) {
+  const bool needs_look = is_any_threads_.exchange(false) || needs_look_;
+  for (const int descriptor : needs_look ? descriptors() : std::vector<int>()) {
     if (const auto [log, lock] = hold(descriptor); log) {
-      outlast_call(*log);
+      outlast_iteration(*log);
+      if (!log->is_shared && log->opener == kAThread) is_any_threads_ = true;
       log->note_lapse();
     }
   }
+  iterations_first_step_ = first_step;
 }
 
 std::vector<std::string> Logs::take_misplaced() {
@@ -468,7 +517,7 @@ std::vector<std::string> Logs::take_misplaced() {
   for (const int descriptor : descriptors()) {
     const auto [log, lock] = hold(descriptor);
     if (!log) continue;
-    if (log->opener != kTheLoop) outlast_call(*log);
+    if (!log->is_shared && log->opener > 0 && log->opener == own_caller()) share(*log);
     if (std::exchange(log->is_misplaced, false) || (log->is_adrift() && log->has_written_on()))
       names.push_back(log->name);
     const bool may_write_on = log->is_shared && !log->appends && log->stream != nullptr;

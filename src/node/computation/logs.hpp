@@ -58,7 +58,7 @@ class Logs {
   void flush_all();
   /// Puts the files in the place of their drafts. Gives the names of those, by descriptor.
   std::map<int, std::string> end_main();
-  void begin_iteration();
+  void begin_iteration(Step first_step);
   /// As a call ends: the names of those that have been written at a place that is not the same in
   /// every process.
   std::vector<std::string> take_misplaced();
@@ -73,11 +73,12 @@ class Logs {
   std::vector<int> descriptors();
   void choose_place(Log& log, off_t place);
   void begin_unit(Log& log);
-  void outlast_call(Log& log);
+  void outlast_iteration(Log& log);
   void share(Log& log);
   void mark(Log& log, Outputs::Mark mark);
   bool is_first_beginning(const std::string& name);
   bool is_begun_elsewhere(const std::string& name);
+  void wait_for_other_kernel(const std::string& name);
   void leave_draft(int descriptor, const std::string& name);
 
   Outputs& outputs_;
@@ -85,11 +86,15 @@ class Logs {
   DescriptorHint hint_;
   std::atomic<bool> is_in_main_ = true;
   std::atomic<bool> needs_look_ = false;
+  std::atomic<bool> is_any_threads_ =
+      false;  ///< One that a thread has opened may not be shared yet.
+  std::atomic<Step> iterations_first_step_ = 0;
 
   std::mutex mutex_;  ///< No file is touched under it.
   std::map<int, std::shared_ptr<Log>> logs_;
   std::map<int, FILE*> streams_of_main_;  ///< Also those that append by themselves.
   std::map<std::string, Step> begun_at_;  ///< When this process last began each, after run().
+  std::set<std::string> begun_again_;
 };
 
 }  // namespace bellows::node

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
@@ -17,7 +18,7 @@ namespace {
 
 constexpr const char* kMarksFolder = "/outputs";
 constexpr std::size_t kMaxNames = 1'000'000;
-constexpr Seconds kLongestWait = 20;
+constexpr std::array kMarkEndings{"log", "placed", "held", "joined"};
 constexpr useconds_t kPollUs = 2000;
 
 }  // namespace
@@ -44,7 +45,19 @@ bool Outputs::is_marked(const std::string& name, Mark mark) const {
   return !folder_.empty() && std::filesystem::exists(mark_of(name, mark), unknown);
 }
 
-std::shared_ptr<void> Outputs::lock(const std::string& name) const {
+void Outputs::mark(const std::string& name, Mark mark, std::uint64_t number) const {
+  make(mark_of(name, mark));
+  if (!folder_.empty()) std::ofstream(mark_of(name, mark)) << number;
+}
+
+std::optional<std::uint64_t> Outputs::number_of(const std::string& name, Mark mark) const {
+  std::uint64_t number = 0;
+  if (folder_.empty() || !(std::ifstream(mark_of(name, mark)) >> number)) return std::nullopt;
+  return number;
+}
+
+std::optional<std::shared_ptr<void>> Outputs::lock(const std::string& name,
+                                                   Seconds patience) const {
   if (folder_.empty()) return nullptr;
   const std::string path = fmt::format("{}{}/locks", folder_, kMarksFolder);
   if (access(path.c_str(), F_OK) != 0) make(path);
@@ -55,12 +68,15 @@ std::shared_ptr<void> Outputs::lock(const std::string& name) const {
         .l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1, .l_pid = 0};
     return fcntl(file, F_OFD_SETLK, &range) == 0;
   };
-  const Seconds end = steady_seconds() + kLongestWait;
-  while (!set(F_WRLCK) && errno == EAGAIN && steady_seconds() < end) usleep(kPollUs);
-  return {nullptr, [=](void*) {
-            set(F_UNLCK);  // A child of fork() would keep it.
-            close(file);
-          }};
+  std::shared_ptr<void> held(nullptr, [=](void*) {
+    set(F_UNLCK);  // A child of fork() would keep it.
+    close(file);
+  });
+  for (const Seconds end = steady_seconds() + patience; !set(F_WRLCK) && errno == EAGAIN;
+       usleep(kPollUs)) {
+    if (steady_seconds() >= end) return std::nullopt;
+  }
+  return held;
 }
 
 void Outputs::make(const std::filesystem::path& mark) const {
@@ -83,7 +99,7 @@ std::string Outputs::mark_of(const std::string& name) const {
 
 std::string Outputs::mark_of(const std::string& name, Mark mark) const {
   return fmt::format("{}/{}/{:016x}.{}", folder_, kLastingFolder, hash_bytes(name),
-                     mark == Mark::kLog ? "log" : "placed");
+                     kMarkEndings.at(static_cast<std::size_t>(mark)));
 }
 
 }  // namespace bellows::node

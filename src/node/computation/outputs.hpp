@@ -4,8 +4,11 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <unordered_map>
+
+#include "base/types.hpp"
 
 namespace bellows::node {
 
@@ -26,13 +29,20 @@ class Outputs {
   bool has(const std::string& name);
 
   /// What any process has done with a file that it holds open. These outlast an `amend`.
-  enum class Mark : std::uint8_t { kLog, kPlaced };
+  enum class Mark : std::uint8_t {
+    kLog,
+    kPlaced,
+    kHeld,    ///< It has outlasted the iteration that opened it. With that one's first step.
+    kJoined,  ///< Before the kernel that began it had returned. With its size then.
+  };
   static constexpr const char* kLastingFolder = "logs";
   void mark(const std::string& name, Mark mark);
   bool is_marked(const std::string& name, Mark mark) const;
+  void mark(const std::string& name, Mark mark, std::uint64_t number) const;
+  std::optional<std::uint64_t> number_of(const std::string& name, Mark mark) const;
   /// Keeps other processes waiting here, until the result is dropped. They go on without it after
-  /// a while, since this one may have been paused.
-  std::shared_ptr<void> lock(const std::string& name) const;
+  /// `patience`, since this one may have been paused, and get nothing.
+  std::optional<std::shared_ptr<void>> lock(const std::string& name, Seconds patience) const;
 
  private:
   static constexpr std::uint8_t kWritten = 1;

@@ -1,6 +1,13 @@
 #include "node/computation/placing.hpp"
 
+#include <fmt/core.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <fstream>
+#include <map>
 #include <mutex>
 
 #include "grid/call.hpp"
@@ -13,18 +20,27 @@ namespace {
 using Turn = std::shared_ptr<void>;
 
 thread_local Turn kernels_turn;
-thread_local Turn threads_turn;
 
-/// An iteration may go on on another thread.
-struct LoopsTurn {
+struct SharedTurns {
   std::mutex mutex;
-  Turn turn;
+  Turn loops;  ///< An iteration may go on on another thread.
+  std::map<pid_t, Turn> threads;
 };
 
-LoopsTurn& loops() {
-  static auto* const loops = new LoopsTurn;  // Never freed: files are used until the very end.
-  return *loops;
+SharedTurns& shared() {
+  static auto* const turns = new SharedTurns;  // Never freed: files are used until the very end.
+  return *turns;
 }
+
+struct ThreadsEnd {
+  ThreadsEnd() = default;
+  ThreadsEnd(const ThreadsEnd&) = delete;
+  ThreadsEnd& operator=(const ThreadsEnd&) = delete;
+  ~ThreadsEnd() {
+    const std::lock_guard lock(shared().mutex);
+    shared().threads.erase(gettid());
+  }
+};
 
 Turn begun(Turn& turn) {
   if (!turn) turn = std::make_shared<char>();
@@ -33,10 +49,23 @@ Turn begun(Turn& turn) {
 
 Turn own_turn() {
   const auto call = grid::own_call();
-  if (!call) return begun(threads_turn);
-  if (call->tile) return begun(kernels_turn);
-  const std::lock_guard lock(loops().mutex);
-  return begun(loops().turn);
+  if (call && call->tile) return begun(kernels_turn);
+  const std::lock_guard lock(shared().mutex);
+  if (call) return begun(shared().loops);
+  thread_local const ThreadsEnd end;
+  return begun(shared().threads[gettid()]);
+}
+
+/// On a condition, a semaphore or a future. A mutex only holds a thread up in its work, and the C
+/// library waits for one on a word that is 2.
+bool waits_for_work(pid_t thread) {
+  std::uint64_t call = 0;
+  std::uint64_t word = 0;
+  std::uint64_t operation = 0;
+  std::uint64_t value = 0;
+  std::ifstream(fmt::format("/proc/self/task/{}/syscall", thread)) >> call >> std::hex >> word >>
+      operation >> value;
+  return call == SYS_futex && (operation != FUTEX_WAIT_PRIVATE || value != 2);
 }
 
 }  // namespace
@@ -53,8 +82,9 @@ bool Placing::has_lapsed() {
 }
 
 void Placing::end_iteration() {
-  const std::lock_guard lock(loops().mutex);
-  loops().turn.reset();
+  const std::lock_guard lock(shared().mutex);
+  shared().loops.reset();
+  std::erase_if(shared().threads, [](const auto& entry) { return waits_for_work(entry.first); });
 }
 
 void Placing::end_kernel() {

@@ -7,7 +7,8 @@ namespace bellows::node {
 
 /// Whether the program knows where an open file stands. A position is state that no save holds, so
 /// it counts only for the *turn* in which it was chosen: one iteration of the loop, one call of a
-/// kernel, or the life of one of the program's threads. Not thread-safe.
+/// kernel, or the work of one of the program's threads. That ends with the thread, or when an
+/// iteration begins while it waits for more. Not thread-safe.
 class Placing {
  public:
   /// This thread chooses a position.

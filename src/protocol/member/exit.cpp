@@ -102,8 +102,10 @@ void Exit::leave(const wire::Record& record) {
   if (record.state() == wire::FAILED) return context_.stop(Kind::kFailed, record.outcome());
   if (needs_mending(record))
     return context_.stop(Kind::kFailed, "the job is suspended: " + record.outcome());
-  context_.stop(Kind::kDone,
-                record.state() == wire::FINISHED ? "the job has finished" : "the job is suspended");
+  if (record.state() != wire::FINISHED) return context_.stop(Kind::kDone, "the job is suspended");
+  context_.stop({.kind = Kind::kDone,
+                 .why = "the job has finished",
+                 .has_finished_job = record.coordinator() == context_.self()});
 }
 
 void Exit::receive(const wire::Dismissal& dismissal) {

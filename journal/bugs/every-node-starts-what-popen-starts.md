@@ -1,0 +1,12 @@
+# Every node runs what `main()` starts by `popen` or `exec`
+
+**Still open.** Lines of the program's own logs can be lost in silence. The job's state, history and snapshots are not touched.
+
+**How it shows.** `main()` calls `popen("rm -f log", "r")`, and the loop appends to the log. After a resume the log has only the later lines. `fork` with `exec`, `posix_spawn` and Python's `subprocess` are as unseen, before `run()` and after it.
+So is a `system()` whose text differs from process to process.
+
+**Cause.** Only `system()` has a stand-in, and only its status has to be recorded. The others give the program a process and its pipes. What comes through those may be endless, as from `zcat`, or differ by machine.
+
+**What to do.** Start such a command with `system()` or `os.system()`, or run it before the job.
+
+**Test.** `test_what_popen_starts_clears_the_way_only_once`, in `tests/e2e/test_file_detours.py`.

@@ -1,0 +1,41 @@
+#include "node/computation/epilogue.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <utility>
+
+#include "node/computation/file_names.hpp"
+
+namespace bellows::node {
+
+void Epilogue::rehearse(std::set<std::string> own) {
+  const std::lock_guard lock(mutex_);
+  own_ = std::move(own);
+  stage_ = Stage::kRehearsal;
+}
+
+void Epilogue::perform(std::function<void()> prepare) {
+  const std::lock_guard lock(mutex_);
+  prepare_ = std::move(prepare);
+  stage_ = Stage::kPerformance;
+}
+
+bool Epilogue::leaves_out(const std::string& name) {
+  if (!has_begun()) return false;
+  const std::lock_guard lock(mutex_);
+  if (prepare_) std::exchange(prepare_, nullptr)();
+  return stage_ == Stage::kRehearsal && !own_.contains(name);
+}
+
+const char* Epilogue::place_to_open(const std::string& name, int flags) {
+  if (!leaves_out(name)) return nullptr;
+  const bool may_replace =
+      (flags & O_ACCMODE) != O_RDONLY && (flags & (O_APPEND | O_TRUNC)) != O_APPEND;
+  const std::lock_guard lock(mutex_);
+  if (may_replace && !drafts_.contains(name))
+    drafts_[name] = path_of(memfd_create("draft", MFD_CLOEXEC));
+  return drafts_.contains(name) ? drafts_.at(name).c_str() : nullptr;
+}
+
+}  // namespace bellows::node

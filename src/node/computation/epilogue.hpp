@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+
+namespace bellows::node {
+
+/// What main() does with files once run() has returned, as when it renames or packs its log. Every
+/// process gets there, most of them long before the job's end. So only the one that has finished
+/// the job does it in earnest. Any other only *rehearses*: it may add to files, since its buffers
+/// hold lines of the job's, but it replaces none, removes none and starts no command. Thread-safe.
+class Epilogue {
+ public:
+  /// `own` are the files that only this process has, and may clear away.
+  void rehearse(std::set<std::string> own);
+  /// `prepare` is called before the first file is touched.
+  void perform(std::function<void()> prepare);
+  /// main() has returned. What a profiler then writes is each process's own.
+  void end() { stage_ = Stage::kNone; }
+  bool has_begun() const { return stage_ != Stage::kNone; }
+
+  /// Before a change to the file or folder: whether that is only to seem to succeed.
+  bool leaves_out(const std::string& name);
+  /// The draft in memory to open in place of `name`, or null.
+  const char* place_to_open(const std::string& name, int flags);
+
+ private:
+  enum class Stage : std::uint8_t { kNone, kRehearsal, kPerformance };
+
+  std::atomic<Stage> stage_ = Stage::kNone;
+  std::mutex mutex_;
+  std::set<std::string> own_;
+  std::function<void()> prepare_;
+  std::map<std::string, std::string> drafts_;
+};
+
+}  // namespace bellows::node
