@@ -5,7 +5,7 @@ import time
 
 from harness.bellows_job import create_arguments
 from harness.processes import Process, RunFailed
-from rig.programs import BIN
+from rig.paths import BIN
 from rig.recorder import GaveUp, Notes, Recorder
 
 from .timetable import Clock

@@ -8,7 +8,7 @@ from functools import partial
 from harness.bellows_job import node_arguments
 from harness.hosts import Host
 from harness.processes import Process, RunFailed, output_of
-from rig.programs import BIN
+from rig.paths import BIN
 from rig.recorder import Notes
 
 from .jitter import SAMPLE_S, kernel_totals, stolen_s

@@ -9,7 +9,7 @@ from harness.answers import References
 from harness.job import Node, Request
 from harness.series import Series
 from harness.timeline import Timeline
-from rig.programs import BIN
+from rig.paths import BIN
 
 from .jitter import Jitter
 from .timetable import slot_of

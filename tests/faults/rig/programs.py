@@ -5,13 +5,11 @@ import os
 import subprocess
 import tempfile
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Callable
 
 from . import marsh, oracles, reef
+from .paths import BIN, ROOT  # noqa: F401
 
-ROOT = Path(__file__).resolve().parents[3]
-BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
 ENDLESS = 10**9
 
 

@@ -6,8 +6,8 @@ import threading
 import time
 from collections import defaultdict
 
+from .paths import BIN
 from .processes import spawn
-from .programs import BIN
 
 # How long anything may take before it counts as hung. Tests wait for conditions, never for this.
 PATIENCE_S = 150
