@@ -55,5 +55,19 @@ TEST_P(FurtherCheckpoint, ADiskThatHangsCostsNoMoreThanItCouldGain) {
   EXPECT_LT(cluster().now() - crashed_at, crashed_at + 2 * kTimeout);
 }
 
+TEST_P(FurtherCheckpoint, NorDoesOneThatSlowsOnceTheReadingHasBegun) {
+  make_one_after(20);
+  const Seconds crashed_at = cluster().now();
+  node(GetParam() % 3).crash();
+  run_until([&] { return restored_from() == wire::Restore::CHECKPOINT; });
+  for (const int number : {0, 1, 2}) machine(number).mount.tile_read_s = 3;
+  run_until([&] { return is_taking_stock(); });
+  // A node skips the reads that are left, but the simulator would charge for them.
+  for (const int number : {0, 1, 2}) machine(number).mount = {};
+  run_until_event("rollback");
+  EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
+  EXPECT_LT(cluster().now() - crashed_at, crashed_at + 4 * kTimeout);
+}
+
 }  // namespace
 }  // namespace bellows::sim

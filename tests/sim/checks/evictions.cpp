@@ -26,7 +26,8 @@ class EvictionCheck : public Watcher {
     const bool has_frames = workload.engine().frame_bytes(0) > 0;
     if (fault.kind == kSpillDamage && (workload.takes_snapshots() || has_frames)) ++spoilt_copies_;
     // A frame in the scratch is live state, so a node whose disk damages one is not healthy.
-    if (fault.kind == kSpillDamage && has_frames) sickened_.insert(fault.machines[0]->name);
+    if (fault.kind == kSpillDamage && has_frames)
+      with_bad_frames_.insert(fault.machines[0]->process);
     // It takes a node this long to find that a call hangs, and the coordinator to hold a trial.
     const Seconds to_decide = 6 * cluster_.scenario().settings.failure_timeout_s();
     if (fault.kind == kDiskFull || fault.kind == kSickMount)
@@ -63,7 +64,9 @@ class EvictionCheck : public Watcher {
       if (cluster_.member(member.info().id()) == nullptr) evicted_.insert(member.info().id());
     }
     for (const auto& retirement : written.retirements()) {
-      if (cluster_.process(retirement.id()).is_sick()) sickened_.insert(retirement.name());
+      const Process& process = cluster_.process(retirement.id());
+      if (process.is_sick() || with_bad_frames_.contains(&process))
+        sickened_.insert(retirement.name());
       // A mount may be well again by the time that its node has been drained.
       if (sickened_.contains(retirement.name())) retired_.insert(retirement.id());
     }
@@ -99,7 +102,7 @@ class EvictionCheck : public Watcher {
     if (outcome.why == protocol::kLeftUnreleased) return;  // For the check of releases.
     // An eviction has been judged already.
     if (outcome.kind == protocol::Outcome::Kind::kFailed && !evicted_.contains(process.id()) &&
-        !sickened_.contains(process.machine().name) &&
+        !with_bad_frames_.contains(&process) && !sickened_.contains(process.machine().name) &&
         !suspect_until_.contains(&process.machine())) {
       cluster_.fail("evictions: {} was healthy, and failed: {}", process.machine().name,
                     outcome.why);
@@ -182,6 +185,7 @@ class EvictionCheck : public Watcher {
   std::set<NodeId> retired_;
   std::set<NodeId> evicted_;
   std::set<const Process*> out_of_scratch_;
+  std::set<const Process*> with_bad_frames_;
   std::set<std::string> sickened_;
   int spoilt_copies_ = 0;
   Seconds upset_since_ = 0;

@@ -445,6 +445,8 @@ Seconds Process::price(const protocol::Task& task) {
     if (!scenario.parts_take_turns) return *scenario.part_s;
     return cluster_.job_volume()->take_turn(cluster_.now(), *scenario.part_s);
   }
+  if (std::string_view(task.name) == "restore" && machine_.mount.tile_read_s > 0)
+    return machine_.mount.tile_read_s;
   switch (task.pool) {
     case protocol::Pool::kDecide:
       return scenario.decision_s;

@@ -31,6 +31,7 @@ struct MountHealth {
   bool hangs_until_healed = false;
   bool hangs_history = false;
   double slowdown = 1;
+  double tile_read_s = 0;  ///< From a checkpoint, if that crawls.
 };
 
 /// Storage that several nodes may share. As on a cluster's file system, what a node writes stays in

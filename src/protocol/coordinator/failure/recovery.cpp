@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/office/succession.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/memory.hpp"
@@ -203,7 +204,8 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   if (office_.context.has_passed(reads_until_)) {
     restore_from_memory(std::move(save.value()));
   } else if (!enlist_everyone()) {
-    restore_from_disk(save ? save->cursor.step() : 0);
+    passed_over_ = save ? save->cut : Cut{};
+    restore_from_disk(passed_over_.step);
   }
 }
 
@@ -460,8 +462,8 @@ void Recovery::check_restore() {
   if (record.restore().source() == wire::Restore::CHECKPOINT) {
     if (office_.context.has_passed(reads_until_)) {
       reads_until_ = kNever;
-      auto situation = survey_.situation(is_working);
-      if (find_save(office_, situation)) return begin("the checkpoint is too slow to read");
+      if (office_.catalog.cover(passed_over_, working_members(record)) >= Cover::kOne)
+        return begin("the checkpoint is too slow to read");
     }
     const auto why = fallback_.review_reading();
     if (why) begin(*why);

@@ -102,7 +102,7 @@ class Recovery {
   Seconds began_at_ = 0;
   std::optional<Seconds> first_choice_at_;  ///< Between save and disk, since the job last ran.
   Seconds reads_until_ = kNever;            ///< Then it gives up the disk, and takes the save.
-  Seconds took_office_at_ = office_.context.now();
+  Cut passed_over_;                         ///< That save.
   std::optional<Step> overflowed_at_;  ///< The save of this step did not fit where it was held.
   std::uint64_t went_back_for_ = 0;    ///< A cut with a bad copy.
   std::uint64_t writes_first_in_ = 0;  ///< An era.
