@@ -82,3 +82,35 @@ A word is cleared if the decision sets it too, as it would a table's flag, or if
 Jobs of `keeper` with 10,000 tiny supersteps on two nodes took 4.3 to 4.7 s both times with no variable. With a `static` table they took 5.7 to 7.2 s, and then 5.7 to 6.4 s; with a table in the loop 7.4 to 8.0 s, and then 7.6 to 9.1 s.
 A kernel's plain flag costs each decision a second copy, or about 0.15 ms: 6.4 to 7.5 s became 8.1 to 8.6 s. The two copies work at the same time, which gained nothing that could be measured there.
 For each setter a node builds the loop's tables about three times more, in copies, and hashes what `main()` has allocated twice in each trial.
+
+## Readers on other nodes
+
+Two programs still finished with a wrong digest. In one a kernel sets a flag for another node's kernel. In the other the loop allocates as it sets the flag, so that it cannot travel.
+"Only a watch on every read would tell them from correct programs" was the verdict then. But only the reads of one word matter, and only in a process that differs in it.
+
+**The rule** (`disparities.cpp`). While a process lacks a word that a plain loop would have at that superstep, or has it too soon, every kernel call that may read the word is repeated in a copy that does not differ.
+Correct programs differ for good: only one node opens the loop's log, or builds the source's table. So the question was how to know cheaply that a call has *not* read a word.
+
+| Way. Only the last was built | Why not |
+|---|---|
+| Repeat every call | Ten times the cost or more, for any loop that opens its log at first use. It remains the fallback |
+| Make the page unreadable | The word shares its page with handles and the table of library calls. Letting one thread through lets all, and a lock there fails in the kernel |
+| Hardware watchpoints | Four words, where one Fortran array has eight. Debian forbids them to users |
+| Repeat the setter in the node itself | Each node would open the loop's files. A kernel's input does not fit in a cursor |
+| **Breakpoints on the instructions that name the word** | It cannot see a read through a pointer |
+
+`mentions.cpp` searches the code for four bytes that could name the variable, and decodes the functions that have them. `pointers.cpp` looks once, at `run()`, for addresses of statics that `main()` has stored. Such a variable, one of `main()`, and one that no instruction names get the fallback.
+A breakpoint costs nothing until it trips. If the call then sets the word itself, as for a table, the doubt is over. Otherwise calls are compared from then on.
+
+The decoder tells only lengths and one operand, in 130 lines, so every program is spared a disassembler. It agreed with `objdump` on all 2,466,213 instructions of Kestrel, glibc and libgfortran.
+
+**Going back.** A reader may run before any word of the setter can come, and an update in place destroys its input. So a stretch does not count if nodes set different words in it, or if a breakpoint tripped in a call whose input was not kept.
+The job goes back to its save, and the cursor now names the words. No line, save or checkpoint of that stretch has been confirmed. Each word can cause that once in a job, and once in each process that trips on it.
+
+**A flag that guards nothing** is read by every call of `if (!warned && bad)`, which would then be compared for ever. The second run has the setter's input intact, so it gets the proof that the loop's latches get, and all nodes are given the flag. An amendment voids the proof.
+
+**What cannot be decided.** `if (built) x = table[i]; else x = f(i);` is right if the table holds `f`, and only the process that built it can know. A copy that is given the flag alone differs or crashes, and the job is stopped.
+
+**Wrong guesses.** "A replay is just more calls." The test of a second build took the replay's first call for the next one, and let a remembered superstep pass.
+"Go back whenever the cursor lacks a word." A restore has no cursor, so a start kernel's table sent a job back 7,000 times. Only a word that is new to the coordinator counts now.
+"What a call sets in a copy is the program's." The runtime looks up library functions at first use. That spoilt the proof for a Fortran warning, and put stripped programs on the fallback. Those variables now have a section of their own.

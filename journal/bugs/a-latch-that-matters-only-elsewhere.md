@@ -7,11 +7,10 @@ Likewise a kernel has `if (!bad && x > limit) bad = true`, and only the loop rea
 
 **Fix.** Every node is given the loop's latch, from its superstep on. What kernels set travels to the loop, and a decision that depends on it stops the job. [The journal](../values-set-once.md#latches) has both.
 
-**Still open,** where the reader is a kernel and the latch cannot be given to it:
+That left two cases, in which a kernel reads a latch that cannot be given to it: one that another node's kernel has set, and one whose branch in the loop also allocates, writes to the heap or opens a file.
+Now [each call that may read what its process lacks is compared](../values-set-once.md#readers-on-other-nodes), and supersteps that ran before the word came are run again.
 
-- The branch that sets the loop's latch also allocates, writes to the heap or leaves a file open. That is just what a correct table does, whose flag must not travel. It is missed if a kernel reads it only briefly and later.
-- A kernel sets the latch, and only a kernel in another process reads it. That may have run before any word of it could come.
+**Still open,** where a kernel changes more than eight words of one variable, and another node's kernel reads those without looking at their flag. The cursor has no room for the values, so no copy can be given them.
+[The manual](../../docs/variables.md#what-can-be-missed) lists the other bounds.
 
-Only a watch on every read, or a second run of every call, would tell these from correct programs. Check mode finds the first kind.
-
-**Tests.** `tests/e2e/test_latches.py`, of which `test_a_latch_that_cannot_travel_is_missed` is expected to fail.
+**Tests.** `tests/e2e/test_latches.py` and `tests/e2e/test_relays.py`, of which `test_an_array_that_one_kernel_fills_for_another_is_not_missed` is expected to fail.

@@ -19,6 +19,9 @@ bool may_use_avx2() {
 #endif
 }
 
+/// So that no call of the program's sets that variable: see BELLOWS_OWN_DATA.
+[[maybe_unused]] const bool kAskedEarly = may_use_avx2();
+
 }  // namespace bellows::detail
 
 #ifdef CPU_FEATURE_ACTIVE

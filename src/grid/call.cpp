@@ -12,6 +12,7 @@ extern "C" {
 [[gnu::weak]] void omp_set_max_active_levels(int levels);
 [[gnu::weak]] void openblas_set_num_threads(int threads);
 }
+#include "base/own_data.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -37,8 +38,8 @@ struct alignas(64) Slot {
   }
 };
 
-std::atomic<Slot*> slots{nullptr};
-std::atomic<std::uint64_t> slot_count{0};
+[[BELLOWS_OWN_DATA]] std::atomic<Slot*> slots{nullptr};
+[[BELLOWS_OWN_DATA]] std::atomic<std::uint64_t> slot_count{0};
 std::atomic<void (*)()> prepare_thread{nullptr};
 thread_local Slot* own_slot = nullptr;
 

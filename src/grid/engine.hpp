@@ -70,6 +70,21 @@ struct Decision {
   Bytes setters;                          ///< A wire::Setters, or nothing.
 };
 
+/// What kernels have set in the variables of their processes, in the supersteps of one tally.
+struct MarkTally {
+  std::string_view marks;  ///< A wire::Setters, or nothing.
+  bool differ = false;     ///< Between the processes.
+  Step first = 0;
+  Step last = 0;
+  bool is_amended = false;  ///< The job has been, since the last cursor was issued.
+};
+
+struct MarkVerdict {
+  Bytes setters;  ///< For the next cursor.
+  /// A kernel may have read what only another process had set, so those supersteps do not count.
+  bool must_repeat = false;
+};
+
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.
 class Tile {
  public:
@@ -198,9 +213,8 @@ class Engine {
   virtual void hear_of(std::string_view /*setters*/) const {}
   /// What kernels have set in the variables of this process, for its tally.
   virtual Bytes new_marks() const { return {}; }
-  /// For those of a tally of the supersteps `from` that one on. Gives the setters for the next
-  /// cursor. Throws Error if a decision that was made ahead of its time depends on one.
-  virtual Bytes heed(std::string_view /*marks*/, Step /*from*/) const { return {}; }
+  /// Throws Error if a decision that was made ahead of its time depends on one.
+  virtual MarkVerdict heed(const MarkTally& /*tally*/) const { return {}; }
 };
 
 /// A job's digest is digest_text() of the wrapping sum of digest_term() over every field of every

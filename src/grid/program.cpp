@@ -116,13 +116,13 @@ class ProgramEngine final : public Engine {
   }
 
   void hear_of(std::string_view setters) const override {
-    if (check_.hear_of && !setters.empty()) check_.hear_of(setters);
+    if (check_.hear_of) check_.hear_of(setters);
   }
 
   Bytes new_marks() const override { return check_.new_marks ? check_.new_marks() : Bytes(); }
 
-  Bytes heed(std::string_view marks, Step from) const override {
-    return check_.heed ? check_.heed(marks, from) : Bytes();
+  MarkVerdict heed(const MarkTally& tally) const override {
+    return check_.heed ? check_.heed(tally) : MarkVerdict();
   }
 
  private:

@@ -25,7 +25,7 @@ struct LoopCheck {
   std::function<void(const LoopInput&, Decision&)> check;
   std::function<void(std::string_view setters)> hear_of;
   std::function<Bytes()> new_marks;
-  std::function<Bytes(std::string_view marks, Step from)> heed;
+  std::function<MarkVerdict(const MarkTally&)> heed;
   /// What it gives is kept while the decision after that superstep is made and checked.
   std::function<std::shared_ptr<void>(Step)> hold;
 };

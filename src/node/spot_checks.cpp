@@ -294,14 +294,15 @@ grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
     });
     decision.setters = guard->setters();
   };
-  const auto heed = [guard, as_loop](std::string_view marks, Step from) {
-    as_loop(from, [&] { guard->heed(marks, from); });
-    return guard->setters();
+  const auto heed = [guard, as_loop](const grid::MarkTally& tally) {
+    grid::MarkVerdict verdict;
+    as_loop(tally.first, [&] { verdict = guard->heed(tally); });
+    return verdict;
   };
   return {check, std::bind_front(&StateGuard::hear_of, guard),
           std::bind_front(&StateGuard::new_marks, guard), heed,
           [guard = std::move(guard)](Step step) {
-            return std::make_shared<Latches::Hold>(guard->hold(step));
+            return std::make_shared<Latches::Hold>(guard->begin_decision(step));
           }};
 }
 

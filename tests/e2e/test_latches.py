@@ -4,7 +4,6 @@ import subprocess
 
 import pytest
 from harness import program
-from harness.known import still_open
 from test_hidden_state import MAINS, STEPS, TILE, digest_alone
 
 NAMES = {"static": "'latch'", "main": MAINS, "far": MAINS}
@@ -111,11 +110,8 @@ def test_a_latch_outlasts_a_grow_a_crash_and_a_handover(job, way):
         assert_is_stopped(job, "static")
 
 
-@still_open("a-latch-that-matters-only-elsewhere.md")
 @pytest.mark.parametrize("way", ["allocating", "relay"])
-def test_a_latch_that_cannot_travel_is_missed(job, way):
-    command = resume_after_the_latch(job, "latcher", "static", way)
-    if job.runner.wait() != 0:
-        assert_is_stopped(job, "static")
-    elif job.events.all("finished")[-1]["digest"] != digest_alone(command):
-        pytest.fail("it finished without the kick")
+@pytest.mark.parametrize("whose", ["static", "main"])
+def test_a_latch_that_cannot_travel_stops_a_kernel_that_reads_it_elsewhere(job, whose, way):
+    resume_after_the_latch(job, "latcher", whose, way)
+    assert_is_stopped(job, whose)

@@ -259,7 +259,8 @@ FILE* discard(FILE* file) {
 [[gnu::alias("write")]] ssize_t our_write(int, const void*, std::size_t);
 
 thread_local bool is_in_fortran_open = false;
-thread_local int last_opened = -1;
+/// Plus one. In a stripped program, one that began other than zero would seem a constant of main().
+thread_local int last_opened = 0;
 
 /// libgfortran and libstdc++ write by write(), writev() and ftruncate() alone. That helps unless
 /// the program or a sanitizer has defined its own.
@@ -267,6 +268,8 @@ Opener plain_writer() {
   static const bool is_ours = dlsym(RTLD_DEFAULT, "write") == reinterpret_cast<void*>(our_write);
   return is_ours ? Opener::kShowsWrites : Opener::kOther;
 }
+/// So that no call of the program's sets that variable: see BELLOWS_OWN_DATA.
+[[maybe_unused]] const Opener kAskedEarly = plain_writer();
 
 Opener find_opener(const void* code) {
   Dl_info place{};
@@ -317,7 +320,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
     file = discard(file);
     errno = ESTALE;
   }
-  last_opened = descriptor_of(file);
+  last_opened = descriptor_of(file) + 1;
   return file;
 }
 
@@ -664,7 +667,7 @@ void set_in_fortran_open(bool is_in) {
 }
 
 int last_opened_descriptor() {
-  return last_opened;
+  return last_opened - 1;
 }
 
 Inputs* watched_inputs() {

@@ -28,6 +28,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/own_data.hpp"
 
 namespace bellows::node {
 namespace {
@@ -133,7 +134,7 @@ class Filter {
 
 /// What is opened for writing leads nowhere. After that, a missing file may be one of those.
 long open_or_end(greg_t folder, greg_t path, greg_t flags) {
-  static bool has_faked = false;
+  [[BELLOWS_OWN_DATA]] static bool has_faked = false;
   if ((flags & kWritingFlags) != 0) {
     // Such an opening may be how the program asks whether the file exists.
     if ((flags & O_CREAT) == 0 && syscall(SYS_faccessat, folder, path, F_OK) != 0) {

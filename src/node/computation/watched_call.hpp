@@ -3,10 +3,12 @@
 #include <dlfcn.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <concepts>
 #include <cstdio>
 
+#include "base/own_data.hpp"
 #include "node/computation/inputs.hpp"
 
 // What our stand-ins for the C library's calls have in common.
@@ -28,13 +30,14 @@ Function* sanitizers_or_next(const char* name) {
 
 // Each gets its symbol by a label, since the headers may declare the name as a macro or inline.
 // NOLINTBEGIN(bugprone-macro-parentheses)
-#define BELLOWS_DEFINES(binding, find, name, Result, ...)       \
-  using Call_##name = Result(__VA_ARGS__);                      \
-  binding Result stand_in_##name(__VA_ARGS__) __asm__(#name);   \
-  static Call_##name* next_##name() {                           \
-    static Call_##name* const found = find<Call_##name>(#name); \
-    return found;                                               \
-  }                                                             \
+#define BELLOWS_DEFINES(binding, find, name, Result, ...)        \
+  using Call_##name = Result(__VA_ARGS__);                       \
+  binding Result stand_in_##name(__VA_ARGS__) __asm__(#name);    \
+  static Call_##name* next_##name() {                            \
+    [[BELLOWS_OWN_DATA]] static std::atomic<Call_##name*> found; \
+    if (found == nullptr) found = find<Call_##name>(#name);      \
+    return found;                                                \
+  }                                                              \
   Result stand_in_##name(__VA_ARGS__)
 #define BELLOWS_STANDS_IN(...) BELLOWS_DEFINES([[gnu::weak]], next, __VA_ARGS__)
 /// A sanitizer that is linked into the program has weak definitions too, which come first. Without

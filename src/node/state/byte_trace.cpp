@@ -68,7 +68,6 @@ bool holds_address(const Variable& variable) {
 
 std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
                                     const std::function<void()>& call) {
-  constexpr int kMostInAPiece = 32;
   std::vector<Bytes> before(pieces.size());
   std::ranges::transform(pieces, before.begin(), &Piece::read);
   call();
@@ -76,7 +75,7 @@ std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
   for (std::size_t nth = 0; nth < pieces.size(); ++nth) {
     const Bytes after = pieces[nth].read();
     int found = 0;
-    for (std::size_t at = 0; at < after.size() && found < kMostInAPiece; ++at) {
+    for (std::size_t at = 0; at < after.size() && found < kMostSetInAPiece; ++at) {
       if (after[at] == before[nth][at]) continue;
       const Piece byte{pieces[nth].variable, pieces[nth].offset + at, 1};
       const bool is_alike = ++found > 1 && byte.is_in_word_of(set.back().byte);

@@ -31,6 +31,8 @@ struct SetByte {
   Content content = Content::kPlain;
 };
 
+inline constexpr int kMostSetInAPiece = 32;
+
 /// Gives the first few bytes of each piece that `call` changes.
 std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
                                     const std::function<void()>& call);

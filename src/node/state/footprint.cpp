@@ -18,6 +18,9 @@
 #include "node/state/byte_trace.hpp"
 #include "node/state/muting.hpp"
 
+// NOLINTNEXTLINE(readability-identifier-naming): the linker's names. See BELLOWS_OWN_DATA.
+extern "C" [[gnu::weak]] char __start_bellows_own[], __stop_bellows_own[];
+
 namespace bellows::node {
 namespace {
 
@@ -119,6 +122,8 @@ Footprint::Footprint() {
   }
   if (heap_.begin != 0) heap_.begin = past_mallocs_lists(heap_.begin);
   cut_out(writable_, note_of_core());
+  cut_out(writable_, {reinterpret_cast<std::uintptr_t>(__start_bellows_own),
+                      reinterpret_cast<std::uintptr_t>(__stop_bellows_own)});
   dl_iterate_phdr(cut_out_module, &writable_);
 }
 

@@ -61,13 +61,58 @@ void StateGuard::hear_of(std::string_view setters) {
   marks_.hear_of(heard);
 }
 
-void StateGuard::heed(std::string_view marks, Step from) {
-  if (marks_.hear_of(parse(marks))) marks_.check_again(from);
+Bytes StateGuard::new_marks() {
+  wire::Setters more;
+  more.set_has_unchecked_read(disparities_.take_unchecked_read());
+  return marks_.news(own_marks_.tell()) + more.SerializeAsString();
+}
+
+// Until a cursor tells of a word, a process that lacks it does not watch for its readers.
+grid::MarkVerdict StateGuard::heed(const grid::MarkTally& tally) {
+  const wire::Setters heard = parse(tally.marks);
+  const Marks::Heeded heeded = marks_.heed(heard, tally);
+  if (heeded.has_any) marks_.check_again(tally.first);
+  const bool is_in_doubt = heard.has_unchecked_read() || (heeded.has_setting && tally.differ);
+  return {setters(), is_in_doubt && !are_statics_unchecked()};
+}
+
+Latches::Hold StateGuard::begin_decision(Step step) {
+  own_marks_.begin_decision();
+  return hold(step);
 }
 
 void StateGuard::run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run) {
+  const Disparities::Ticket ticket = disparities_.before_call(kernel, real);
+  if (ticket.must_compare) return run_in_doubt(ticket, real, run);
   run_and_look(kernel, real, run);
-  marks_.collect();
+  own_marks_.collect(real.step);
+  disparities_.after_call(ticket);
+}
+
+void StateGuard::run_in_doubt(const Disparities::Ticket& ticket, grid::KernelContext& real,
+                              const grid::Kernel& run) {
+  const FunctionId kernel = ticket.kernel;
+  Call call{kernel, real.tile, real.step, reference_.input_of(kernel, real)};
+  const std::uint64_t changes = changes_.count();
+  run_and_look(kernel, real, [&](grid::KernelContext& tile) {
+    const Seconds began = steady_seconds();
+    call.results = reference_.record(kernel, tile, run);
+    call.limit = kToSetUp + kRunsInACopy * (steady_seconds() - began);
+  });
+  own_marks_.collect(real.step);
+  call.saw_change = changes_.count() != changes;
+  call.flags = own_marks_.untried_flags();
+  const Disparities::Doubts doubts = disparities_.after_call(ticket);
+  free_copies_.acquire();
+  const std::shared_ptr<void> release(nullptr, [this](void*) { free_copies_.release(); });
+  const bool may_have_set_flag = call.saw_change && !call.flags.empty();
+  if ((doubts.lacks_of_loop || doubts.has_too_soon || may_have_set_flag) &&
+      differs(call, ask_with_setters(call), true)) {
+    throw doubts.lacks_of_loop ? other_results_than_with(setters_.names())
+                               : other_results(changes_.changed_variables());
+  }
+  if (MarkTrial& trial = marks_.trial_of(kernel); doubts.lacks_of_kernels && trial.has_suspects())
+    trial.compare(call.input, call.results, call.limit, [] {});
 }
 
 // A call that saw a change may have read what another thread had just written.
@@ -107,6 +152,8 @@ void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decisi
   marks_.check(input, Reference::results_of(decision),
                [&] { compare_decision(input, decision, has_drawn); });
   latches_.note_decision(input.step);
+  own_marks_.end_decision(input.step);
+  disparities_.after_decision();
 }
 
 // What a decision sets only because of a latch, it does not set in a copy that lacks it. And other
@@ -120,7 +167,7 @@ void StateGuard::follow_latches(Step step, const Bytes& input) {
   if (!answer || answer->results == Results{}) return;
   setters_.add(step, input, pieces, answer->set);
   for (const SetByte& set : answer->set) {
-    marks_.pass_over(set.byte);
+    own_marks_.pass_over(set.byte);
     const Variable& variable = *set.byte.variable;
     const auto holds_it = [&](const WordChange& word) {
       return variable.is_several ? word.changes(set.byte) : word.piece.holds(set.byte);
@@ -203,6 +250,7 @@ bool StateGuard::is_due(FunctionId kernel, const grid::KernelContext& real) {
     function.settled = changes;
     idle_for_kernels_.clear();
     with_setters_for_kernels_.clear();
+    marks_.trial_of(kernel).end_idle_copies();
     set_once_.forget_kernels();
     return false;
   }
@@ -283,12 +331,23 @@ void StateGuard::compare(const Call& call) {
 }
 
 void StateGuard::compare(const Call& call, const std::optional<Results>& results) {
-  if (differs(call, results, false)) {
+  if (differs(call, results, false) && !is_owed_to_latches(call)) {
     const std::vector<const Variable*> changed = changes_.changed_variables();
     throw changes_.lacks_values_of_main() ? lacks_value_of_main(changed) : other_results(changed);
   }
   if (setters_.has_foreign() && differs(call, ask_with_setters(call), true))
     throw other_results_than_with(setters_.names());
+}
+
+// A kernel that reads a latch at once is always stopped. One that reads it later has the right
+// answer, and whether it is compared is a matter of chance, on which the job's end must not depend.
+bool StateGuard::is_owed_to_latches(const Call& call) const {
+  if (call.function == reference_.loop() || latches_.in_force().empty() ||
+      call.round <= latches_.in_force_since() + kStepsAfterAChange)
+    return false;
+  const auto answer = Reference::ask(reference_.make_copy_with(latches_.in_force()),
+                                     {call.function, call.limit}, call.input);
+  return answer && answer->results == call.results;
 }
 
 // A call may throw in a copy only because its files are not real. And a line may tell of the
@@ -360,7 +419,10 @@ void StateGuard::judge_settings(const Call& call, const SetOnce::Call& judged,
                                 const std::vector<SetByte>& set, const Reference::Copy& copy) {
   if (call.function == reference_.loop()) {
     setters_.add(call.step, call.input, judged.asked, set);
-    for (const SetByte& one : set) marks_.pass_over(one.byte);
+    for (const SetByte& one : set) own_marks_.pass_over(one.byte);
+  } else {
+    own_marks_.collect(call.round);
+    own_marks_.confirm(judged.question, call.input, set);
   }
   if (!are_statics_unchecked()) set_once_.judge(judged, set, copy);
 }
@@ -381,11 +443,13 @@ std::optional<Results> StateGuard::ask_with_setters(const Call& call) {
   if (const std::size_t setters = setters_.count_before(step_of(call));
       !copy.copy || copy.setters != setters)
     copy = {setters_.make_copy(step_of(call)), setters};
-  const auto answer = Reference::ask(copy.copy, {call.function, call.limit}, call.input);
+  const Reference::Question question{call.function, call.limit};
+  const auto answer = Reference::ask(copy.copy, question, call.input, {}, call.flags);
+  if (answer && !answer->set.empty()) own_marks_.confirm(question, call.input, answer->set);
   lock.lock();
   patience.note(answer.has_value(), began);
   if (!answer) return std::nullopt;
-  if (!call.wants_new_copy && answer->results.values == call.results.values)
+  if (!call.wants_new_copy && answer->set.empty() && answer->results.values == call.results.values)
     idle.push_back(std::move(copy));
   return answer->results;
 }

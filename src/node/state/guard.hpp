@@ -11,6 +11,7 @@
 
 #include "grid/slip.hpp"
 #include "node/state/changes.hpp"
+#include "node/state/disparities.hpp"
 #include "node/state/latches.hpp"
 #include "node/state/marks.hpp"
 #include "node/state/reference.hpp"
@@ -32,6 +33,8 @@ namespace bellows::node {
 /// - If the loop has set a variable in another process, calls are also repeated in a copy that has
 ///   set it too: see Setters. What is a plain latch is set in this process as well: see Latches.
 /// - If a kernel has set one, in any process, decisions are repeated with that: see Marks.
+/// - While this process lacks what another has set, or has it too soon, every kernel call that may
+///   read that is repeated too: see Disparities.
 ///
 /// A process has one guard. See journal/hidden-state.md. Thread-safe.
 class StateGuard {
@@ -47,6 +50,8 @@ class StateGuard {
 
   /// Every call of a kernel or the loop needs one, until it has been checked.
   Latches::Hold hold(Step step) { return latches_.hold(step); }
+  /// In place of that, for the loop.
+  Latches::Hold begin_decision(Step step);
 
   /// Has `run` call the kernel on `real`. This and the next three throw a slip.
   void run_kernel(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
@@ -57,9 +62,9 @@ class StateGuard {
   /// What a cursor must carry, and what one has carried.
   Bytes setters() { return setters_.encode() + marks_.encode(); }
   void hear_of(std::string_view setters);
-  /// Likewise for a tally of the supersteps `from` that one on. The second throws a slip.
-  Bytes new_marks() { return marks_.news(); }
-  void heed(std::string_view marks, Step from);
+  /// Likewise for a tally. The second throws a slip.
+  Bytes new_marks();
+  grid::MarkVerdict heed(const grid::MarkTally& tally);
 
   /// For a superstep that spot checks look at. Within a small share of the time, it finds a
   /// variable that was set once and has come to matter since, and after a spot check, state on the
@@ -82,7 +87,8 @@ class StateGuard {
     bool has_drawn = false;
     bool may_have_set = false;  ///< What has changed last.
     bool ends_round = true;
-    Step step = 0;  ///< Of a decision.
+    Step step = 0;               ///< Of a decision.
+    std::vector<Piece> flags{};  ///< See OwnMarks::untried_flags().
   };
 
   struct Function {
@@ -126,6 +132,8 @@ class StateGuard {
   bool is_due(FunctionId kernel, const grid::KernelContext& real);
   bool takes_values_of_main();
   void run_and_look(FunctionId kernel, grid::KernelContext& real, const grid::Kernel& run);
+  void run_in_doubt(const Disparities::Ticket& ticket, grid::KernelContext& real,
+                    const grid::Kernel& run);
   void compare_decision(const grid::LoopInput& input, const grid::Decision& decision,
                         bool has_drawn);
   void follow_latches(Step step, const Bytes& input);
@@ -141,6 +149,7 @@ class StateGuard {
   std::optional<Results> ask_with_setters(const Call& call);
   void judge_settings(const Call& call, const SetOnce::Call& judged,
                       const std::vector<SetByte>& set, const Reference::Copy& copy);
+  bool is_owed_to_latches(const Call& call) const;
   bool differs(const Call& call, const std::optional<Results>& results, bool with_setters);
   bool differs_for_good(const Call& call, bool with_setters) const;
 
@@ -149,7 +158,9 @@ class StateGuard {
   SetOnce set_once_{reference_};
   Setters setters_{reference_};
   Latches latches_{reference_, setters_, std::bind_front(&Changes::make, &changes_)};
-  Marks marks_{reference_, changes_};
+  OwnMarks own_marks_{reference_, changes_};
+  Marks marks_{reference_, changes_.variables()};
+  Disparities disparities_{reference_, changes_, setters_, marks_};
   std::counting_semaphore<kMostCopies> free_copies_{kMostCopies};
   std::atomic<bool> has_run_loop_ = false;
   std::atomic<bool> loop_saw_change_ = false;

@@ -99,4 +99,12 @@ std::vector<Latch> find_latches(const Reference& reference, const WordChanges& e
   return Search(reference, earlier, input).run();
 }
 
+bool is_bare_flag(const Reference& reference, const Reference::Question& question,
+                  const Bytes& input, const WordChange& flag) {
+  const auto plain = Reference::try_with(reference.make_copy(), question, input, {}, {});
+  if (!plain) return false;
+  const auto given = Reference::try_with(reference.make_copy(), question, input, {flag}, {});
+  return given && given->footprint == plain->footprint;
+}
+
 }  // namespace bellows::node

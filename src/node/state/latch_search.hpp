@@ -17,4 +17,8 @@ using Latch = std::vector<WordChange>;
 std::vector<Latch> find_latches(const Reference& reference, const std::vector<WordChange>& earlier,
                                 const Bytes& input);
 
+/// Whether a kernel's call sets `flag`, and leaves just the same if it is given that beforehand.
+bool is_bare_flag(const Reference& reference, const Reference::Question& question,
+                  const Bytes& input, const WordChange& flag);
+
 }  // namespace bellows::node

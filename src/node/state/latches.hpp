@@ -29,12 +29,14 @@ class Latches {
   /// For a kernel's call in that superstep, or for the decision after it.
   Hold hold(Step step);
 
-  // These two are for a thread that has a hold.
+  // These three are for a thread that has a hold.
 
   /// The loop has just made that decision, and so has set its latches by itself.
   void note_decision(Step step);
   /// What all those in force have changed, in order.
   const std::vector<WordChange>& in_force() const { return in_force_; }
+  /// The superstep from which the last of them has been.
+  Step in_force_since() const { return first_; }
 
  private:
   static constexpr Step kNever = ~Step{0};

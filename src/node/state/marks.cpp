@@ -5,15 +5,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/clock.hpp"
 #include "base/hash.hpp"
-#include "node/state/verdicts.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::node {
 namespace {
 
-/// Every cursor carries them, at about 25 bytes each.
+/// Every cursor carries them, at about 30 bytes each.
 constexpr int kMostMarks = 64;
 /// A table that is filled entry by entry must not take all the room.
 constexpr int kMostInAVariable = 8;
@@ -30,67 +28,67 @@ std::uint64_t hash_of_build(const std::vector<Variable>& variables) {
   return hash;
 }
 
-bool has_room(const wire::Setters& all, const wire::Mark& mark, const Variable& variable) {
-  int in_variable = 0;
-  for (const wire::Mark& other : all.marks()) {
-    if (other.variable() != mark.variable()) continue;
-    if (other.offset() == mark.offset() && other.after() == mark.after()) return false;
-    ++in_variable;
-  }
-  return all.marks_size() < kMostMarks &&
-         in_variable < (variable.is_several ? kMostInSeveral : kMostInAVariable);
+bool is_of_same_word(const wire::Mark& one, const wire::Mark& other) {
+  return one.variable() == other.variable() && one.offset() == other.offset();
+}
+
+const wire::Mark* find_mark(const wire::Setters& all, const wire::Mark& like,
+                            wire::Mark::Kind kind) {
+  const auto found = std::ranges::find_if(all.marks(), [&](const wire::Mark& one) {
+    return is_of_same_word(one, like) && one.after() == like.after() && one.kind() == kind;
+  });
+  return found == all.marks().end() ? nullptr : &*found;
 }
 
 }  // namespace
 
-Marks::Marks(const Reference& reference, Changes& changes)
-    : reference_(reference), changes_(changes), program_(hash_of_build(changes.variables())) {}
-
-void Marks::pass_over(const Piece& byte) {
-  const std::lock_guard lock(mutex_);
-  passed_over_.insert(byte);
+Marks::Marks(const Reference& reference, const std::vector<Variable>& variables)
+    : variables_(variables), program_(hash_of_build(variables)) {
+  for (FunctionId function = 0; function <= reference.loop(); ++function)
+    trials_.emplace_back(reference, function);
 }
 
-void Marks::collect_changed() {
-  collected_ = changes_.count();
-  const std::vector<Piece> pieces = changes_.take_newly_set();
-  if (pieces.empty()) return;
-  const std::optional<Bytes> first = Reference::read(reference_.make_copy(), pieces);
-  if (!first) return;
-  const std::vector<WordChange> words = without_tables(changes_since(pieces, *first));
-  const std::lock_guard lock(mutex_);
-  for (WordChange word : words) {
-    if (!word.is_of_one_byte() && is_address(word.after)) continue;
-    for (std::size_t nth = 0; nth < word.piece.bytes; ++nth) {
-      if (passed_over_.contains({word.piece.variable, word.piece.offset + nth, 1}))
-        word.after ^= (word.after ^ word.before) & std::uint64_t{0xff} << 8 * nth;
-    }
-    if (word.after != word.before) own_.push_back(word);
+WordChange Marks::word_of(const wire::Mark& mark) const {
+  const Variable& variable = variables_[mark.variable()];
+  const Piece rest{&variable, mark.offset(), variable.bytes - mark.offset()};
+  return {rest.first_word(), mark.before(), mark.after()};
+}
+
+// Each kind has its own room, and so have addresses, of which tables have many.
+bool Marks::has_room(const wire::Setters& all, const wire::Mark& mark) const {
+  if (mark.program() != program_ || mark.variable() >= variables_.size()) return false;
+  const Variable& variable = variables_[mark.variable()];
+  if (mark.offset() >= variable.bytes || find_mark(all, mark, mark.kind()) != nullptr) return false;
+  if (mark.kind() > wire::Mark::SET) return find_mark(all, mark, wire::Mark::SET) != nullptr;
+  const bool is_address = OwnMarks::is_stand_in(word_of(mark));
+  int alike = 0;
+  int in_variable = 0;
+  for (const wire::Mark& other : all.marks()) {
+    if (other.kind() != mark.kind() || OwnMarks::is_stand_in(word_of(other)) != is_address)
+      continue;
+    ++alike;
+    if (other.variable() == mark.variable()) ++in_variable;
   }
+  return alike < kMostMarks &&
+         in_variable < (variable.is_several ? kMostInSeveral : kMostInAVariable);
 }
 
-wire::Mark Marks::mark_of(const WordChange& word) const {
-  wire::Mark mark;
-  mark.set_program(program_);
-  mark.set_variable(word.piece.variable - changes_.variables().data());
-  mark.set_offset(word.piece.offset);
-  mark.set_before(word.before & word.mask());
-  mark.set_after(word.after & word.mask());
-  return mark;
-}
-
-// What has changed again is no latch. It may be a lock.
-Bytes Marks::news() {
+Bytes Marks::news(const std::vector<OwnMarks::Mark>& own) {
+  if (own.empty()) return {};
   const std::lock_guard lock(mutex_);
-  if (own_.empty()) return {};
-  wire::Setters all = heard_;
-  std::erase_if(own_, [&](const WordChange& word) {
-    const wire::Mark mark = mark_of(word);
-    if (!word.reversed().can_be_made() || !has_room(all, mark, *word.piece.variable)) return true;
-    *all.add_marks() = mark;
-    return false;
-  });
-  all.mutable_marks()->DeleteSubrange(0, heard_.marks_size());
+  wire::Setters all = in_cursor_;
+  for (const auto& [word, step, kind] : own) {
+    wire::Mark mark;
+    mark.set_program(program_);
+    mark.set_variable(word.piece.variable - variables_.data());
+    mark.set_offset(word.piece.offset);
+    mark.set_before(word.before & word.mask());
+    mark.set_after(word.after & word.mask());
+    mark.set_kind(kind);
+    mark.set_first_step(step);
+    if (has_room(all, mark)) *all.add_marks() = mark;
+  }
+  all.mutable_marks()->DeleteSubrange(0, in_cursor_.marks_size());
   return all.SerializeAsString();
 }
 
@@ -99,19 +97,66 @@ Bytes Marks::encode() {
   return heard_.SerializeAsString();
 }
 
-bool Marks::hear_of(const wire::Setters& heard) {
-  const std::vector<Variable>& variables = changes_.variables();
-  const std::lock_guard lock(mutex_);
-  const int known = heard_.marks_size();
-  for (const wire::Mark& mark : heard.marks()) {
-    if (mark.program() != program_ || mark.variable() >= variables.size()) continue;
-    const Variable& variable = variables[mark.variable()];
-    if (mark.offset() >= variable.bytes || !has_room(heard_, mark, variable)) continue;
-    *heard_.add_marks() = mark;
-    const std::size_t bytes = std::min(sizeof mark.after(), variable.bytes - mark.offset());
-    fresh_.push_back({{&variable, mark.offset(), bytes}, mark.before(), mark.after()});
+// The loop may free a table that kernels have built, so it is given no address that leads nowhere.
+void Marks::add(const wire::Mark& mark) {
+  if (!has_room(heard_, mark)) return;
+  *heard_.add_marks() = mark;
+  const WordChange word = word_of(mark);
+  for (MarkTrial& trial : trials_) {
+    if (&trial == &trials_.back() ? mark.kind() <= wire::Mark::SET && !OwnMarks::is_stand_in(word)
+                                  : mark.kind() == wire::Mark::SET)
+      trial.suspect(word);
   }
-  return heard_.marks_size() > known;
+  if (mark.kind() != wire::Mark::SEEN) ++count_;
+}
+
+void Marks::hear_of(const wire::Setters& heard) {
+  const std::lock_guard lock(mutex_);
+  *in_cursor_.mutable_marks() = heard.marks();
+  for (const wire::Mark& mark : heard.marks()) add(mark);
+}
+
+// Another value in bytes that are known, such as a newcomer's own time of day, is no new setting.
+// And with other arguments or inputs, a flag may guard more than it did.
+Marks::Heeded Marks::heed(const wire::Setters& heard, const grid::MarkTally& tally) {
+  const std::lock_guard lock(mutex_);
+  if (tally.is_amended) {
+    auto& marks = *heard_.mutable_marks();
+    const auto is_proof = [](const wire::Mark& one) { return one.kind() == wire::Mark::BARE_FLAG; };
+    marks.erase(std::remove_if(marks.begin(), marks.end(), is_proof), marks.end());
+    ++count_;
+  }
+  Heeded heeded;
+  for (wire::Mark mark : heard.marks()) {
+    mark.set_last_step(std::max(tally.last, mark.first_step()));
+    mark.set_first_step(std::min(tally.first, mark.first_step()));
+    if (!has_room(heard_, mark)) continue;
+    std::uint64_t unknown = word_of(mark).mask();
+    for (const wire::Mark& other : heard_.marks()) {
+      if (other.kind() == wire::Mark::SET && is_of_same_word(other, mark))
+        unknown &= ~word_of(other).mask();
+    }
+    heeded.has_setting |= mark.kind() == wire::Mark::SET && unknown != 0;
+    heeded.has_any = true;
+    add(mark);
+  }
+  return heeded;
+}
+
+std::vector<Setting> Marks::settings() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Setting> settings;
+  for (const wire::Mark& mark : heard_.marks()) {
+    if (mark.kind() != wire::Mark::SET) continue;
+    settings.push_back({.word = word_of(mark),
+                        .extent = word_of(mark).piece,
+                        .is_bare_flag = find_mark(heard_, mark, wire::Mark::BARE_FLAG) != nullptr,
+                        .first = mark.first_step(),
+                        .sure = mark.last_step() + 1});
+    if (const wire::Mark* const unset = find_mark(heard_, mark, wire::Mark::UNSET))
+      settings.back().end = unset->last_step() + 1;
+  }
+  return settings;
 }
 
 void Marks::check(const grid::LoopInput& input, const Results& results,
@@ -138,69 +183,9 @@ void Marks::check_again(Step from) {
 
 void Marks::compare(const grid::LoopInput& input, const Results& results,
                     const std::function<void()>& meanwhile) {
-  std::unique_lock lock(mutex_);
-  if (!fresh_.empty()) copy_.reset();
-  std::ranges::copy(std::exchange(fresh_, {}), std::back_inserter(suspects_));
-  lock.unlock();
-  const Seconds began = steady_seconds();
-  if (suspects_.empty() || began < patience_.rests_until) return meanwhile();
-  Reference::Copy copy = copy_ ? std::move(copy_) : reference_.make_copy_with(suspects_);
-  const Bytes bytes = Reference::input_of(input);
-  const auto answer = Reference::ask(copy, question_, bytes, {}, {}, meanwhile);
-  const bool has_same_values = answer && answer->results.values == results.values;
-  if (has_same_values && (answer->results == results || false_alarms_ >= kMostFalseAlarms)) {
-    copy_ = std::move(copy);
-    return patience_.note(true, began);
-  }
-  const bool is_explained = investigate(bytes);
-  if (has_same_values && !is_explained) ++false_alarms_;
-  patience_.note(has_same_values || is_explained, began);
-}
-
-std::optional<Results> Marks::ask(const std::vector<WordChange>& words, const Bytes& input) const {
-  const auto answer = Reference::ask(reference_.make_copy_with(words), question_, input);
-  return answer ? std::optional(answer->results) : std::nullopt;
-}
-
-// A timing in a line of output would not. Both kinds of copy are made alike, and so take as long.
-bool Marks::always_give(const Bytes& input, const Results& plain, const Results& marked) const {
-  constexpr int kRounds = 16;
-  for (int round = 0; round < (plain.values == marked.values ? kRounds : 1); ++round) {
-    if (ask(reversed(suspects_), input) != plain || ask(suspects_, input) != marked) return false;
-  }
-  return true;
-}
-
-// A lock gets a copy stuck. The flag or the key of a table spares the decision a store to it.
-bool Marks::is_innocent(const WordChange& word, const Bytes& input,
-                        const std::vector<SetByte>& set_without) const {
-  std::vector<Piece> bytes;
-  for (const SetByte& set : set_without) {
-    if (word.changes(set.byte)) return true;
-    if (set.byte.variable == word.piece.variable && set.content == Content::kPlain)
-      bytes.push_back(set.byte);
-  }
-  const auto with = Reference::ask(reference_.make_copy_with({word}), question_, input, {}, bytes);
-  return !with || (with->results != Results{} && with->set.size() < bytes.size());
-}
-
-// Gives whether it has cleared a suspect.
-bool Marks::investigate(const Bytes& input) {
-  std::vector<Piece> pieces(suspects_.size());
-  std::ranges::transform(suspects_, pieces.begin(), &WordChange::piece);
-  const auto plain = Reference::ask(reference_.make_copy(), question_, input, {}, pieces);
-  if (!plain || plain->results == Results{}) return false;
-  std::erase_if(suspects_, [&](const auto& word) { return is_innocent(word, input, plain->set); });
-  const std::optional<Results> marked = ask(suspects_, input);
-  if (!marked || marked == plain->results || !always_give(input, plain->results, *marked))
-    return suspects_.size() < pieces.size();
-  std::vector<const Variable*> all;
-  std::vector<const Variable*> decisive;
-  for (const WordChange& word : suspects_) {
-    all.push_back(word.piece.variable);
-    if (ask({word}, input) != plain->results) decisive.push_back(word.piece.variable);
-  }
-  throw depends_on_kernels(decisive.empty() ? all : decisive);
+  MarkTrial& trial = trials_.back();
+  if (!trial.has_suspects()) return meanwhile();
+  trial.compare(Reference::input_of(input), results, Reference::kToSetUp, meanwhile);
 }
 
 }  // namespace bellows::node

@@ -114,7 +114,7 @@ std::vector<Value> take_list(std::string_view& rest) {
   return values;
 }
 
-enum class Subject : char { kResults, kBlindStores, kTrial, kChange, kRead, kSurvey };
+enum class Subject : char { kResults, kBlindStores, kTrial, kChange, kRead, kSurvey, kMentions };
 
 Bytes head_of(Subject subject, const Reference::Question& question = {}) {
   Bytes head;
@@ -249,6 +249,15 @@ std::optional<Bytes> Reference::read(const Copy& copy, const std::vector<Piece>&
   return copy->ask(head, {});
 }
 
+std::vector<Mention> Reference::mentions(const Copy& copy, const Variable& variable) {
+  Bytes head = head_of(Subject::kMentions);
+  put(head, Piece{&variable});
+  const std::optional<Bytes> answer = copy->ask(head, {});
+  if (!answer) return {};
+  std::string_view rest = *answer;
+  return take_list<Mention>(rest);
+}
+
 std::vector<Piece> Reference::changed_pieces(const Copy& copy) {
   const std::optional<Bytes> answer = copy->ask(head_of(Subject::kSurvey), {});
   if (!answer) return {};
@@ -275,6 +284,9 @@ Results Reference::repeat_in_copy(FunctionId function, const Bytes& input) {
     on_exit([](int, void* self) { std::longjmp(static_cast<Reference*>(self)->at_exit_, 1); },
             this);
     std::signal(SIGABRT, std::exit);
+    if (function != loop()) {
+      for (const int crash : {SIGSEGV, SIGBUS}) std::signal(crash, std::exit);
+    }
   }
   if (setjmp(at_exit_) == 0) return repeat(function, input, copys_loop_);
   has_exited_ = true;
@@ -309,6 +321,10 @@ Bytes Reference::answer(std::string_view head, const Bytes& input) {
   Bytes answer;
   if (subject == Subject::kSurvey) {
     put_list(answer, changes_.survey_in_copy());
+    return answer;
+  }
+  if (subject == Subject::kMentions) {
+    put_list(answer, find_mentions(*take<Piece>(head).variable, changes_.variables()));
     return answer;
   }
   if (subject == Subject::kChange) {

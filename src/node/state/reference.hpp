@@ -13,6 +13,7 @@
 #include "node/state/changes.hpp"
 #include "node/state/footprint.hpp"
 #include "node/state/fork_server.hpp"
+#include "node/state/mentions.hpp"
 
 namespace bellows::node {
 
@@ -94,11 +95,14 @@ class Reference {
   static std::vector<SetByte> blind_stores(const Copy& copy, const Question& question,
                                            const Bytes& input, const std::vector<SetByte>& set);
 
-  /// In a copy that has been changed, a call that exits or aborts counts as one that throws.
+  /// In a copy that has been changed, a call that exits or aborts counts as one that throws. So
+  /// does a kernel's that follows a bad address.
   Copy make_copy_with(const std::vector<WordChange>& words) const;
   /// False if the copy has ended.
   static bool change(const Copy& copy, const std::vector<WordChange>& words);
   static std::optional<Bytes> read(const Copy& copy, const std::vector<Piece>& pieces);
+  /// A copy's code has no breakpoints. See find_mentions().
+  static std::vector<Mention> mentions(const Copy& copy, const Variable& variable);
   /// Of its shared variables.
   static std::vector<Piece> changed_pieces(const Copy& copy);
   /// For a copy that has made no call. It makes those changes and then the call, and tells what

@@ -32,11 +32,17 @@ bool SetOnce::is_test_of(const BlindStore& store, const Call& call) const {
          (call.ends_round && call.round >= store.round + kIterationsToWait);
 }
 
+// The job may go back to before the build.
+bool SetOnce::is_test_of(const Build& build, const Call& call) const {
+  return call.question.function == reference_.loop() || call.round > build.round;
+}
+
 bool SetOnce::awaits(const Call& call) {
   const FunctionId function = call.question.function;
   const std::lock_guard lock(mutex_);
   const auto awaits_rebuild = [&](const Build& build) {
-    return build.function == function && build.tile == call.tile && !build.is_tested;
+    return build.function == function && build.tile == call.tile && !build.is_tested &&
+           is_test_of(build, call);
   };
   const auto awaits_test = [&](const auto& entry) {
     const auto& [key, store] = entry;
@@ -79,14 +85,14 @@ void SetOnce::compare_builds(const Call& call, const std::vector<SetByte>& set) 
     if (build.function != function || build.tile != call.tile) continue;
     std::erase_if(unheard_of, [&](const SetByte& one) { return find_byte(build.set, one.byte); });
     if (build.input == call.input) continue;
-    build.is_tested = true;
+    build.is_tested |= is_test_of(build, call);
     const auto differs = [&](const SetByte& one) {
       return find_byte(build.set, one.byte) && !holds(build.set, one.byte, one.value);
     };
     if (std::ranges::any_of(set, differs)) others.push_back(build);
   }
   if (call.saw_change && !unheard_of.empty())
-    builds_.push_back({function, call.tile, call.input, set});
+    builds_.push_back({function, call.tile, call.round, call.input, set});
   if (builds_.size() > kMostBuilds) builds_.pop_front();
   lock.unlock();
   for (const Build& earlier : others) {

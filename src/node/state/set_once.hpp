@@ -56,6 +56,7 @@ class SetOnce {
   struct Build {
     FunctionId function = 0;
     TileId tile = 0;
+    std::uint64_t round = 0;
     Bytes input;
     std::vector<SetByte> set;
     bool is_tested = false;
@@ -69,6 +70,7 @@ class SetOnce {
   };
 
   bool is_test_of(const BlindStore& store, const Call& call) const;
+  bool is_test_of(const Build& build, const Call& call) const;
   void compare_builds(const Call& call, const std::vector<SetByte>& set);
   const Variable* confirm(const Call& call, const std::vector<SetByte>& set,
                           const Build& earlier) const;

@@ -17,6 +17,49 @@ Piece place_of(const SetByte& set) {
   return place;
 }
 
+/// A stream changes with each line, and so does a line of text. That matters only where every call
+/// would have to be compared for it.
+bool is_worth_watching(const SetByte& set) {
+  const Variable& variable = *set.byte.variable;
+  return !variable.is_opaque() && set.content != Content::kStream &&
+         !(set.content == Content::kText && variable.is_pointed_at);
+}
+
+/// One for each word. Only the first few bytes of a piece are told, so the last speaks for the
+/// rest.
+std::vector<Setting> settings_in(const Piece& piece, const std::vector<SetByte>& set, Step from) {
+  std::vector<Setting> settings;
+  int told = 0;
+  for (const SetByte& one : set) {
+    if (!piece.holds(one.byte)) continue;
+    ++told;
+    if (!is_worth_watching(one)) continue;
+    const Piece rest{piece.variable, one.byte.offset, piece.offset + piece.bytes - one.byte.offset};
+    if (settings.empty() || !settings.back().word.piece.holds(one.byte)) {
+      settings.push_back({.word = {rest.first_word()},
+                          .extent = one.byte,
+                          .is_of_loop = true,
+                          .first = from,
+                          .sure = from});
+    }
+    Setting& setting = settings.back();
+    const std::size_t nth = one.byte.offset - setting.extent.offset;
+    setting.word.before |= std::uint64_t{static_cast<std::uint8_t>(one.first)} << 8 * nth;
+    setting.word.after |= std::uint64_t{static_cast<std::uint8_t>(one.value)} << 8 * nth;
+    setting.extent.bytes = nth + (told == kMostSetInAPiece ? rest.bytes : 1);
+  }
+  return settings;
+}
+
+void append(std::vector<Setting>& settings, Setting later) {
+  for (Setting& earlier : settings) {
+    if (!earlier.extent.holds(later.extent) && !later.extent.holds(earlier.extent)) continue;
+    earlier.end = std::min(earlier.end, later.first);
+    later.begin = earlier.sure;
+  }
+  settings.push_back(later);
+}
+
 }  // namespace
 
 void Setters::add(Step step, const Bytes& input, const std::vector<Piece>& pieces,
@@ -108,6 +151,33 @@ bool Setters::pass(Step step) {
   const bool has_passed = std::erase_if(to_come_, [&](Step one) { return one < step; }) > 0;
   next_step_ = to_come_.empty() ? kNever : *to_come_.begin();
   return has_passed;
+}
+
+Step Setters::last_step() const {
+  const std::lock_guard lock(mutex_);
+  return all_.setters().empty() ? 0 : all_.setters().rbegin()->step();
+}
+
+// The first copy finds out which pieces the second is to be asked about.
+std::vector<Setting> Setters::settings() const {
+  const Reference::Question question{reference_.loop(), Reference::kToSetUp};
+  const Reference::Copy scout = reference_.make_copy();
+  const Reference::Copy copy = reference_.make_copy();
+  const wire::Setters setters = all();
+  std::set<Piece> pieces;
+  std::vector<Setting> settings;
+  for (const wire::Setter& setter : setters.setters()) {
+    Reference::ask(scout, question, setter.input());
+    std::ranges::copy(Reference::changed_pieces(scout), std::inserter(pieces, pieces.end()));
+    const auto answer =
+        Reference::ask(copy, question, setter.input(), {}, {pieces.begin(), pieces.end()});
+    if (!answer) break;
+    for (const Piece& piece : pieces) {
+      for (const Setting& one : settings_in(piece, answer->set, setter.step() + 1))
+        append(settings, one);
+    }
+  }
+  return settings;
 }
 
 std::size_t Setters::count_before(Step step) const {

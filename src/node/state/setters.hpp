@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/state/reference.hpp"
+#include "node/state/setting.hpp"
 #include "wire/setters.pb.h"
 
 namespace bellows::node {
@@ -42,6 +43,10 @@ class Setters {
   bool comes_into_force(Step step) {
     return step > next_step_.load(std::memory_order_relaxed) && pass(step);
   }
+
+  Step last_step() const;
+  /// What they set in shared variables. It makes them all in two copies.
+  std::vector<Setting> settings() const;
 
   std::size_t count_before(Step step) const;
   /// One that has made all those. If it cannot, it has ended.

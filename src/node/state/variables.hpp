@@ -18,7 +18,15 @@ struct Variable {
   bool is_several = false;
   /// It is private to a shared library that knows nothing of Bellows, and may be anybody's.
   bool is_librarys = false;
+  /// It is all the data of a file with no symbols. In a program, that includes the runtime's.
+  bool is_stripped = false;
+  /// main() has left its address in memory, so a call may reach it without naming it.
+  bool is_pointed_at = false;
+  /// Where the loader has put its address, for the code of shared libraries. Those do not count.
+  std::vector<std::uintptr_t> slots{};
 
+  /// Nothing can be learnt of who reads it, and nobody could change that.
+  bool is_opaque() const { return is_librarys && is_stripped; }
   bool is_thread_local() const { return tls_module != 0; }
   /// On the calling thread.
   const std::byte* address() const;

@@ -37,6 +37,12 @@ bool WordChange::can_be_made() const {
   return ((number_in(piece.read()) ^ before) & mask()) == 0;
 }
 
+bool WordChange::is_lacked() const {
+  const std::uint64_t now = number_in(piece.read());
+  const std::uint64_t unmade = WordChange{piece, now, after}.mask() & mask();
+  return unmade != 0 && ((now ^ before) & unmade) == 0;
+}
+
 [[gnu::no_sanitize("address", "thread")]] void WordChange::make() const {
   volatile std::byte* const bytes = const_cast<std::byte*>(piece.address());
   for (std::size_t nth = 0; nth < piece.bytes; ++nth) {

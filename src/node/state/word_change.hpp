@@ -21,6 +21,8 @@ struct WordChange {
   bool is_of_one_byte() const;
   /// Whether the variable is as it was before.
   bool can_be_made() const;
+  /// Whether some of it has yet to be made. With a value of its own, a process lacks nothing.
+  bool is_lacked() const;
   void make() const;
 
   bool operator==(const WordChange&) const = default;

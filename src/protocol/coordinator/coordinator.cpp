@@ -244,6 +244,12 @@ void Coordinator::advance() {
 
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
+  if (stepper_.must_go_back() && may_change_record()) {
+    const std::string why = "a kernel may have read a variable that only another node has set";
+    office_.chronicle.warn("rolling back, because " + why);
+    office_.needs_review = true;
+    return recovery_.begin(why);
+  }
   const bool is_restoring = !office_.order().has_cursor();
   const auto needs_every_boundary = [this] {
     return checkpointer_.needs_every_boundary() || recovery_.is_wary();

@@ -147,7 +147,7 @@ bool Stepper::has_decided() {
   const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(office_.order());
   const auto decide = [engine = office_.context.config().engine, tally, lookahead = lookahead_,
                        cursor = last, chapters = office_.chapters.find(last.chapters().last()),
-                       is_restoring, is_new] {
+                       is_restoring, is_new, is_amended] {
     Decided decided{.lookahead = lookahead};
     for (const auto& earlier : tally.earlier())
       decided.earlier_output.push_back(decode(earlier.partial()).lines());
@@ -159,24 +159,41 @@ bool Stepper::has_decided() {
     engine->hear_of(cursor.setters());
     const Step first = tally.step() - tally.earlier_size();
     const bool has_news = is_restoring || !tally.marks().empty();
-    const Bytes setters = has_news ? engine->heed(tally.marks(), first) : Bytes();
+    if (has_news) {
+      decided.verdict = engine->heed(
+          {tally.marks(), tally.marks_differ(), first, tally.step(), is_restoring && is_amended});
+    }
+    if (decided.verdict.must_repeat && !is_restoring) return decided;
     decided.decision =
         !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
         : is_new      ? engine->first_decision(total)
                  : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
-    decided.decision.setters = later_of(decided.decision.setters, setters);
+    decided.decision.setters = later_of(decided.decision.setters, decided.verdict.setters);
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
     if (!result.value) return office_.context.report_fault(result.thrown(), superstep.second);
     office_.tempo.decided(result.took);
-    if (superstep != deciding_) return;
+    if (superstep != deciding_ || is_doubted(std::move(result.value->verdict))) return;
     decision_ = std::move(result.value->decision);
     earlier_output_ = std::move(result.value->earlier_output);
     lookahead_ = std::move(result.value->lookahead);
     lookahead_.timed_deciding(result.took);
   });
   return false;
+}
+
+/// Only a cursor can tell nodes what to watch for. So start kernels are repeated after the first.
+bool Stepper::is_doubted(grid::MarkVerdict verdict) {
+  if (deciding_.first != office_.order().era()) return true;
+  if (!office_.order().has_cursor()) {
+    doubts_start_ = verdict.must_repeat && deciding_.second == 0;
+    return false;
+  }
+  if (!std::exchange(doubts_start_, false) && !verdict.must_repeat) return false;
+  doubted_era_ = deciding_.first;
+  setters_to_repeat_with_ = later_of(verdict.setters, office_.order().cursor().setters());
+  return true;
 }
 
 wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
@@ -332,6 +349,7 @@ void Stepper::start_step(bool needs_every_boundary) {
   BELLOWS_CHECK(!office_.order().has_cursor() ||
                 office_.next_cursor->step() == horizon_of(office_.order()));
   auto cursor = *std::exchange(office_.next_cursor, std::nullopt);
+  cursor.set_setters(later_of(cursor.setters(), std::exchange(setters_to_repeat_with_, {})));
   const auto in_force = office_.order().cursor().layout();
   const auto committed = office_.context.record().layout().number();
   const bool switches = !cursor.finished() && office_.can_switch();

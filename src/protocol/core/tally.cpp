@@ -50,12 +50,16 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     for (const auto* part : parts)
       earlier.set_ended_at(std::max(earlier.ended_at(), part->step().earlier(nth).ended_at()));
   }
+  const Bytes* owners_marks = nullptr;
   for (const auto* part : parts) {
     const auto& step = part->step();
     sum.set_tiles(sum.tiles() + step.tiles());
     sum.set_busy_sum_s(sum.busy_sum_s() + step.busy_sum_s());
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());
+    if (step.tiles() == 0) continue;  // What a shadow sets, its tile does too.
+    if (owners_marks == nullptr) owners_marks = &step.marks();
+    if (step.marks_differ() || step.marks() != *owners_marks) sum.set_marks_differ(true);
     // What is left out comes again with the next tally.
     if (sum.marks().size() < kMostBytesOfMarks && sum.marks().find(step.marks()) == Bytes::npos)
       sum.mutable_marks()->append(step.marks());

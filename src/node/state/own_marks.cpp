@@ -1,0 +1,118 @@
+#include "node/state/own_marks.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "node/state/latch_search.hpp"
+
+namespace bellows::node {
+namespace {
+
+/// No byte of it is zero, so all count as changed. The word's offset is added, so that a vector
+/// still ends after it begins.
+constexpr std::uint64_t kStandIn = 0x4141'4141'4141'4108;
+constexpr std::uint64_t kStandIns = 240;
+constexpr std::size_t kMostOwn = 256;
+constexpr std::size_t kMostFlagsAtOnce = 2;
+
+}  // namespace
+
+bool OwnMarks::is_stand_in(const WordChange& word) {
+  return word.after - kStandIn < kStandIns;
+}
+
+void OwnMarks::end_decision(Step step) {
+  collect(step);
+  is_deciding_ = false;
+}
+
+void OwnMarks::pass_over(const Piece& byte) {
+  const std::lock_guard lock(mutex_);
+  passed_over_.insert(byte);
+}
+
+void OwnMarks::leave_out_the_loops(WordChange& word) const {
+  for (std::size_t nth = 0; nth < word.piece.bytes; ++nth) {
+    if (passed_over_.contains({word.piece.variable, word.piece.offset + nth, 1}))
+      word.after ^= (word.after ^ word.before) & std::uint64_t{0xff} << 8 * nth;
+  }
+}
+
+// A change in a large variable may be seen late, and so be the loop's. In a stripped program it may
+// be the runtime's. Those wait for confirm().
+void OwnMarks::collect_changed(Step step) {
+  const std::lock_guard alone(collecting_);
+  const std::uint64_t count = changes_.count();
+  const std::vector<Piece> pieces = changes_.take_newly_set();
+  const bool may_be_of_loop = is_deciding_;
+  const auto first =
+      pieces.empty() ? std::nullopt : Reference::read(reference_.make_copy(), pieces);
+  const auto words = first ? changes_since(pieces, *first) : std::vector<WordChange>();
+  const std::vector<WordChange> plain = without_tables(words);
+  const Variable* last_with_address = nullptr;
+  const std::lock_guard lock(mutex_);
+  for (WordChange word : words) {
+    const Variable* const variable = word.piece.variable;
+    const bool is_pointer = !word.is_of_one_byte() && is_address(word.after);
+    // One address stands for all of a Fortran array's descriptor.
+    const bool is_first_pointer =
+        is_pointer && std::exchange(last_with_address, variable) != variable;
+    if (!is_first_pointer && std::ranges::count(plain, word) == 0) continue;
+    const bool is_prompt = std::ranges::count(pieces, word.piece) > 0 || !has_decided_;
+    const bool is_of_kernel = is_prompt && !may_be_of_loop && !variable->is_stripped;
+    if (is_pointer && (word.before != 0 || may_be_of_loop)) continue;
+    if (!is_pointer) leave_out_the_loops(word);
+    if (word.after == word.before || own_.size() == kMostOwn) continue;
+    own_.push_back(
+        {word, step, is_pointer, is_of_kernel, !is_pointer && words.size() <= kMostFlagsAtOnce});
+  }
+  collected_ = count;
+}
+
+std::vector<Piece> OwnMarks::untried_flags() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Piece> flags;
+  for (const Own& own : own_) {
+    if (own.is_untried_flag) flags.push_back(own.word.piece);
+  }
+  return flags;
+}
+
+void OwnMarks::confirm(const Reference::Question& question, const Bytes& input,
+                       const std::vector<SetByte>& set) {
+  std::vector<WordChange> flags;
+  std::unique_lock lock(mutex_);
+  for (Own& own : own_) {
+    const auto is_in_it = [&](const SetByte& one) { return own.word.changes(one.byte); };
+    if (own.word.piece.variable->is_opaque() || std::ranges::none_of(set, is_in_it)) continue;
+    own.is_of_kernel = true;
+    if (std::exchange(own.is_untried_flag, false)) flags.push_back(own.word);
+  }
+  lock.unlock();
+  std::erase_if(flags,
+                [&](auto& flag) { return !is_bare_flag(reference_, question, input, flag); });
+  lock.lock();
+  for (Own& own : own_) own.is_bare_flag |= std::ranges::count(flags, own.word) > 0;
+}
+
+// What has changed again is no latch. It may be a lock.
+std::vector<OwnMarks::Mark> OwnMarks::tell() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(own_, [](Own& own) { return !own.is_told && !own.word.reversed().can_be_made(); });
+  std::vector<Mark> marks;
+  for (Own& own : own_) {
+    if (own.is_address && !own.is_of_kernel) continue;
+    own.is_told = true;
+    WordChange word = own.word;
+    if (own.is_address) word.after = kStandIn + word.piece.offset % kStandIns;
+    const auto add = [&](wire::Mark::Kind kind) { marks.push_back({word, own.step, kind}); };
+    add(own.is_of_kernel ? wire::Mark::SET : wire::Mark::SEEN);
+    if (own.is_bare_flag) add(wire::Mark::BARE_FLAG);
+    if (own.is_of_kernel && own.word.can_be_made()) add(wire::Mark::UNSET);
+  }
+  std::ranges::stable_sort(marks, {},
+                           [](const Mark& one) { return std::tie(one.step, one.word.piece); });
+  return marks;
+}
+
+}  // namespace bellows::node

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "node/state/changes.hpp"
+#include "node/state/reference.hpp"
+#include "wire/setters.pb.h"
+
+namespace bellows::node {
+
+/// The words that kernels have set in this process, for Marks to pass on. Thread-safe.
+class OwnMarks {
+ public:
+  struct Mark {
+    WordChange word;
+    Step step = 0;
+    wire::Mark::Kind kind = wire::Mark::SEEN;
+  };
+
+  OwnMarks(const Reference& reference, Changes& changes)
+      : reference_(reference), changes_(changes) {}
+
+  /// An address means nothing in another process. So one that leads nowhere is told in its place.
+  static bool is_stand_in(const WordChange& word);
+
+  /// After a call, and the look that follows it.
+  void collect(Step step) {
+    if (collected_.load(std::memory_order_acquire) != changes_.count()) collect_changed(step);
+  }
+  /// What changes between these two may be the loop's doing.
+  void begin_decision() { has_decided_ = is_deciding_ = true; }
+  void end_decision(Step step);
+  /// It is the loop that has set that.
+  void pass_over(const Piece& byte);
+
+  /// Those that were set alone, and whose setter has yet to be repeated in a copy.
+  std::vector<Piece> untried_flags();
+  /// A copy has repeated that call of a kernel, which has `set` those bytes.
+  void confirm(const Reference::Question& question, const Bytes& input,
+               const std::vector<SetByte>& set);
+
+  /// In an order that is the same in all processes.
+  std::vector<Mark> tell();
+
+ private:
+  struct Own {
+    WordChange word;
+    Step step = 0;
+    bool is_address = false;
+    bool is_of_kernel = false;  ///< For certain.
+    bool is_untried_flag = false;
+    bool is_bare_flag = false;
+    bool is_told = false;
+  };
+
+  void collect_changed(Step step);
+  void leave_out_the_loops(WordChange& word) const;
+
+  const Reference& reference_;
+  Changes& changes_;
+  std::atomic<std::uint64_t> collected_ = 0;
+  std::atomic<bool> is_deciding_ = false;
+  std::atomic<bool> has_decided_ = false;
+  std::mutex collecting_;
+
+  std::mutex mutex_;  ///< Never held while a copy is asked.
+  std::set<Piece> passed_over_;
+  std::vector<Own> own_;
+};
+
+}  // namespace bellows::node
