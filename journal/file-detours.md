@@ -52,5 +52,7 @@ A kernel that has waited 20 s for another takes the file for a log, unless it is
 
 - That spot checks cover a hidden position. They stopped the first zlib program, whose records all differed. With one short pulse in the series they saw nothing.
 - That the code after `run()` was a matter of leavers. Most of its runs are `create`'s.
+- That exit handlers could be let through, for the sake of profilers. An independent check's program removed its folder in one, and lost 15 of 24 lines. Now they may only make new files.
+- That only files have positions. The same check read on in `popen("zcat ...")`, to a wrong digest. Such a stream is now followed by its buffer.
 
 [The limits](../docs/limits.md#files) list what remains.

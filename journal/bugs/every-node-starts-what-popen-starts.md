@@ -5,7 +5,7 @@
 **How it shows.** `main()` calls `popen("rm -f log", "r")`, and the loop appends to the log. After a resume the log has only the later lines. `fork` with `exec`, `posix_spawn` and Python's `subprocess` are as unseen, before `run()` and after it.
 So is a `system()` whose text differs from process to process.
 
-**Cause.** Only `system()` has a stand-in, and only its status has to be recorded. The others give the program a process and its pipes. What comes through those may be endless, as from `zcat`, or differ by machine.
+**Cause.** Of `system()`, only the status has to be recorded. The others give the program a process and its pipes. What comes through those may be endless, as from `zcat`, or differ by machine.
 
 **What to do.** Start such a command with `system()` or `os.system()`, or run it before the job.
 

@@ -15,6 +15,7 @@ from test_open_files import FILE, OLD, assert_same_lines, put, run_in_two_halves
 # A short pulse, beyond the halt, so that neither a replay nor a spot check meets it.
 SERIES = bytes(36) + bytes([7]) + bytes(100)
 LONG_SERIES = random.Random(1).randbytes(50_000)
+READERS = [("thread", bytes), ("zlib", gzip.compress), ("pipe", gzip.compress)]
 
 
 def steward(*args):
@@ -79,7 +80,7 @@ def test_what_popen_starts_clears_the_way_only_once(job):
     expect_like_one_process(job, steward("popen", "rm -f file"))
 
 
-@pytest.mark.parametrize("way", ["rename", "rewrite", "remove", "system"])
+@pytest.mark.parametrize("way", ["rename", "rewrite", "remove", "system", "exit"])
 def test_main_tidies_up_only_once_the_job_has_finished(job, way):
     assert_same_lines(run_in_two_halves(job, steward(f"then-{way}", "mv part file || true")))
 
@@ -90,14 +91,14 @@ def test_it_may_take_its_time_over_that(job):
     assert FILE.read_text() == "done\n"
 
 
-@pytest.mark.parametrize("way, pack", [("thread", bytes), ("zlib", gzip.compress)])
+@pytest.mark.parametrize("way, pack", READERS)
 def test_to_read_on_stops_the_job(job, way, pack):
     put(pack(SERIES))
     job.create(2, steward(f"{way}-reads-on"))
     assert "from where it left off" in breach(job)
 
 
-@pytest.mark.parametrize("way, pack", [("thread", bytes), ("zlib", gzip.compress)])
+@pytest.mark.parametrize("way, pack", READERS)
 def test_a_read_at_a_known_place_is_right(job, way, pack):
     run_in_two_halves(job, steward(f"{way}-seeks"), pack(LONG_SERIES))
 

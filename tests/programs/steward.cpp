@@ -79,17 +79,18 @@ void put_heading_on_log() {
   std::ofstream("file") << std::ifstream("sorted").rdbuf();
 }
 
+void move_log_by_copying() {
+  std::ofstream("file") << std::ifstream("part").rdbuf();
+  fs::remove("part");
+}
+
 Ways endings() {
   static const Use log_aside = [](int step) { return log_to("part", step); };
   return {{"then-system", [](Text command) { return Plan{log_aside, [=] { start(command); }}; }},
           {"then-rename", [](Text) { return Plan{log_aside, [] { rename("part", "file"); }}; }},
           {"then-rewrite", [](Text) { return Plan{log_step, put_heading_on_log}; }},
-          {"then-remove", [](Text) {
-             return Plan{log_aside, [] {
-                           std::ofstream("file") << std::ifstream("part").rdbuf();
-                           fs::remove("part");
-                         }};
-           }}};
+          {"then-remove", [](Text) { return Plan{log_aside, move_log_by_copying}; }},
+          {"then-exit", [](Text) { return std::atexit(move_log_by_copying), Plan{log_aside}; }}};
 }
 
 /// Has one thread do each use, and wait for the next.
@@ -138,6 +139,17 @@ Use compressed_reader(bool seeks) {
   };
 }
 
+Use piped_reader(bool starts_anew) {
+  FILE* const first = popen("zcat file", "r");
+  std::fgetc(first);
+  return [=](int /*step*/) {
+    FILE* const pipe = starts_anew ? popen("zcat file", "r") : first;
+    const int byte = std::fgetc(pipe);
+    if (starts_anew) pclose(pipe);
+    return byte;
+  };
+}
+
 /// A copy of NetCDF under another name is as unknown to the job as one that is linked statically.
 Plan netcdf_reader(Text library) {
   void* const netcdf = dlopen(library, RTLD_NOW);
@@ -156,6 +168,8 @@ Plan netcdf_reader(Text library) {
 Ways readers() {
   return {{"thread-reads-on", [](Text) { return Plan{on_one_thread(reader(false))}; }},
           {"thread-seeks", [](Text) { return Plan{on_one_thread(reader(true))}; }},
+          {"pipe-reads-on", [](Text) { return Plan{piped_reader(false)}; }},
+          {"pipe-seeks", [](Text) { return Plan{piped_reader(true)}; }},
           {"zlib-reads-on", [](Text) { return Plan{compressed_reader(false)}; }},
           {"zlib-seeks", [](Text) { return Plan{compressed_reader(true)}; }},
           {"zlib-macro",

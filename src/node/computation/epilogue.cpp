@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "node/computation/file_index.hpp"
 #include "node/computation/file_names.hpp"
 
 namespace bellows::node {
@@ -25,6 +26,7 @@ bool Epilogue::leaves_out(const std::string& name) {
   if (!has_begun()) return false;
   const std::lock_guard lock(mutex_);
   if (prepare_) std::exchange(prepare_, nullptr)();
+  if (is_exiting_ && answer_of(name) == kNotFound) own_.insert(name);
   return stage_ == Stage::kRehearsal && !own_.contains(name);
 }
 

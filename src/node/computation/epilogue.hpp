@@ -20,8 +20,8 @@ class Epilogue {
   void rehearse(std::set<std::string> own);
   /// `prepare` is called before the first file is touched.
   void perform(std::function<void()> prepare);
-  /// main() has returned. What a profiler then writes is each process's own.
-  void end() { stage_ = Stage::kNone; }
+  /// main() has returned. A file that is then made anew, as by a profiler, is this process's own.
+  void begin_exit() { is_exiting_ = true; }
   bool has_begun() const { return stage_ != Stage::kNone; }
 
   /// Before a change to the file or folder: whether that is only to seem to succeed.
@@ -33,6 +33,7 @@ class Epilogue {
   enum class Stage : std::uint8_t { kNone, kRehearsal, kPerformance };
 
   std::atomic<Stage> stage_ = Stage::kNone;
+  std::atomic<bool> is_exiting_ = false;
   std::mutex mutex_;
   std::set<std::string> own_;
   std::function<void()> prepare_;

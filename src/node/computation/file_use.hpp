@@ -13,6 +13,9 @@
 
 namespace bellows::node {
 
+/// The output of a command that popen() has started goes by this and the command's name.
+inline constexpr const char* kPipePrefix = "popen:";
+
 /// Whose code has opened a file.
 enum class Opener : std::uint8_t {
   kOther,

@@ -43,6 +43,14 @@ std::string explain_undeclared(std::string_view use, const std::string& name, st
       use, name, cure, pattern);
 }
 
+std::string explain_reading_on(const std::string& name) {
+  return fmt::format(
+      "the program reads {0} from where it left off, which differs between nodes; seek, rewind "
+      "or open it again in each iteration or kernel that reads it, or pass `--unchecked {0}` if "
+      "no result depends on it",
+      name);
+}
+
 bool is_in_kernel() {
   return grid::own_call()->tile.has_value();
 }
@@ -113,6 +121,7 @@ void InputWatch::judge(const std::string& name, const FileUse& use) {
   }
   if (const Ingredient* const input = find_input(name, settings_.computation()))
     return judge_input(*input, use);
+  if (use.is_read_on && name.starts_with(kPipePrefix)) fail_for_breach(explain_reading_on(name));
   if (use.is_made && use.is_removed) return;  // A scratch file.
   if (is_installed(name)) {
     if (use.read && *use.read != kAbsent) take_file(name, *use.read);
@@ -134,13 +143,7 @@ void InputWatch::judge_input(const Ingredient& input, const FileUse& use) {
   const bool may_read = use.read || !input.kept();
   if (use.has_spoilt_copy || (may_read && (use.is_written || inputs_.outputs().has(name))))
     fail_for_breach(explain_mixed_use(name));
-  if (use.is_read_on) {
-    fail_for_breach(fmt::format(
-        "the program reads {0} from where it left off, which differs between nodes; seek, rewind "
-        "or open it again in each iteration or kernel that reads it, or pass `--unchecked {0}` if "
-        "no result depends on it",
-        name));
-  }
+  if (use.is_read_on) fail_for_breach(explain_reading_on(name));
   const auto is_as_then = [&](Answer answer) { return agrees(answer, input.size()); };
   if (!std::ranges::all_of(use.answers, is_as_then)) fail(input, kChangedSinceCreate);
   if (!use.has_read_original) return;

@@ -544,7 +544,7 @@ void Inputs::end_main() {
 
 void Inputs::end_run(std::function<void()> wait_for_others) {
   std::atexit([] {
-    if (Inputs* const inputs = of_process()) inputs->epilogue_.end();
+    if (Inputs* const inputs = of_process()) inputs->epilogue_.begin_exit();
   });
   if (wait_for_others) return epilogue_.perform(std::move(wait_for_others));
   std::set<std::string> own;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 #include "node/computation/file_buffers.hpp"
@@ -29,7 +30,9 @@ std::optional<off_t> LeftOpen::Handle::position() const {
   if (file->unit_is_at_start) return *file->unit_is_at_start ? 0 : 1;
   if (stream == nullptr) return lseek(descriptor, 0, SEEK_CUR);
   if (ftrylockfile(stream) != 0) return std::nullopt;
-  const off_t position = __fwriting(stream) != 0 ? -1 : ftello(stream);
+  errno = 0;
+  off_t position = __fwriting(stream) != 0 ? -1 : ftello(stream);
+  if (position < 0 && errno == ESPIPE) position = stream->_IO_read_ptr - stream->_IO_buf_base;
   funlockfile(stream);
   if (position < 0) return std::nullopt;
   return position - file_buffers::unread(stream);

@@ -4,7 +4,9 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <filesystem>
 #include <optional>
+#include <sstream>
 
 #include "node/computation/file_calls.hpp"
 #include "node/computation/watched_call.hpp"
@@ -46,6 +48,20 @@ void before_telling(FILE* file) {
       inputs->left_open().telling(fileno(file));
       inputs->logs().telling(fileno(file));
     });
+}
+
+void follow_pipe(FILE* pipe, const char* command) {
+  Inputs* const inputs = programs_inputs();
+  if (inputs == nullptr) return;
+  report([&] {
+    std::filesystem::path program;
+    std::istringstream(command) >> program;
+    struct stat status{};
+    fstat(fileno(pipe), &status);
+    inputs->left_open().add(fileno(pipe), kPipePrefix + program.filename().string(), status.st_ino,
+                            pipe);
+    if (inputs->may_place()) inputs->left_open().placing(fileno(pipe));
+  });
 }
 
 }  // namespace
@@ -96,6 +112,17 @@ BELLOWS_STANDS_IN(fdopen, FILE*, int descriptor, const char* mode) {
   FILE* const file = next_fdopen()(descriptor, mode);
   if (Inputs* const inputs = file == nullptr ? nullptr : programs_inputs()) inputs->wrapped(file);
   return file;
+}
+
+BELLOWS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
+  FILE* const pipe = next_popen()(command, mode);
+  if (pipe != nullptr && mode[0] == 'r') follow_pipe(pipe, command);
+  return pipe;
+}
+
+BELLOWS_STANDS_IN(pclose, int, FILE* pipe) {
+  if (Inputs* const inputs = Inputs::of_process()) inputs->closing(pipe);
+  return next_pclose()(pipe);
 }
 
 void link_stream_calls() {}
