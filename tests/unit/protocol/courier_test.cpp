@@ -4,13 +4,15 @@
 
 #include <vector>
 
+#include "still_world.hpp"
+
 namespace bellows::protocol {
 namespace {
 
 using ::testing::ElementsAre;
 
 /// Node 1 of a job that is stepping, with news of 10 kB for nodes 2 to 5.
-class CourierTest : public ::testing::Test, public World {
+class CourierTest : public ::testing::Test, public StillWorld {
  protected:
   CourierTest() {
     for (NodeId id = 1; id <= 5; ++id) record_.add_members()->mutable_info()->set_id(id);
@@ -29,22 +31,10 @@ class CourierTest : public ::testing::Test, public World {
     return config;
   }
 
-  Seconds now() const override { return clock_; }
-  Seconds unix_time() const override { return clock_; }
   void send(const wire::Peer& to, wire::Lane, const wire::Message&) override {
     sent_.push_back(to.id);
   }
-  void disconnect(NodeId) override {}
-  void serve(std::shared_ptr<KernelSource>, std::function<void()> /*collect*/) override {}
-  void with_source_locked(const std::function<void()>&) override {}
-  void run(Task) override {}
-  std::optional<wire::Fault> watch_calls() override { return {}; }
-  void read_ledger(LedgerCallback) override {}
-  void swap_ledger(std::string, LedgerEntry, LedgerCallback) override {}
-  void log(const std::string&) override {}
-  void stop(Outcome) override {}
 
-  Seconds clock_ = 0;
   std::vector<NodeId> sent_;
   wire::Record record_;
   Context context_{*this, config()};
