@@ -87,6 +87,8 @@ def main() -> None:
     add("--copies", nargs="*", default=[], metavar="TCP", help="that of each neighbour's flow")
     add("--jobs", type=int, default=1, help="which save and shrink at the same time")
     add("--step-s", type=float, default=0.25, help="made up by sleeping")
+    # --unnamed shows how a job fares that does not know of the uplinks. Off, as a scheduler can
+    # name the racks. Give it for a site whose scheduler does not. See journal/neighbours.md.
     add("--unnamed", action="store_true", help="nodes are not told their racks")
     given = parser.parse_args()
     if not os.environ.get("OWN_NETWORK"):

@@ -26,6 +26,8 @@ def main() -> None:
     add("--steps", type=int, default=Size.steps, help="of a pass; at least 120 for Kestrel")
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
     add("--before", type=Path, metavar="DIR", help="another build's programs, to run alternately")
+    # --no-saves shows what computing alone costs, and --no-mpi shortens a run. Off, as real jobs
+    # save and MPI may be the best rival. Give them to tune a kernel. See journal/skewing.md.
     add("--no-saves", action="store_true", help="instead of the default")
     add("--no-mpi", action="store_true", help="hold kestrel and wave against the plain loop alone")
     asked = parser.parse_args()

@@ -32,7 +32,8 @@ struct Options {
   bool is_spacing_given = false;  ///< If not, the model may set it; and so for the origin.
   bool is_origin_given = false;
   /// Admits a model whose coordinates or sample interval are wrong. Off, because they are mostly
-  /// right, and a stretched model gives no other sign. See journal/input-labels.md.
+  /// right, and a stretched model gives no other sign. Turn it on if the model is refused for them,
+  /// and you know its true spacing. See journal/input-labels.md.
   bool ignore_coordinates = false;
   std::array<double, 2> velocity_range{1500, 3000};
   std::optional<double> frequency_hz;

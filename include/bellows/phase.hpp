@@ -87,8 +87,9 @@ class [[nodiscard]] PhaseBuilder {
 
   /// Promises that the kernel may be called on any box of a tile, in any order, and that a cell
   /// comes out the same in all. It then changes only its box, and reads only that and its halo. The
-  /// runtime can so take cells through several supersteps while they are in the cache. It is not
-  /// automatic, as it is untrue of many a kernel. See journal/any-box.md.
+  /// runtime can so take cells through several supersteps while they are in the cache, which about
+  /// halved Kestrel's time. It is not automatic, as it is untrue of many a kernel. Declare it for
+  /// stencils on grids far larger than the cache. See journal/any-box.md and journal/skewing.md.
   PhaseBuilder& any_box() {
     spec().any_box = true;
     return *this;

@@ -178,6 +178,11 @@ class Process {
     config.is_rejoining = is_rejoining;
     config.may_be_missed = may_be_missed_;
     config.age_s = process_age();
+    // BELLOWS_SKEW=off spares a node its trials of skewing, which took the elastic example 170 to
+    // 277 ms a superstep for seven stretches, against 100. Unset, as skewing took Kestrel from 60
+    // ms to 31. Set it to measure that gain, or for a short job that is known to gain nothing.
+    // BELLOWS_SKEW=on skews even small jobs, in tiny boxes. That is slow, so it is only for testing
+    // a phase with any_box(). See journal/skewing.md.
     if (variable("BELLOWS_SKEW") == "off") config.skew = protocol::Skew::kNever;
     if (variable("BELLOWS_SKEW") == "on") config.skew = protocol::Skew::kAlways;
     ProcessWorld world(

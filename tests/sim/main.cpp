@@ -58,6 +58,9 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_option("--chunk-scale", overrides.chunk_scale, "Bytes on the wire for each of a tile's");
   app.add_flag("--followed", overrides.followed, "A client follows the events");
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
+  // These two put frames and chapters through the faults. Off, as they would change the story of
+  // every seed on record. Give them after a change to either. See journal/frames.md and
+  // journal/coarse-fields.md.
   app.add_flag("--frames", overrides.frames, "The program stores and loads frames");
   app.add_flag("--long-iterations", overrides.long_iterations, "Whose results outgrow the trail");
   app.add_flag("--short-steps", overrides.short_steps, "Supersteps so short that nodes run ahead");

@@ -32,6 +32,11 @@ using wire::Ingredient;
 constexpr const char* kAudits = "audits";
 constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kHistory = "history";
+/// These three admit a program that `amend` would refuse. Off, as the job's record cannot tell if
+/// the word is true, and a false one gives a wrong answer unseen. Give the first if the time step
+/// is new or was cut to fit the old end, the second if the loop plans its next step from the end,
+/// and the third if reductions without names keep their order. See
+/// journal/amend-guesses-nothing.md.
 constexpr const char* kOldGlobals = "old-globals";
 constexpr const char* kNewGlobals = "new-globals";
 constexpr const char* kReductions = "reductions";

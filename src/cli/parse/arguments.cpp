@@ -33,6 +33,9 @@ CLI::Option* add_setting(CLI::App& command, const std::string& name, wire::Setti
 }
 
 void add_login_options(CLI::App& command, JobOptions& job) {
+  // --etcd-user lets a job use a site's etcd that has users. Off, as it takes an account there, and
+  // a copy of its password is kept in JOB. Give it, with --etcd-password-file, if that etcd refuses
+  // the job without. See journal/etcd-versions.md.
   CLI::Option* user = command
                           .add_option("--etcd-user", *job.settings.mutable_etcd_user(),
                                       "If the site's etcd has users")
