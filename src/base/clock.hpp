@@ -8,6 +8,8 @@ namespace bellows {
 
 Seconds steady_seconds();
 Seconds unix_seconds();
+Seconds processor_time_of_this_thread();
+Seconds processor_time_of_this_process();
 
 void sleep_for(Seconds duration);
 

@@ -1,7 +1,6 @@
 #include "node/contention.hpp"
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
 
 #include "base/clock.hpp"
@@ -12,12 +11,6 @@ namespace {
 // The scheduler's counts move by ticks, and there is a file to read for each thread.
 constexpr Seconds kLeastInterval = 0.01;
 constexpr Seconds kIntervalForEach = 0.001;
-
-Seconds processor_time_of_this_process() {
-  timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return static_cast<Seconds>(used.tv_sec) + 1e-9 * static_cast<Seconds>(used.tv_nsec);
-}
 
 }  // namespace
 

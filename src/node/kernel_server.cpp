@@ -1,7 +1,6 @@
 #include "node/kernel_server.hpp"
 
 #include <algorithm>
-#include <ctime>
 #include <thread>
 #include <utility>
 
@@ -15,12 +14,6 @@ namespace {
 
 // The lock is held for a microsecond or so, which is far less than it takes to fall asleep.
 constexpr int kTriesToLock = 3000;
-
-Seconds processor_time_of_this_thread() {
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return static_cast<Seconds>(used.tv_sec) + 1e-9 * static_cast<Seconds>(used.tv_nsec);
-}
 
 }  // namespace
 

@@ -24,6 +24,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/deaf_thread.hpp"
 #include "node/options.hpp"
 #include "node/relay.hpp"
 #include "node/signals.hpp"
@@ -145,14 +146,8 @@ void say(const std::string& what) try {
 
 class Watchdog {
  public:
-  // The thread takes no signal, whether it is the node's or the program's.
   Watchdog() {
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
-    std::thread([this] { watch(); }).detach();
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    start_deaf_thread([this] { watch(); });
   }
 
   bool is_of_this_process() const { return pid_ == getpid(); }

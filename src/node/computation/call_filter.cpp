@@ -21,6 +21,7 @@
 #include <thread>
 #include <tuple>
 
+#include "base/deaf_thread.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/held_call.hpp"
 
@@ -121,12 +122,7 @@ class Supervisor {
     if (code_.empty() || listeners_ < 0 || !HeldCall::prepare() ||
         seccomp_notify_alloc(&request_, &response_) != 0)
       return;
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
-    std::thread([this] { serve(); }).detach();
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    start_deaf_thread([this] { serve(); });
     process_ = getpid();
   }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <ctime>
 #include <future>
 #include <limits>
 #include <memory>
@@ -23,13 +22,6 @@ constexpr Seconds kOverdraft = 0.02;
 constexpr Seconds kOverdraftForAStep = 0.5;
 constexpr Seconds kForever = std::numeric_limits<Seconds>::infinity();
 constexpr Seconds kMostCharged = 10;
-
-/// A thread that has lost its core for a while has not used up its ration.
-Seconds processor_seconds() {
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return used.tv_sec + 1e-9 * used.tv_nsec;
-}
 
 MemoryWatch watch_new_thread(const std::vector<Variable>& variables) {
   const bool needs_thread = std::ranges::any_of(variables, &Variable::is_thread_local);
@@ -91,9 +83,11 @@ bool Changes::Ration::claim(Step step) {
 }
 
 bool Changes::Ration::look(ChangeLog& log) {
-  const Seconds began = processor_seconds();
+  // A thread that has lost its core for a while has not used up its ration.
+  const Seconds began = processor_time_of_this_thread();
   const bool has_changed = log.look(kLongestLook);
-  due_ = std::max(claimed_, steady_seconds()) + (processor_seconds() - began) / kShareForBlocks;
+  due_ = std::max(claimed_, steady_seconds()) +
+         (processor_time_of_this_thread() - began) / kShareForBlocks;
   return has_changed;
 }
 
