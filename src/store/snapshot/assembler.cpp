@@ -11,6 +11,9 @@ namespace {
 using Pieces = std::vector<std::pair<std::uint64_t, std::string_view>>;
 
 constexpr std::uint64_t kPieceBytes = 32 << 20;
+/// A write counts for at least so many, as it takes several trips to a file server whatever its
+/// size. A call that lasts too long is taken for a disk that hangs. See journal/nfs.md.
+constexpr std::uint64_t kLeastWriteBytes = 256 << 10;
 
 /// Shares are whole rows of tiles, if there are enough of those.
 TileId first_tile(const grid::Tiling& tiling, std::uint64_t share, std::uint64_t shares) {
@@ -68,25 +71,39 @@ void Assembler::write(const Cells& cells) {
     throw Error("{} is no draft", path_);
   if (!file_ && !only_compares_) file_ = disk_->patch(path_);
   write_fields(cells);
-  if (next_ == end_) write_lists(cells);
-  if (next_listed_ < end_ || next_ < end_) return;
+  if (has_cells_to_write()) return;
+  write_lists(cells);
+  if (next_listed_ < end_) return;
   if (file_) file_->sync();
   file_.reset();
   done_ = true;
 }
 
 void Assembler::write_fields(const Cells& cells) {
-  for (std::uint64_t written = 0; next_ < end_ && written < kPieceBytes;) {
-    const TileId end = end_of_run();
-    for (int nth = 0; nth < selection_.field_count(); ++nth) {
-      const Box run{selection_.place(nth, next_).lower, selection_.place(nth, end - 1).upper};
-      if (selection_.field(nth).per_tile() || run.cells() == 0) continue;
-      gather(nth, run, end, cells);
-      write_run(nth, run);
-      written += run_.size();
+  for (std::uint64_t written = 0; has_cells_to_write() && written < kPieceBytes;) {
+    if (unwritten_.empty()) take_next_run(cells);
+    Pieces pieces;
+    while (pieces.size() < unwritten_.size() && written < kPieceBytes) {
+      pieces.push_back(unwritten_[pieces.size()]);
+      written += std::max<std::uint64_t>(pieces.back().second.size(), kLeastWriteBytes);
     }
-    next_ = end;
+    put(pieces);
+    unwritten_.erase(unwritten_.begin(), unwritten_.begin() + std::ssize(pieces));
   }
+}
+
+void Assembler::take_next_run(const Cells& cells) {
+  const TileId end = end_of_run();
+  if (const int nth = next_field_; nth < selection_.field_count()) {
+    const Box run{selection_.place(nth, next_).lower, selection_.place(nth, end - 1).upper};
+    if (!selection_.field(nth).per_tile() && run.cells() > 0) {
+      gather(nth, run, end, cells);
+      cut_run(nth, run);
+    }
+  }
+  if (++next_field_ < selection_.field_count()) return;
+  next_field_ = 0;
+  next_ = end;
 }
 
 void Assembler::write_lists(const Cells& cells) {
@@ -147,21 +164,20 @@ void Assembler::gather(int nth, const Box& run, TileId end, const Cells& cells) 
   }
 }
 
-void Assembler::write_run(int nth, const Box& run) {
+void Assembler::cut_run(int nth, const Box& run) {
   const Triple extent = selection_.extent(nth);
   const std::size_t element = selection_.element_bytes(nth);
   Index rows_at_once = run.size(0) == extent[0] ? run.size(1) : 1;
   if (rows_at_once == extent[1] && run.size(0) == extent[0]) rows_at_once *= run.size(2);
   const std::size_t row_bytes = run.size(0) * element;
-  Pieces pieces;
   for (Index row = 0; row * row_bytes < run_.size(); row += rows_at_once) {
     const Index plane = row / run.size(1);
     const Index j = run.lower[1] + row % run.size(1);
     const Index k = run.lower[2] + plane % run.size(2) + plane / run.size(2) * extent[2];
-    pieces.emplace_back(offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
-                        std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
+    unwritten_.emplace_back(
+        offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
+        std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));
   }
-  put(pieces);
 }
 
 void Assembler::put(const Pieces& pieces) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -65,12 +66,14 @@ class Assembler {
   std::uint32_t crc() const { return crc_.partial(); }
 
  private:
+  bool has_cells_to_write() const { return next_ < end_ || !unwritten_.empty(); }
   void write_fields(const Cells& cells);
+  void take_next_run(const Cells& cells);
   void write_lists(const Cells& cells);
   std::uint64_t items_before(std::size_t table, TileId tile) const;
   TileId end_of_run() const;
   void gather(int nth, const Box& run, TileId end, const Cells& cells);
-  void write_run(int nth, const Box& run);
+  void cut_run(int nth, const Box& run);
   void put(const std::vector<std::pair<std::uint64_t, std::string_view>>& pieces);
 
   std::shared_ptr<Disk> disk_;
@@ -82,7 +85,9 @@ class Assembler {
   TileId next_;
   TileId next_listed_ = next_;
   TileId end_;
+  int next_field_ = 0;
   Bytes run_;
+  std::deque<std::pair<std::uint64_t, std::string_view>> unwritten_;  ///< Pieces of `run_`.
   FileCrc crc_;
   bool done_ = false;
 };

@@ -62,6 +62,33 @@ TEST(Assembler, WritersOnNfsLeaveEachOthersCellsAlone) {
   EXPECT_TRUE(disk->contents("draft") == "head" + Bytes(kTileBytes, 'a') + Bytes(kTileBytes, 'b'));
 }
 
+TEST(Assembler, ManySmallWritesAreSpreadOverCalls) {
+  constexpr Index kPlanes = 3000;
+  wire::Manifest manifest = manifest_at(1);
+  const std::array<Index, 3> extent{2, 2, kPlanes};
+  const std::array<std::uint32_t, 3> tiles{1, 2, 1};
+  manifest.mutable_schema()->mutable_extent()->Assign(extent.begin(), extent.end());
+  manifest.mutable_schema()->mutable_tiles()->Assign(tiles.begin(), tiles.end());
+  manifest.mutable_schema()->mutable_periodic()->Resize(3, false);
+  const grid::Selection selection(manifest.schema(), manifest.snapshot());
+  const std::size_t row = 2 * selection.element_bytes(0);
+  std::array<Bytes, 2> cells;
+  Bytes expected;
+  for (Index nth = 0; nth < 2 * kPlanes; ++nth) {
+    cells[nth % 2].append(row, static_cast<char>(1 + nth % 101));
+    expected.append(row, static_cast<char>(1 + nth % 101));
+  }
+  const auto disk = std::make_shared<FakeDisk>();
+  write_skeleton(*disk, "draft", {{}, {0}, expected.size()});
+  int trips = 0;
+  disk->on_call = [&] { ++trips; };
+  for (Assembler assembler(disk, "draft", selection, {0}, {}); !assembler.is_done(); trips = 0) {
+    assembler.write([&](int, TileId tile) { return share(Bytes(cells[tile])); });
+    EXPECT_LT(trips, 1000);
+  }
+  EXPECT_TRUE(disk->contents("draft") == expected);
+}
+
 TEST(Snapshots, APublisherThatStallsAtAnyPointCutsNoFrameOfItsSuccessors) {
   EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
     publish(disk, 10, 1);
