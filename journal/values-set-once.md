@@ -107,6 +107,8 @@ The decoder tells only lengths and one operand, in 130 lines, so every program i
 **Going back.** A reader may run before any word of the setter can come, and an update in place destroys its input. So a stretch does not count if nodes set different words in it, or if a breakpoint tripped in a call whose input was not kept.
 The job goes back to its save, and the cursor now names the words. No line, save or checkpoint of that stretch has been confirmed. Each word can cause that once in a job, and once in each process that trips on it.
 
+**Addresses and arrays** that a kernel sets cannot be told as they are. But the question is only whether a result depends on them, so the copy is given made-up values. A call that sets them itself is cleared as before.
+
 **A flag that guards nothing** is read by every call of `if (!warned && bad)`, which would then be compared for ever. The second run has the setter's input intact, so it gets the proof that the loop's latches get, and all nodes are given the flag. An amendment voids the proof.
 
 **What cannot be decided.** `if (built) x = table[i]; else x = f(i);` is right if the table holds `f`, and only the process that built it can know. A copy that is given the flag alone differs or crashes, and the job is stopped.

@@ -10,7 +10,8 @@ Likewise a kernel has `if (!bad && x > limit) bad = true`, and only the loop rea
 That left two cases, in which a kernel reads a latch that cannot be given to it: one that another node's kernel has set, and one whose branch in the loop also allocates, writes to the heap or opens a file.
 Now [each call that may read what its process lacks is compared](../values-set-once.md#readers-on-other-nodes), and supersteps that ran before the word came are run again.
 
-**Still open,** where a kernel changes more than eight words of one variable, and another node's kernel reads those without looking at their flag. The cursor has no room for the values, so no copy can be given them.
+**Still open,** where a kernel fills more than eight words of an array, and another node's kernel reads those without looking at their flag. The cursor has no room for the values, so the copy is given made-up ones, in the four longest rows within 256 KiB.
+That shows any arithmetic on them. It misses `if (codes[i] == 3)`, for which only the true value differs from none. To see that, the memory itself would have to go to every node and into every save, as for state on the heap.
 [The manual](../../docs/variables.md#what-can-be-missed) lists the other bounds.
 
 **Tests.** `tests/e2e/test_latches.py` and `tests/e2e/test_relays.py`, of which `test_an_array_that_one_kernel_fills_for_another_is_not_missed` is expected to fail.

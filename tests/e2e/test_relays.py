@@ -10,19 +10,19 @@ from test_latches import assert_is_right
 
 LATE = 107
 SLOW = "every kernel call is checked"
-NAMES = {"amount": "'amount'", "size": "'grown'", "address": "'grown'"}
+NAMES = {"amount": "'amount'", "size": "'grown'", "address": "'grown'", "array": "'wavelet'"}
 
 
 def cases(**ways):
     return [(name, way) for name, some in ways.items() for way in some.split()]
 
 
-OF_KERNELS = cases(relay="flag-and-table address", beacon="address", relay_fixed="address")
+OF_KERNELS = cases(relay="flag-and-table address array", beacon="address", relay_fixed="address")
 OF_LOOP = cases(
     relay="allocating amount size heap file", beacon="allocating amount file", relay_fixed="size"
 )
 CORRECT = cases(
-    relay="common-table rare-table warns-once loops-log",
+    relay="common-table common-arrays rare-table rare-arrays warns-once loops-log",
     beacon="rare-table warns-once loops-log",
     relay_fixed="rare-table loops-log",
 )
@@ -79,7 +79,7 @@ def test_a_correct_program_goes_back_once_at_most_and_is_not_slowed(job, name, w
     command = program(name, way, 900, 1000)
     job.run(3, command, threads=2, tile=TILE)
     assert_is_right(job, command)
-    assert len(rollbacks(job)) == (way in ("rare-table", "warns-once"))
+    assert len(rollbacks(job)) == (way in ("rare-table", "rare-arrays", "warns-once"))
     assert logs(job) and SLOW not in logs(job)
 
 
@@ -144,12 +144,12 @@ def test_a_start_kernel_may_build_a_table_on_some_nodes(job):
 
 @still_open("a-latch-that-matters-only-elsewhere.md")
 def test_an_array_that_one_kernel_fills_for_another_is_not_missed(job):
-    command = program("relay", "array", LATE, STEPS)
-    job.run(2, program("relay", "array", LATE, 50), tile=TILE)
+    command = program("relay", "array-of-codes", LATE, STEPS)
+    job.run(2, program("relay", "array-of-codes", LATE, 50), tile=TILE)
     assert job.runner.wait() == 0
     job.command("amend", "--", *command)
     job.run(2)
     if job.runner.wait() != 0:
-        assert_is_stopped(job, "'wavelet'")
+        assert_is_stopped(job, "'codes'")
     elif job.events.all("finished")[-1]["digest"] != digest_alone(command):
         pytest.fail("it finished without the array")

@@ -68,6 +68,12 @@ void add_latches_of_kernels(Ways& ways) {
     if (call.sets && !is_on.exchange(true)) wavelet.fill(3);
     return call.uses ? wavelet[50] : 0;
   };
+  ways["array-of-codes"].kernel = [](const Call& call) -> double {
+    static std::array<double, 100> codes;
+    const std::lock_guard lock(mutex);
+    if (call.sets && !is_on.exchange(true)) codes.fill(3);
+    return call.uses && codes[50] == 3;
+  };
   ways["address"].kernel = [](const Call& call) -> double {
     const std::lock_guard lock(mutex);
     if (call.sets && grown.empty()) grown.assign(100, 3);
@@ -99,6 +105,18 @@ double from_table() {
   return table[5];
 }
 
+template <std::size_t Size>
+double from_array() {
+  static struct {
+    int before = 7;
+    std::array<float, Size> values{};
+    int after = 9;
+  } table;
+  static std::once_flag once;
+  std::call_once(once, [] { table.values.fill(0.1F); });
+  return table.before * table.values[5] + table.after;
+}
+
 double from_plan(std::size_t size) {
   static std::array<std::unique_ptr<std::vector<double>>, 4> plans;
   const std::lock_guard lock(mutex);
@@ -113,6 +131,10 @@ void add_correct_ways(Ways& ways) {
   ways["common-table"].kernel = [](const Call&) { return from_table(); };
   ways["rare-table"].kernel = [](const Call& call) {
     return call.sets || call.uses ? from_table() : 0;
+  };
+  ways["common-arrays"].kernel = [](const Call&) { return from_array<100>() + from_array<9000>(); };
+  ways["rare-arrays"].kernel = [](const Call& call) {
+    return call.sets || call.uses ? from_array<100>() + from_array<9000>() : 0;
   };
   ways["plans"].kernel = [](const Call& call) {
     return call.sets ? from_plan(2) + from_plan(3) : call.uses ? from_plan(4) : 0;

@@ -51,7 +51,8 @@ Marks::Marks(const Reference& reference, const std::vector<Variable>& variables)
 WordChange Marks::word_of(const wire::Mark& mark) const {
   const Variable& variable = variables_[mark.variable()];
   const Piece rest{&variable, mark.offset(), variable.bytes - mark.offset()};
-  return {rest.first_word(), mark.before(), mark.after()};
+  const Piece run{&variable, mark.offset(), std::min<std::size_t>(rest.bytes, mark.run_bytes())};
+  return {mark.run_bytes() > 0 ? run : rest.first_word(), mark.before(), mark.after()};
 }
 
 // Each kind has its own room, and so have addresses, of which tables have many.
@@ -60,17 +61,23 @@ bool Marks::has_room(const wire::Setters& all, const wire::Mark& mark) const {
   const Variable& variable = variables_[mark.variable()];
   if (mark.offset() >= variable.bytes || find_mark(all, mark, mark.kind()) != nullptr) return false;
   if (mark.kind() > wire::Mark::SET) return find_mark(all, mark, wire::Mark::SET) != nullptr;
-  const bool is_address = OwnMarks::is_stand_in(word_of(mark));
+  const bool is_address = OwnMarks::is_false_address(word_of(mark));
   int alike = 0;
   int in_variable = 0;
   for (const wire::Mark& other : all.marks()) {
-    if (other.kind() != mark.kind() || OwnMarks::is_stand_in(word_of(other)) != is_address)
+    if (other.kind() != mark.kind() || OwnMarks::is_false_address(word_of(other)) != is_address)
       continue;
     ++alike;
     if (other.variable() == mark.variable()) ++in_variable;
   }
   return alike < kMostMarks &&
          in_variable < (variable.is_several ? kMostInSeveral : kMostInAVariable);
+}
+
+// Nodes notice a large table at different times, though all have built it at once.
+bool Marks::is_timely(const wire::Mark& mark) const {
+  return mark.kind() == wire::Mark::SET &&
+         (mark.run_bytes() == 0 || variables_[mark.variable()].bytes <= kSmallBytes);
 }
 
 Bytes Marks::news(const std::vector<OwnMarks::Mark>& own) {
@@ -86,7 +93,10 @@ Bytes Marks::news(const std::vector<OwnMarks::Mark>& own) {
     mark.set_after(word.after & word.mask());
     mark.set_kind(kind);
     mark.set_first_step(step);
-    if (has_room(all, mark)) *all.add_marks() = mark;
+    if (word.is_run()) mark.set_run_bytes(word.piece.bytes);
+    if (!has_room(all, mark)) continue;
+    *all.add_marks() = mark;
+    if (is_timely(mark)) all.set_digest(hash_bytes(mark.SerializeAsString(), all.digest()));
   }
   all.mutable_marks()->DeleteSubrange(0, in_cursor_.marks_size());
   return all.SerializeAsString();
@@ -103,8 +113,9 @@ void Marks::add(const wire::Mark& mark) {
   *heard_.add_marks() = mark;
   const WordChange word = word_of(mark);
   for (MarkTrial& trial : trials_) {
-    if (&trial == &trials_.back() ? mark.kind() <= wire::Mark::SET && !OwnMarks::is_stand_in(word)
-                                  : mark.kind() == wire::Mark::SET)
+    if (&trial == &trials_.back()
+            ? mark.kind() <= wire::Mark::SET && !OwnMarks::is_false_address(word)
+            : mark.kind() == wire::Mark::SET)
       trial.suspect(word);
   }
   if (mark.kind() != wire::Mark::SEEN) ++count_;
@@ -136,7 +147,7 @@ Marks::Heeded Marks::heed(const wire::Setters& heard, const grid::MarkTally& tal
       if (other.kind() == wire::Mark::SET && is_of_same_word(other, mark))
         unknown &= ~word_of(other).mask();
     }
-    heeded.has_setting |= mark.kind() == wire::Mark::SET && unknown != 0;
+    heeded.has_setting |= is_timely(mark) && unknown != 0;
     heeded.has_any = true;
     add(mark);
   }

@@ -59,6 +59,7 @@ class Marks {
 
   WordChange word_of(const wire::Mark& mark) const;
   bool has_room(const wire::Setters& all, const wire::Mark& mark) const;
+  bool is_timely(const wire::Mark& mark) const;
   void add(const wire::Mark& mark);
   void keep(const grid::LoopInput& input, const Results& results);
   void compare(const grid::LoopInput& input, const Results& results,

@@ -12,8 +12,6 @@ namespace {
 
 constexpr std::size_t kWordBytes = 8;
 constexpr std::size_t kMostBytesInWords = 8192;
-/// A variable of more is an array or a table.
-constexpr std::size_t kSmallBytes = 1024;
 /// Where no symbols part them, the program's own small ones mostly come first.
 constexpr std::size_t kSmallBytesOfSeveral = 4096;
 constexpr std::size_t kBlocksInAVariable = 256;

@@ -11,6 +11,9 @@
 
 namespace bellows::node {
 
+/// A variable of more is an array or a table.
+inline constexpr std::size_t kSmallBytes = 1024;
+
 /// A part of a variable. Other threads may be writing it while it is read.
 struct Piece {
   const Variable* variable = nullptr;

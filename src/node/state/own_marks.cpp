@@ -1,6 +1,8 @@
 #include "node/state/own_marks.hpp"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 #include <tuple>
 
 #include "node/state/latch_search.hpp"
@@ -17,8 +19,8 @@ constexpr std::size_t kMostFlagsAtOnce = 2;
 
 }  // namespace
 
-bool OwnMarks::is_stand_in(const WordChange& word) {
-  return word.after - kStandIn < kStandIns;
+bool OwnMarks::is_false_address(const WordChange& word) {
+  return !word.is_run() && word.after - kStandIn < kStandIns;
 }
 
 void OwnMarks::end_decision(Step step) {
@@ -50,23 +52,54 @@ void OwnMarks::collect_changed(Step step) {
   const auto words = first ? changes_since(pieces, *first) : std::vector<WordChange>();
   const std::vector<WordChange> plain = without_tables(words);
   const Variable* last_with_address = nullptr;
-  const std::lock_guard lock(mutex_);
+  std::map<const Variable*, Own> tables;
+  std::unique_lock lock(mutex_);
   for (WordChange word : words) {
     const Variable* const variable = word.piece.variable;
     const bool is_pointer = !word.is_of_one_byte() && is_address(word.after);
     // One address stands for all of a Fortran array's descriptor.
     const bool is_first_pointer =
         is_pointer && std::exchange(last_with_address, variable) != variable;
-    if (!is_first_pointer && std::ranges::count(plain, word) == 0) continue;
     const bool is_prompt = std::ranges::count(pieces, word.piece) > 0 || !has_decided_;
     const bool is_of_kernel = is_prompt && !may_be_of_loop && !variable->is_stripped;
+    const auto weight = [&](int sum, const Own& own) {
+      if (own.is_told || own.word.piece.variable != variable) return sum;
+      return sum + (own.word.is_run() ? kMostPlainWords : own.word.piece != word.piece);
+    };
+    const bool is_in_table = std::ranges::count(plain, word) == 0 ||
+                             (!variable->is_several && std::accumulate(own_.begin(), own_.end(), 0,
+                                                                       weight) >= kMostPlainWords);
+    if (is_in_table && !variable->is_several && !may_be_of_loop)
+      tables.try_emplace(variable, Own{word, step, false, is_of_kernel});
+    if (is_in_table && !is_first_pointer) continue;
     if (is_pointer && (word.before != 0 || may_be_of_loop)) continue;
     if (!is_pointer) leave_out_the_loops(word);
     if (word.after == word.before || own_.size() == kMostOwn) continue;
     own_.push_back(
         {word, step, is_pointer, is_of_kernel, !is_pointer && words.size() <= kMostFlagsAtOnce});
   }
+  lock.unlock();
+  for (const auto& [variable, like] : tables) note_table(like);
   collected_ = count;
+}
+
+// Another thread may have seen it half built. What was noted then gives way.
+void OwnMarks::note_table(Own like) {
+  constexpr std::size_t kMostBytes = std::size_t{256} << 10;
+  const Variable* const variable = like.word.piece.variable;
+  const std::size_t from = like.word.piece.offset / kMostBytes * kMostBytes;
+  const Piece piece{variable, from, std::min(kMostBytes, variable->bytes - from)};
+  const std::optional<Bytes> first = Reference::read(reference_.make_copy(), {piece});
+  if (!first) return;
+  const std::vector<WordChange> runs = runs_since(piece, *first);
+  const std::lock_guard lock(mutex_);
+  const auto is_in_it = [&](const Own& own) { return own.word.piece.variable == variable; };
+  std::erase_if(own_, [&](auto& own) { return is_in_it(own) && !own.is_told && !own.is_address; });
+  for (const WordChange& run : runs) {
+    like.word = run;
+    if (own_.size() < kMostOwn && std::ranges::count_if(own_, is_in_it) < kMostPlainWords)
+      own_.push_back(like);
+  }
 }
 
 std::vector<Piece> OwnMarks::untried_flags() {
@@ -101,10 +134,11 @@ std::vector<OwnMarks::Mark> OwnMarks::tell() {
   std::erase_if(own_, [](Own& own) { return !own.is_told && !own.word.reversed().can_be_made(); });
   std::vector<Mark> marks;
   for (Own& own : own_) {
-    if (own.is_address && !own.is_of_kernel) continue;
+    const bool needs_stand_in = own.is_address || own.word.is_run();
+    if (needs_stand_in && !own.is_of_kernel) continue;
     own.is_told = true;
     WordChange word = own.word;
-    if (own.is_address) word.after = kStandIn + word.piece.offset % kStandIns;
+    if (needs_stand_in) word.after = kStandIn + word.piece.offset % kStandIns;
     const auto add = [&](wire::Mark::Kind kind) { marks.push_back({word, own.step, kind}); };
     add(own.is_of_kernel ? wire::Mark::SET : wire::Mark::SEEN);
     if (own.is_bare_flag) add(wire::Mark::BARE_FLAG);

@@ -24,7 +24,8 @@ class OwnMarks {
       : reference_(reference), changes_(changes) {}
 
   /// An address means nothing in another process. So one that leads nowhere is told in its place.
-  static bool is_stand_in(const WordChange& word);
+  /// So is a run, whose values have no room: others show as well whether a result depends on it.
+  static bool is_false_address(const WordChange& word);
 
   /// After a call, and the look that follows it.
   void collect(Step step) {
@@ -57,6 +58,7 @@ class OwnMarks {
   };
 
   void collect_changed(Step step);
+  void note_table(Own like);
   void leave_out_the_loops(WordChange& word) const;
 
   const Reference& reference_;

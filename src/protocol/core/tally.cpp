@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "grid/reduce/partial.hpp"
+#include "wire/setters.pb.h"
 
 namespace bellows::protocol {
 namespace {
@@ -33,6 +34,11 @@ Bytes merged(const std::vector<const wire::Tally*>& parts, PartialOf partial_of)
   return sum.encode();
 }
 
+std::uint64_t digest_of(const Bytes& marks) {
+  wire::Setters parsed;
+  return !marks.empty() && parsed.ParseFromString(marks) ? parsed.digest() : 0;
+}
+
 /// A superstep is passed up only when the whole subtree has done it.
 std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally*>& parts) {
   const auto& first = parts.front()->step();
@@ -50,7 +56,7 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     for (const auto* part : parts)
       earlier.set_ended_at(std::max(earlier.ended_at(), part->step().earlier(nth).ended_at()));
   }
-  const Bytes* owners_marks = nullptr;
+  std::optional<std::uint64_t> owners_marks;
   for (const auto* part : parts) {
     const auto& step = part->step();
     sum.set_tiles(sum.tiles() + step.tiles());
@@ -58,8 +64,9 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());
     if (step.tiles() == 0) continue;  // What a shadow sets, its tile does too.
-    if (owners_marks == nullptr) owners_marks = &step.marks();
-    if (step.marks_differ() || step.marks() != *owners_marks) sum.set_marks_differ(true);
+    const std::uint64_t marks = digest_of(step.marks());
+    if (!owners_marks) owners_marks = marks;
+    if (step.marks_differ() || marks != owners_marks) sum.set_marks_differ(true);
     // What is left out comes again with the next tally.
     if (sum.marks().size() < kMostBytesOfMarks && sum.marks().find(step.marks()) == Bytes::npos)
       sum.mutable_marks()->append(step.marks());
