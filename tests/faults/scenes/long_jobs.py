@@ -198,18 +198,23 @@ class Writes(Days):
         back = await_rollback()
         self.require("D50", back["step"] >= step, f"checkpoint {step}, a power cut, then {back}")
 
+    def _a_worker(self):
+        """A newcomer's loss would cause no rollback."""
+        owners = self._job.layout()["owners"]
+        return next(name for name in self.members() if name in owners)
+
     def _kill_one(self):
-        self._keeps_the_save("B3", lambda: self._faults.kill(self.members()[0]))
+        self._keeps_the_save("B3", lambda: self._faults.kill(self._a_worker()))
 
     def _kill_the_coordinator(self):
         self._keeps_the_save("B3", lambda: self._faults.kill(self._job.coordinator()))
 
     def _restart_one(self):
-        name, keeps = self.members()[0], self._draw.random() < 0.5
+        name, keeps = self._a_worker(), self._draw.random() < 0.5
         self._keeps_the_save("B3", lambda: self._faults.restart(name, keep_scratch=keeps))
 
     def _pause_one(self):
-        self._keeps_the_save("B3", lambda: self._faults.pause(self.members()[0]))()
+        self._keeps_the_save("B3", lambda: self._faults.pause(self._a_worker()))()
 
 
 class Trims(Days):
