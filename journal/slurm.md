@@ -67,3 +67,21 @@ has left. With backfill every 2 s, an urgent job for 3 of 8 nodes, and two extra
 
 The price is that the waiting extras lose their place in the queue. Holding them would leave them there for
 ever if the core died. Another user's waiting job can still take the node; only Slurm can mend that.
+
+## An srun that outlives its node
+
+In one run of the whole suite the urgent job waited 112 s. With twelve clusters beside the suite, 2 of 74 preemptions were as late. Every node had been released within a second.
+But one allocation stayed, its `slurmstepd` childless and asleep, and its log silent. Without the suite beside them, 455 preemptions took at most 9 s.
+
+Both cases fell in the same second, so we looked for something that happened then: munge, Slurm's retries, a copy of the node that held its output open. That was a wrong lead, as the clusters ran in step anyway.
+What they share is the loopback's ports. srun listens on three that the system gives out, and other jobs' nodes go on calling dead peers that may have had them. So we tried that by hand:
+
+| Before the preemption | The urgent job waited | `slurmstepd` |
+|---|--:|---|
+| The start of a TLS greeting, to either of srun's ports for messages | 81 s | childless and asleep, with a silent log |
+| The same, to its port for output | 151 s | gone |
+| Another process holds the node's output open | 63 s | as in the first row. But a node's copies close theirs |
+
+The first row fits, though no such caller has been caught in the act. A site's port scanner could do the same.
+So a node now tells its script which process it is, and the script ends srun 15 s after that has gone. An allocation of several machines still waits for srun.
+A caller could also hold up a step's start, so the tests' Slurm gives srun ports below those that the system gives out.

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -14,7 +16,7 @@ import pytest
 from harness import GAUNTLET, Job, children_of, is_alive, program, put_end_near, wait_until
 from harness.processes import signal_all
 from harness.programs import ROOT
-from harness.slurm import CPUS, MEMORY_MIB, Slurm
+from harness.slurm import CPUS, GRACE_S, MEMORY_MIB, Slurm
 
 SCAVENGE = "--extras-with=--partition=scavenge"
 NEAR_THE_LIMIT = "TimeLimit=2"  # In minutes, and so within the default margin.
@@ -471,6 +473,23 @@ def test_an_extra_that_is_preempted_before_its_step_is_told(job, slurm, before, 
     wait_until(lambda: slurm.show(extra).get("PreemptTime", "None") != "None", "the preemption")
     (tmp_path / "preempted").touch()
     wait_until(lambda: urgent in slurm.queue("--states=R"), "the urgent job")
+
+
+@pytest.mark.long
+def test_an_allocation_ends_with_its_node_though_srun_is_held_up(job, slurm):
+    submit(job, nodes=5, extras=1)
+    job.wait_steady(6)
+    (extra,) = slurm.queue("--partition=scavenge")
+    children = "|".join(map(str, children_of(slurm.batch_script_of(extra))))
+    ports = re.findall(rf':(\d+) .*"srun",pid=(?:{children}),', slurm.run("ss", "-ltnp"))
+    assert ports
+    with contextlib.ExitStack() as callers:
+        for port in ports:  # As a node greets a peer that once had the port.
+            caller = callers.enter_context(socket.create_connection(("127.0.0.1", int(port))))
+            caller.sendall(b"\x16\x03\x01\x01\x00")
+        urgent = slurm.sbatch("sleep 3600", "--partition=urgent", "--nodes=1")
+        wait_until(lambda: urgent in slurm.queue("--states=R"), "the urgent job", GRACE_S / 2)
+    assert len(job.events.all("released")) == 1 and "srun has outlived" in story_of(job)
 
 
 def test_a_job_that_only_waits_can_be_withdrawn(job, slurm):

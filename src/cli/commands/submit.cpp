@@ -95,6 +95,7 @@ void play_slurm_role(const std::string& folder, const std::string& id, const std
   job.check_format();
   if (role == "core" || role == "extra") return slurm::run_batch_script(job, role == "core");
   if (role == "suspend") return suspend_running_job(job);
+  if (!slurm::has_several_machines()) slurm::mark_own_process(job, slurm::node_name());
   if (job.final_status()) return;  // It ended just now, and a node that joined would resume it.
   node::Options node = slurm::describe_node(slurm::read_submission(job).node);
   if (role == "extra-node") node.preemptible = true;

@@ -57,6 +57,10 @@ std::string allocation_id() {
   return id;
 }
 
+bool has_several_machines() {
+  return number("SLURM_JOB_NUM_NODES") > 1;
+}
+
 bool was_requeued() {
   return number("SLURM_RESTART_COUNT") > 0;
 }

@@ -14,6 +14,8 @@ namespace bellows::cli::slurm {
 /// Throws Error outside an allocation.
 std::string allocation_id();
 
+bool has_several_machines();
+
 bool was_requeued();
 
 /// Once it has been told to stop: whether Slurm itself ends it, and not the user. Throws Error.

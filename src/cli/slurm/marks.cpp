@@ -1,9 +1,12 @@
 #include "cli/slurm/marks.hpp"
 
+#include <unistd.h>
+
 #include <chrono>
 #include <fstream>
 
 #include "base/check.hpp"
+#include "node/machine.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
@@ -15,6 +18,7 @@ constexpr const char* kSetAside = "slurm/wanted-if-requeued";
 constexpr const char* kGate = "slurm/open";
 constexpr const char* kLeaderless = "slurm/leaderless";
 constexpr const char* kBookmark = "slurm/told";
+const std::string kProcess = "slurm/process-";
 const std::string kSickFolder = "slurm/sick";
 constexpr std::chrono::hours kQuarantine{24};
 
@@ -63,6 +67,19 @@ void open_gate(const Job& job) {
 
 void close_gate(const Job& job) {
   job.disk->remove(kGate);
+}
+
+void mark_own_process(const Job& job, const std::string& node) {
+  std::ofstream(job.folder.way() / (kProcess + node))
+      << getpid() << ' ' << node::pid_space() << '\n';
+}
+
+std::optional<pid_t> take_process(const Job& job, const std::string& node) {
+  pid_t pid = 0;
+  std::uint64_t space = 0;
+  if (!(std::ifstream(job.folder.way() / (kProcess + node)) >> pid >> space)) return std::nullopt;
+  job.disk->remove(kProcess + node);
+  return space != 0 && space == node::pid_space() ? pid : 0;
 }
 
 bool is_leaderless(const Job& job) {

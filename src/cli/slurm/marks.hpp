@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,6 +41,11 @@ void mark_led(const Job& job);
 void mark_sick(const Job& job, const std::string& machine);
 std::vector<std::string> sick_machines(const Job& job);
 void forget_sick_machines(const Job& job);
+
+/// A node tells the script of its allocation which process it is. That is taken once, and comes as
+/// zero if the number means nothing here.
+void mark_own_process(const Job& job, const std::string& node);
+std::optional<pid_t> take_process(const Job& job, const std::string& node);
 
 /// How far the leaders have told the job's story. It is no loss if it cannot be read or written, so
 /// those two never throw.

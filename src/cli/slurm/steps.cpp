@@ -1,12 +1,13 @@
 #include "cli/slurm/steps.hpp"
 
 #include <algorithm>
+#include <cerrno>
+#include <csignal>
 #include <fstream>
 #include <string>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "base/environment.hpp"
 #include "cli/local/nodes.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
@@ -16,7 +17,8 @@ namespace bellows::cli::slurm {
 namespace {
 
 constexpr Seconds kRetryGap = 8;
-constexpr int kFirstSignalCode = 128;  // As srun reports a task that was killed.
+constexpr Seconds kPatienceWithSrun = 15;  // To report a node that has exited.
+constexpr int kFirstSignalCode = 128;      // As srun reports a task that was killed.
 
 /// srun fails alike whether its task did, or the controller. Only its words tell.
 bool tells_of_a_task(const std::filesystem::path& log) {
@@ -35,8 +37,8 @@ Steps::Steps(const Job& job, bool is_core)
       log_(log_path(job, "nodes-" + allocation_id())),
       began_(steady_seconds()),
       next_try_(began_ + kRetryGap) {
-  const std::string machines = variable("SLURM_JOB_NUM_NODES");
-  if (!machines.empty() && machines != "1") history_.emplace(*job.disk).skip_to_end();
+  take_process(job_, node_name());  // From before a requeue.
+  if (has_several_machines()) history_.emplace(*job.disk).skip_to_end();
   first_.emplace(srun_nodes(job_, is_core_), log_);
 }
 
@@ -44,9 +46,12 @@ void Steps::look_after() {
   if (steady_seconds() >= next_try_ && has_failed_to_start() && running()) {
     print_line("warning: srun is tried again: " + first_->last_words());
     next_try_ = steady_seconds() + kRetryGap;
+    take_process(job_, node_name());
+    node_.reset();
+    node_gone_since_.reset();
     first_.emplace(srun_nodes(job_, is_core_), log_);
   }
-  if (!history_) return;
+  if (!history_) return end_srun_after_node();
   later_.remove_if([](Child& step) { return !step.running(); });
   history_->read_new_events(
       [this](const wire::Event& event) { attendance_.hear(event, steady_seconds()); });
@@ -58,6 +63,18 @@ void Steps::look_after() {
     print_line(fmt::format("the node on {} has left, and is started again", machine));
     later_.emplace_back(srun_nodes(job_, is_core_, machine), log_);
   }
+}
+
+/// One stray connection to a port of srun's holds it up for minutes. See journal/slurm.md.
+void Steps::end_srun_after_node() {
+  if (!node_) node_ = take_process(job_, node_name());
+  if (!node_ || *node_ <= 0 || !first_->running()) return;
+  if (!node_gone_since_ && kill(*node_, 0) != 0 && errno == ESRCH)
+    node_gone_since_ = steady_seconds();
+  if (!node_gone_since_ || steady_seconds() < *node_gone_since_ + kPatienceWithSrun) return;
+  print_line(
+      fmt::format("warning: srun has outlived the node on {}, and is ended", machine_name()));
+  first_->kill();
 }
 
 bool Steps::running() {

@@ -32,6 +32,7 @@ class Steps {
 
  private:
   bool has_failed_to_start();
+  void end_srun_after_node();
 
   const Job& job_;
   const bool is_core_;
@@ -39,6 +40,8 @@ class Steps {
   const Seconds began_;
   Seconds next_try_;
   std::optional<Child> first_;
+  std::optional<pid_t> node_;  ///< Only with one machine.
+  std::optional<Seconds> node_gone_since_;
   std::list<Child> later_;
   std::optional<store::HistoryReader> history_;  ///< Only with several machines.
   Attendance attendance_;

@@ -17,10 +17,13 @@ MEMORY_MIB = 2000
 DEFAULT_MEMORY_MIB = 1500  # For a job that asks for none.
 
 _BINDING = "TaskPlugin=task/affinity\nTaskPluginParam=Cores"
+# srun seeks its ports below those that the system gives out, where other tests' nodes go on calling
+# their dead peers.
 _CONFIG = """\
 ClusterName=private
 SlurmctldHost={host}(127.0.0.1)
 SlurmctldPort={port}
+SrunPortRange=16000-19999
 CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
 SlurmUser={user}
 SlurmdUser={user}
