@@ -91,7 +91,7 @@ def test_it_may_take_its_time_over_that(job):
     assert FILE.read_text() == "done\n"
 
 
-@pytest.mark.parametrize("way, pack", READERS)
+@pytest.mark.parametrize("way, pack", [*READERS, ("bare-pipe", bytes)])
 def test_to_read_on_stops_the_job(job, way, pack):
     put(pack(SERIES))
     job.create(2, steward(f"{way}-reads-on"))

@@ -150,6 +150,14 @@ Use piped_reader(bool starts_anew) {
   };
 }
 
+Plan bare_piped_reader(Text /*unused*/) {
+  const int pipe = fileno(popen("cat file", "r"));
+  return {[=](int /*step*/) {
+    char byte = 0;
+    return read(pipe, &byte, 1) == 1 ? byte : 0;
+  }};
+}
+
 /// A copy of NetCDF under another name is as unknown to the job as one that is linked statically.
 Plan netcdf_reader(Text library) {
   void* const netcdf = dlopen(library, RTLD_NOW);
@@ -170,6 +178,7 @@ Ways readers() {
           {"thread-seeks", [](Text) { return Plan{on_one_thread(reader(true))}; }},
           {"pipe-reads-on", [](Text) { return Plan{piped_reader(false)}; }},
           {"pipe-seeks", [](Text) { return Plan{piped_reader(true)}; }},
+          {"bare-pipe-reads-on", bare_piped_reader},
           {"zlib-reads-on", [](Text) { return Plan{compressed_reader(false)}; }},
           {"zlib-seeks", [](Text) { return Plan{compressed_reader(true)}; }},
           {"zlib-macro",

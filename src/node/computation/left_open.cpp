@@ -32,7 +32,8 @@ std::optional<off_t> LeftOpen::Handle::position() const {
   if (ftrylockfile(stream) != 0) return std::nullopt;
   errno = 0;
   off_t position = __fwriting(stream) != 0 ? -1 : ftello(stream);
-  if (position < 0 && errno == ESPIPE) position = stream->_IO_read_ptr - stream->_IO_buf_base;
+  // A pipe is never back at its start.
+  if (position < 0 && errno == ESPIPE) position = 1 + (stream->_IO_read_ptr - stream->_IO_buf_base);
   funlockfile(stream);
   if (position < 0) return std::nullopt;
   return position - file_buffers::unread(stream);
