@@ -223,12 +223,14 @@ class PosixDisk final : public Disk {
   void sync_file(const std::string& path) override { open_to_read(path).sync(); }
   void sync_folder(const std::string& folder) override { open_to_read(folder).sync(); }
 
-  // A network file system forgets what it could not write, so there readers see the truth.
+  // A network file system forgets what it could not write, so there readers see the truth. And to
+  // open the file for writing would wait until NFS has given up on its last writer's machine.
   void sync_anew(const std::string& path, std::uint64_t offset) override {
+    if (File file = open_to_read(path); file.is_remote()) return file.sync();
     const int descriptor = ::open(reach(path).c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW);
     if (descriptor < 0) return sync_file(path);
     File file(descriptor, root_ / path);
-    if (!file.is_remote()) file.mark_unwritten(offset);
+    file.mark_unwritten(offset);
     file.sync();
   }
 
