@@ -98,19 +98,23 @@ They once allowed much more. [The audit](audit.md) counted how often that was us
 
 ## Planted bugs
 
-| Bug | Seeds that failed | By |
-|---|---|---|
-| early release | 11 of 94 | saves 8, releases 3 |
-| a save reported with one copy | 10 of 318 | saves 10 |
-| no fencing of a deposed coordinator | 6 of 1,000 | evictions 5, died 1 |
-| no fencing of tile traffic from an earlier era | 8 of 1,000 | answer 5, progress 2, evictions 1 |
-| what a broken connection lost is not sent again | 9 of 1,000 | progress 6, evictions 3 |
-| a halo dropped on its way to a shadow | 13 of 99 | progress 8, releases 5 |
-| a halo dropped on its way to an owner | 14 of 33 | answer 14 |
-| a superstep applied twice after a resume | 11 of 35 | checkpoints 11 |
-| a boundary that waits for all of a debt | 10 of 420 | stalls 10 |
-| a commit that leaves any debt | 10 of 545 | stalls 10 |
-| a checkpoint published before fsync | 10 of 186 | checkpoints 8, died 2 |
+At `0d0bd603` all 13 are caught, and no seed of 1,000 fails without one. Two are caught by fewer than five seeds.
+
+| Bug | Seeds that failed | By | Before the catalog |
+|---|---|---|---|
+| early release | 11 of 54 | died 6, releases 5 | 11 of 94 |
+| a save reported with one copy | 12 of 25 | saves 12 | 10 of 318 |
+| a leaver that takes a second copy | 11 of 189 | catalog 8, saves 3 | not planted |
+| a catalog that claims too much | 13 of 29 | catalog 13 | not planted |
+| no fencing of a deposed coordinator | 3 of 1,000 | evictions 3 | 6 of 1,000 |
+| no fencing of tile traffic from an earlier era | 7 of 1,000 | answer 6, evictions 1 | 8 of 1,000 |
+| what a broken connection lost is not sent again | 12 of 784 | evictions 6, releases 4, progress 2 | 9 of 1,000 |
+| a halo dropped on its way to a shadow | 10 of 155 | stalls 7, progress 3 | 13 of 99 |
+| a halo dropped on its way to an owner | 13 of 33 | answer 12, evictions 1 | 14 of 33 |
+| a superstep applied twice after a resume | 12 of 16 | checkpoints 12 | 11 of 35 |
+| a boundary that waits for all of a debt | 10 of 431 | stalls 10 | 10 of 420 |
+| a commit that leaves any debt | 4 of 1,000 | stalls 4 | 10 of 545 |
+| a checkpoint published before fsync | 13 of 55 | progress 8, checkpoints 5 | 10 of 186 |
 
 Dropping the check of a message's era was at first *not* caught in 500 seeds. A face's content follows from its
 tile, side and step, so with pure kernels one from an earlier era is still right. The fence matters when an era
