@@ -79,6 +79,7 @@ Each bug has [a page of its own](bugs/README.md). Together [their fixes cost](co
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [Four versions of etcd](etcd-versions.md): errors by their codes, logging in, why etcd stopped, and renewing TLS keys.
 - [The history](history.md): one story from many coordinators.
+- [NFS](nfs.md): a job on two real clients, and two waits that no model of them had shown.
 - [Events by number](event-numbers.md): why one counter is too few, a CRC from many nodes, and marks on damaged checkpoints.
 - [A second opinion](second-opinion.md): telling a sick node from a faulty program.
 - [Uneven work after a loss](uneven-recovery.md): costs that outlive a coordinator, and costly tiles that land on one survivor.

@@ -2,8 +2,8 @@
 
 `bellows events` must tell one unbroken story, though its writer changes with the coordinator, and a deposed coordinator may
 keep writing. Shared file systems offer no lock that survives a paused process. So each coordinator writes a file of its own,
-which begins by fixing where its predecessor's ends. An append costs 11 µs and a takeover 3 ms. This still stands, but has
-not been run on NFS or Lustre.
+which begins by fixing where its predecessor's ends. An append costs 11 µs and a takeover 3 ms. This still stands. It has
+been [run on NFS](nfs.md), but not on Lustre.
 
 ## The problem
 
@@ -70,8 +70,8 @@ listing, and it got a test of its own, which catches it.
 
 ## Limits
 
-- It relies on a listing showing a file that another machine has just created. It has not been run on NFS
-  or Lustre.
+- It relies on a listing showing a file that another machine has just created. That [held on NFS](nfs.md),
+  and has not been tried on Lustre.
 - On NFS a reader's fsync does not commit another machine's writes. A line could be lost there if the server
   and the coordinator both lost power between its write-back and its commit.
 - A flipped bit loses its batch, without a word.

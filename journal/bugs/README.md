@@ -433,3 +433,5 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A node that had been found wrong resumed the job alone](wrong-node-resumed-the-job-alone.md)
 - [A node that computed wrongly was never caught, unless one of its tiles moved](wrong-node-was-caught-only-in-a-move.md)
 - [On NFS, snapshots were published with zeros in them](zeros-in-snapshots-on-nfs.md)
+- [A snapshot of many small writes was taken for a hung disk](small-writes-were-taken-for-a-hung-disk.md)
+- [On NFS 4, a takeover waited for the dead machine's lease](a-takeover-waited-for-an-nfs-lease.md)

@@ -8,4 +8,4 @@ as it knows it, fills the rest of that page with zeros and sends the whole page,
 **Fix.** The file is given its full length before anything is written in it. Each laying out also has a name of its own, so that a client that
 remembers an earlier file by that name cannot write its share into the wrong one.
 
-**Test.** `Assembler.WritersOnNfsLeaveEachOthersCellsAlone`, on a disk in memory that treats pages as that client does. The finished mend has not been run on a real NFS server.
+**Test.** `Assembler.WritersOnNfsLeaveEachOthersCellsAlone`, on a disk in memory that treats pages as that client does. The mend also [held on a real NFS server](../nfs.md).
