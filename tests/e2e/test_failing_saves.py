@@ -53,6 +53,18 @@ def test_a_flipped_bit_is_named_and_the_save_made_afresh(job, switches, referenc
     assert_saves_go_on_exactly(job, reference)
 
 
+def test_a_flipped_bit_in_a_nodes_own_specimen_puts_no_job_in_doubt(job, switches, reference):
+    (switches / "flip-specimen").touch()
+
+    def has_struck():
+        job.command("checkpoint")  # For which a node computes its specimen again, if it has one.
+        return not (switches / "flip-specimen").exists()
+
+    wait_until(has_struck, "the node to use its specimen")
+    assert_saves_go_on_exactly(job, reference)
+    assert not job.events.all("sick") and not job.events.all("failed")
+
+
 @pytest.mark.parametrize(
     "switch, evidence", [("disk-full", "No space"), ("disk-hangs", "has not answered")]
 )

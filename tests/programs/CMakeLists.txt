@@ -27,7 +27,8 @@ endif()
 target_link_libraries(frail PRIVATE bellows_protocol)
 # It stands in for the only function that is used of the hash library, and then calls that.
 target_link_options(frail PRIVATE LINKER:--no-as-needed
-                    LINKER:--wrap=_ZN7bellows8protocol5checkERKNS0_5CargoE)
+                    LINKER:--wrap=_ZN7bellows8protocol5checkERKNS0_5CargoE
+                    LINKER:--wrap=_ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE)
 
 foreach(name hiccup wrong_clock swap_at_exec)
   add_library(${name} MODULE ${name}.cpp)

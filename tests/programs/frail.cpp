@@ -3,6 +3,7 @@
 //
 // - flip: once, a bit flips in a copy of a tile, just after that was hashed. The file then goes.
 // - flip-rock: the same, in the copy of a field that never changes, which later saves share.
+// - flip-specimen: the same, in the node's own specimen, just before it is to compute that again.
 // - no-memory: there is no memory for a copy of a tile.
 // - disk-full: writing a spilled copy fails.
 // - disk-hangs: writing a spilled copy never returns.
@@ -66,6 +67,22 @@ extern "C" void __wrap__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& car
     ~Mark() { checks_a_specimen = false; }
   } const mark;
   __real__ZN7bellows8protocol5checkERKNS0_5CargoE(cargo);
+}
+
+// And this around protocol::Judge::recheck(const Cargo&).
+extern "C" void __real__ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE(void* judge,
+                                                                        const Cargo& own);
+extern "C" void __wrap__ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE(void* judge,
+                                                                        const Cargo& own) {
+  // The bytes may be shared with a save, which is to stay sound.
+  Cargo kept = own;
+  for (auto& piece : kept.pieces) {
+    if (piece.bytes.size() < kCopyBytes || unlink(switch_file("flip-specimen").c_str()) != 0)
+      continue;
+    piece.bytes = bellows::Buffer::copy_of(piece.bytes.text());
+    piece.bytes.chars()[kCopyBytes / 2 + 101] ^= 1;
+  }
+  __real__ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE(judge, kept);
 }
 
 // Every copy of a tile is hashed, on its way out or in, by the task that has just allocated it.
