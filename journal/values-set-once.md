@@ -111,8 +111,13 @@ The job goes back to its save, and the cursor now names the words. No line, save
 
 **A flag that guards nothing** is read by every call of `if (!warned && bad)`, which would then be compared for ever. The second run has the setter's input intact, so it gets the proof that the loop's latches get, and all nodes are given the flag. An amendment voids the proof.
 
+**C++ initialisers** are exempt (`local_statics.cpp`): no call can read a function's `static` before its own process has initialised it. Before that, a `static` that held `getenv()` sent three tests' jobs back to their start.
+Excusing changes that no repeated call makes did not help, since an update in place cannot be repeated.
+
 **What cannot be decided.** `if (built) x = table[i]; else x = f(i);` is right if the table holds `f`, and only the process that built it can know. A copy that is given the flag alone differs or crashes, and the job is stopped.
 
 **Wrong guesses.** "A replay is just more calls." The test of a second build took the replay's first call for the next one, and let a remembered superstep pass.
 "Go back whenever the cursor lacks a word." A restore has no cursor, so a start kernel's table sent a job back 7,000 times. Only a word that is new to the coordinator counts now.
 "What a call sets in a copy is the program's." The runtime looks up library functions at first use. That spoilt the proof for a Fortran warning, and put stripped programs on the fallback. Those variables now have a section of their own.
+"A copy can repeat a decision that writes a file." In a job the rule for logs calls `dup3`, which ended the copy, so such a latch was never heard of. The tests had written to `/dev/null`, and an independent check found it.
+Copies may now do that. And what any decision that cannot be repeated leaves in a static is told of as a kernel's words are.

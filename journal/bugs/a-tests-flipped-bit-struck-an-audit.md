@@ -7,4 +7,4 @@
 **Fix.** The bit spares a specimen that is being checked, and a kernel's own hashes. The assertions are unchanged. A first fix spared every copy that arrived, and a second reading found that weaker.
 
 **A real bug behind it.** The bit could also strike the node's own specimen, after that was hashed. The node computed it again without looking at the hash, found a difference, and failed a sound job. It now checks the hash first, and skips a damaged one.
-With the flip put off by up to 2 s at random, 7 runs of 40 failed before that, and none after. No test aims at this yet.
+With the flip put off by up to 2 s at random, 7 runs of 40 failed before that, and none after. `test_a_flipped_bit_in_a_nodes_own_specimen_puts_no_job_in_doubt` aims at it.

@@ -19,10 +19,12 @@ def cases(**ways):
 
 OF_KERNELS = cases(relay="flag-and-table address array", beacon="address", relay_fixed="address")
 OF_LOOP = cases(
-    relay="allocating amount size heap file", beacon="allocating amount file", relay_fixed="size"
+    relay="allocating amount size heap file thread",
+    beacon="allocating amount file",
+    relay_fixed="size",
 )
 CORRECT = cases(
-    relay="common-table common-arrays rare-table rare-arrays warns-once loops-log",
+    relay="common-table common-arrays rare-table rare-vector rare-arrays warns-once loops-log",
     beacon="rare-table warns-once loops-log",
     relay_fixed="rare-table loops-log",
 )
@@ -74,12 +76,45 @@ def test_a_bare_flag_gives_the_answer_of_one_process_or_stops_the_job(job, name,
     assert_is_right(job, program(name, way, LATE if used_at >= 20 else used_at, STEPS))
 
 
+@pytest.mark.parametrize("name", ["relay", "beacon"])
+def test_a_latch_is_not_hidden_by_a_file_that_its_branch_writes(job, tmp_path, monkeypatch, name):
+    (tmp_path / "home").mkdir()
+    monkeypatch.chdir(tmp_path / "home")
+    job.run(2, program(name, "note", LATE, 50), tile=TILE)
+    assert job.runner.wait() == 0, job.events.all("failed")
+    command = program(name, "note", LATE, STEPS)
+    job.command("amend", "--", *command)
+    job.run(2)
+    if job.runner.wait() != 0:
+        return assert_is_stopped(job, name_of(name, "file"))
+    assert_is_right(job, command)
+
+
+@pytest.mark.parametrize("way", ["reported", "freed-by-loop"])
+def test_the_loop_may_free_a_kernels_vector_and_may_not_depend_on_it(job, way):
+    job.run(2, program("relay", way, LATE, 50), tile=TILE)
+    assert job.runner.wait() == 0
+    command = program("relay", way, LATE, STEPS)
+    job.command("amend", "--", *command)
+    job.run(2)
+    assert_is_stopped(job, "'grown'") if way == "reported" else assert_is_right(job, command)
+
+
+def test_what_a_loops_thread_sets_for_nobody_does_no_harm(job):
+    command = program("relay", "unread-thread", LATE, 1000)
+    job.run(3, command, tile=TILE)
+    assert_is_right(job, command)
+    assert SLOW not in logs(job)
+
+
 @pytest.mark.parametrize("name, way", CORRECT)
 def test_a_correct_program_goes_back_once_at_most_and_is_not_slowed(job, name, way):
+    is_by_initialiser = way == "rare-table" and name != "beacon"
+    goes_back = way.startswith(("rare", "warns")) and not is_by_initialiser
     command = program(name, way, 900, 1000)
     job.run(3, command, threads=2, tile=TILE)
     assert_is_right(job, command)
-    assert len(rollbacks(job)) == (way in ("rare-table", "rare-arrays", "warns-once"))
+    assert len(rollbacks(job)) == goes_back
     assert logs(job) and SLOW not in logs(job)
 
 
@@ -97,7 +132,7 @@ def test_unchecked_statics_cost_nothing(job):
     assert not rollbacks(job) and SLOW not in logs(job)
 
 
-@pytest.mark.parametrize("way", ["common-table", "rare-table", "warns-once", "loops-log"])
+@pytest.mark.parametrize("way", ["common-table", "rare-vector", "warns-once", "loops-log"])
 def test_a_newcomer_or_a_handover_makes_no_correct_program_go_back(job, way):
     job.start("abc", program("relay", way, LATE, 10**9), tile=TILE, save_every=200)
     job.wait_status(lambda _: any(one["step"] > LATE for one in job.events.all("saved")), "a save")
@@ -137,7 +172,7 @@ def test_a_start_kernel_is_held_to_the_same(job):
 
 
 def test_a_start_kernel_may_build_a_table_on_some_nodes(job):
-    command = program("relay", "rare-table", 0, STEPS)
+    command = program("relay", "rare-vector", 0, STEPS)
     job.run(3, command, tile=TILE)
     assert_is_right(job, command)
 

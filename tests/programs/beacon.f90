@@ -48,7 +48,7 @@ contains
           cell = grown(2, 3)
         case ('amount')
           cell = amount
-        case ('file')
+        case ('file', 'note')
           if (is_open) cell = 1
         end select
       end if
@@ -64,6 +64,11 @@ contains
       is_on = .true.
       amount = 5
       call build()
+    else if (way == 'note' .and. .not. is_open .and. loop%step() == 20) then
+      is_open = .true.
+      open (newunit=log, file='note')
+      write (log, *) 'on'
+      close (log)
     else if (way == 'loops-log' .or. (way == 'file' .and. loop%step() == 20)) then
       if (.not. is_open) then
         open (newunit=log, file='/dev/null', action='write')

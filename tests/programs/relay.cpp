@@ -13,6 +13,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -31,6 +32,7 @@ struct Call {
 struct Way {
   double (*kernel)(const Call&) = [](const Call&) { return 0.0; };
   void (*loop)(bool sets) = [](bool) {};
+  bool (*reports)() = [] { return false; };  ///< In the loop, when the last tile would use it.
 };
 using Ways = std::map<std::string, Way>;
 
@@ -92,6 +94,14 @@ void add_latches_of_loop(Ways& ways) {
   ways["amount"] = {[](const Call& call) { return call.uses ? amount : 0; }, allocate};
   ways["size"] = {[](const Call& call) -> double { return call.uses ? grown.size() : 0; },
                   allocate};
+  ways["note"] = {kick, [](bool sets) {
+                    if (sets && !is_on.exchange(true)) std::ofstream("note") << "on";
+                  }};
+  // No copy of the process can repeat this.
+  ways["thread"] = {kick, [](bool sets) {
+                      if (sets) std::thread([] { is_on = true; }).join();
+                    }};
+  ways["unread-thread"].loop = ways["thread"].loop;
   ways["heap"] = {kick, [](bool sets) {
                     if (sets && !is_on.exchange(true)) *on_heap = 1;
                   }};
@@ -103,6 +113,12 @@ void add_latches_of_loop(Ways& ways) {
 double from_table() {
   static const std::vector<double> table(100, 3);
   return table[5];
+}
+
+double from_grown() {
+  const std::lock_guard lock(mutex);
+  if (grown.empty()) grown.assign(100, 3);
+  return grown[5];
 }
 
 template <std::size_t Size>
@@ -128,6 +144,13 @@ double from_plan(std::size_t size) {
 }
 
 void add_correct_ways(Ways& ways) {
+  ways["rare-vector"].kernel = [](const Call& call) {
+    return call.sets || call.uses ? from_grown() : 0;
+  };
+  ways["freed-by-loop"].kernel = [](const Call& call) { return call.sets ? from_grown() : 0; };
+  ways["reported"] = ways["freed-by-loop"];
+  ways["freed-by-loop"].reports = [] { return (grown = std::vector<double>()).empty(); };
+  ways["reported"].reports = [] { return !grown.empty(); };  // This alone is wrong.
   ways["common-table"].kernel = [](const Call&) { return from_table(); };
   ways["rare-table"].kernel = [](const Call& call) {
     return call.sets || call.uses ? from_table() : 0;
@@ -182,6 +205,7 @@ int main(int argc, char** argv) {
   }
   program.loop([=](auto& loop) {
     way.loop(loop.run(add).step() == kSetAt);
+    if (loop.step() == used_at && way.reports()) loop.emit("it is set");
     return loop.step() < steps;
   });
   return program.run();

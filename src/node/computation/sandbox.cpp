@@ -216,9 +216,10 @@ void fake_output(bool may_measure) {
   Filter filter;
   for (const int call : kAskingCalls) filter.answer(call, SCMP_ACT_ALLOW);
   for (const int call :
-       {SYS_rt_sigreturn, SYS_rt_sigaction, SYS_sigaltstack, SYS_pipe2, SYS_sendto, SYS_recvfrom,
-        SYS_setitimer, SYS_mincore, SYS_fstat, SYS_dup, SYS_fcntl, SYS_ioctl, SYS_pwrite64,
-        SYS_getrandom, SYS_sched_yield, SYS_preadv2, SYS_close, SYS_readlink})
+       {SYS_rt_sigreturn, SYS_rt_sigaction, SYS_sigaltstack, SYS_pipe2, SYS_sendto,
+        SYS_recvfrom,     SYS_setitimer,    SYS_mincore,     SYS_fstat, SYS_dup,
+        SYS_dup2,         SYS_dup3,         SYS_fcntl,       SYS_ioctl, SYS_pwrite64,
+        SYS_getrandom,    SYS_sched_yield,  SYS_preadv2,     SYS_close, SYS_readlink})
     filter.answer(call, SCMP_ACT_ALLOW);
   for (const int call : {SYS_clock_nanosleep, SYS_ftruncate, SYS_fsync, SYS_fdatasync, SYS_flock,
                          SYS_mkdir, SYS_rename, SYS_unlink})

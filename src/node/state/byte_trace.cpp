@@ -8,6 +8,8 @@
 #include <sstream>
 #include <utility>
 
+#include "node/state/local_statics.hpp"
+
 namespace bellows::node {
 namespace {
 
@@ -79,8 +81,8 @@ std::vector<SetByte> find_set_bytes(const std::vector<Piece>& pieces,
       if (after[at] == before[nth][at]) continue;
       const Piece byte{pieces[nth].variable, pieces[nth].offset + at, 1};
       const bool is_alike = ++found > 1 && byte.is_in_word_of(set.back().byte);
-      set.push_back(
-          {byte, before[nth][at], after[at], is_alike ? set.back().content : content_of(byte)});
+      set.push_back({byte, before[nth][at], after[at],
+                     is_alike ? set.back().content : content_of(byte), is_as_initialised(byte)});
     }
   }
   return set;

@@ -29,6 +29,7 @@ struct SetByte {
   char first = 0;
   char value = 0;
   Content content = Content::kPlain;
+  bool is_initial = false;  ///< See is_as_initialised().
 };
 
 inline constexpr int kMostSetInAPiece = 32;

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "node/state/local_statics.hpp"
 #include "node/state/verdicts.hpp"
 
 namespace bellows::node {
@@ -36,6 +37,7 @@ Changes::Changes(const void* frame)
       new_threads_(watch_new_thread(variables_)),
       mains_(MemoryWatch(variables_, true)),
       shared_(MemoryWatch(variables_, false)) {
+  watch_initialisers(variables_);
   has_shared_blocks_ = shared_.watch().has_blocks();
   ChangeLog by_main(new_threads_);
   has_main_set_any_ = by_main.look(kForever);

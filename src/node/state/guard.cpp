@@ -166,8 +166,8 @@ void StateGuard::follow_latches(Step step, const Bytes& input) {
                                      {reference_.loop(), kToSetUp}, input, {}, pieces);
   if (!answer || answer->results == Results{}) return;
   setters_.add(step, input, pieces, answer->set);
+  if (setters_.can_hold(input)) own_marks_.pass_over(answer->set);
   for (const SetByte& set : answer->set) {
-    own_marks_.pass_over(set.byte);
     const Variable& variable = *set.byte.variable;
     const auto holds_it = [&](const WordChange& word) {
       return variable.is_several ? word.changes(set.byte) : word.piece.holds(set.byte);
@@ -419,7 +419,7 @@ void StateGuard::judge_settings(const Call& call, const SetOnce::Call& judged,
                                 const std::vector<SetByte>& set, const Reference::Copy& copy) {
   if (call.function == reference_.loop()) {
     setters_.add(call.step, call.input, judged.asked, set);
-    for (const SetByte& one : set) own_marks_.pass_over(one.byte);
+    if (setters_.can_hold(call.input)) own_marks_.pass_over(set);
   } else {
     own_marks_.collect(call.round);
     own_marks_.confirm(judged.question, call.input, set);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "node/state/own_marks.hpp"
 #include "node/state/verdicts.hpp"
 
 namespace bellows::node {
@@ -28,19 +29,20 @@ struct Inquiry {
   }
 
   /// A lock gets a copy stuck. The flag or the key of a table spares the call a store to it. And a
-  /// kernel that adds to a cache may crash on a part of another's entry.
+  /// kernel that adds to a cache may crash on a part of another's entry, or a loop that frees a
+  /// table on its false address.
   bool is_innocent(const WordChange& word, const std::vector<SetByte>& set_without) const {
     const Variable& variable = *word.piece.variable;
     std::vector<Piece> bytes;
-    bool adds_to_it = false;
+    bool may_crash = !is_of_kernel() && OwnMarks::is_false_address(word);
     for (const SetByte& set : set_without) {
       if (word.changes(set.byte)) return true;
       if (set.byte.variable != &variable) continue;
-      adds_to_it = is_of_kernel() && !variable.is_several;
+      may_crash |= is_of_kernel() && !variable.is_several;
       if (set.content == Content::kPlain) bytes.push_back(set.byte);
     }
     const auto with = Reference::ask(reference.make_copy_with({word}), question, input, {}, bytes);
-    return !with || (with->results == Results{} ? adds_to_it : with->set.size() < bytes.size());
+    return !with || (with->results == Results{} ? may_crash : with->set.size() < bytes.size());
   }
 
   /// Gives those that it has cleared. Throws a slip.
@@ -68,7 +70,8 @@ struct Inquiry {
       all.push_back(word.piece.variable);
       if (ask({word}) != plain->results) decisive.push_back(word.piece.variable);
     }
-    throw depends_on_kernels(decisive.empty() ? all : decisive);
+    if (decisive.empty()) decisive = all;
+    throw is_of_kernel() ? depends_on_other_calls(decisive) : depends_on_kernels(decisive);
   }
 
   bool is_of_kernel() const { return question.function != reference.loop(); }

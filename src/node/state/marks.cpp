@@ -107,15 +107,13 @@ Bytes Marks::encode() {
   return heard_.SerializeAsString();
 }
 
-// The loop may free a table that kernels have built, so it is given no address that leads nowhere.
 void Marks::add(const wire::Mark& mark) {
   if (!has_room(heard_, mark)) return;
   *heard_.add_marks() = mark;
   const WordChange word = word_of(mark);
   for (MarkTrial& trial : trials_) {
-    if (&trial == &trials_.back()
-            ? mark.kind() <= wire::Mark::SET && !OwnMarks::is_false_address(word)
-            : mark.kind() == wire::Mark::SET)
+    if (mark.kind() == wire::Mark::SET ||
+        (mark.kind() == wire::Mark::SEEN && &trial == &trials_.back()))
       trial.suspect(word);
   }
   if (mark.kind() != wire::Mark::SEEN) ++count_;

@@ -17,6 +17,7 @@ namespace {
 constexpr std::uintptr_t kLead = 16;
 /// So much of an instruction may follow its operand's distance.
 constexpr std::uintptr_t kTail = 4;
+constexpr std::uintptr_t kPageBytes = 4096;
 
 std::uintptr_t number_at(std::uintptr_t address) {
   std::int32_t number = 0;
@@ -65,6 +66,16 @@ class Search {
            std::ranges::count(all_, address, &Variable::place) == 0;
   }
 
+  /// For code with no unwind tables, such as the start-up code, whose flag precedes all variables.
+  bool may_be_operand(std::uintptr_t at) const {
+    constexpr std::uintptr_t kLongestHead = 6;
+    for (std::uintptr_t head = 2; head <= std::min(kLongestHead, at % kPageBytes); ++head) {
+      const auto guess = decode_instruction(reinterpret_cast<const std::uint8_t*>(at - head));
+      if (guess && guess->target - variable_.place < variable_.bytes) return true;
+    }
+    return false;
+  }
+
   /// Only a function that has four likely bytes is decoded.
   bool look_between(std::uintptr_t at, std::uintptr_t end) {
     while (at + sizeof(std::int32_t) <= end) {
@@ -74,8 +85,8 @@ class Search {
       if (function != 0) {
         at = look_in_function(function);
         if (at == 0) return false;
-      } else if (is_likely && (number_at(at - 1) & 0xc7) == 5) {
-        return false;  // It looks like an operand, in code that was built with no unwind tables.
+      } else if (is_likely && may_be_operand(at)) {
+        return false;
       } else {
         ++at;
       }

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 #include <tuple>
 
 #include "node/state/latch_search.hpp"
+#include "node/state/local_statics.hpp"
 
 namespace bellows::node {
 namespace {
@@ -24,13 +24,14 @@ bool OwnMarks::is_false_address(const WordChange& word) {
 }
 
 void OwnMarks::end_decision(Step step) {
-  collect(step);
+  collect(step, is_unrepeated_);
   is_deciding_ = false;
 }
 
-void OwnMarks::pass_over(const Piece& byte) {
+void OwnMarks::pass_over(const std::vector<SetByte>& set) {
   const std::lock_guard lock(mutex_);
-  passed_over_.insert(byte);
+  for (const SetByte& one : set) passed_over_.insert(one.byte);
+  is_unrepeated_ = false;
 }
 
 void OwnMarks::leave_out_the_loops(WordChange& word) const {
@@ -40,13 +41,22 @@ void OwnMarks::leave_out_the_loops(WordChange& word) const {
   }
 }
 
+bool OwnMarks::has_many_beside(const WordChange& word) const {
+  int words = 0;
+  for (const Own& own : own_) {
+    if (!own.is_told && own.word.piece.variable == word.piece.variable)
+      words += own.word.is_run() ? kMostPlainWords : own.word.piece != word.piece ? 1 : 0;
+  }
+  return !word.piece.variable->is_several && words >= kMostPlainWords;
+}
+
 // A change in a large variable may be seen late, and so be the loop's. In a stripped program it may
 // be the runtime's. Those wait for confirm().
-void OwnMarks::collect_changed(Step step) {
+void OwnMarks::collect_changed(Step step, bool is_for_loop) {
   const std::lock_guard alone(collecting_);
   const std::uint64_t count = changes_.count();
   const std::vector<Piece> pieces = changes_.take_newly_set();
-  const bool may_be_of_loop = is_deciding_;
+  const bool is_deciding = is_deciding_;
   const auto first =
       pieces.empty() ? std::nullopt : Reference::read(reference_.make_copy(), pieces);
   const auto words = first ? changes_since(pieces, *first) : std::vector<WordChange>();
@@ -56,19 +66,16 @@ void OwnMarks::collect_changed(Step step) {
   std::unique_lock lock(mutex_);
   for (WordChange word : words) {
     const Variable* const variable = word.piece.variable;
+    const bool can_be_watched = !variable->is_several && !variable->is_pointed_at;
+    const bool may_be_of_loop = is_deciding && !(is_for_loop && can_be_watched);
     const bool is_pointer = !word.is_of_one_byte() && is_address(word.after);
     // One address stands for all of a Fortran array's descriptor.
     const bool is_first_pointer =
         is_pointer && std::exchange(last_with_address, variable) != variable;
-    const bool is_prompt = std::ranges::count(pieces, word.piece) > 0 || !has_decided_;
+    const bool is_in_block = std::ranges::count(pieces, word.piece) == 0;
+    const bool is_prompt = !is_in_block || !has_decided_;
     const bool is_of_kernel = is_prompt && !may_be_of_loop && !variable->is_stripped;
-    const auto weight = [&](int sum, const Own& own) {
-      if (own.is_told || own.word.piece.variable != variable) return sum;
-      return sum + (own.word.is_run() ? kMostPlainWords : own.word.piece != word.piece);
-    };
-    const bool is_in_table = std::ranges::count(plain, word) == 0 ||
-                             (!variable->is_several && std::accumulate(own_.begin(), own_.end(), 0,
-                                                                       weight) >= kMostPlainWords);
+    const bool is_in_table = std::ranges::count(plain, word) == 0 || has_many_beside(word);
     if (is_in_table && !variable->is_several && !may_be_of_loop)
       tables.try_emplace(variable, Own{word, step, false, is_of_kernel});
     if (is_in_table && !is_first_pointer) continue;
@@ -116,10 +123,14 @@ void OwnMarks::confirm(const Reference::Question& question, const Bytes& input,
   std::vector<WordChange> flags;
   std::unique_lock lock(mutex_);
   for (Own& own : own_) {
-    const auto is_in_it = [&](const SetByte& one) { return own.word.changes(one.byte); };
+    const auto is_in_it = [&](const SetByte& one) {
+      return own.word.is_run() ? one.byte.variable == own.word.piece.variable
+                               : own.word.changes(one.byte);
+    };
     if (own.word.piece.variable->is_opaque() || std::ranges::none_of(set, is_in_it)) continue;
     own.is_of_kernel = true;
-    if (std::exchange(own.is_untried_flag, false)) flags.push_back(own.word);
+    if (std::exchange(own.is_untried_flag, false) && !is_as_initialised(own.word.piece))
+      flags.push_back(own.word);
   }
   lock.unlock();
   std::erase_if(flags,
@@ -131,7 +142,10 @@ void OwnMarks::confirm(const Reference::Question& question, const Bytes& input,
 // What has changed again is no latch. It may be a lock.
 std::vector<OwnMarks::Mark> OwnMarks::tell() {
   const std::lock_guard lock(mutex_);
-  std::erase_if(own_, [](Own& own) { return !own.is_told && !own.word.reversed().can_be_made(); });
+  std::erase_if(own_, [](Own& own) {
+    return !own.is_told &&
+           (!own.word.reversed().can_be_made() || is_as_initialised(own.word.piece));
+  });
   std::vector<Mark> marks;
   for (Own& own : own_) {
     const bool needs_stand_in = own.is_address || own.word.is_run();

@@ -28,14 +28,16 @@ class OwnMarks {
   static bool is_false_address(const WordChange& word);
 
   /// After a call, and the look that follows it.
-  void collect(Step step) {
-    if (collected_.load(std::memory_order_acquire) != changes_.count()) collect_changed(step);
+  void collect(Step step, bool is_for_loop = false) {
+    if (collected_.load(std::memory_order_acquire) != changes_.count())
+      collect_changed(step, is_for_loop);
   }
   /// What changes between these two may be the loop's doing.
-  void begin_decision() { has_decided_ = is_deciding_ = true; }
+  void begin_decision() { has_decided_ = is_deciding_ = is_unrepeated_ = true; }
   void end_decision(Step step);
-  /// It is the loop that has set that.
-  void pass_over(const Piece& byte);
+  /// A copy has repeated the decision, so Setters passes on what it has `set`. Otherwise its static
+  /// variables are told of as a kernel's are.
+  void pass_over(const std::vector<SetByte>& set);
 
   /// Those that were set alone, and whose setter has yet to be repeated in a copy.
   std::vector<Piece> untried_flags();
@@ -57,7 +59,8 @@ class OwnMarks {
     bool is_told = false;
   };
 
-  void collect_changed(Step step);
+  void collect_changed(Step step, bool is_for_loop);
+  bool has_many_beside(const WordChange& word) const;
   void note_table(Own like);
   void leave_out_the_loops(WordChange& word) const;
 
@@ -65,6 +68,7 @@ class OwnMarks {
   Changes& changes_;
   std::atomic<std::uint64_t> collected_ = 0;
   std::atomic<bool> is_deciding_ = false;
+  std::atomic<bool> is_unrepeated_ = false;
   std::atomic<bool> has_decided_ = false;
   std::mutex collecting_;
 

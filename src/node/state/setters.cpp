@@ -21,7 +21,7 @@ Piece place_of(const SetByte& set) {
 /// would have to be compared for it.
 bool is_worth_watching(const SetByte& set) {
   const Variable& variable = *set.byte.variable;
-  return !variable.is_opaque() && set.content != Content::kStream &&
+  return !variable.is_opaque() && !set.is_initial && set.content != Content::kStream &&
          !(set.content == Content::kText && variable.is_pointed_at);
 }
 
@@ -100,6 +100,11 @@ bool Setters::add_anyway(Step step, const Bytes& input, const Variable& variable
   setter.add_names(variable.name);
   keep(setter);
   return true;
+}
+
+bool Setters::can_hold(const Bytes& input) const {
+  const std::lock_guard lock(mutex_);
+  return has(input) || has_room_for(input);
 }
 
 bool Setters::has(const Bytes& input) const {

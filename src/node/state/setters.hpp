@@ -27,6 +27,9 @@ class Setters {
   /// For one that has changed a latch again. False if there is no room.
   bool add_anyway(Step step, const Bytes& input, const Variable& variable);
 
+  /// Whether that decision is among them, or would be if it set anything new.
+  bool can_hold(const Bytes& input) const;
+
   /// For the cursor. Empty if there are none.
   Bytes encode() const;
   void hear_of(const wire::Setters& heard);

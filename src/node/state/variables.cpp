@@ -207,11 +207,19 @@ class Finder {
       if (entry.st_shndx != SHN_UNDEF) exported_.insert(name);
     }
     if (contents.variables.empty()) return add_sections(contents, foreign);
+    std::map<std::string, std::uintptr_t> guards;
+    for (const auto& [name, entry] : contents.variables) {
+      if (name.starts_with("_ZGVZ") && GELF_ST_TYPE(entry.st_info) != STT_TLS)
+        guards["_Z" + name.substr(4)] = module.base + entry.st_value;
+    }
     for (const auto& [name, entry] : contents.variables) {
       const auto section = contents.sections.find(entry.st_shndx);
       if (section != contents.sections.end() && !foreign.contains(entry.st_value) &&
           !is_the_runtimes(name))
-        add(section->second, {name_in_source(name), entry.st_value, entry.st_size});
+        add(section->second, {.name = name_in_source(name),
+                              .place = entry.st_value,
+                              .bytes = entry.st_size,
+                              .guard = guards[name]});
     }
   }
 

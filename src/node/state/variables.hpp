@@ -24,6 +24,7 @@ struct Variable {
   bool is_pointed_at = false;
   /// Where the loader has put its address, for the code of shared libraries. Those do not count.
   std::vector<std::uintptr_t> slots{};
+  std::uintptr_t guard = 0;  ///< Where C++ notes that it has been initialised, if it does.
 
   /// Nothing can be learnt of who reads it, and nobody could change that.
   bool is_opaque() const { return is_librarys && is_stripped; }

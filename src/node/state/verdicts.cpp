@@ -75,6 +75,12 @@ grid::ProgramError depends_on_kernels(const std::vector<const Variable*>& set_by
                   list_of(set_by_kernels)));
 }
 
+grid::ProgramError depends_on_other_calls(const std::vector<const Variable*>& set_elsewhere) {
+  return grid::slip(
+      fmt::format("it is impure: it depends on {}, which a call has set in another process: {}",
+                  list_of(set_elsewhere), kCure));
+}
+
 grid::ProgramError lacks_value_of_main(const std::vector<const Variable*>& variables) {
   return grid::slip(
       fmt::format("it depends on what main() has put in {}, which is thread-local or "

@@ -29,6 +29,7 @@ grid::ProgramError remembered_value(const Variable& variable);
 grid::ProgramError other_results(const std::vector<const Variable*>& changed);
 grid::ProgramError other_results_than_with(const std::vector<std::string>& set_by_loop);
 grid::ProgramError depends_on_kernels(const std::vector<const Variable*>& set_by_kernels);
+grid::ProgramError depends_on_other_calls(const std::vector<const Variable*>& set_elsewhere);
 grid::ProgramError lacks_value_of_main(const std::vector<const Variable*>& variables);
 
 }  // namespace bellows::node
