@@ -60,6 +60,7 @@ class Days(Scene):
 
     links = (30, 100)
     paces = (0, 1)
+    save_every = 10
 
     @staticmethod
     def program(draw):
@@ -68,7 +69,8 @@ class Days(Scene):
 
     def play(self):
         job, trials = self._job, self._trials()
-        job.start(6, "--save-every", 10, "--checkpoint-every", 60, prepare=self._furnish)
+        options = ("--save-every", self.save_every, "--checkpoint-every", 60)
+        job.start(6, *options, prepare=self._furnish)
         for trial in self._draw.sample(trials, len(trials)):
             self._come_to_rest()
             job.notes.add("note", trial=trial.__name__)
@@ -136,6 +138,23 @@ class Days(Scene):
         saved = [e["step"] for e in self._client.events("saved") if e["t"] < back["t"]][-1]
         self.require(promise, back["step"] >= saved, f"save {saved}, one fault, and then {back}")
         return heal
+
+
+class Stretches(Days):
+    """The same but for the slow store, with a Kestrel that is large enough to skew by itself."""
+
+    links = (2000,)
+    paces = (0,)
+    save_every = 100
+    can_sicken = False
+    needs_the_machine = True
+
+    @staticmethod
+    def program(draw):
+        return Program("kestrel --state-mib 512 --noise 7 --steps {steps}")
+
+    def _trials(self):
+        return super()._trials()[:-1]
 
 
 class Neighbours(Days):
@@ -269,4 +288,4 @@ class Outruns(Days):
         self.end()
 
 
-SCENES = (Aftermath, Days, Neighbours, Writes, Trims, Outruns)
+SCENES = (Aftermath, Days, Stretches, Neighbours, Writes, Trims, Outruns)

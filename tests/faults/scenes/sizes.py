@@ -1,5 +1,6 @@
 """Jobs of very few nodes, of very many, and of large ones."""
 
+import os
 import time
 
 from rig.programs import Reef
@@ -101,6 +102,7 @@ class Heavy(Scene):
 
     def play(self):
         job = self._job
+        os.environ["BELLOWS_MAX_NODES"] = "12"  # The reference needs the same tiling.
         job.start(3, "--checkpoint-every", 0, "--max-nodes", 12)
         for _ in range(2):
             job.steps(6)
