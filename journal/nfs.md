@@ -40,7 +40,7 @@ From the drafts' numbers, in the thousands, we guessed that they were being laid
 The first snapshot took 348 s before the mend and 195 s after, with version 3. The host's load differed, so that is no clean measurement.
 That form was too slow to run to its end. The test has tiles of whole planes, and a unit test covers the small writes.
 
-**[A takeover waited for the dead machine's lease](bugs/a-takeover-waited-for-an-nfs-lease.md).** From election to verdict took 62 s with version 4.2, and 1.2 s with version 3. Now 4.2 takes 1.2 s too.
+**[A takeover waited for the dead machine's lease](bugs/a-takeover-waited-for-an-nfs-lease.md).** From election to verdict took 62 s with version 4.2, and 1.2 s with version 3. Since the mend, three takeovers with either took 1.2 to 2.0 s.
 
 ## What is left
 
