@@ -90,10 +90,16 @@ const wire::Member* Cluster::member(NodeId id) const {
 void Cluster::on_write(const Bytes& value, bool was_overtaken) {
   auto written = wire::unpack_record(value);
   if (!written) return fail("ledger: a record that cannot be read was written");
-  // As if it could not be compressed.
+  // As if only its lists of tiles could be compressed: the rest may be a program's own output.
   constexpr std::size_t kMostThatEtcdTakes = 1536 << 10;
-  if (written->ByteSizeLong() > kMostThatEtcdTakes)
-    return fail("ledger: a record of {} bytes was written", written->ByteSizeLong());
+  std::size_t bytes = written->ByteSizeLong();
+  if (bytes > kMostThatEtcdTakes) {
+    wire::Record tiles;
+    *tiles.mutable_layout() = written->layout();
+    *tiles.mutable_resizes() = written->resizes();
+    bytes += wire::pack_record(tiles).size() - tiles.ByteSizeLong();
+  }
+  if (bytes > kMostThatEtcdTakes) return fail("ledger: a record of {} bytes was written", bytes);
   // An old swap that finds its old stamp again decides nothing. It is part of the going back.
   if (was_overtaken && !protocol::is_newer(*written, record_)) return;
   const wire::Record before = std::exchange(record_, std::move(*written));
