@@ -102,7 +102,7 @@ Each bug has [a page of its own](bugs/README.md). Together [their fixes cost](co
 - [The command line](command-line.md): leaving no process behind, and resuming.
 - [Slurm](slurm.md): one malleable job out of many rigid ones.
 - [Ordinary sites](sites.md): bound cores, scratch in memory, several network cards, and a wrong MTU.
-- [One spike in the report](spikes.md): a chart that cuts outliers off, and why its axis is not logarithmic.
+- [The time of each phase](phase-times.md): where the totals are kept, and a chart that one spike does not flatten.
 
 ## Size and time
 

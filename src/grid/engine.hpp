@@ -185,6 +185,8 @@ class Engine {
   virtual std::unique_ptr<Tile> adopt(TileId tile, Step step, std::span<const FieldBuffer> fields,
                                       std::string_view rim) const = 0;
 
+  virtual std::string phase_name(std::uint32_t phase) const = 0;
+
   /// If not, the decision after that phase can be made before its superstep has run.
   virtual bool has_reductions(std::uint32_t phase) const = 0;
 

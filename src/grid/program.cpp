@@ -9,6 +9,7 @@
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
 #include "grid/tile/runtime_phases.hpp"
+#include "grid/user_code.hpp"
 #include "grid/validate.hpp"
 
 namespace bellows::grid {
@@ -77,6 +78,10 @@ class ProgramEngine final : public Engine {
     auto tile = blank(id);
     tile->unpack(step, fields, rim);
     return tile;
+  }
+
+  std::string phase_name(std::uint32_t phase) const override {
+    return one_line(definition_.phases.at(phase).name);
   }
 
   bool has_reductions(std::uint32_t phase) const override {

@@ -5,6 +5,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <cmath>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -37,6 +38,17 @@ MetricFamily sent_bytes(const wire::Traffic& sent) {
     ClientMetric& metric = family.metric.emplace_back();
     metric.label = {{"purpose", purpose}};
     metric.counter.value = static_cast<double>(bytes);
+  }
+  return family;
+}
+
+MetricFamily by_phase(const std::string& name, const char* help,
+                      const std::vector<wire::PhaseStatus>& phases, auto figure) {
+  MetricFamily family{"bellows_phase_" + name, help, MetricType::Counter};
+  for (const wire::PhaseStatus& phase : phases) {
+    ClientMetric& metric = family.metric.emplace_back();
+    metric.label = {{"phase", phase.name()}};
+    metric.counter.value = static_cast<double>((phase.*figure)());
   }
   return family;
 }
@@ -87,7 +99,8 @@ Metrics::Metrics(const std::string& target, const std::string& job_id, const std
 
 Metrics::~Metrics() = default;
 
-void Metrics::update(const protocol::NodeGauges& gauges, const store::Shelf& shelf) {
+void Metrics::update(const protocol::NodeGauges& gauges,
+                     const std::vector<wire::PhaseStatus>& phases, const store::Shelf& shelf) {
   latest_->set({
       gauge("step", "Supersteps done, as far as this node knows.", gauges.step),
       gauge("saved_step", "The superstep that a loss would go back to.", gauges.saved_step),
@@ -102,7 +115,13 @@ void Metrics::update(const protocol::NodeGauges& gauges, const store::Shelf& she
       gauge("saved_memory_bytes", "Saved copies held in memory.", shelf.bytes_in_memory()),
       gauge("saved_disk_bytes", "Saved copies spilled to disk.", shelf.bytes_on_disk()),
       gauge("memory_bytes", "This node's resident memory.", resident_bytes()),
+      gauge("save_age_seconds", "Since the saved superstep ended. NaN if there is none.",
+            gauges.save_age_s.value_or(NAN)),
       sent_bytes(gauges.sent),
+      by_phase("steps_total", "The job's supersteps.", phases, &wire::PhaseStatus::steps),
+      by_phase("seconds_total", "What they took.", phases, &wire::PhaseStatus::seconds),
+      by_phase("computing_seconds_total", "Of that, what the average node spent in kernels.",
+               phases, &wire::PhaseStatus::computing_s),
   });
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "protocol/core/gauges.hpp"
 #include "store/shelf/shelf.hpp"
@@ -21,7 +22,8 @@ class Metrics {
   Metrics(const std::string& target, const std::string& job_id, const std::string& node);
   ~Metrics();
 
-  void update(const protocol::NodeGauges& gauges, const store::Shelf& shelf);
+  void update(const protocol::NodeGauges& gauges, const std::vector<wire::PhaseStatus>& phases,
+              const store::Shelf& shelf);
 
   /// Replaces the file atomically, if there is one, and says whether all went well. May block.
   bool flush();

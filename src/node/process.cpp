@@ -256,7 +256,7 @@ class Process {
       if (const auto bytes = memory.take_due(world.now())) node.report_memory(*bytes);
       const Seconds deadline = node.advance();
       if (metrics != nullptr && (world.now() >= metrics_due || world.outcome())) {
-        metrics->update(node.gauges(), *shelf_);
+        metrics->update(node.gauges(), node.phases(), *shelf_);
         metrics_due = world.now() + kMetricsEvery;
       }
       // The shared disk may be behind the same link as a move or a save, and those come first.

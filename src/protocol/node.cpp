@@ -7,6 +7,7 @@
 #include "protocol/coordinator/coordinator.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/context.hpp"
+#include "protocol/core/phase_times.hpp"
 #include "protocol/member/arrears.hpp"
 #include "protocol/member/broadcast.hpp"
 #include "protocol/member/election.hpp"
@@ -38,6 +39,10 @@ class Node::Parts {
   Seconds advance();
   void report_memory(std::uint64_t bytes) { context_.edit_report().set_memory_bytes(bytes); }
   NodeGauges gauges();
+  auto phases() const {
+    return describe_phases(context_,
+                           coordinator_ ? coordinator_->phase_times() : wire::PhaseTimes());
+  }
   const Copies& copies() const { return copies_; }
   const Catalog* catalog() const { return coordinator_ ? &coordinator_->catalog() : nullptr; }
 
@@ -270,6 +275,7 @@ NodeGauges Node::Parts::gauges() {
   NodeGauges gauges;
   if (work_) work_->fill(gauges);
   gauges.coordinating = coordinator_.has_value();
+  gauges.save_age_s = save_age(context_, context_.order());
   gauges.sent = context_.sent();
   return gauges;
 }
@@ -301,6 +307,10 @@ Seconds Node::advance() {
 
 void Node::report_memory(std::uint64_t resident_bytes) {
   parts_->report_memory(resident_bytes);
+}
+
+std::vector<wire::PhaseStatus> Node::phases() const {
+  return parts_->phases();
 }
 
 NodeGauges Node::gauges() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "protocol/copies/catalog.hpp"
 #include "protocol/core/config.hpp"
@@ -35,6 +36,7 @@ class Node {
   void report_memory(std::uint64_t resident_bytes);
 
   NodeGauges gauges() const;
+  std::vector<wire::PhaseStatus> phases() const;
   const Copies& copies() const;
   /// Null unless this node coordinates.
   const Catalog* catalog() const;

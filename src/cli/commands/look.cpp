@@ -40,11 +40,12 @@ void print_status_json(const Sighting& sighting) {
 }
 
 void print_status_page(const Sighting& sighting, bool redraw) {
-  constexpr std::size_t kRowsAboveNodes = 13;
+  constexpr std::size_t kRowsForNote = 4;
   std::size_t max_nodes = std::numeric_limits<std::size_t>::max();
   std::string page;
   if (const auto terminal = terminal_size(); terminal && redraw) {
-    const std::size_t taken = kRowsAboveNodes + sighting.status.resizes().size();
+    const std::size_t taken =
+        kRowsForNote + std::ranges::count(status_page(sighting.status, 0), '\n');
     max_nodes = std::max(terminal->rows, taken + 1) - taken;
     page = "\033[H\033[J";
   }

@@ -57,7 +57,9 @@ Json job_json(const Job& job) {
           {"tiles", job.settings.schema().tiles()},
           {"state", state_name(sighting.status.state())},
           {"step", sighting.status.step()},
+          {"phases", status["phases"]},
           {"nodes", status["nodes"]},
+          {"saveAge", status["save_age_s"]},
           {"outcome", sighting.note.empty() ? sighting.status.outcome() : sighting.note}};
 }
 

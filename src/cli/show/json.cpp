@@ -32,6 +32,14 @@ Json node_json(const wire::NodeStatus& node, Seconds now) {
           {"deadline_in_s", node.has_deadline() ? Json(node.deadline() - now) : Json()}};
 }
 
+Json phase_json(const wire::PhaseStatus& phase) {
+  return {{"name", phase.name()},
+          {"steps", phase.steps()},
+          {"seconds", phase.seconds()},
+          {"computing_s", phase.computing_s()},
+          {"waiting_s", phase.seconds() - phase.computing_s()}};
+}
+
 Json names_of(const google::protobuf::RepeatedField<std::uint32_t>& indices,
               const wire::JobStatus& status) {
   Json names = Json::array();
@@ -55,9 +63,12 @@ Json status_json(const wire::JobStatus& status) {
   for (const wire::ResizeStatus& resize : status.resizes()) resizes.push_back(resize_json(resize));
   Json nodes = Json::array();
   for (const auto& node : status.nodes()) nodes.push_back(node_json(node, status.now()));
+  Json phases = Json::array();
+  for (const auto& phase : status.phases()) phases.push_back(phase_json(phase));
   return {{"state", state_name(status.state())},
           {"step", status.step()},
           {"saved_step", status.saved_step()},
+          {"save_age_s", status.has_save_age_s() ? Json(status.save_age_s()) : Json()},
           {"checkpoint_step", status.checkpoint_step()},
           {"checkpoint_s", status.checkpoint_s()},
           {"late", std::vector<std::string>(status.late().begin(), status.late().end())},
@@ -71,6 +82,7 @@ Json status_json(const wire::JobStatus& status) {
           {"resize", resizes.empty() ? Json() : resizes.front()},
           {"resizes", resizes},
           {"nodes", nodes},
+          {"phases", phases},
           {"term", status.term()},
           {"step_s", status.step_s()},
           {"expected_steps", status.expected_steps()},

@@ -49,8 +49,10 @@ std::string summary_lines(const wire::JobStatus& status) {
   if (status.step_s() > 0) progress += fmt::format(", {} each", duration_text(status.step_s()));
   if (const auto left = time_left(status)) progress += ", " + duration_text(*left) + " left";
   row("progress", progress);
-  row("saved", fmt::format("step {}{}", status.saved_step(),
-                           status.exposed() ? ", EXPOSED: one loss could take the save" : ""));
+  row("saved",
+      fmt::format("step {}{}{}", status.saved_step(),
+                  status.has_save_age_s() ? ", " + duration_text(status.save_age_s()) + " old" : "",
+                  status.exposed() ? ", EXPOSED: one loss could take the save" : ""));
   const Seconds took = status.checkpoint_s();
   row("checkpoint", fmt::format("step {}{}", status.checkpoint_step(),
                                 took > 0 ? ", which took " + duration_text(took) : ""));
@@ -65,6 +67,28 @@ std::string summary_lines(const wire::JobStatus& status) {
     row(fmt::format("resize {}", resize.id()), resize_text(resize));
   }
   return page;
+}
+
+// The costliest first, and only so many that the nodes still fit on a screen.
+std::string phase_table(const wire::JobStatus& status) {
+  constexpr std::size_t kMostRows = 8;
+  std::vector<wire::PhaseStatus> phases(status.phases().begin(), status.phases().end());
+  std::ranges::stable_sort(phases, std::greater(), &wire::PhaseStatus::seconds);
+  const std::size_t hidden = phases.size() - std::min(phases.size(), kMostRows);
+  phases.resize(phases.size() - hidden);
+  std::size_t width = 5;
+  for (const auto& phase : phases) width = std::max(width, phase.name().size());
+
+  constexpr std::string_view kRow = "{:<{}}  {:>8} {:>8} {:>8} {:>10} {:>8}\n";
+  std::string table =
+      fmt::format(kRow, "PHASE", width, "STEPS", "EACH", "IN ALL", "COMPUTING", "WAITING");
+  for (const wire::PhaseStatus& phase : phases) {
+    table += fmt::format(kRow, phase.name(), width, phase.steps(),
+                         duration_text(phase.seconds() / static_cast<double>(phase.steps())),
+                         duration_text(phase.seconds()), duration_text(phase.computing_s()),
+                         duration_text(phase.seconds() - phase.computing_s()));
+  }
+  return hidden == 0 ? table : table + fmt::format("and {} more, which --json lists\n", hidden);
 }
 
 // Leavers first, then the slowest: these are the nodes that an operator looks for.
@@ -148,8 +172,10 @@ std::string progress_line(const wire::JobStatus& status, bool with_bar) {
 }
 
 std::string status_page(const wire::JobStatus& status, std::size_t max_nodes) {
-  const std::string summary = summary_lines(status);
-  return status.nodes().empty() ? summary : summary + "\n" + node_table(status, max_nodes);
+  std::string page = summary_lines(status);
+  if (!status.phases().empty()) page += "\n" + phase_table(status);
+  if (!status.nodes().empty()) page += "\n" + node_table(status, max_nodes);
+  return page;
 }
 
 std::optional<std::string> event_line(const wire::Event& event) {

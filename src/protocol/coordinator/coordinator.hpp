@@ -51,6 +51,7 @@ class Coordinator {
   std::uint64_t term() const { return office_.order().term(); }
   const ChapterStore& chapters() const { return office_.chapters; }
   const Catalog& catalog() const { return office_.catalog; }
+  const wire::PhaseTimes& phase_times() const { return office_.phase_times; }
   /// It has been deposed, or has handed over.
   bool is_over() const;
 

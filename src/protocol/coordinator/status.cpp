@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "protocol/coordinator/office/cover.hpp"
+#include "protocol/core/phase_times.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -131,6 +132,10 @@ wire::JobStatus describe_job(const Office& office, const Survey& survey, const V
   for (const auto& resize : record.resizes()) {
     *status.add_resizes() = describe(office, survey, resize);
   }
+  for (const auto& phase : describe_phases(office.context, office.phase_times))
+    *status.add_phases() = phase;
+  const auto age = save_age(office.context, order);
+  if (age && status.saved_step() > 0 && !has_ended(record)) status.set_save_age_s(*age);
   describe_nodes(office, survey, view, status);
   const bool is_newest = record.has_layout() && status.layout() == record.layout().number();
   if (with_layout && is_newest && has_whole_layout(view)) {

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "grid/skew/skewing.hpp"
+#include "protocol/core/phase_times.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -225,6 +226,10 @@ void Stepper::new_era() {
 void Stepper::end_restoring() {
   BELLOWS_CHECK(!office_.next_cursor && !office_.order().has_cursor());
   office_.next_cursor = office_.context.record().restore().cursor();
+  office_.phase_times =
+      fuller_of(office_.phase_times, office_.context.record().restore().phase_times(),
+                office_.context.settings().amendments());
+  counted_until_.reset();
   if (!decision_) return;
   const Step step = office_.next_cursor->step();
   log_output(step, decision_->output);
@@ -253,8 +258,32 @@ void Stepper::end_step() {
   log_output(tally.step(), decision_->output);
   office_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), tally.step(), office_.order().cursor());
+  count_supersteps(tally);
   office_.edit_order().clear_handing_over();
   office_.edit_order().set_step_s((office_.context.job_time() - cursor.issued_at()) / steps);
+}
+
+/// Each lasts from the end of the one before it, so that a wait between the two counts as well.
+void Stepper::count_supersteps(const wire::StepTally& tally) {
+  const auto& order = office_.order();
+  const int nodes = office_.context.layout(order.cursor().layout())->nodes_size();
+  Seconds began_at = counted_until_.value_or(order.cursor().issued_at());
+  const Seconds mean_s = (office_.context.job_time() - began_at) / steps_in(order);
+  Seconds busy_left_s = tally.busy_sum_s() * steps_in(order);
+  int nth = 0;
+  for_each_cursor(order, [&](const wire::Cursor& cursor) {
+    const bool is_last = nth == tally.earlier_size();
+    const Seconds ended_at =
+        std::max(began_at, is_last                  ? office_.context.job_time()
+                           : is_long_stretch(order) ? began_at + mean_s
+                                                    : tally.earlier(nth).ended_at());
+    const Seconds busy_s = is_last ? std::max(0.0, busy_left_s) : tally.earlier(nth).busy_sum_s();
+    count_superstep(office_.phase_times, cursor.phase(), ended_at - began_at, busy_s / nodes);
+    began_at = ended_at;
+    busy_left_s -= busy_s;
+    ++nth;
+  });
+  counted_until_ = began_at;
 }
 
 void Stepper::log_step(Step step, const wire::Traffic& traffic, Seconds ended_at) {

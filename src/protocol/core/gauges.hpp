@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/types.hpp"
 #include "wire/message.pb.h"
@@ -12,6 +13,7 @@ struct NodeGauges {
   std::uint64_t era = 0;
   Step step = 0;
   Step saved_step = 0;
+  std::optional<Seconds> save_age_s;
   Seconds step_s = 0;
   Seconds busy_s = 0;  ///< In a superstep, of each compute thread.
   std::uint64_t layout = 0;

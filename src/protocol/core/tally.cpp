@@ -53,8 +53,10 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     auto& earlier = *sum.add_earlier();
     earlier.set_partial(merged(
         parts, [=](const auto& step) -> const Bytes& { return step.earlier(nth).partial(); }));
-    for (const auto* part : parts)
+    for (const auto* part : parts) {
       earlier.set_ended_at(std::max(earlier.ended_at(), part->step().earlier(nth).ended_at()));
+      earlier.set_busy_sum_s(earlier.busy_sum_s() + part->step().earlier(nth).busy_sum_s());
+    }
   }
   std::optional<std::uint64_t> owners_marks;
   for (const auto* part : parts) {

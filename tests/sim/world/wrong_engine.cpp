@@ -77,6 +77,7 @@ class WrongEngine : public grid::Engine {
   std::uint64_t field_bytes(TileId tile, std::uint32_t field) const override {
     return engine_->field_bytes(tile, field);
   }
+  std::string phase_name(std::uint32_t phase) const override { return engine_->phase_name(phase); }
   bool has_reductions(std::uint32_t phase) const override { return engine_->has_reductions(phase); }
   bool is_programs_own(std::uint32_t phase) const override {
     return engine_->is_programs_own(phase);

@@ -67,7 +67,9 @@ TEST(Metrics, PassPromtool) {
   Metrics metrics(path, "job", "a \"node\"");
   protocol::NodeGauges gauges{.step = 12, .tiles = 3};
   gauges.sent.set_seed_bytes(99);
-  metrics.update(gauges, store::Shelf(store::posix_disk(folder.path()), 1000));
+  wire::PhaseStatus phase;
+  phase.set_name(R"(a "quoted" \ name)");
+  metrics.update(gauges, {phase}, store::Shelf(store::posix_disk(folder.path()), 1000));
   ASSERT_TRUE(metrics.flush());
 
   std::ostringstream text;

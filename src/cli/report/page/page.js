@@ -24,6 +24,7 @@ function showHeader() {
     ["Longest superstep", durationText(whole?.longest ?? 0)],
     ["Resizes committed", count(resizes.filter((resize) => resize.ending?.event === "resize_commit").length)],
     ["Nodes lost", count(losses.length)],
+    ...(job.saveAge === null ? [] : [["Age of the save", durationText(job.saveAge)]]),
   ]);
 }
 
@@ -58,6 +59,22 @@ function showBalance() {
 
 function rowOf(tag, cells) {
   return element("tr", ...cells.map((cell) => element(tag, cell)));
+}
+
+function showPhases() {
+  const phases = [...data.job.phases].sort((a, b) => b.seconds - a.seconds);
+  const parts = [["Computing", "#2b7bba", "computing_s"], ["Waiting", "#e8962e", "waiting_s"]];
+  const barOf = (phase) => Object.assign(element("div", ...parts.map(([, colour, key]) =>
+    share(colour, (100 * phase[key]) / phases[0].seconds))), { className: "shares" });
+  byId("phases-section").hidden = phases.length === 0;
+  byId("phases").append(
+    rowOf("th", ["Phase", "Supersteps", "Mean superstep", "In all", ...parts.map(([name, colour]) => swatch(colour, name)), ""]),
+    ...phases.map((phase) => rowOf("td", [
+      phase.name,
+      count(phase.steps),
+      ...[phase.seconds / phase.steps, phase.seconds, phase.computing_s, phase.waiting_s].map(durationText),
+      barOf(phase),
+    ])));
 }
 
 function showNodes() {
@@ -109,6 +126,7 @@ function resizeCells(resize) {
 
 function showPage() {
   showHeader();
+  showPhases();
   showBalance();
   showNodes();
   showReadout();

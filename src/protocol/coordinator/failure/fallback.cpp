@@ -133,6 +133,7 @@ std::optional<Fallback::Choice> Fallback::choose_among(const Listing& listing) {
     restore.set_checkpoint(manifest.name());
     *restore.mutable_cursor() = manifest.cursor();
     office_.chapters.take_from(*restore.mutable_cursor());
+    *restore.mutable_phase_times() = manifest.phase_times();
     *restore.mutable_first_run() = furthest_first_run(listing);
     const auto& lists = manifest.list_units();
     return Choice{.restore = std::move(restore), .list_units = {lists.begin(), lists.end()}};

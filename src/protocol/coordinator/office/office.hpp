@@ -67,6 +67,7 @@ class Office {
 
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
+  wire::PhaseTimes phase_times;
   /// What the recovery found when it last took stock.
   struct Stock {
     std::uint64_t era = 0;

@@ -61,6 +61,7 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   if (std::ranges::find(unwritten, "exposed", &wire::Event::event) != unwritten.end())
     succession.mutable_order()->clear_exposed_after();
   succession.set_saved_step(office.saved_step);
+  *succession.mutable_phase_times() = office.phase_times;
   if (office.next_cursor) *succession.mutable_next_cursor() = *office.next_cursor;
   office.chapters.bequeath(succession);
   std::set needed{office.order().checkpoint().layout(), office.order().cursor().layout()};
@@ -86,6 +87,7 @@ wire::Order inherited_order(const wire::Succession& succession) {
 void inherit(Office& office, const wire::Succession& succession) {
   for (const auto& layout : succession.layouts()) office.context.remember(layout);
   office.saved_step = std::max(office.saved_step, succession.saved_step());
+  office.phase_times = succession.phase_times();
   if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
   for (const auto& chain : succession.chapters()) office.chapters.add(grid::chapters_in(chain));
   for (const auto& inventory : succession.catalog()) office.catalog.hear(inventory);

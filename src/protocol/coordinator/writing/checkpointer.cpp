@@ -440,6 +440,7 @@ void Checkpointer::publish() {
   attempt_->manifest.mutable_list_units()->Assign(lists.begin(), lists.end());
   attempt_->manifest.set_told_step(
       std::min(attempt_->manifest.cursor().step(), office_.chronicle.synced_step()));
+  *attempt_->manifest.mutable_phase_times() = office_.phase_times;
   note_first_run(office_, attempt_->manifest);
   note_unfinished_snapshots(office_, attempt_->manifest.cursor().step(), attempt_->manifest);
   // Publishing deletes a checkpoint that is damaged, and no recovery would then ever name it.

@@ -52,6 +52,9 @@ void Share::add(Step step, const grid::Partial& partial, Seconds cost) {
 
 void Share::close() {
   BELLOWS_CHECK(can_close());
+  const auto busy_in = [threads = context_.threads()](const Sums& sums) {
+    return std::max(sums.longest, sums.cost / threads);
+  };
   auto& tally = tally_.emplace();
   tally.set_step(step_);
   tally.set_tiles(static_cast<std::uint32_t>(tiles_));
@@ -60,12 +63,12 @@ void Share::close() {
   for (const Sums& sums : std::span(sums_).first(sums_.size() - 1)) {
     auto& earlier = *tally.add_earlier();
     earlier.set_partial(sums.partial.encode());
+    earlier.set_busy_sum_s(static_cast<float>(busy_in(sums)));
     if (tiles_ > 0) earlier.set_ended_at(sums.ended_at + (context_.job_time() - context_.now()));
   }
 
-  const auto threads = context_.threads();
   Seconds busy = 0;
-  for (const Sums& sums : sums_) busy += std::max(sums.longest, sums.cost / threads);
+  for (const Sums& sums : sums_) busy += busy_in(sums);
   tally.set_busy_sum_s(busy / static_cast<double>(sums_.size()));
   tally.set_busy_max_s(tally.busy_sum_s());
 
