@@ -10,7 +10,7 @@ The most harmful come first. Each has a test that is expected to fail.
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
-- [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter.
+- [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [A library's buffer can hide that the loop reads on in a file](a-librarys-buffer-hides-a-position.md).
 
 ### Work or records can be lost

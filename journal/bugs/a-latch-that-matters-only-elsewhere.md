@@ -12,6 +12,7 @@ Now [each call that may read what its process lacks is compared](../values-set-o
 
 **Still open,** where a kernel fills more than eight words of an array, and another node's kernel reads those without looking at their flag. The cursor has no room for the values, so the copy is given made-up ones, in the four longest rows within 256 KiB.
 That shows any arithmetic on them. It misses `if (codes[i] == 3)`, for which only the true value differs from none. To see that, the memory itself would have to go to every node and into every save, as for state on the heap.
+It is also open where a kernel sets a thread-local flag. Threads differ in their scratch from the first call on, so every call of every program with scratch would have to be compared. Even one process has no single answer there, if it has two threads.
 [The manual](../../docs/variables.md#what-can-be-missed) lists the other bounds.
 
-**Tests.** `tests/e2e/test_latches.py` and `tests/e2e/test_relays.py`, of which `test_an_array_that_one_kernel_fills_for_another_is_not_missed` is expected to fail.
+**Tests.** `tests/e2e/test_latches.py` and `tests/e2e/test_relays.py`, of which `test_what_one_kernel_leaves_for_another_is_not_missed` is expected to fail.

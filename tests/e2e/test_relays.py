@@ -10,7 +10,13 @@ from test_latches import assert_is_right
 
 LATE = 107
 SLOW = "every kernel call is checked"
-NAMES = {"amount": "'amount'", "size": "'grown'", "address": "'grown'", "array": "'wavelet'"}
+NAMES = {
+    "function": "'source'",
+    "amount": "'amount'",
+    "size": "'grown'",
+    "address": "'grown'",
+    "array": "'wavelet'",
+}
 
 
 def cases(**ways):
@@ -19,7 +25,7 @@ def cases(**ways):
 
 OF_KERNELS = cases(relay="flag-and-table address array", beacon="address", relay_fixed="address")
 OF_LOOP = cases(
-    relay="allocating amount size heap file thread",
+    relay="allocating amount size heap file thread function",
     beacon="allocating amount file",
     relay_fixed="size",
 )
@@ -100,6 +106,20 @@ def test_the_loop_may_free_a_kernels_vector_and_may_not_depend_on_it(job, way):
     assert_is_stopped(job, "'grown'") if way == "reported" else assert_is_right(job, command)
 
 
+def test_a_kernel_is_stopped_for_a_thread_local_latch_of_the_loop_in_its_own_process(job):
+    job.run(1, program("relay", "thread-local", LATE, STEPS), tile=TILE)
+    assert_is_stopped(job, "'is_own_on'")
+
+
+@pytest.mark.parametrize("way", ["thread-local", "thread-local-reported"])
+def test_a_thread_local_latch_of_the_loop_is_remembered_in_a_resume(job, way):
+    job.run(2, program("relay", way, LATE, 50), tile=TILE)
+    assert job.runner.wait() == 0
+    job.command("amend", "--", *program("relay", way, LATE, STEPS))
+    job.run(2)
+    assert_is_stopped(job, "'is_own_on'")
+
+
 def test_what_a_loops_thread_sets_for_nobody_does_no_harm(job):
     command = program("relay", "unread-thread", LATE, 1000)
     job.run(3, command, tile=TILE)
@@ -178,13 +198,14 @@ def test_a_start_kernel_may_build_a_table_on_some_nodes(job):
 
 
 @still_open("a-latch-that-matters-only-elsewhere.md")
-def test_an_array_that_one_kernel_fills_for_another_is_not_missed(job):
-    command = program("relay", "array-of-codes", LATE, STEPS)
-    job.run(2, program("relay", "array-of-codes", LATE, 50), tile=TILE)
+@pytest.mark.parametrize("way, name", [("array-of-codes", "'codes'"), ("own-flag", "'has_hit'")])
+def test_what_one_kernel_leaves_for_another_is_not_missed(job, way, name):
+    command = program("relay", way, LATE, STEPS)
+    job.run(2, program("relay", way, LATE, 50), tile=TILE)
     assert job.runner.wait() == 0
     job.command("amend", "--", *command)
     job.run(2)
     if job.runner.wait() != 0:
-        assert_is_stopped(job, "'codes'")
+        assert_is_stopped(job, name)
     elif job.events.all("finished")[-1]["digest"] != digest_alone(command):
-        pytest.fail("it finished without the array")
+        pytest.fail("it finished without it")

@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -76,6 +77,11 @@ void add_latches_of_kernels(Ways& ways) {
     if (call.sets && !is_on.exchange(true)) codes.fill(3);
     return call.uses && codes[50] == 3;
   };
+  ways["own-flag"].kernel = [](const Call& call) -> double {
+    thread_local bool has_hit = false;
+    if (call.sets) has_hit = true;
+    return call.uses && has_hit;
+  };
   ways["address"].kernel = [](const Call& call) -> double {
     const std::lock_guard lock(mutex);
     if (call.sets && grown.empty()) grown.assign(100, 3);
@@ -102,6 +108,18 @@ void add_latches_of_loop(Ways& ways) {
                       if (sets) std::thread([] { is_on = true; }).join();
                     }};
   ways["unread-thread"].loop = ways["thread"].loop;
+  static thread_local bool is_own_on = false;
+  ways["thread-local"] = {[](const Call& call) -> double { return call.uses && is_own_on; },
+                          [](bool sets) {
+                            if (sets && !is_own_on) is_own_on = true;
+                          }};
+  ways["thread-local-reported"] = {.loop = ways["thread-local"].loop,
+                                   .reports = [] { return is_own_on; }};
+  static std::function<double()> source;
+  ways["function"] = {[](const Call& call) { return call.uses && source ? source() : 0; },
+                      [](bool sets) {
+                        if (sets) source = [table = std::vector(100, 3.0)] { return table[5]; };
+                      }};
   ways["heap"] = {kick, [](bool sets) {
                     if (sets && !is_on.exchange(true)) *on_heap = 1;
                   }};

@@ -144,7 +144,10 @@ bool Changes::look_in_copy() {
 
 std::vector<Piece> Changes::survey_in_copy() {
   shared_.look(kForever);
-  return shared_.changed_pieces();
+  mains_.look(kForever);
+  std::vector<Piece> pieces = shared_.changed_pieces();
+  std::ranges::copy(mains_.changed_pieces(), std::back_inserter(pieces));
+  return pieces;
 }
 
 void Changes::make(const std::vector<WordChange>& words) {

@@ -31,7 +31,7 @@ class Changes {
   void look(Step step);
   /// For a copy of the process, which has only the thread of main().
   bool look_in_copy();
-  /// Likewise. It looks at all shared variables, however long that takes.
+  /// Likewise. It looks at all variables, however long that takes.
   std::vector<Piece> survey_in_copy();
   /// Makes changes of the runtime's own, for which no variable becomes a suspect.
   void make(const std::vector<WordChange>& words);

@@ -36,7 +36,7 @@ void Disparities::learn(Step step) {
   const std::size_t setters = setters_.count();
   if (setters != known_setters_) {
     calm_from_ = std::max(calm_from_.load(), setters_.last_step() + 1);
-    if (setters_.has_foreign() || step <= setters_.last_step()) {
+    if (setters_.may_kernels_lack() || step <= setters_.last_step()) {
       known_setters_ = setters;
       replace(true, setters_.settings());
     }

@@ -15,6 +15,13 @@ bool has(const WordChanges& words, const WordChange& word) {
   return std::ranges::count(words, word) > 0;
 }
 
+/// It need not be valid without the rest of its object, as in a std::function.
+bool is_address_in_object(const WordChange& word) {
+  const Variable& variable = *word.piece.variable;
+  return !variable.is_several && variable.bytes > sizeof(void*) && !word.is_of_one_byte() &&
+         is_address(word.after);
+}
+
 class Search {
  public:
   Search(const Reference& reference, const WordChanges& earlier, const Bytes& input)
@@ -24,6 +31,7 @@ class Search {
     copy_ = make_copy();
     if (!Reference::ask(copy_, question_, input_)) return {};
     pieces_ = Reference::changed_pieces(copy_);
+    std::erase_if(pieces_, [](const Piece& piece) { return piece.variable->is_thread_local(); });
     for (const WordChange& word : earlier_) {
       const auto holds_it = [&](const Piece& piece) { return piece.holds(word.piece); };
       if (std::ranges::none_of(pieces_, holds_it)) pieces_.push_back(word.piece);
@@ -31,6 +39,7 @@ class Search {
     const std::optional<Trial> plain = try_with({});
     if (!plain) return {};
     WordChanges flags = without_tables(plain->plain_changes);
+    std::erase_if(flags, is_address_in_object);
     flags.resize(std::min(flags.size(), kMostFlags));
     std::vector<Latch> latches;
     for (const WordChange& flag : flags) {

@@ -127,7 +127,7 @@ class Search {
 }  // namespace
 
 std::vector<Mention> find_mentions(const Variable& variable, const std::vector<Variable>& all) {
-  if (variable.is_pointed_at || variable.is_several) return {};
+  if (variable.is_pointed_at || variable.is_several || variable.is_thread_local()) return {};
   Search search(variable, all);
   const auto fails = [](dl_phdr_info* module, std::size_t, void* self) {
     return static_cast<Search*>(self)->look_in(*module) ? 0 : 1;

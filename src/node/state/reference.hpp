@@ -103,7 +103,6 @@ class Reference {
   static std::optional<Bytes> read(const Copy& copy, const std::vector<Piece>& pieces);
   /// A copy's code has no breakpoints. See find_mentions().
   static std::vector<Mention> mentions(const Copy& copy, const Variable& variable);
-  /// Of its shared variables.
   static std::vector<Piece> changed_pieces(const Copy& copy);
   /// For a copy that has made no call. It makes those changes and then the call, and tells what
   /// both together have left: see Footprint.

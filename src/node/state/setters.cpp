@@ -18,9 +18,14 @@ Piece place_of(const SetByte& set) {
 }
 
 /// A stream changes with each line, and so does a line of text. That matters only where every call
-/// would have to be compared for it.
+/// would have to be compared for it. So it would for a thread's own variable, which is scratch
+/// unless it is a single number.
 bool is_worth_watching(const SetByte& set) {
   const Variable& variable = *set.byte.variable;
+  if (variable.is_thread_local()) {
+    return variable.bytes <= sizeof(double) && set.content == Content::kPlain &&
+           !variable.is_several && !variable.is_librarys;
+  }
   return !variable.is_opaque() && !set.is_initial && set.content != Content::kStream &&
          !(set.content == Content::kText && variable.is_pointed_at);
 }
@@ -84,6 +89,7 @@ void Setters::add(Step step, const Bytes& input, const std::vector<Piece>& piece
   setter.set_input(input);
   for (const SetByte& one : set) {
     covered_.insert(place_of(one));
+    if (one.byte.variable->is_thread_local() && is_worth_watching(one)) has_thread_local_ = true;
     if (std::ranges::count(setter.names(), one.byte.variable->name) == 0)
       setter.add_names(one.byte.variable->name);
   }

@@ -39,6 +39,8 @@ class Setters {
   std::size_t count() const { return count_; }
   /// Whether another process has made one, so that this one may lack what it has set.
   bool has_foreign() const { return has_foreign_; }
+  /// Or its kernels' threads may.
+  bool may_kernels_lack() const { return has_foreign_ || has_thread_local_; }
   /// Of the variables that they have set.
   std::vector<std::string> names() const;
 
@@ -70,6 +72,7 @@ class Setters {
   const Reference& reference_;
   std::atomic<std::size_t> count_ = 0;
   std::atomic<bool> has_foreign_ = false;
+  std::atomic<bool> has_thread_local_ = false;
   std::atomic<Step> next_step_ = kNever;
   mutable std::mutex mutex_;
   wire::Setters all_;
