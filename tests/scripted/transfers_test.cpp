@@ -195,6 +195,21 @@ TEST_P(Transfers, NoDeadlineForcesAStall) {
   require(stall_s < 2, fmt::format("a superstep stalled for {:.1f} s", stall_s));
 }
 
+// The seeds take 90 s, so the job mostly has to commit at the first boundary after them.
+TEST_P(Transfers, ADrainThatStandsStillOnlyForItsUsualWaitDoesNotStall) {
+  const auto more = [](Scenario& scenario) { scenario.settings.clear_save_every(); };
+  begin_at({.kernel_s = 0.28, .crossing_s = 0.75, .tiles = 216, .more = more, .is_timed = false}, 9,
+           0);
+  reclaim(2, 9);
+  for (int step = 0; step < 8; ++step) {
+    const Seconds began = cluster().now();
+    run_until([&, steps = events("step").size()] { return events("step").size() > steps; });
+    ASSERT_LT(cluster().now() - began, 108 * 0.28 + 2);
+  }
+  EXPECT_THAT(events("released"), SizeIs(7));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+}
+
 // Left alone, this drain mostly takes 75 s. A crawl as its save begins makes about every other
 // late.
 TEST_P(Transfers, ASurvivorThatFallsBehindInADrainsSaveMakesNoLeaverLate) {

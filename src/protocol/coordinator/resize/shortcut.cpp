@@ -101,7 +101,9 @@ void take_shortcut(Shortcut shortcut, const Conditions& job, std::span<const Fol
   };
   ruling.stands_still = true;
   ruling.commits = job.stands_still && std::ranges::all_of(followers, is_level);
-  ruling.waits = ruling.needs_a_step = false;
+  // Shadows that replay need this superstep's usual wait anyway, and the next would be charged it.
+  ruling.waits = shortcut == Shortcut::kReplay && !std::ranges::all_of(followers, is_level);
+  ruling.needs_a_step = false;
   ruling.seeding_outlasts_step = true;
   ruling.seeds_first_s = 0;
 }
