@@ -44,6 +44,8 @@ struct Options {
   bool traces = false;
 
   double pace_s = 0;
+  /// Gives a small grid long supersteps on busy cores, which a sleep does not. It only costs time,
+  /// so turn it on only to test resizes on separate machines: see journal/256-machines.md.
   int work = 0;
   bool skew = false;
   double slowdown = 1;
