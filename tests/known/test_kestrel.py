@@ -27,3 +27,13 @@ def test_newcomers_wait_for_the_wire_and_three_supersteps_though_a_node_crashes(
     assert not figures["failure"]
     if (wait_s := figures["acts"][0]["in_use_s"]) > 110:
         pytest.fail(f"a newcomer waited {wait_s:.0f} s")
+
+
+@still_open("a-crash-makes-a-deep-drain-late.md")
+def test_200_of_256_nodes_go_in_time_though_a_node_crashes():
+    story = {"nodes": 64, "tiles": 3200, "state_bytes": 1.5e12, "link_mbit": 16250}
+    story |= {"superstep_s": 5.2, "acts": [{"release": 50, "crash_after_s": 20}]}
+    figures = json.loads(subprocess.check_output(program("bellows-story", json.dumps(story))))
+    assert not figures["failure"]
+    if (took_s := figures["acts"][0]["all_gone_s"]) > 117:
+        pytest.fail(f"the last leaver went after {took_s:.0f} s, when its time was up")
