@@ -42,7 +42,7 @@ No healthy node was lost or found slow, and all 455 nodes that were not killed e
 | Promise | Breaches | |
 |---|---|---|
 | `release_is_in_time`, `leavers_process_ends_in_time` | 65 and 72 | [The second release](bugs/a-crash-makes-a-deep-drain-late.md) |
-| `resize_does_not_stall` | 11 | 14.9 and 12.1 s in the releases. The other nine, of 2.1 to 4.2 s, were in rounds of balancing or just after the first release, and each beside a save |
+| `resize_does_not_stall` | 11 | 14.9 and 12.1 s in the releases. The other nine, of 2.1 to 4.2 s, were in rounds of balancing or just after the first release, and eight of them beside a save |
 | `recovery_is_prompt` | 2 | 9.0 and 4.0 s, where 3 are promised. Finding the cut machine took 6 s of the first |
 
 ## The set-up

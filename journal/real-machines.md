@@ -5,7 +5,7 @@ partitions and wrong clocks, and all sixteen ended on the right answer. They sho
 that delayed halos by up to 4.8 s, and predictions of a release that were half the truth. The fixes stand. The figures are of
 the first version, with small nodes that slept instead of computing.
 
-There were three rounds. [The third](#the-third-round) is of the present version, with real compute.
+There were three rounds. [The third](#the-third-round) has real compute, as does [the later run on 256 machines](256-machines.md).
 
 Until the first, all nodes had shared one kernel, one clock and one disk. Six jobs were run on virtual machines,
 once each. **All six ended on the digest of one undisturbed process.** The history checker, with
@@ -179,7 +179,7 @@ and we do not know whether it was.
 
 ## The third round
 
-`bench/apart/real-story.toml` has real compute, 1 GiB a node, and one node on each of 33 machines. [The benchmarks](../docs/benchmarks.md#the-whole-story-on-33-machines)
+`bench/apart/real-story.toml` has real compute, 1 GiB a node, and one node on each of 33 machines. [The recorded runs](../bench/results/apart.txt)
 have the figures. A rehearsal and one run came before the three that count, and they found three faults that no single machine had shown.
 
 **Healthy newcomers were found slow.** Two in each of those were planned for again with less. One kept 47 tiles where the others had 110, though at rest it
