@@ -116,8 +116,24 @@ Excusing changes that no repeated call makes did not help, since an update in pl
 
 **What cannot be decided.** `if (built) x = table[i]; else x = f(i);` is right if the table holds `f`, and only the process that built it can know. A copy that is given the flag alone differs or crashes, and the job is stopped.
 
+**Cost.** Seconds for a job on two nodes, in three runs each, on five cores of a machine with a load of over 100. So only large differences would show. All but Kestrel ran 5,000 tiny supersteps.
+
+| Program | At 63e18ef5 | With the rule |
+|---|---|---|
+| `kestrel --grid 64,64,64 --steps 3000`, which sets no variable | 5.9 to 7.0 | 5.5 to 8.1 |
+| `keeper plain` | 4.6 to 4.9 | 2.8 to 4.4 |
+| `keeper static-table` | 5.6 to 7.2 | 5.2 to 7.1 |
+| `keeper if-first` | 5.3 to 6.5 | 5.6 to 7.6 |
+| `keeper table-in-loop` | 7.0 to 8.7 | 7.6 to 9.1 |
+| `relay common-table`, which all nodes build | | 2.5 to 3.6 |
+| `relay rare-vector`, `warns-once` and `loops-log`, in which they differ | | 3.1 to 4.2 |
+| `relay plans`, where every call is compared | | 5.2 to 5.7 |
+
+On real tiles the last costs far more: [8 to 17 times](hidden-state.md#cost) was measured for the same comparison on one thread. At most eight copies work at once, so it is worse with many threads.
+
 **Wrong guesses.** "A replay is just more calls." The test of a second build took the replay's first call for the next one, and let a remembered superstep pass.
 "Go back whenever the cursor lacks a word." A restore has no cursor, so a start kernel's table sent a job back 7,000 times. Only a word that is new to the coordinator counts now.
 "What a call sets in a copy is the program's." The runtime looks up library functions at first use. That spoilt the proof for a Fortran warning, and put stripped programs on the fallback. Those variables now have a section of their own.
 "A copy can repeat a decision that writes a file." In a job the rule for logs calls `dup3`, which ended the copy, so such a latch was never heard of. The tests had written to `/dev/null`, and an independent check found it.
 Copies may now do that. And what any decision that cannot be repeated leaves in a static is told of as a kernel's words are.
+"A word that a decision would store anyway may be given alone." Nodes got the code addresses of a `std::function` without its heap part, and crashed on it. An address within a larger variable is no longer a flag.
