@@ -85,3 +85,11 @@ What they share is the loopback's ports. srun listens on three that the system g
 The first row fits, though no such caller has been caught in the act. A site's port scanner could do the same.
 So a node now tells its script which process it is, and the script ends srun 15 s after that has gone. An allocation of several machines still waits for srun.
 A caller could also hold up a step's start, so the tests' Slurm gives srun ports below those that the system gives out.
+
+## Hosts that share only files
+
+The tests' nodes all have one address and one disk. So `submit` was once tried on four hosts in namespaces, each with its own address, host name, boot id, processes and `slurmd`, and with JOB on `sshfs`.
+The job had a core of two, and two extras. An urgent job got an extra's host in about 2 s, and Bellows took it again afterwards. Then the leader's host fell silent.
+The ledger moved to another address, and the job went on from memory after 11 s. It ended on the digest of one process, and left the queue empty.
+
+The lost node of the core was replaced only after 160 s, when Slurm started its job again. Slurm on separate machines has still not been tried.
