@@ -23,6 +23,7 @@ def main():
     add("--node-mib", type=int, default=4096, help="a node's share of the state")
     add("--threads", type=int, default=8)
     add("--lanes", type=int, help="for bulk-saves (default: the node's own choice)")
+    add("--nodes", type=int, default=9, help="for bulk-reclaim: how many become two")
     add("--brief", metavar="LABEL", help="print one line for each, as in bench/results")
     arguments = parser.parse_args()
     names = list(SCENARIOS) if "bulk" in arguments.names else arguments.names
@@ -33,12 +34,12 @@ def main():
         os.execvp("unshare", ["unshare", "-n", "sh", "-c", script, "-", sys.executable, *sys.argv])
     limit = BIN / "bulk-limit" if BIN.exists() else arguments.bin.resolve() / "bulk-limit"
     builds = {"": arguments.bin} | ({"-beside": arguments.beside} if arguments.beside else {})
+    options = {"bulk-saves": {"lanes": arguments.lanes}, "bulk-reclaim": {"nodes": arguments.nodes}}
     has_failed = False
     for name, _, which in itertools.product(names, range(arguments.repeats), builds):
         site = Site(builds[which].resolve(), limit, arguments.node_mib, arguments.threads)
-        options = {"lanes": arguments.lanes} if name == "bulk-saves" else {}
         try:
-            rows = SCENARIOS[name](site, **options)
+            rows = SCENARIOS[name](site, **options.get(name, {}))
         except RunFailed as error:
             print(f"{name}{which} failed: {error}", flush=True)
             has_failed = True

@@ -109,7 +109,7 @@ def saves(site, lanes=None):
 
 def seeds(site):
     """One node becomes two, with saves off"""
-    arguments = site.kestrel(2, 80)
+    arguments = site.kestrel(2, 120)
     digest = _answer(site, 1, *arguments)
     limit = site.carried(2)
     with Job(site.programs, 1, arguments, ["--save-every", 0]) as job:
@@ -135,18 +135,18 @@ def seeds(site):
     ]
 
 
-def reclaim(site):
+def reclaim(site, nodes=9):
     """Nine nodes with a quarter of the usual share each become two: 200 of 256, but for the size"""
     share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
-    arguments = ["--state-mib", 9 * share_mib, "--noise", 7, "--steps", 160]
+    arguments = ["--state-mib", nodes * share_mib, "--noise", 7, "--steps", 240]
     lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
-    digest = _answer(site, 9, *arguments)
+    digest = _answer(site, nodes, *arguments)
     limit = site.carried(8)["gbit_per_s"] / 2
-    with Job(site.programs, 9, arguments) as job:
-        job.start(9, "--threads", site.threads, *lanes)
+    with Job(site.programs, nodes, arguments) as job:
+        job.start(nodes, "--threads", site.threads, *lanes)
         job.wait("saved")
-        job.release(7)
-        released = job.wait("released", 7)
+        job.release(nodes - 2)
+        released = job.wait("released", nodes - 2)
         _check(job, digest)
     began = job.wait("resize_begin")
     # A superstep's event counts what was sent in it, so the one under way at the end is wanted too.
@@ -167,6 +167,7 @@ def reclaim(site):
             limit,
             at_least=min(25, 0.7 * limit),
         ),
+        Row("shares", "what each took in, in first shares", taken_in / share_mib / MIB),
         Row("seeded_s", "until the last seed had crossed, s", seeded["t"] - began["t"]),
         Row("commit_s", "until the commit, s", job.wait("resize_commit")["t"] - began["t"]),
         Row(
