@@ -43,6 +43,7 @@ def parse_arguments():
         "--out", type=Path, default=ROOT / "out/bench" / time.strftime("%m%d-%H%M%S"), metavar="DIR"
     )
     add("--hosts", type=Path, metavar="FILE", help="run on these hosts instead of the testbed")
+    add("--brief", action="store_true", help="print each run as in bench/results")
     add("--series", action="store_true", help="print each superstep's time too")
     add("--report", action="store_true", help="run nothing: report on the runs that are in --out")
     add("--redraw", type=Path, metavar="FILE", help="run nothing: plot what --series printed")
@@ -104,7 +105,8 @@ def run(arguments):
         )
 
     def show(record):
-        print(*map(tables.every_figure, results.rows_of([record])), sep="\n", flush=True)
+        line_of = tables.recorded if arguments.brief else tables.every_figure
+        print(*map(line_of, results.rows_of([record])), sep="\n", flush=True)
 
     print(f"{len(runs)} runs, into {arguments.out}", flush=True)
     hosts = arguments.hosts and str(arguments.hosts.resolve())
@@ -123,7 +125,8 @@ def report(records, arguments):
     print()
     if arguments.series:
         print(*series, sep="\n")
-    print(tables.compact(rows))
+    if not arguments.brief:
+        print(tables.compact(rows))
     return int(any(row.faults for row in rows))
 
 

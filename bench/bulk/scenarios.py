@@ -139,7 +139,7 @@ def reclaim(site, nodes=9):
     """Nine nodes with a quarter of the usual share each become two: 200 of 256, but for the size"""
     share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
     arguments = ["--state-mib", nodes * share_mib, "--noise", 7, "--steps", 240]
-    lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the brief's, with its 64 cores.
+    lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the target's, with its 64 cores.
     digest = _answer(site, nodes, *arguments)
     limit = site.carried(8)["gbit_per_s"] / 2
     with Job(site.programs, nodes, arguments) as job:

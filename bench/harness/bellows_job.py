@@ -142,6 +142,7 @@ class BellowsJob(Job):
         command = self._command(
             "node",
             *node_arguments(scenario, node.name, host),
+            *(["--preemptible"] if node.slot < scenario.preemptible else []),
             *(["--scratch", self.folder / "scratch"] if self.site.runs_nodes_here else []),
         )
         self._processes[node.name] = Process(

@@ -142,6 +142,8 @@ def run_figures(scenario, record, timelines):
         figures["superstep_s"] = statistics.mean(step.seconds for step in warm)
     if timeline.events_of("saved"):
         figures["trail"] = saved_trail(timeline.events)
+    if len(ends := [event["t"] for event in timeline.events_of("checkpoint")]) > 1:
+        figures["checkpoint_gap_s"] = max(later - end for end, later in zip(ends, ends[1:]))
     if peaks:
         figures |= {"peak_rss_mib": max(peaks), "memory_use": max(peaks) / scenario.memory_mib()}
     if steps[1].get("halo_bytes") and steps[1]["nodes"] == steps[-1]["nodes"]:

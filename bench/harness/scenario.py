@@ -63,6 +63,7 @@ class Scenario:
     threads: int = 1
     pinned: bool = False  # Each node has a core for each of its threads, and no other.
     memory_shares: float = 0  # A node's memory, in shares of the state at the job's smallest.
+    preemptible: int = 0  # So many of the first nodes say that they are.
     slowdown: float = 1  # Of every second node.
     link_mbit: float = 72  # For each node.
     host_nodes: int = 1  # So many share a host, and one link that is as many times as fast.
@@ -146,7 +147,11 @@ class Scenario:
             for resize in self.resizes
         ]
         return replace(
-            self, nodes=scale(self.nodes), rack_nodes=scale(self.rack_nodes), resizes=resizes
+            self,
+            nodes=scale(self.nodes),
+            preemptible=scale(self.preemptible),
+            rack_nodes=scale(self.rack_nodes),
+            resizes=resizes,
         )
 
     def overridden(self, lines):

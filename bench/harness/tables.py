@@ -41,6 +41,18 @@ SHORT_NAMES = {
     "speed_over_mpi": "vs_mpi",
     "time_over_unsaved": "saves",
 }
+RECORDED_NAMES = SHORT_NAMES | {
+    "release_mean_s": "mean",
+    "estimate_error": "err",
+    "least_copies": "copies",
+    "baseline_before_s": "before",
+    "baseline_after_s": "after",
+    "imbalance": "imb",
+    "checkpoint_gap_s": "gap",
+    "rollbacks": "rb",
+    "jitter_s": "jit",
+    "machine_busy": "busy",
+}
 
 
 def number(value):
@@ -90,6 +102,18 @@ def compact(rows):
             label = f"{scenario} {resize}".strip() if index == 0 else ""
             lines.append(" ".join([label, row.method, *cells, verdict(row)]).rstrip())
     return "\n".join(lines)
+
+
+def recorded(row):
+    """A line of bench/results. A run that failed gives no figures."""
+    cells = [
+        f"{short}={number(row.figures[name])}"
+        for name, short in RECORDED_NAMES.items()
+        if name in row.figures
+    ]
+    return " ".join(
+        [row.scenario, row.resize, row.method, *([verdict(row)] if row.faults else cells)]
+    )
 
 
 def every_figure(row):
