@@ -7,7 +7,14 @@ import argparse
 import tempfile
 from pathlib import Path
 
-from limits.compute import kestrel_forward, kestrel_longer, light_stencil, many_threads, tile_cost
+from limits.compute import (
+    kestrel_forward,
+    kestrel_longer,
+    light_stencil,
+    many_threads,
+    small_messages,
+    tile_cost,
+)
 from limits.rig import Rig, Setup
 from limits.twins import elastic_twin, flow_twin, multigrid_twin, pic_twin, rtm_twin
 
@@ -18,6 +25,7 @@ SCENARIOS = {
         kestrel_forward,
         kestrel_longer,
         light_stencil,
+        small_messages,
         tile_cost,
         flow_twin,
         elastic_twin,

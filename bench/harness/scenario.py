@@ -54,7 +54,6 @@ class Scenario:
     jobs: int = 1
     node_mib: float = 64
     superstep_s: float = 4  # Made up by sleeping. Zero: real compute alone.
-    expected_superstep_s: float = 0  # A guess for that case, by which separate machines keep time.
     work: int = 0
     skew: bool = False
     tile: str = ""  # As for `bellows create --tile`. By default the runtime chooses.

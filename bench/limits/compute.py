@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from limits.rig import check, figures, mpirun, on_cores, run, usable_cores
+from limits.rig import MPI_OVER_TCP, check, figures, mpirun, on_cores, run, usable_cores
 
 KESTREL_GRID = (464, 458, 459)  # 4 GiB.
 
@@ -86,6 +86,20 @@ def light_stencil(rig):
                     check("the plate", job.all("output", "text"), [checksum])
                     name = " ".join([f"{step_ms}ms", *kind])
                     yield f"[{name}] {setup} side={side} {figures(limit_s, job.step_s(steps))}"
+
+
+def small_messages(rig, steps=4000):
+    """A superstep that is all messages, on 8 nodes of one small tile, against MPI over TCP"""
+    nodes = min(8, len(usable_cores()))
+    for kind in ([], ["reducing"]):
+        arguments = [16 * nodes, steps, *kind]
+        for setup in rig.having("plate"):
+            twin = mpirun(nodes, [rig.bin / "plate-mpi", *arguments], *MPI_OVER_TCP)
+            limit_s, checksum = twin.stdout.split()
+            with setup.job(nodes, 1, ["plate", *arguments], "--tile", f"{16 * nodes},16") as job:
+                check("the plate", job.all("output", "text"), [checksum])
+                name = " ".join([f"{nodes}x1", *kind])
+                yield f"[{name}] {setup} {figures(float(limit_s), job.step_s(steps))}"
 
 
 def tile_cost(rig, side=512, steps=400):

@@ -74,7 +74,8 @@ def against_twin(rig, command, twin, shapes, is_same):
                 check(command[0], is_same(last, done.stdout.splitlines()[-1]), True)
                 steps = len(job.all("step", "t"))
                 line = f"[{nodes}x{threads}] {setup} case={','.join(map(str, command[1:]))} "
-                yield line + figures(loop_s_of(done) / steps, job.loop_s() / steps)
+                line += figures(loop_s_of(done) / steps, job.loop_s() / steps)
+                yield f"{line} mib={job.peak_mib:.0f}"
 
 
 def rtm_twin(rig):
