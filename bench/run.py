@@ -24,6 +24,7 @@ def parse_arguments():
     add("--list", action="store_true", help="show the scenarios")
     add("--move-by", metavar="A,B", help=f"of {', '.join(plots.STYLES)} (default: the scenario's)")
     add("--repeats", type=int, default=1, help="the table shows the worst")
+    add("--skip", type=int, default=0, metavar="N", help="leave out the first N of the repeats")
     add("--parallel", type=int, default=1, help="paced runs at a time, as far as memory allows")
     add("--skew", action="store_true", help="make a few regions 10 to 40 times costlier")
     add("--tcp", choices=["bbr", "cubic"])
@@ -83,7 +84,8 @@ def runs_of(arguments):
         )
         if arguments.program != "wave" or arguments.hosts:
             methods = [method for method in methods if method != "mpi"]
-        runs += [Run(each, method, i) for i in range(arguments.repeats) for method in methods]
+        repeats = range(arguments.skip, arguments.repeats)
+        runs += [Run(each, method, i) for i in repeats for method in methods]
     return runs
 
 
