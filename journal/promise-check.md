@@ -841,3 +841,51 @@ Nine rounds were the new scenes' own mistake. Eight had a reference with another
 `checker/` judged the records too. It also reports three rounds with a sick node that was not named, five with a node lost as soon as a firewall refused it, and two each with overdue saves and with a save on one host. Not all of those were read.
 
 **Not exercised:** `heavy`, Slurm, strangers, old ledgers, wrong nodes, wrong clocks and NFS. Some twenty jobs shared eight cores, at a load of 100 to 280, so no stall or missed notice is a clean measurement.
+
+## The sixteenth check
+
+The last check could not tell most of its flags from a starved machine. This one ran one to six jobs on seven cores, noted each second how busy those were, and read every flag of both judges.
+Two scenes are new. In `outruns` a checkpoint is far ahead of the save. `stretches` plays a long job's faults on a Kestrel of 512 MiB, which skewed about a tenth of its supersteps by itself.
+
+| Version | Scenes | Seeds from | Rounds | No breach |
+|---|---|--:|--:|--:|
+| Five, from `63e18ef5` to `a96c01bb` | Those of long jobs and of fetches, and 23 others | 1700000 | 103 | 88 |
+| `d6fbf0f3`, after the last fix | 18 kinds | 1710000 | 30 | 28 |
+
+The 133 rounds had 625 faults, 2,532 `released` events and 586 rollbacks and resumes. Both passes had frames, coarse fields, particles, Python and skewed costs.
+**127 jobs were held to a reference, and none had a wrong answer. No single fault went back past a save.** The four jobs of 112 nodes had no breach.
+
+The first pass shared its cores with builds and other tests, and often filled them. In the second they were 39% busy, and a probe's 20 ms of work took 8% longer than alone. **That pass had no stall and no late leaver.**
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| HANG | `outruns` 1701001, 1701005 | **New, and mended in `1de4675d`.** After one loss in a drain the job read a crawling checkpoint for 150 s, and did not turn to the save in memory |
+| B16, D14, HANG | `lastcopies` 1712010, `hidden` 1705010, `zombie` 1705007 | Both holders of a tile, or most nodes, were out of reach. [The job waited](bugs/a-majority-gave-up-the-save.md), and in the first two it then gave up the save |
+| B10 | `regrows` 1702003 | With skewing forced, on links of 16 Mbit/s, no superstep ended for up to 4.2 s beside a resize. With skewing off, the same seed had no such gap |
+| B10 | `longsteps` 1707013, `outruns` 1701002 | [A deep shrink slows before its commit](bugs/a-deep-shrink-slows-before-its-commit.md). Against the slower size the stalls were 1.4 s at most |
+| B10, HANG | `neighbours` 1702005, `regrows` 1704011 | Stalls of up to 4.7 s, and a grow that did not end, on cores that were 95% busy. Played again with fewer jobs beside them, neither had a breach. That suggests starvation, and does not prove it |
+| B7 | `aftermath` 1700015, `tightfetches` 1704002 | The last resort rolled back, for notices of 5 and 15 s. The save was kept |
+| D49 | `small` 1705009, `stops` 1705002 | [SIGTERM 23 ms after a node's start](bugs/a-signal-before-a-node-has-begun.md); and two `released` events that a paused coordinator logged 7 s after their nodes had gone |
+
+Three rounds were the scenes' own mistake. `writes` 1702001 waited for a rollback after it had struck a newcomer, and `heavy` 1706000 had a reference with another tiling, and agrees with the right one. Both scenes are mended.
+`outruns` 1712006 struck a leaver that had already gone, and the scene can still do that.
+
+`checker/` flagged eleven more rounds. In four, a leaver went at a short deadline and left the save to the disk: it does not heed `--release-within` there, or allows less than the job's own margin. In three, a node was lost as soon as a firewall refused it.
+Two had the exits that their scenes provoke. One had a recovery of 3.1 s on full cores, and one a stall of 2.2 s on links of 4 Mbit/s.
+
+**The rules for variables and files** were tried with 81 new programs in C++ and Fortran, through a handover, a crash of the coordinator, a suspension and a resume. On `d6fbf0f3` all 36 correct ones gave the digest, lines and files of one process.
+Of 45 faulty ones, 44 were stopped, and **one finished with a wrong answer:** [a thread-local flag that one kernel sets for another](bugs/a-latch-that-matters-only-elsewhere.md).
+The first versions of the fixes had let five more through: two latches whose branch opened a file, a vector that a kernel filled for the loop, and two loops that read on in a pipe. An exit handler had also removed a correct program's log.
+
+**The 206 reproductions of earlier bugs** were run on `d6fbf0f3`, one of them on NFS under QEMU. Two still show: [a slow regrow](bugs/a-regrow-with-a-crash-is-slow.md), with a wait of 189 s, and [a grow on full links](bugs/a-grow-on-full-links-stalls.md), with a stall of 3.0 s.
+Each expected failure in `tests/known` at `e834612a` still failed, but for the one round on thin links, whose bug a script also shows.
+
+**Every line that the tests had lost** between `7a1920bd` and `63e18ef5` was read. Three checks had gone with no decision, and are back. Three more were eased, and the system fails them as they were:
+
+| Check | Change |
+|---|---|
+| `Arrears`, in `tests/scripted/output_test.cpp` | It waits up to 1.5 s longer. Without that, one seed has saved 16 supersteps where 17 are asked for |
+| The time of a reduction, in `tests/scale` | The mean and the middle take the place of the median, which is 6% over the limit at 216 nodes |
+| The estimate for one leaver, with skewed costs | It is now [expected to fail](bugs/sizing-does-not-know-of-costly-tiles.md) |
+
+**Not exercised by these rounds:** Slurm, strangers, wrong nodes, wrong clocks and most kinds of sickness.
