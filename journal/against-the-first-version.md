@@ -59,7 +59,7 @@ whose grow the kill undid. The first save lengthens half of the supersteps on 24
 These ran on three virtual machines with 8 cores, taking turns with `9af6f78`, and every answer was checked. A cell has the median and the range of nine runs
 with default settings, or of three without saves. The machines are noisy: their cores differ in speed by up to three times, and from one run to the next. That is why
 some figures are far over 100%. Kestrel's best figures on four nodes came when the plain loop was slow: against that loop's usual 67 ms, its 81 ms is 83%.
-[The runs](../bench/results/at-rest.txt) name their commits.
+[The runs](runs/at-rest.txt) name their commits.
 
 | Speed, as a share of the rival's | Aim | Now | Now, without saves | First version |
 |---|---|---|---|---|

@@ -9,7 +9,7 @@ hold.
 **The problem.** With real compute, Bellows should reach 95% of the MPI version with saves off, and saves
 should cost at most 5% more at 4 s supersteps. The first figures, from a busy machine, were 92% and 17%.
 
-**Where it stands.** The lines are in [bench/results/compute.txt](../bench/results/compute.txt).
+**Where it stands.** The lines are in [journal/runs/compute.txt](runs/compute.txt).
 
 | 8 nodes, three runs each, alternately | Saves off, of MPI's speed | Saves cost | Before (`661f7ec`) | Trail |
 |---|---|---|---|---|

@@ -6,7 +6,7 @@ last node left after 193 s; making later ones queue brought that to 79 s. The qu
 records still stand. The settings for slow links belong to a way of sending tiles that has been replaced.
 
 The scale suite had run once or never. We ran it on a quiet 32-core virtual machine. The lines are in
-`bench/results/scale.txt`, and the table is in `docs/scale.md`. Other figures here are single runs on a
+`journal/runs/scale.txt`, and the table is in `docs/scale.md`. Other figures here are single runs on a
 shared machine, or simulated.
 
 ## Healthy connections timed out

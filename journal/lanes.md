@@ -2,7 +2,7 @@
 
 Every byte of a save or a seed used to pass through Protocol Buffers on the protocol's one thread. Now the protocol hands a transfer to a
 `Carrier`, whose lane threads send from pinned tile memory and receive into its final place. The first save of 4 GiB a node took 4.3 s,
-where the review of the old path had found 68 s. This still stands. The lines are in `bench/results/bulk.txt` and `round2-bulk.txt`.
+where the review of the old path had found 68 s. This still stands. The lines are in `journal/runs/bulk.txt` and `round2-bulk.txt`.
 
 ## Pins
 

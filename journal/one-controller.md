@@ -44,7 +44,7 @@ The testbed's model, with 32 nodes of 64 MiB, supersteps of 4 s and 72 Mbit/s. T
 
 ## Old and new with real processes
 
-Each run had an 8-core VM to itself, at `--scale 0.5`; all are in `bench/results/round2-control.txt`. The default tiles grew between the two, so
+Each run had an 8-core VM to itself, at `--scale 0.5`; all are in `journal/runs/round2-control.txt`. The default tiles grew between the two, so
 the controller is not the only difference. `1cdeb0b` has the old bulk lane, and `16c7218` the new one. Each cell has the worst stall, and
 then the time until the nodes were in use or released, in seconds.
 

@@ -179,7 +179,7 @@ and we do not know whether it was.
 
 ## The third round
 
-`bench/apart/real-story.toml` has real compute, 1 GiB a node, and one node on each of 33 machines. [The recorded runs](../bench/results/apart.txt)
+`bench/apart/real-story.toml` has real compute, 1 GiB a node, and one node on each of 33 machines. [The recorded runs](runs/apart.txt)
 have the figures. A rehearsal and one run came before the three that count, and they found three faults that no single machine had shown.
 
 **Healthy newcomers were found slow.** Two in each of those were planned for again with less. One kept 47 tiles where the others had 110, though at rest it

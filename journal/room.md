@@ -1,7 +1,7 @@
 # Making room for a save
 
 A save used to stall the superstep after it: by 3 to 6 s on nodes of one core and 0.7 GB, and by enough in a shrink to break promise 5. Now
-a node gets the save's memory ready beforehand, a little in each superstep. This still stands. The lines are in `bench/results/bulk.txt`.
+a node gets the save's memory ready beforehand, a little in each superstep. This still stands. The lines are in `journal/runs/bulk.txt`.
 
 ## The cause
 

@@ -61,7 +61,7 @@ One process exported at 490 MB/s, which is 3.4 hours for 6 TB. Threads help only
 | **Shares are empty files in a folder, and any process takes one by renaming it** | Chosen. A share is the same bytes whoever writes it, so nobody needs watching: the command writes whatever is left at the end. The protocol knows nothing of it, and `--with 'srun -N 32'` serves a job that is not running. |
 
 `bench/export.py` exports 2.1 GB, with one core for each process. These are the worst and best of three runs, in MB/s, and every file was compared with the first.
-[The runs](../bench/results/round2-export.txt).
+[The runs](runs/round2-export.txt).
 
 | Where the file goes | 1 process | 2 | 4 | 8 |
 |---|--:|--:|--:|--:|

@@ -20,7 +20,7 @@ shadow. So supersteps with very small tiles are slower while a resize runs.
 
 ## Measured
 
-These are the medians and ranges of the [runs](../bench/results/round2-compute.txt) without saves, on virtual machines of 8 cores.
+These are the medians and ranges of the [runs](runs/round2-compute.txt) without saves, on virtual machines of 8 cores.
 "Before" is `9af6f78`, and "after" is `aa21216`.
 
 | Share of the limit's speed | Before | After | Target |

@@ -10,7 +10,7 @@ stands.
 5,900 node-seconds when we began. Shadows lose 64 for each second that the newcomers wait, so we aimed at 90 s.
 
 Unless it says otherwise, a figure is one run at full size on an 8-core virtual machine, paced by sleeps, with
-40 to 55% of the cores busy. The lines are in `bench/results/racks.txt`.
+40 to 55% of the cores busy. The lines are in `journal/runs/racks.txt`.
 
 ## The problem
 
