@@ -5,7 +5,7 @@ But a deep reclaim was measured at 6.4 to 9.9 Gbit/s a node, at which it needs 1
 
 **Cause.** Every byte is hashed and encrypted, so a node's processors limit it before its link does: see [the lanes](../lanes.md).
 
-[A pause for fresh memory](../a-drains-pause.md) has since been shortened, and the rate has not been measured again on a quiet machine. At 17 Gbit/s the simulator is in time.
+[A pause for fresh memory](../a-drains-pause.md) has since been shortened, but [the rate is no higher](../against-7a1920bd.md). At 17 Gbit/s the simulator is in time.
 
 **Still open.** In the simulator, at 9.9 Gbit/s, the survivors do not have both copies by the deadline. The leavers then go only if the save is on disk, and [otherwise stay](a-deadline-took-the-second-copy.md).
 Measure your rate with `./run bench bulk`, and ask `bellows estimate` how many nodes can go at once.
