@@ -91,6 +91,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A standstill was charged a drain's usual wait](a-standstill-was-charged-the-usual-wait.md)
 - [A recovery did not ask leavers that had just left the tree](a-leaver-out-of-the-tree-was-not-asked.md)
 - [A damaged frame kept a job from ending](a-damaged-frame-kept-a-job-from-ending.md)
+- [A checkpoint's part that was one byte short could look whole](a-part-one-byte-short-looked-whole.md)
 - [An old save was preferred to a far newer checkpoint](an-old-save-beat-a-newer-checkpoint.md)
 - [A coordinator whose link crawled left without being named as sick](a-crawling-coordinator-left-unnamed.md)
 - [A process that was killed during its leak check failed the `asan` stage](a-kill-during-the-leak-check-failed-the-stage.md)

@@ -9,9 +9,7 @@
 namespace bellows::cli {
 namespace {
 
-/// A running job's status is asked for every second, and needs only one file to be looked for.
-constexpr std::chrono::seconds kPatienceWhileRunning{1};
-constexpr std::chrono::seconds kPatience{5};
+constexpr std::chrono::seconds kPatience{1};
 
 /// The step of the newest usable checkpoint up to `reported`, or zero.
 Step usable_checkpoint(const Job& job, Step reported, bool is_running) {
@@ -41,8 +39,7 @@ void CheckpointCheck::correct(Sighting& sighting) try {
   });
   look_ = look.get_future();
   std::thread thread(std::move(look));
-  const auto patience = sighting.nodes_answer ? kPatienceWhileRunning : kPatience;
-  if (look_.wait_for(patience) != std::future_status::ready) return thread.detach();
+  if (look_.wait_for(kPatience) != std::future_status::ready) return thread.detach();
   thread.join();
   const Step usable = look_.get();
   if (usable == reported) return;

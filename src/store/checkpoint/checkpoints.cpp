@@ -131,7 +131,7 @@ bool Checkpoints::is_whole(const std::string& name) const {
 bool Checkpoints::looks_usable(const wire::Manifest& manifest) const try {
   if (!is_whole(manifest.name())) return false;
   for (const std::string& part : part_names(manifest))
-    find_index(*job_, file_of(manifest.name(), part));
+    const PartFile opened(*job_, file_of(manifest.name(), part));
   return true;
 } catch (const Damage&) {
   return false;

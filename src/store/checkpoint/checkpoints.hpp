@@ -89,7 +89,7 @@ class Checkpoints {
 
   /// It has all its files, and nobody has found one damaged.
   bool is_whole(const std::string& name) const;
-  /// It is whole, and no part has been cut short. This reads the last bytes of each.
+  /// It is whole, and no part has been cut short. This reads the index of each.
   bool looks_usable(const wire::Manifest& manifest) const;
 
   /// A checkpoint is not deleted for as long as the result is kept.

@@ -24,6 +24,22 @@ Buffer fetch_verified(const Blob& blob) try {
   throw Damage("{}", error.what());
 }
 
+struct IndexPlace {
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
+IndexPlace find_index(Disk& job, const std::string& path) {
+  const auto size = job.size(path);
+  if (!size) throw Damage("{} is missing", path);
+  const std::uint64_t index_end = *size - std::min(*size, kLengthDigits);
+  const auto length = numbers_in(job.read(path, index_end, kLengthDigits));
+  if (length.size() != 1 || length[0] > std::min(index_end, kMaxIndexBytes)) {
+    throw Damage("{} is truncated or damaged", path);
+  }
+  return {index_end - length[0], length[0]};
+}
+
 }  // namespace
 
 PartWriter::PartWriter(std::shared_ptr<Disk> job, std::string path, std::string tag,
@@ -95,17 +111,6 @@ void PartWriter::write_cells(std::uint64_t most, const std::function<void()>& on
     field_ = {};
     offset_ = 0;
   }
-}
-
-IndexPlace find_index(Disk& job, const std::string& path) {
-  const auto size = job.size(path);
-  if (!size) throw Damage("{} is missing", path);
-  const std::uint64_t index_end = *size - std::min(*size, kLengthDigits);
-  const auto length = numbers_in(job.read(path, index_end, kLengthDigits));
-  if (length.size() != 1 || length[0] > std::min(index_end, kMaxIndexBytes)) {
-    throw Damage("{} is truncated or damaged", path);
-  }
-  return {index_end - length[0], length[0]};
 }
 
 PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(path)) {

@@ -61,15 +61,6 @@ class PartWriter {
   bool done_ = false;
 };
 
-/// Where a part's index lies.
-struct IndexPlace {
-  std::uint64_t offset = 0;
-  std::uint64_t bytes = 0;
-};
-
-/// Reads only the part's last bytes. Throws Damage if it is missing, or has been cut short.
-IndexPlace find_index(Disk& job, const std::string& path);
-
 using TakeField = std::function<void(const grid::PackedField&)>;
 
 /// Every call throws Error, naming the file, if it is not as it was written. Thread-safe.

@@ -98,6 +98,21 @@ TEST(Checkpoints, APartThatIsAbandonedHalfWayLeavesNothing) {
   EXPECT_THAT(disk->list(folder), ElementsAre());
 }
 
+// One checksum in sixteen ends in a zero, and what is left then ends like a whole part.
+TEST(Checkpoints, NoneLooksUsableWithoutAPartsLastByte) {
+  for (Step step = 1; step <= 100; ++step) {
+    const auto disk = std::make_shared<FakeDisk>();
+    const std::string folder = "checkpoints/" + make(disk, step);
+    const auto manifest = Checkpoints(disk).list().manifests.at(0);
+    ASSERT_TRUE(Checkpoints(disk).looks_usable(manifest));
+    const std::string part = folder + '/' + std::ranges::max(disk->list(folder));
+    const Bytes whole = disk->contents(part);
+    disk->remove(part);
+    disk->create(part)->append(whole.substr(0, whole.size() - 1));
+    EXPECT_FALSE(Checkpoints(disk).looks_usable(manifest)) << part;
+  }
+}
+
 TEST(Checkpoints, OneWrittenInPiecesToARemoteDiskVerifies) {
   const auto disk = std::make_shared<FakeDisk>();
   disk->remote = true;
