@@ -119,6 +119,7 @@ Each bug has [a page of its own](bugs/README.md). Together [their fixes cost](co
 
 ## Finding bugs
 
+- [300,000 fresh seeds](fresh-seeds.md): what CI's seeds had missed after the catalog came.
 - [The simulator](simulator.md): the bugs that it found, the bugs planted in it, and the seeds that still fail.
 - [Checking the promises from outside](promise-check.md): what a recorder and a checker found, and where they were wrong.
 - [What the campaigns saw](campaigns.md): the counts for each promise, and the measurements behind the limits.

@@ -11,4 +11,4 @@ In seed 92000178 one node is left to stay, while the disk is full for minutes. T
 
 **Still open.** A call that hangs everywhere cannot be told from a long one, so the job is slow to give it up. The rest have not been examined. `bellows suspend` writes the save in such a wait.
 
-**Test.** The last group of lines in `tests/sim/known-failures.txt`.
+**Test.** The seeds in `tests/sim/known-failures.txt`. In one of them, [a firewall and a crash together cost the save](../fresh-seeds.md).

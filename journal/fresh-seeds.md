@@ -1,0 +1,28 @@
+# 300,000 fresh seeds, after the catalog
+
+CI plays the same 10,000 seeds, and a few hundred of each special mix. After the catalog and the reconciler, the question was what those miss. No seed gave a wrong answer or a mixed layout.
+
+The first 100,000, at `63e18ef5`, had 34 failures. They found [a lost save](bugs/a-leaver-out-of-the-tree-was-not-asked.md) and [a job that never ended](bugs/a-damaged-frame-kept-a-job-from-ending.md), which are mended.
+The next 200,000 ran at `d6fbf0f3`. The first row begins at seed 700,000,000, and each further one a million later.
+
+| Options of `bellows-sim` | Seeds | Failures |
+|---|--:|---|
+| none | 60,000 | A slow save; a healthy node called sick |
+| `--weather calm` | 20,000 | |
+| `--weather newcomers` | 20,000 | A stall of 2.8 s; a healthy node evicted |
+| `--weather rough --last-copy` | 20,000 | |
+| `--weather storm --last-copy` | 20,000 | A late leaver |
+| `--weather rough --sick-nodes` | 10,000 | A hung kernel that was not named in ten minutes |
+| `--weather storm --slow-store --nodes 6` | 10,000 | A late leaver |
+| `--frames --snapshots` | 10,000 | |
+| `--weather storm --failing-disk --followed` | 5,000 | |
+| `--weather storm --long-iterations` | 5,000 | |
+| `--short-steps` | 2,000 | Two long waits |
+| `--weather rough --last-copy --refusals --lasting-full-disk` | 10,000 | **A lost save** |
+| Several lasting faults, as in `tests/sim/known-failures.txt` | 8,000 | 27 late leavers, 4 long waits, 4 needless rollbacks or evictions |
+
+**The lost save took two faults,** in a job of two nodes. A firewall refused one node's outgoing connections, so it counted the other as dead, and then it crashed.
+Its successor, behind the same firewall, did not wait for a node that was known to be dead, and went back to the start. The other node was alive, with the save.
+To wait for refused nodes as for silent ones would mend that, and would make every real double crash wait too. It was not tried.
+
+The other failures were not traced to their causes. Those outside the last row are in `tests/sim/known-failures.txt`.
