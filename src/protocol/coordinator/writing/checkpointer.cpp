@@ -424,11 +424,13 @@ bool Checkpointer::holds_leavers_for_nothing() const {
          std::ranges::any_of(office_.draft().members(), is_held);
 }
 
-/// One loss is made good from the save. So that is kept first, if it does not take long.
+/// One loss is made good from the save. So that is kept first, if it does not take long, and does
+/// not put the next checkpoint off.
 bool Checkpointer::awaits_its_save() {
   const auto* goal = goal_for(office_.order(), cut_of(office_.order().checkpoint()));
   if (goal == nullptr || goal == &office_.order().kept() || !is_at_rest()) return false;
   const Seconds every = office_.context.settings().checkpoint_every_s();
+  if (every > 0 && office_.context.job_time() >= attempt_->began_at + every) return false;
   const Seconds patience = std::min(tuning::kLongestWaitForCopies,
                                     every > 0 ? tuning::kLongestWaitForSave * every : kNever);
   attempt_->written_at = std::min(attempt_->written_at, office_.context.now());
@@ -531,9 +533,9 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
     order.set_checkpoint_step(newest);
   order.set_checkpointed_at(began);
   order.set_checkpoint_s(now - began);
-  // The interval runs from one beginning to the next, but a slow disk gets a rest.
+  // The interval runs from one beginning to the next.
   const Seconds every = office_.context.settings().checkpoint_every_s();
-  if (every > 0) order.set_checkpoint_due(std::max(began + every, now + every / 2));
+  if (every > 0) order.set_checkpoint_due(began + every);
   room_ = Room::kAsItIs;
   // If the disk refuses the event, this is how the ledger comes to carry it.
   office_.chronicle.after_writing(true, [step, waiting] {
