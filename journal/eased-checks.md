@@ -13,8 +13,9 @@ A review of the history listed these. This is how each stands.
 | The seeds 12300241, 12200315 and 82000084 were delisted with no fix named | They are in `tests/sim/regressions-other-mixes.txt`. That they pass does not show that their bugs are gone |
 | Eleven bugs were closed unmended, and lost their expected failures | Most are open again, each with one. [The list](bugs/README.md) has any that are still closed as limits |
 
-Seed 1 of `outruns` has since hung in both of its runs. A leaver dies just as the store slows to 20 kB/s, and the job waits for a read of its checkpoint.
-It has not rolled back after 150 s. That is not traced. Seed 6 broke B10 once, with stalls of up to 2.8 s on crowded cores.
+Seed 1 of `outruns` twice had no rollback after 150 s. A leaver dies just as the store slows to 20 kB/s, and the job waits for a read of its checkpoint.
+We called that a hang. Four later runs all went back to the save, and the two that we read did so after 30 and 65 s. By design a recovery reads for as long as the work between save and checkpoint would take, judged by the last superstep.
+One slow superstep would explain the 150 s, but those runs' records are gone. Seed 6 broke B10 once, with stalls of up to 2.8 s on crowded cores.
 
 ## Put back, and failed
 

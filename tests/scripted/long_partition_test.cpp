@@ -58,6 +58,36 @@ TEST_P(LongPartition, SilenceEverywhereGoesBackNoFurtherThanTheCheckpoint) {
   EXPECT_EQ(pause_all_but_one().source(), wire::Restore::CHECKPOINT);
 }
 
+TEST_P(LongPartition, ASaveThatWasGivenUpIsNotWaitedForAgain) {
+  begin(4, 1);
+  for (const int number : {1, 2, 3}) node(number).cut_power();
+  const Seconds lost_at = cluster().now();
+  run_for(60);
+  start(4);
+  run_until([&] { return works(4); });
+  node(4).cut_power();
+  run_until_event("rollback");
+  EXPECT_LT(cluster().now() - lost_at, 120 + 10 * kTimeout);
+}
+
+TEST_P(LongPartition, ADeadlineEndsAMinoritysWaitForTheDead) {
+  begin(6);
+  for (const int number : {2, 3, 4, 5}) node(number).cut_power();
+  reclaim(1, 2);
+  const Seconds took = time_until_gone(1, 2);
+  EXPECT_GT(took, 60);
+  EXPECT_LE(took, 120);
+  EXPECT_THAT(events("released"), Contains(machine(1).name));
+}
+
+TEST_P(LongPartition, ButNotItsWaitForTheLiving) {
+  begin(6);
+  cut({0, 1}, {2, 3, 4, 5}, 400);
+  cut({2, 3}, {4, 5}, 400);
+  reclaim(1, 2);
+  expect_the_save_to_last_for(400);
+}
+
 TEST_P(LongPartition, HoldersThatReachTheFolderAreWaitedFor) {
   begin(4);
   cut({0}, {1, 2, 3}, 400);

@@ -282,7 +282,7 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
   unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
   const Seconds patience = has_majority ? worth_of_save() : tuning::kWaitForLastCopy;
   // A majority that has only just formed finds its shorter wait over before it has begun.
-  if (context.due(unheard_since_ + patience))
+  if (context.due(unheard_since_ + patience) || !recovery_.holders().may_wait(unheard_since_))
     return has_majority && !context.due(outnumbered_at_ + context.failure_timeout());
   if (!has_majority) outnumbered_at_ = context.now();
   if (context.has_passed(unheard_since_ + tuning::kProbePatience)) {
@@ -466,7 +466,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     verdicts_.push_back({member, office_.context.now()});
   const Seconds patience = is_needed && how != wire::Departure::REFUSED ? patience_for(member) : 0;
   office_.changes.remove(node, how);
-  if (patience > 0) recovery_.holders().await(node, name, patience);
+  recovery_.holders().await(node, name, patience);
 }
 
 Seconds Detector::time_waited() const {

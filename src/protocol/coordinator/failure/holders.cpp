@@ -14,6 +14,8 @@ namespace bellows::protocol {
 
 /// Once in a recovery, or nodes that come and go could keep it waiting for good.
 void Holders::await(NodeId departed, const std::string& name, Seconds patience) {
+  patience -= waited_in_vain_.value_or(0);
+  if (patience <= 0) return;
   const Seconds until = office_.context.job_time() + patience;
   office_.changes.await(departed, awaited_until_.try_emplace(name, until).first->second);
 }
@@ -44,6 +46,21 @@ void Holders::hear_offer(const wire::Join& join) {
   member.set_working(true);
   member.set_joined_at(office_.context.job_time());
   keep(member);
+}
+
+void Holders::recovery_begins() {
+  waiting_since_ = office_.context.now();
+  if (!office_.is_running()) return;
+  // The detector may have waited already, while the superstep stood still.
+  const auto& order = office_.order();
+  const Seconds overdue = office_.context.job_time() - order.cursor().issued_at() - order.step_s();
+  stopped_at_ = waiting_since_ - std::max(0.0, overdue);
+  waited_in_vain_.reset();
+}
+
+void Holders::set_given_up(bool is_given_up) {
+  if (!is_given_up) return waited_in_vain_.reset();
+  if (!waited_in_vain_) waited_in_vain_ = office_.context.now() - stopped_at_;
 }
 
 void Holders::review() {
@@ -83,7 +100,7 @@ bool Holders::has_stayed(const wire::Departure& departure) const {
 /// The wait costs less than the work. Leavers stay meanwhile, since they would take their copies
 /// along, so a wait that has been long ends in time for them. That is not for one that came back
 /// too late to go on time: it has stayed for this very save.
-bool Holders::may_wait() const {
+bool Holders::may_wait(Seconds since) const {
   const bool are_all_idle_leavers = std::ranges::all_of(
       office_.draft().members(),
       [](const auto& member) { return member.has_deadline() && !member.working(); });
@@ -92,14 +109,14 @@ bool Holders::may_wait() const {
     return (member.working() || are_all_idle_leavers) && member.has_deadline() &&
            member.joined_at() < due_at && due_at < office_.context.job_time();
   };
-  return !office_.context.has_passed(waiting_since_ + tuning::kWaitDespiteLeavers) ||
+  return !office_.context.has_passed(since + tuning::kWaitDespiteLeavers) ||
          std::ranges::none_of(office_.draft().members(), ends_the_wait);
 }
 
 std::vector<wire::Departure> Holders::awaited() const {
   const auto& record = office_.draft();
   const bool is_at_stake = is_short_of_copies() && !office_.is_save_on_disk();
-  const auto counts = [&, has_time = may_wait()](const wire::Departure& departure) {
+  const auto counts = [&, has_time = may_wait(waiting_since_)](const wire::Departure& departure) {
     if (has_stayed(departure)) return true;
     if (departure.awaited_until() == 0 || !is_at_stake) return false;
     const auto* back = member_named(record, departure.name());

@@ -25,11 +25,13 @@ class Holders {
   /// Its loss has been taken back.
   void forget(const std::string& name) { awaited_until_.erase(name); }
 
-  void recovery_begins() { waiting_since_ = office_.context.now(); }
+  void recovery_begins();
   void review();
   /// Ahead of call_back(), so that it need not wait to tell the beacons of the dead.
   void watch_beacons() { vigil_.watch(); }
 
+  /// Whether leavers' deadlines allow a wait for silent nodes, which began then, to go on.
+  bool may_wait(Seconds since) const;
   /// Whether any may yet bring copies that the save is short of.
   bool are_awaited() const { return !awaited().empty(); }
   /// Whether it is one that has joined again, while the save is short of copies.
@@ -43,6 +45,8 @@ class Holders {
   bool put_back();
   /// Calls all back. Returns whether a recovery should wait for what comes of it.
   bool call_back();
+  /// A recovery that goes on without the save does not wait again what it has waited so far.
+  void set_given_up(bool is_given_up);
 
  private:
   bool enlist_leavers();
@@ -50,12 +54,13 @@ class Holders {
   bool is_short_of_copies() const;
   bool is_in_time(const wire::Departure& departure) const;
   bool has_stayed(const wire::Departure& departure) const;
-  bool may_wait() const;
   std::vector<wire::Departure> awaited() const;
 
   Office& office_;
   Vigil vigil_{office_};
   Seconds waiting_since_ = office_.context.now();
+  Seconds stopped_at_ = waiting_since_;           ///< When the job last ran.
+  std::optional<Seconds> waited_in_vain_;         ///< Until the save was given up.
   std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.
   std::map<NodeId, int> offers_taken_;
 };

@@ -192,6 +192,7 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
   if (lacks_save && holders_.call_back()) return;
+  holders_.set_given_up(lacks_save);
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
     if (save && !is_on_disk(save->cursor)) return restore_from_memory(std::move(*save));
@@ -296,6 +297,7 @@ void Recovery::start_when_enough_have_joined() {
     return;
   }
   office_.late.clear();
+  holders_.set_given_up(!holders_.are_awaited());
   begin("the job is starting");
   enlist_everyone();
 }
