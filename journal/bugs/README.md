@@ -44,7 +44,6 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 - [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md), unless the shared disk can take the save in that time.
 - [A crash of the larger rack holds the job for longer than promised](a-lost-rack-holds-the-job.md).
-- [On thin links, an iteration's results block a recovery or a handover](an-iterations-results-block-the-job.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md).
 - [Among a thousand nodes, resizes stall for 5 s, and leavers can wait until their deadline](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
@@ -114,6 +113,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 - [Checkpoints were late on a store that could keep up](a-rest-made-checkpoints-late.md)
 - [One lost save was waited for twice, and past a leaver's deadline](one-save-was-waited-for-twice.md)
+- [On thin links, an iteration's results blocked a recovery or a handover](an-iterations-results-block-the-job.md)
 - [A newcomer that was asked back ended a job that was cut off](a-reclaimed-newcomer-ended-a-cut-off-job.md)
 - [On uneven racks, both copies of a tile were on preemptible nodes](racks-outrank-preemption.md)
 - [The judges passed saves with both copies in one place](the-judges-did-not-see-racks.md)

@@ -68,10 +68,12 @@ class Node::Parts {
   SpeedTest speed_test_{context_, contacts_};
   Findings findings_{context_};
   Copies copies_;
-  ChapterFetcher chapter_fetcher_{context_, copies_, [this](std::uint64_t last) {
-                                    return coordinator_ ? coordinator_->chapters().find(last)
-                                                        : nullptr;
-                                  }};
+  ChapterFetcher chapter_fetcher_{
+      context_, copies_, [this](std::uint64_t last) {
+        const auto chain = coordinator_ ? coordinator_->chapters().find(last) : nullptr;
+        return chain ? chain : copies_.chapters(last);
+      }};
+  Briefed briefed_{context_};
   InventoryReporter inventory_reporter_{context_, copies_};
   Specimens::Kept specimen_;
   Fingerprints::Kept fingerprints_;
@@ -94,11 +96,16 @@ void Node::Parts::receive(const wire::Peer& from, wire::Message message) {
                               message.has_suspicion() || message.has_ack();
   // Its probes are answered even so: a ledger that went back may have made it the coordinator.
   const bool is_turned_away = expects_answer && turn_away_if_departed(from);
-  if (context_.post().admit(from, message) && !is_turned_away) dispatch(from, std::move(message));
+  if (!context_.post().admit(from, message) || is_turned_away) return;
+  if (!message.has_fragment()) return dispatch(from, std::move(message));
+  if (auto whole = context_.post().assemble(from, message.fragment()))
+    receive(from, std::move(*whole));
 }
 
 void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
   using Kind = wire::Message;
+  const bool is_bulk = message.lane() == static_cast<std::uint32_t>(wire::Lane::kBulk);
+  const wire::Lane lane = is_bulk ? wire::Lane::kBulk : wire::Lane::kControl;
   switch (message.kind_case()) {
     case Kind::kNews:
       broadcast_.receive(from, message.news());
@@ -113,9 +120,15 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       if (context_.has_view() && context_.view().member(from.id) != nullptr) arrears_.send_to(from);
       return;
     case Kind::kChaptersWanted:
-      return chapter_fetcher_.answer(from.id, message.chapters_wanted());
+      return chapter_fetcher_.answer(from.id, lane, message.chapters_wanted());
     case Kind::kChapters:
-      return chapter_fetcher_.receive(from.id, message.chapters());
+      if (is_bulk) return chapter_fetcher_.receive(from.id, message.chapters());
+      if (coordinator_) coordinator_->receive(from, message);
+      return;
+    case Kind::kBriefing:
+      if (!message.briefing().is_answer()) return briefed_.receive(from, message.briefing());
+      if (coordinator_) coordinator_->receive(from, message);
+      return;
     case Kind::kSignature:
       return broadcast_.signed_by(from.id);
     case Kind::kBehind:
@@ -193,14 +206,19 @@ void Node::Parts::follow_view() {
   if (!work_ || work_->era() != record.era())
     work_.emplace(context_, copies_, checkpoint_, specimen_, fingerprints_);
   contacts_.forget_strangers();
+  briefed_.view_changed();
   gather_.view_changed();
   watch_.view_changed();
 }
 
 void Node::Parts::take_office(wire::Record record, const wire::Succession* succession) {
   if (coordinator_ || (context_.has_view() && !is_newer(record, context_.record()))) return;
+  // Without its predecessor's chapters it could not go on, and so it recovers.
+  const auto chapters = succession != nullptr ? briefed_.inheritance(*succession) : std::nullopt;
   coordinator_.emplace(context_, Coordinator::Tree{contacts_, broadcast_, gather_, relay_},
-                       std::move(record), succession);
+                       std::move(record), chapters ? succession : nullptr);
+  coordinator_->take_chapters(chapters.value_or(ChapterStore()),
+                              [this](std::uint64_t last) { return copies_.chapters(last); });
   context_.again();
 }
 

@@ -29,7 +29,6 @@ def late_in_a_shot(links, job):
     return job
 
 
-@still_open("an-iterations-results-block-the-job.md")
 def test_a_recovery_does_not_wait_for_an_iterations_results(late_in_a_shot):
     job, began = late_in_a_shot, time.time()
     job.nodes[job.events.all("coordinator")[-1]["node"]].kill()
@@ -38,7 +37,6 @@ def test_a_recovery_does_not_wait_for_an_iterations_results(late_in_a_shot):
         pytest.fail(f"no superstep ended for {stood_s:.1f} s")
 
 
-@still_open("an-iterations-results-block-the-job.md")
 def test_a_handover_does_not_wait_for_an_iterations_results(late_in_a_shot):
     job, began = late_in_a_shot, time.time()
     calm_s = longest_since(job, began - 5)

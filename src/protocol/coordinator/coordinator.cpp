@@ -99,6 +99,12 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
   publish(std::move(record));  // Supersteps do not wait for the history.
 }
 
+void Coordinator::take_chapters(ChapterStore inherited,
+                                std::function<grid::Chapters(std::uint64_t)> own) {
+  office_.chapters = std::move(inherited);
+  office_.own_chapters = std::move(own);
+}
+
 bool Coordinator::is_over() const {
   return stage_ == Stage::kOver || office_.scribe.is_deposed() || office_.chronicle.is_deposed();
 }
@@ -163,6 +169,9 @@ void Coordinator::hand_over(wire::Record record) {
   const auto successor = peer_of(*find_member(record, record.coordinator()));
   wire::Message message;
   *message.mutable_succession() = bequeath(office_, std::move(record));
+  // One that takes stock fetches those that it needs.
+  if (message.succession().record().has_restore())
+    *message.mutable_succession()->mutable_chapters() = briefing_.rest_for(successor.id);
   auto& timers = *message.mutable_succession()->mutable_timers();
   saver_.schedule().bequeath(timers);
   lateness_.bequeath(timers);
@@ -196,6 +205,9 @@ void Coordinator::receive(const wire::Peer& from, const wire::Message& message) 
   }
   if (message.has_join() && may_change_record()) desk_.receive(from, message.join());
   if (message.has_suspicion()) suspect(from.id, message.suspicion());
+  if (message.has_briefing() && message.briefing().term() == term()) briefing_.hear_answer(from.id);
+  if (message.has_chapters()) office_.chapters.add(grid::chapters_in(message.chapters()));
+  if (message.has_briefing() || message.has_chapters()) look_again();
   if (!message.has_request()) return;
   // After a pause it takes a moment to learn whether another has taken over.
   const Seconds woke_at = tree_.contacts.running_since();
@@ -420,6 +432,7 @@ void Coordinator::hand_over_if_due() {
   const NodeId id = successor->info().id();
   if (context_.now() > tree_.contacts.answered_at(id) + tuning::kProbePatience)
     return detector_.probe(id);
+  if (office_.draft().has_restore() && !briefing_.prepare(id)) return;
   office_.changes.name_successor(id);
   stage_ = Stage::kHandingOver;
 }

@@ -8,6 +8,7 @@
 #include "protocol/coordinator/failure/disputes.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/trials.hpp"
+#include "protocol/coordinator/office/briefing.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/release/deadline.hpp"
@@ -39,6 +40,8 @@ class Coordinator {
   /// `record` is in the ledger, and names this node. With the order of a predecessor that handed
   /// over, the job goes on; without, it recovers.
   Coordinator(Context& context, Tree tree, wire::Record record, const wire::Succession* succession);
+  /// To be called next, with those that it inherits and a way to this node's own.
+  void take_chapters(ChapterStore inherited, std::function<grid::Chapters(std::uint64_t)> own);
 
   void receive(const wire::Peer& from, const wire::Message& message);
   /// To a ping.
@@ -85,6 +88,7 @@ class Coordinator {
   Tree tree_;
   const bool inherits_order_;
   Office office_;
+  Briefing briefing_{context_, office_.chapters, term()};
   Survey survey_;
   Stepper stepper_;
   Triage triage_{office_, survey_};

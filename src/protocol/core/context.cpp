@@ -20,6 +20,10 @@ Seconds Context::heartbeat_interval() const {
   return std::min(1.0, failure_timeout() / 8);
 }
 
+Seconds Context::repeat_interval(std::size_t bytes) const {
+  return bytes > tuning::kLongestHeartbeatBytes ? failure_timeout() : 0;
+}
+
 void Context::hear_job_time(Seconds job_time) {
   // A sample can only be late, so the least late is the best.
   const Seconds offset = job_time - now();

@@ -39,6 +39,8 @@ class Context {
   Seconds now() const { return world_.now(); }
   Seconds failure_timeout() const { return settings().failure_timeout_s(); }
   Seconds heartbeat_interval() const;
+  /// After how long an order, tally or report of that size may be sent again unchanged.
+  Seconds repeat_interval(std::size_t bytes) const;
 
   /// The coordinators' clock. It starts as Unix time, and never jumps.
   Seconds job_time() const { return now() + job_time_offset_; }

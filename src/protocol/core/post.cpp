@@ -7,32 +7,110 @@
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+bool is_state(const wire::Message& message) {
+  return message.has_order() || message.has_tally();
+}
+
+/// A bare heartbeat is an order with no serial, or a tally with no shape.
+bool supersedes(const wire::Message& message, const wire::Message& held) {
+  return is_state(message) && held.kind_case() == message.kind_case() &&
+         held.tally().shape() == message.tally().shape() &&
+         (held.order().serial() == 0) == (message.order().serial() == 0);
+}
+
+}  // namespace
 
 /// A line that was forgotten begins again above any number that the peer may remember.
 Post::Line& Post::line_to(const wire::Peer& peer, wire::Lane lane) {
   const auto [found, is_new] = lines_.try_emplace({peer.id, lane});
-  if (is_new) found->second = {.peer = peer, .lane = lane, .sent = total_sent_};
+  if (is_new)
+    found->second = {.peer = peer, .lane = lane, .sent = total_sent_, .transmitted = total_sent_};
   return found->second;
 }
 
 void Post::send(const wire::Peer& to, wire::Lane lane, wire::Message message) {
   auto& line = line_to(to, lane);
-  const bool is_state = message.has_order() || message.has_tally();
-  if (is_state) {
-    for (auto& held : line.kept | std::views::reverse) {
-      if (held.number() <= line.transmitted) break;
-      if (held.kind_case() != message.kind_case() ||
-          held.tally().shape() != message.tally().shape())
-        continue;
-      message.set_number(held.number());
-      held = std::move(message);
-      return;
-    }
+  const bool is_long =
+      lane == wire::Lane::kControl && message.ByteSizeLong() > tuning::kFragmentBytes;
+  if (is_long || !line.outgoing.empty() || !line.behind.empty()) {
+    line.behind.remove_if([&](const auto& held) { return supersedes(message, held); });
+    line.behind.push_back(std::move(message));
+    return send_fragments(line);
   }
+  const bool may_wait = is_state(message);
+  for (auto& held : line.kept | std::views::reverse) {
+    if (!may_wait || held.number() <= line.transmitted) break;
+    if (!supersedes(message, held)) continue;
+    message.set_number(held.number());
+    held = std::move(message);
+    return;
+  }
+  keep(line, std::move(message));
+  if (!may_wait || line.bytes_on_their_way < tuning::kOrderWindowBytes) send_held(line);
+}
+
+void Post::keep(Line& line, wire::Message message) {
   ++total_sent_;
   message.set_number(++line.sent);
   traffic_ += line.kept.emplace_back(std::move(message)).ByteSizeLong();
-  if (!is_state || line.bytes_on_their_way < tuning::kOrderWindowBytes) send_held(line);
+}
+
+void Post::send_fragments(Line& line) {
+  while ((!line.outgoing.empty() || !line.behind.empty()) && line.transmitted == line.sent &&
+         line.bytes_on_their_way < tuning::kFragmentWindowBytes) {
+    wire::Message message;
+    if (line.outgoing.empty()) {
+      message = std::move(line.behind.front());
+      line.behind.pop_front();
+      if (message.ByteSizeLong() > tuning::kFragmentBytes) {
+        line.outgoing = message.SerializeAsString();
+        line.outgoing_kind = message.kind_case();
+        line.cut_at = 0;
+        continue;
+      }
+    } else {
+      auto& fragment = *message.mutable_fragment();
+      fragment.set_offset(line.cut_at);
+      fragment.set_bytes(line.outgoing.substr(line.cut_at, tuning::kFragmentBytes));
+      line.cut_at += fragment.bytes().size();
+      fragment.set_is_last(line.cut_at == line.outgoing.size());
+      if (fragment.is_last()) Bytes().swap(line.outgoing);
+    }
+    keep(line, std::move(message));
+    send_held(line);
+  }
+}
+
+bool Post::is_backed_up(NodeId node) const {
+  const auto line = lines_.find({node, wire::Lane::kControl});
+  return line != lines_.end() && !(line->second.outgoing.empty() && line->second.behind.empty());
+}
+
+bool Post::is_sending(NodeId node, wire::Lane lane, wire::Message::KindCase kind) const {
+  const auto found = lines_.find({node, lane});
+  if (found == lines_.end()) return false;
+  const Line& line = found->second;
+  return (!line.outgoing.empty() && line.outgoing_kind == kind) ||
+         std::ranges::count(line.kept, kind, &wire::Message::kind_case) > 0 ||
+         std::ranges::count(line.behind, kind, &wire::Message::kind_case) > 0;
+}
+
+std::optional<wire::Message> Post::assemble(const wire::Peer& from,
+                                            const wire::Fragment& fragment) {
+  if (from.address.empty()) return std::nullopt;
+  Bytes& incoming = line_to(from, wire::Lane::kControl).incoming;
+  if (fragment.offset() == 0) incoming.clear();
+  // Its beginning is missing if this node has forgotten the line meanwhile.
+  if (fragment.offset() != incoming.size() || incoming.size() > tuning::kLongestMessageBytes)
+    return std::nullopt;
+  incoming += fragment.bytes();
+  wire::Message message;
+  if (!fragment.is_last() || !message.ParseFromString(std::exchange(incoming, {})) ||
+      message.has_fragment() || message.has_chunk())
+    return std::nullopt;
+  return message;
 }
 
 void Post::send_held(Line& line) {
@@ -107,6 +185,7 @@ void Post::count_off(Line& line, const wire::Message& message) {
     for (auto& kept : line.kept) transmit(line, kept);
   }
   if (line.bytes_on_their_way < tuning::kOrderWindowBytes) send_held(line);
+  send_fragments(line);
 }
 
 void Post::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {

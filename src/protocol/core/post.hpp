@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -23,13 +24,22 @@ class Post {
   /// Arrives once and in order, unless either end leaves the job. But of the orders, or tallies of
   /// one shape, that are held back only the newest is sent, or they would pile up for as long as
   /// the trouble lasts. They are also held back from a peer that is far behind in counting.
+  ///
+  /// A long control message goes in fragments, a few at a time. Each is a sign of life, and pings
+  /// and acks pass between them, so its length cannot make a node seem silent.
   void send(const wire::Peer& to, wire::Lane lane, wire::Message message);
+  /// Whether control messages to that node are waiting for a long one to cross.
+  bool is_backed_up(NodeId node) const;
+  /// Whether that node has yet to count a message of that kind.
+  bool is_sending(NodeId node, wire::Lane lane, wire::Message::KindCase kind) const;
 
   /// Whether it has sent numbered messages, and so counts on the answers.
   bool knows(NodeId node, wire::Lane lane) const { return lines_.contains({node, lane}); }
 
   /// Returns whether the message is one to act on: not a repeat, out of turn, or a mere ack.
   bool admit(const wire::Peer& from, const wire::Message& message);
+  /// For one that has been admitted. Returns the message once it is whole.
+  std::optional<wire::Message> assemble(const wire::Peer& from, const wire::Fragment& fragment);
 
   void link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign);
 
@@ -79,6 +89,11 @@ class Post {
     std::size_t bytes_on_their_way = 0;
     std::size_t unasked_bytes = 0;  ///< Sent since an ack last came or was asked for.
     std::optional<Seconds> counted_at;
+    Bytes outgoing;  ///< A long message, whose fragments have been numbered up to `cut_at`.
+    std::size_t cut_at = 0;
+    wire::Message::KindCase outgoing_kind = wire::Message::KIND_NOT_SET;
+    std::list<wire::Message> behind;  ///< Those that follow it. They have no numbers yet.
+    Bytes incoming;
   };
   /// Lasts from a break until a message that was sent again has arrived.
   struct Trouble {
@@ -95,6 +110,8 @@ class Post {
   };
 
   Line& line_to(const wire::Peer& peer, wire::Lane lane);
+  void keep(Line& line, wire::Message message);
+  void send_fragments(Line& line);
   void send_held(Line& line);
   void transmit(Line& line, wire::Message& message);
   void send_ack(const Line& line, wire::Ack::Why why);

@@ -194,6 +194,15 @@ inline constexpr std::size_t kAskAfterBytes = 128 << 10;
 /// With more than this on its way to a peer, an order waits, and the next takes its place.
 inline constexpr std::size_t kOrderWindowBytes = 2 << 20;
 static_assert(kOrderWindowBytes > kAskAfterBytes, "or no ack would come to end the wait");
+/// A longer control message goes in fragments of this size,
+inline constexpr std::size_t kFragmentBytes = 64 << 10;
+/// of which a ping finds no more than this ahead of it.
+inline constexpr std::size_t kFragmentWindowBytes = 256 << 10;
+static_assert(kFragmentWindowBytes > kAskAfterBytes, "or no ack would come to end the wait");
+/// No node sends a longer message in fragments.
+inline constexpr std::size_t kLongestMessageBytes = 1 << 30;
+/// A longer order, tally or report is repeated once in a failure timeout, not with each heartbeat.
+inline constexpr std::size_t kLongestHeartbeatBytes = 16 << 10;
 /// The memory that keeping a message takes, beyond its contents.
 inline constexpr std::size_t kMessageOverheadBytes = 512;
 /// Failed resends after which a link is bad, though it passes probes: large packets are lost, say.

@@ -88,6 +88,7 @@ void Broadcast::adopt(wire::Order order) {
   if (std::pair(order.term(), order.serial()) <= std::pair(current.term(), current.serial()))
     return;
   context_.set_order(std::move(order));
+  next_repeat_ = -kNever;
   send_orders();
 }
 
@@ -120,7 +121,7 @@ void Broadcast::receive(wire::Order order) {
   }
   if (!order.is_adrift()) anchored_at_ = context_.now();
   order.clear_is_adrift();
-  adopt(std::move(order));
+  if (order.serial() != 0) adopt(std::move(order));
 }
 
 void Broadcast::tell(const wire::Peer& peer) {
@@ -134,11 +135,13 @@ void Broadcast::dismiss(const wire::Peer& peer) {
   context_.send(peer, kNewsLane, std::move(message));
 }
 
-void Broadcast::send_order(NodeId child) {
+void Broadcast::send_order(NodeId child, bool is_bare) {
   // Until its first order a node has only its own clock, which may be skewed.
   if (context_.order().serial() == 0) return;
   wire::Message message;
-  auto& order = *message.mutable_order() = context_.order();
+  auto& order = *message.mutable_order();
+  if (!is_bare) order = context_.order();
+  order.set_term(context_.order().term());
   order.set_job_time(context_.job_time());
   order.set_is_adrift(is_adrift());
   context_.send(child, wire::Lane::kControl, std::move(message));
@@ -149,7 +152,10 @@ bool Broadcast::is_adrift() const {
 }
 
 void Broadcast::send_orders() {
-  for (const NodeId child : context_.places().children()) send_order(child);
+  const bool is_bare = !context_.has_passed(next_repeat_);
+  for (const NodeId child : context_.places().children()) send_order(child, is_bare);
+  if (!is_bare)
+    next_repeat_ = context_.now() + context_.repeat_interval(context_.order().ByteSizeLong());
   next_heartbeat_ = context_.after(context_.heartbeat_interval());
 }
 

@@ -36,13 +36,14 @@ class Broadcast {
   void forward(const View* previous, const wire::News* received);
   void dismiss_holders(const wire::Record& previous);
   void dismiss_released_below(NodeId node, const View& previous);
-  void send_order(NodeId child);
+  void send_order(NodeId child, bool is_bare = false);
   void send_orders();
   void ask_for_record(wire::Peer peer);
 
   Context& context_;
   Courier courier_;
   Seconds next_heartbeat_ = 0;
+  Seconds next_repeat_ = -kNever;  ///< Until then, heartbeats carry only the time.
   Seconds anchored_at_ = context_.now();
   wire::Peer asked_;  ///< For the whole record.
   Seconds ask_again_at_ = 0;

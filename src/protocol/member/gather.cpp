@@ -69,7 +69,11 @@ void Gather::advance(const Place& place, Count& count) {
     return;
   wire::Message message;
   auto& tally = *message.mutable_tally();
-  if (count.total && place.is_working) tally = *count.total;
+  if (count.total && place.is_working &&
+      (is_new_parent || has_news || context_.has_passed(count.next_repeat))) {
+    tally = *count.total;
+    count.next_repeat = context_.now() + context_.repeat_interval(tally.ByteSizeLong());
+  }
   context_.send(place.parent, wire::Lane::kControl, std::move(message));
   count.next_heartbeat = context_.after(context_.heartbeat_interval());
 }

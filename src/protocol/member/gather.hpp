@@ -33,6 +33,7 @@ class Gather {
     bool is_stale = true;
     NodeId told = 0;
     Seconds next_heartbeat = 0;
+    Seconds next_repeat = -kNever;  ///< Until then, heartbeats are bare.
   };
 
   std::optional<wire::Tally> combine(const Place& place, const Count& count) const;

@@ -1,5 +1,7 @@
 #include "protocol/member/relay.hpp"
 
+#include <algorithm>
+
 namespace bellows::protocol {
 namespace {
 
@@ -24,12 +26,15 @@ void Relay::advance() {
   if (own.serial() != reported_serial_ || (is_new_path && own.has_opinion()) ||
       (has_news(own) && context_.due(next_repeat_))) {
     reported_serial_ = own.serial();
-    next_repeat_ = context_.after(context_.heartbeat_interval());
+    next_repeat_ = context_.after(
+        std::max(context_.heartbeat_interval(), context_.repeat_interval(own.ByteSizeLong())));
     queue(own);
     if (place.parent == 0) context_.again();
   }
   const bool has_any = !reports_.empty() || !inventories_.empty();
-  if (place.parent != 0 && has_any && context_.due(next_batch_)) send(place.parent);
+  // Here a node's next report takes the place of its last. In the post they would pile up.
+  if (place.parent == 0 || !has_any || context_.post().is_backed_up(place.parent)) return;
+  if (context_.due(next_batch_)) send(place.parent);
 }
 
 void Relay::receive(wire::Reports reports) {

@@ -205,7 +205,6 @@ void Work::take_stock() {
   owes_inventory_ = is_checking_itself();
   if (owes_inventory_) return;
   auto& inventory = *context_.edit_report().mutable_inventory() = copies_.inventory();
-  copies_.enclose_chapters(inventory);
   inventory.set_node(self);
   copies_.measure_lists(context_.engine(), inventory);
   inventory.set_arrears(context_.arrears().edition());

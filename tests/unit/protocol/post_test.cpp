@@ -191,6 +191,64 @@ TEST(Post, PilesUpNoOrdersForAPeerThatHangs) {
   EXPECT_EQ(link.back().order().serial(), 1000);
 }
 
+/// Delivers what `a` sends on the control lane, and returns it as `b` has put it together.
+std::vector<wire::Message> carry_all(Pair& pair, int break_after = -1) {
+  std::vector<wire::Message> got;
+  auto& link = pair.a.in_flight[Lane::kControl];
+  for (int turn = 0; turn < 1000; ++turn) {
+    std::size_t ahead_of_a_ping = 0;
+    for (const auto& message : link) ahead_of_a_ping += message.ByteSizeLong();
+    EXPECT_LT(ahead_of_a_ping, 400'000);
+    if (turn == break_after) pair.fail(pair.a, Lane::kControl, Suspicion::RESET);
+    if (!link.empty()) {
+      std::optional<wire::Message> message = std::move(link.front());
+      link.pop_front();
+      if (!pair.b.post.admit(pair.a.peer, *message)) message.reset();
+      if (message && message->has_fragment())
+        message = pair.b.post.assemble(pair.a.peer, message->fragment());
+      if (message) got.push_back(std::move(*message));
+    }
+    pair.clock += 0.01;
+    pair.a.post.advance();
+    pair.b.post.advance();
+    pair.deliver_one(pair.b, Lane::kControl);
+  }
+  return got;
+}
+
+void send_order(Pair& pair, std::uint64_t serial, std::size_t bytes) {
+  wire::Message message;
+  message.mutable_order()->set_serial(serial);
+  message.mutable_order()->mutable_cursor()->set_globals(std::string(bytes, 'g'));
+  pair.a.post.send(pair.b.peer, Lane::kControl, message);
+}
+
+TEST(Post, SendsALongControlMessageALittleAtATimeAndInOrder) {
+  for (const int break_after : {-1, 0, 3, 20, 45, 46}) {
+    Pair pair;
+    send_order(pair, 1, 3'000'000);
+    wire::Message next;
+    next.mutable_behind();
+    pair.a.post.send(pair.b.peer, Lane::kControl, next);
+    const auto got = carry_all(pair, break_after);
+    ASSERT_EQ(got.size(), 2);
+    EXPECT_TRUE(got[0].order().cursor().globals() == std::string(3'000'000, 'g'));
+    EXPECT_TRUE(got[1].has_behind());
+    EXPECT_FALSE(pair.a.post.is_backed_up(pair.b.peer.id));
+  }
+}
+
+TEST(Post, KeepsOnlyTheNewestOrderBehindALongOneAndNoBareHeartbeatTakesItsPlace) {
+  Pair pair;
+  for (std::uint64_t serial = 1; serial <= 20; ++serial) {
+    send_order(pair, serial, 1'000'000);
+    send_order(pair, 0, 0);
+  }
+  std::vector<std::uint64_t> serials;
+  for (const auto& message : carry_all(pair)) serials.push_back(message.order().serial());
+  EXPECT_THAT(serials, ElementsAre(1, 20, 0));
+}
+
 TEST(Post, GoesOnWhenEitherEndHasForgottenTheOther) {
   Pair pair;
   wire::Record record;

@@ -419,6 +419,7 @@ std::optional<Notice> Recovery::notice_left() const {
 }
 
 void Recovery::restore_from_memory(Save save) {
+  if (!chapter_search_.fetch(save.cursor.chapters().last())) return;
   survey_.assume_lists(save.list_units);
   wire::Restore restore;
   restore.set_source(wire::Restore::MEMORY);

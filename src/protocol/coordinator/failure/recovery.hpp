@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/chapter_search.hpp"
 #include "protocol/coordinator/failure/fallback.hpp"
 #include "protocol/coordinator/failure/holders.hpp"
 #include "protocol/coordinator/failure/restore_plan.hpp"
@@ -94,6 +95,7 @@ class Recovery {
   const Checkpointer& checkpointer_;
   Fallback fallback_;
   Salvage salvage_;
+  ChapterSearch chapter_search_{office_};
   Tasks tasks_;
   bool busy_ = false;
   bool has_restored_ = false;     ///< In this term.

@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/coordinator/failure/chapter_search.hpp"
 #include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
@@ -36,6 +37,7 @@ bool is_save_listed_by(const Office& office, const Survey& survey,
 std::optional<Save> find_save(const Office& office, const Situation& situation) {
   std::map<Cut, Save> saves;
   std::set<Cut> has_cursor;
+  std::set<Cut> with_chapters;
   std::vector<std::tuple<Cut, TileId, plan::NodeIndex>> unreadable;
   std::vector<const wire::Inventory*> stock;
   Step last = office.saved_step;
@@ -52,6 +54,7 @@ std::optional<Save> find_save(const Office& office, const Situation& situation) 
       save.cut = cut;
       save.holders.resize(office.context.tile_count());
       if (listed.has_cursor() && has_cursor.insert(cut).second) save.cursor = listed.cursor();
+      if (comes_with_chapters(listed)) with_chapters.insert(cut);
       const auto tiles = tiles_of(listed, office.context.tile_count());
       for (const TileId tile : tiles) save.holders[tile].push_back(node);
       save.list_units.resize(save.holders.size());
@@ -69,7 +72,8 @@ std::optional<Save> find_save(const Office& office, const Situation& situation) 
   for (const Step step : candidates) {
     for (const Cut cut : has_cursor) {
       const std::uint64_t last_chapter = saves[cut].cursor.chapters().last();
-      const bool has_chapters = grid::id_of(office.chapters.find(last_chapter)) == last_chapter;
+      const bool has_chapters = with_chapters.contains(cut) ||
+                                grid::id_of(office.chapters.find(last_chapter)) == last_chapter;
       if (cut.step == step && has_chapters && whole.contains(cut)) return saves[cut];
     }
   }

@@ -16,6 +16,13 @@ std::set<std::uint64_t> named_in(const wire::Order& order) {
   return named;
 }
 
+/// Adds a chain's chapters to `ids`, and returns the last that was there already.
+grid::Chapters note(const grid::Chapters& chain, std::unordered_set<std::uint64_t>& ids) {
+  const grid::Chapters* chapter = &chain;
+  while (*chapter && ids.insert((*chapter)->id()).second) chapter = &(*chapter)->previous();
+  return *chapter;
+}
+
 }  // namespace
 
 void ChapterStore::add(const grid::Chapters& chain) {
@@ -29,8 +36,14 @@ void ChapterStore::take_from(wire::Cursor& cursor) {
 }
 
 grid::Chapters ChapterStore::find(std::uint64_t last) const {
-  const auto found = chains_.find(last);
-  return found == chains_.end() ? nullptr : found->second;
+  if (last == 0) return nullptr;
+  if (const auto found = chains_.find(last); found != chains_.end()) return found->second;
+  for (const auto& [id, chain] : chains_) {
+    for (const auto* chapter = &chain; *chapter; chapter = &(*chapter)->previous()) {
+      if ((*chapter)->id() == last) return *chapter;
+    }
+  }
+  return nullptr;
 }
 
 bool ChapterStore::enclose_in(wire::Cursor& cursor) const {
@@ -39,13 +52,45 @@ bool ChapterStore::enclose_in(wire::Cursor& cursor) const {
   return grid::id_of(chain) == cursor.chapters().last();
 }
 
-void ChapterStore::bequeath(wire::Succession& succession) const {
-  for (const auto& [last, chain] : chains_) *succession.add_chapters() = grid::enclose(chain);
+std::unordered_set<std::uint64_t> ChapterStore::ids() const {
+  std::unordered_set<std::uint64_t> ids;
+  for (const auto& [last, chain] : chains_) note(chain, ids);
+  return ids;
+}
+
+ChapterStore::Enclosed ChapterStore::enclose_for(const ChapterStore& known) const {
+  auto ids = known.ids();
+  Enclosed enclosed;
+  for (const auto& [last, chain] : chains_)
+    *enclosed.Add() = grid::enclose(chain, grid::id_of(note(chain, ids)));
+  return enclosed;
+}
+
+std::uint64_t ChapterStore::bytes_beyond(const ChapterStore& known) const {
+  auto ids = known.ids();
+  std::uint64_t bytes = 0;
+  for (const auto& [last, chain] : chains_) {
+    const grid::Chapters shared = note(chain, ids);
+    bytes += chain->chain_bytes() - (shared ? shared->chain_bytes() : 0);
+  }
+  return bytes;
+}
+
+std::optional<ChapterStore> ChapterStore::followed_by(const Enclosed& enclosed) const {
+  ChapterStore next;
+  for (const auto& one : enclosed) {
+    const grid::Chapters known = next.find(one.after());
+    const grid::Chapters chain = grid::chapters_in(one, known ? known : find(one.after()));
+    if (!chain) return std::nullopt;
+    next.add(chain);
+  }
+  return next;
 }
 
 void ChapterStore::forget_all_but(const wire::Order& order) {
   if (chains_.empty()) return;
   const auto named = named_in(order);
+  for (const std::uint64_t last : named) add(find(last));
   std::erase_if(chains_, [&](const auto& entry) { return !named.contains(entry.first); });
 }
 

@@ -105,11 +105,6 @@ bool Office::has_just_reported(NodeId node) const {
 }
 
 void Office::file(wire::Report report) {
-  if (report.has_inventory()) {
-    for (auto& listed : *report.mutable_inventory()->mutable_saves()) {
-      if (listed.has_cursor()) chapters.take_from(*listed.mutable_cursor());
-    }
-  }
   if (report.has_inventory() && report.era() == draft().era() && !draft().has_restore())
     catalog.take_stock(report.inventory());
   auto& filed = reports_[report.node()];

@@ -63,6 +63,8 @@ class Office {
   /// The cursor of a superstep that has ended, while the job is held at that boundary.
   std::optional<wire::Cursor> next_cursor;
   ChapterStore chapters;
+  /// Null unless this node holds that chain with its saved copies.
+  std::function<grid::Chapters(std::uint64_t last)> own_chapters;
   Tempo tempo{stall_budget(context.settings())};
 
   /// The last step that was reported saved. The order follows once that is in the history.

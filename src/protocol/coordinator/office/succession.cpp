@@ -63,7 +63,6 @@ wire::Succession bequeath(Office& office, wire::Record record) {
   succession.set_saved_step(office.saved_step);
   *succession.mutable_phase_times() = office.phase_times;
   if (office.next_cursor) *succession.mutable_next_cursor() = *office.next_cursor;
-  office.chapters.bequeath(succession);
   std::set needed{office.order().checkpoint().layout(), office.order().cursor().layout()};
   for (const auto* goal : goals_of(office.order()))
     needed.insert({goal->layout(), goal->source_layout()});
@@ -89,7 +88,6 @@ void inherit(Office& office, const wire::Succession& succession) {
   office.saved_step = std::max(office.saved_step, succession.saved_step());
   office.phase_times = succession.phase_times();
   if (succession.has_next_cursor()) office.next_cursor = succession.next_cursor();
-  for (const auto& chain : succession.chapters()) office.chapters.add(grid::chapters_in(chain));
   for (const auto& inventory : succession.catalog()) office.catalog.hear(inventory);
 }
 

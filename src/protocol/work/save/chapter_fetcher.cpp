@@ -29,11 +29,13 @@ void ChapterFetcher::receive(NodeId from, const wire::Chapters& answer) {
   if (from == asked_) ask_again_at_ = chain ? 0 : context_.after(tuning::kRetry);
 }
 
-void ChapterFetcher::answer(NodeId from, const wire::Chapters& wanted) {
+void ChapterFetcher::answer(NodeId from, wire::Lane lane, const wire::Chapters& wanted) {
   if (!context_.has_view() || context_.view().member(from) == nullptr) return;
+  // On a thin link, the question is repeated before the last answer has crossed.
+  if (context_.post().is_sending(from, lane, wire::Message::kChapters)) return;
   wire::Message message;
   *message.mutable_chapters() = grid::enclose(find_(wanted.last()), wanted.after());
-  context_.send(from, wire::Lane::kBulk, std::move(message));
+  context_.send(from, lane, std::move(message));
 }
 
 }  // namespace bellows::protocol

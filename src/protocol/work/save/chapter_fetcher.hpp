@@ -12,7 +12,7 @@ namespace bellows::protocol {
 /// time, and only for what has been added since the last.
 class ChapterFetcher {
  public:
-  /// Gives null unless this node is the coordinator, and has that chain.
+  /// Gives null unless this node has that chain.
   using Find = std::function<grid::Chapters(std::uint64_t last)>;
 
   ChapterFetcher(Context& context, Copies& copies, Find find)
@@ -20,7 +20,8 @@ class ChapterFetcher {
 
   void advance();
   void receive(NodeId from, const wire::Chapters& answer);
-  void answer(NodeId from, const wire::Chapters& wanted);
+  /// On the lane that the question came by: a recovery asks on the control lane.
+  void answer(NodeId from, wire::Lane lane, const wire::Chapters& wanted);
 
  private:
   Context& context_;

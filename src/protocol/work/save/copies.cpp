@@ -85,11 +85,11 @@ void Copies::add_chapters(const grid::Chapters& chain) {
   }
 }
 
-void Copies::enclose_chapters(wire::Inventory& inventory) const {
-  for (auto& listed : *inventory.mutable_saves()) {
-    if (const grid::Chapters& chain = cuts_.at(cut_of(listed)).chapters)
-      *listed.mutable_cursor()->mutable_chapters() = grid::enclose(chain);
+grid::Chapters Copies::chapters(std::uint64_t last) const {
+  for (const auto& [cut, held] : cuts_) {
+    if (grid::id_of(held.chapters) == last) return held.chapters;
   }
+  return nullptr;
 }
 
 void Copies::set_unreadable(Cut cut, TileId tile, bool is_unreadable) {

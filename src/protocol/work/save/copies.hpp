@@ -70,6 +70,8 @@ class Copies {
   /// The last of a chain that is awaited, or zero.
   std::uint64_t lacking_chapters() const;
   void add_chapters(const grid::Chapters& chain);
+  /// Null unless some cut has that chain.
+  grid::Chapters chapters(std::uint64_t last) const;
 
   /// For a node that joins again, since the other holders may have died just as it was put out.
   /// It keeps what a job could go on from, no longer knows which cut is kept, and builds on none.
@@ -85,8 +87,6 @@ class Copies {
   wire::Holding usable(Cut cut) const;
   /// For a recovery: every copy of a whole tile, with the cursors.
   wire::Inventory inventory() const;
-  /// Adds their chapters to one that has just been taken.
-  void enclose_chapters(wire::Inventory& inventory) const;
   /// Adds the sizes of lists to one that has just been taken.
   void measure_lists(const grid::Engine& engine, wire::Inventory& inventory) const;
 
