@@ -10,7 +10,6 @@ The most harmful come first. Each has a test that is expected to fail.
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
-- [`amend` keeps the old model if a chain of commands makes it](amend-skipped-the-mesher.md).
 - [A kernel's state on the heap, in many variables or in a library can be missed](a-kernels-state-can-be-missed.md).
 - [A rare read beyond the halo](a-rare-read-beyond-the-halo.md), or [a rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md), can be missed.
 - [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
@@ -619,3 +618,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [`suspend` said that a withdrawn job went on, and `cancel` left no end in the history](suspend-and-cancel-said-what-was-not-so.md)
 - [The request that was to relieve a hung node was made only once](a-lost-relief-was-not-replaced.md)
 - [Three reports of a stopped job were untrue](three-untrue-reports-of-a-stopped-job.md)
+- [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md).

@@ -5,11 +5,14 @@ Found by an independent tester of programs.
 **How it showed.** `main()` calls `system("mesher deck > model")`. After an edit of the deck and `amend`, the job went on with the old model.
 
 **Cause.** A command was left out whenever its text was the same as at first.
+So was the first of a chain, one that did not name its deck, and one whose model a refused `amend` had rewritten, which then looked edited by the user.
 
-**Fix.** `amend` runs a command that has made an input again, if any other input, or a file that the command names, has been edited. It does not if the user has edited what the command made.
+**Fix.** `amend` first tries each such command so that it can change nothing, and notes what it reads. It runs the command again if any of that has changed, or if another input has.
+JOB notes what such a run has made, so only the user's own edit is kept. `amend` is refused if a file on the way would differ, if the command now fails, if it makes only a part of a file, or if the deck was edited after the model.
 
-**Still open** for a chain such as `gen deck > raw`, then `convert raw > model`: the first is left out. `test_amend_follows_a_deck_through_two_commands` is an expected failure.
+**Cost.** `amend` takes as long as the set-up commands, or twice that.
 
-**A failed attempt.** Running the whole chain got `amend` refused until `raw` was removed. But the next `amend` still kept the old model, probably because the refused one had rewritten it, so that it looked edited by the user.
+**Wrong guesses.** That a command's words tell what it reads. That it would do to run every command again: a model with random numbers would then change at each `amend`.
+And `amend` may not replace a file on the way by itself. After two amendments, a log looks just as untouched.
 
-**Test.** `test_amend_makes_an_input_again_from_an_edited_deck`, in `tests/e2e/test_own_files.py`.
+**Tests.** `test_amend_makes_an_input_again_from_an_edited_deck` and those after it, in `tests/e2e/test_own_files.py`.

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from harness import BIN
-from harness.known import still_open
 from test_files import finish, home  # noqa: F401
 
 SCRIPT = """
@@ -236,14 +235,76 @@ def test_amend_makes_an_input_again_from_an_edited_deck(job, model, edited, expe
     assert Path("mesh").read_text() == expected
 
 
-@still_open("amend-skipped-the-mesher.md")
-def test_amend_follows_a_deck_through_two_commands(job, model):
-    commands = "os.system('sed s/$/0/ deck >raw'); os.system('cat raw >mesh')"
-    command = model(f"open('deck').read(); {commands}; open('mesh').read()")
+def finish_with_mesh(job, model, *commands):
+    """Gives the command that extends the job. Only `mesher` and `convert` know their files."""
+    calls = "".join(f"os.system({text!r}); " for text in commands)
+    command = model(f"{calls}assert open('mesh').read() != '130'")
     Path("deck").write_text("2")
+    Path("mesher").write_text("sed s/$/0/ deck")
+    Path("gen").write_text("sed s/$/0/ deck >raw")
+    Path("convert").write_text("cat raw >mesh")
     job.create(2, [*command, "4"])
     finish(job)
+    return [*command, "9"]
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [("sed s/$/0/ deck >raw", "cat raw >mesh"), ("sh gen", "sh convert"), ("sh gen; sh convert",)],
+)
+def test_amend_follows_a_deck_through_two_commands(job, model, commands):
+    longer = finish_with_mesh(job, model, *commands)
+    job.command("amend", "--", *longer)
     Path("deck").write_text("3")
-    job.command("amend", "--", *command, "9")
-    if Path("mesh").read_text() != "30":
-        pytest.fail("the job goes on with the old mesh")
+    assert "raw; remove that first" in job.refused("amend", "--", *longer)
+    os.remove("raw")
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == "30"
+
+
+@pytest.mark.parametrize("text", ["sh mesher >mesh", "mkdir work && sh mesher >new && mv new mesh"])
+def test_amend_follows_a_deck_that_no_command_names(job, model, text):
+    Path("other").write_text("3")
+    longer = finish_with_mesh(job, model, text)
+    os.rename("other", "deck")
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == "30"
+
+
+def test_the_mesh_of_a_refused_amendment_is_not_kept(job, model):
+    longer = finish_with_mesh(job, model, "sed s/$/0/ deck >mesh")
+    Path("deck").write_text("13")
+    assert job.attempt("amend", "--", *longer).returncode != 0
+    Path("deck").write_text("3")
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == "30"
+
+
+def test_amend_keeps_a_mesh_whose_sources_are_the_same(job, model):
+    longer = finish_with_mesh(job, model, "(sh mesher; date +%N) >mesh")
+    first = Path("mesh").read_text()
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == first
+
+
+def test_amend_does_not_choose_between_an_edited_mesh_and_a_later_deck(job, model):
+    longer = finish_with_mesh(job, model, "sh mesher >mesh")
+    Path("mesh").write_text("7")
+    while Path("deck").stat().st_mtime_ns <= Path("mesh").stat().st_mtime_ns:
+        Path("deck").write_text("3")
+    assert "`touch` it to keep it" in job.refused("amend", "--", *longer)
+    Path("mesh").touch()
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == "7"
+
+
+@pytest.mark.parametrize("edited, expected", [("deck", "305"), ("tail", "203")])
+def test_amend_makes_all_of_a_mesh_that_two_commands_write(job, model, edited, expected):
+    Path("tail").write_text("5")
+    longer = finish_with_mesh(job, model, "sh mesher >mesh", "head tail >>mesh")
+    Path(edited).write_text("3")
+    if edited == "tail":
+        assert "mesh; remove that first" in job.refused("amend", "--", *longer)
+        os.remove("mesh")
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == expected

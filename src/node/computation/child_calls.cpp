@@ -84,19 +84,19 @@ posix_spawnattr_t with_childs_mask(const void* given) {
 }  // namespace
 
 // NOLINTBEGIN(bugprone-macro-parentheses)
-#define BELLOWS_SPAWNS(name)                                                                    \
-  BELLOWS_STANDS_IN(name, int, pid_t* child, const char* path, const void* actions,             \
-                    const void* attributes, char* const* words, char* const* environment) {     \
-    const posix_spawnattr_t own = with_childs_mask(attributes);                                 \
-    int error = 0;                                                                              \
-    const auto start = [&] {                                                                    \
-      error = next_##name()(child, path, actions, &own, words, environment);                    \
-    };                                                                                          \
-    FirstMain* const main = confining_main();                                                   \
-    actions == nullptr ? repeated_commands::starting() : repeated_commands::running();          \
-    if (repeated_commands::leaves_out(path, words)) path = "/bin/true";                         \
-    main != nullptr ? children::start_confined(*main, children::Appends::kNo, start) : start(); \
-    return error;                                                                               \
+#define BELLOWS_SPAWNS(name)                                                                      \
+  BELLOWS_STANDS_IN(name, int, pid_t* child, const char* path, const void* actions,               \
+                    const void* attributes, char* const* words, char* const* environment) {       \
+    const posix_spawnattr_t own = with_childs_mask(attributes);                                   \
+    int error = 0;                                                                                \
+    const auto start = [&] {                                                                      \
+      error = next_##name()(child, path, actions, &own, words, environment);                      \
+    };                                                                                            \
+    FirstMain* const main = confining_main();                                                     \
+    actions == nullptr ? repeated_commands::starting() : repeated_commands::running();            \
+    if (repeated_commands::leaves_out(path, words)) path = "/bin/true";                           \
+    main != nullptr ? children::start_confined(*main, children::Errand::kUsual, start) : start(); \
+    return error;                                                                                 \
   }
 BELLOWS_SPAWNS(posix_spawn)
 BELLOWS_SPAWNS(posix_spawnp)

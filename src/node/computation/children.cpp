@@ -40,6 +40,7 @@ namespace fs = std::filesystem;
 
 constexpr unsigned kNeededApiLevel = 6;
 constexpr int kNone = -1;
+constexpr Answer kMaxTrialBytes = Answer{256} << 20;
 /// Only a judge says that it has removed this.
 constexpr const char* kQuestion = "/proc/is-confined";
 
@@ -78,6 +79,7 @@ struct Withheld {
   std::map<std::string, pid_t> writers;
   std::set<std::string> removed;
   std::set<std::string> lost;
+  std::set<std::string> read_by_trials;
   bool is_in_main = true;
 };
 [[BELLOWS_OWN_DATA]] std::atomic<bool> has_lost = false;
@@ -128,8 +130,8 @@ std::vector<sock_filter> compile_filter(bool holds_reads) {
 /// Answers the calls that one filter holds, until all who have it have ended.
 class Judge {
  public:
-  Judge(FirstMain& main, Appends appends, int listener)
-      : main_(main), appends_(appends), listener_(listener) {}
+  Judge(FirstMain& main, Errand errand, int listener)
+      : main_(main), errand_(errand), listener_(listener) {}
 
   void serve() {
     for (pollfd waiting{listener_, POLLIN, 0}; (waiting.revents & (POLLHUP | POLLNVAL)) == 0;) {
@@ -177,7 +179,7 @@ class Judge {
                           ? static_cast<int>(call_.data.args[change.other])
                           : O_WRONLY | O_CREAT | O_TRUNC;
     if (change.kind == Kind::kRun || (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) {
-      if ((flags & O_PATH) == 0) pretences::used(target_of(name));
+      if ((flags & O_PATH) == 0) reading(name);
       return std::nullopt;
     }
     if (name.empty()) return -EPERM;
@@ -195,9 +197,18 @@ class Judge {
       default:
         break;
     }
-    if (main_.claim(name) || !take_absent(name)) return std::nullopt;
+    const bool is_from_first_run = errand_ >= Errand::kAgain && answer_of(name) == kFoundFolder;
+    if ((main_.claim(name) || !take_absent(name)) && !is_from_first_run) return std::nullopt;
     if (change.kind == Kind::kLink) main_.linked(name, text_in(0).value_or(""));
     return 0;
+  }
+
+  void reading(const std::string& name) {
+    const std::string real = target_of(name);
+    pretences::used(real);
+    if (errand_ != Errand::kTrial || is_the_machines(name) || main_.may_change(real)) return;
+    const std::lock_guard lock(all().mutex);
+    all().read_by_trials.insert(name);
   }
 
   /// Whether it is absent for all that the program knows. From now on it is not.
@@ -226,10 +237,13 @@ class Judge {
       return std::nullopt;
     const bool was_removed = (flags & O_EXCL) != 0 ? take_absent(name) : take_removed(name);
     if ((flags & O_EXCL) != 0 && !was_removed) return -EEXIST;
-    if (appends_ == Appends::kYes && (flags & (O_APPEND | O_TRUNC)) == O_APPEND && !was_removed &&
+    if (errand_ == Errand::kNew && (flags & (O_APPEND | O_TRUNC)) == O_APPEND && !was_removed &&
         !withheld().contains(name))
       return std::nullopt;
-    const int draft = memfd_create("draft", MFD_CLOEXEC);
+    const bool needs_none = errand_ == Errand::kTrial && (flags & O_ACCMODE) == O_WRONLY &&
+                            answer_of(name) > kMaxTrialBytes;
+    const int draft =
+        needs_none ? open("/dev/null", O_WRONLY | O_CLOEXEC) : memfd_create("draft", MFD_CLOEXEC);
     error.clear();
     const bool may_only_read = (flags & (O_WRONLY | O_TRUNC)) == 0 && !was_removed;
     const std::string so_far = pretences::place_of(name);
@@ -246,6 +260,7 @@ class Judge {
   }
 
   void withhold(const std::string& name) const {
+    if (errand_ == Errand::kTrial) return;
     const std::lock_guard lock(all().mutex);
     all().writers[name] = static_cast<pid_t>(call_.pid);
     if (all().is_in_main) return;
@@ -266,7 +281,7 @@ class Judge {
   }
 
   FirstMain& main_;
-  const Appends appends_;
+  const Errand errand_;
   const int listener_;
   seccomp_notif call_{};
 };
@@ -280,11 +295,11 @@ int install(std::vector<sock_filter>& code) {
                                   &program));
 }
 
-void start_judge(FirstMain& main, Appends appends, int listener) {
+void start_judge(FirstMain& main, Errand errand, int listener) {
   if (listener < 0) refuse();
-  start_deaf_thread([&main, appends, listener] {
+  start_deaf_thread([&main, errand, listener] {
     const Inside inside;
-    Judge(main, appends, listener).serve();
+    Judge(main, errand, listener).serve();
   });
 }
 
@@ -315,9 +330,9 @@ struct Parcel {
 
 }  // namespace
 
-void start_confined(FirstMain& main, Appends appends, const std::function<void()>& start) {
+void start_confined(FirstMain& main, Errand errand, const std::function<void()>& start) {
   const Inside inside;
-  std::vector<sock_filter> code = compile_filter(main.is_amendment());
+  std::vector<sock_filter> code = compile_filter(main.is_amendment() || errand == Errand::kTrial);
   std::promise<int> listener;
   int error = 0;
   std::thread parent([&] {
@@ -327,7 +342,7 @@ void start_confined(FirstMain& main, Appends appends, const std::function<void()
     if (own >= 0) start();
     error = errno;
   });
-  start_judge(main, appends, listener.get_future().get());
+  start_judge(main, errand, listener.get_future().get());
   parent.join();
   errno = error;
 }
@@ -344,13 +359,18 @@ pid_t fork_confined(FirstMain& main, pid_t (*fork)()) {
     close(listener);
   }
   close(ends[1]);
-  if (child > 0) start_judge(main, Appends::kNo, Parcel().receive(ends[0]));
+  if (child > 0) start_judge(main, Errand::kUsual, Parcel().receive(ends[0]));
   close(ends[0]);
   return child;
 }
 
 bool is_confined() {
   return syscall(SYS_rmdir, kQuestion) == 0;
+}
+
+std::set<std::string> take_read_by_trials() {
+  const std::lock_guard lock(all().mutex);
+  return std::exchange(all().read_by_trials, {});
 }
 
 std::set<std::string> withheld() {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <functional>
 #include <set>
 #include <string>
@@ -14,13 +15,21 @@
 // system has no means for that, the process ends before it has started anything.
 namespace bellows::node::children {
 
-enum class Appends : bool { kNo, kYes };
+enum class Errand : std::uint8_t {
+  kUsual,
+  kNew,    ///< No main() has run it yet, so it may also add to any file.
+  kAgain,  ///< It is to make its files anew, and must not fail on its own folders.
+  kTrial,  ///< The same, but only to learn what it reads.
+};
 
 /// Calls `start` on a thread whose children are confined, and hands on its errno.
-void start_confined(FirstMain& main, Appends appends, const std::function<void()>& start);
+void start_confined(FirstMain& main, Errand errand, const std::function<void()>& start);
 pid_t fork_confined(FirstMain& main, pid_t (*fork)());
 /// Whether this process is itself such a child.
 bool is_confined();
+
+/// The names of what trials have read or run since the last call, and had not made.
+std::set<std::string> take_read_by_trials();
 
 /// The real names of the files that children have only seemed to write.
 std::set<std::string> withheld();

@@ -113,30 +113,70 @@ void Commands::write(store::Disk& job, const wire::Computation& computation) {
   store::replace_file(job, computation.folder() + kFile, "new", record.SerializeAsString());
 }
 
-Commands::Commands(const std::string& folder, bool is_amended, FirstMain& main) : main_(main) {
+Commands::Commands(const std::string& folder, bool is_amended, FirstMain& main, Outputs& outputs)
+    : main_(main),
+      outputs_(outputs),
+      recorded_ns_(folder.empty() ? 0 : version_of(folder + kFile).modified_ns),
+      remakes_(folder, recorded_ns_, main, outputs) {
   if (folder.empty()) return;
   if (!first_.ParseFromString(read_main_record(folder + kFile, is_amended))) first_.Clear();
-  recorded_ns_ = version_of(folder + kFile).modified_ns;
 }
 
-/// An amendment may change only inputs.
-bool Commands::has_made_stale_input(const Command& first) const {
-  const auto is_input = [&](const std::string& path) {
-    return answer_of(path) >= 0 && main_.may_change(name_of(AT_FDCWD, path.c_str()));
-  };
-  const auto is_edited = [&](const std::string& word) {
-    return answer_of(word) >= 0 && version_of(word).modified_ns > recorded_ns_;
-  };
-  // One that the user has edited is meant to stay so.
-  if (!main_.is_amendment() || std::ranges::none_of(first.made(), is_input) ||
-      std::ranges::any_of(first.made(),
-                          [&](const auto& one) { return is_input(one) && is_edited(one); }))
-    return false;
-  return main_.has_edited_input() || std::ranges::any_of(all_words_of(first.text()), is_edited);
+/// What it makes need not be known, if only a later command reads that.
+bool Commands::may_lead_to_a_file(const Command& first) const {
+  const auto is_file = [](const std::string& path) { return answer_of(path) != kFoundFolder; };
+  for (auto later = first_.commands().rbegin();; ++later) {
+    if (std::ranges::any_of(later->made(), is_file)) return true;
+    if (&*later == &first) return false;
+  }
 }
 
-bool Commands::must_repeat(const Command& first) const {
-  if (has_made_stale_input(first)) return true;
+std::set<std::string> Commands::reads_of_trial(const std::string& text, System system) {
+  std::unique_lock lock(mutex_);
+  FirstMain& trial = trials_.emplace_back(outputs_);
+  lock.unlock();
+  const std::string quiet = "exec >/dev/null 2>&1\n" + text;
+  children::start_confined(trial, children::Errand::kTrial, [&] { system(quiet.c_str()); });
+  main_.own_all_of(trial);
+  return children::take_read_by_trials();
+}
+
+Commands::Need Commands::need_of_amendment(const Command& first, System system) {
+  if (!main_.is_amendment() || getpid() != process_ || !may_lead_to_a_file(first))
+    return Need::kNone;
+  std::set<std::string> named;
+  for (const std::string& word : all_words_of(first.text()))
+    named.insert(name_of(AT_FDCWD, word.c_str()));
+  const std::set<std::string> inputs = remakes_.inputs_of(first);
+  const auto is_missing = [](const std::string& path) { return answer_of(path) == kNotFound; };
+  // A trial would make what is missing, and so hide that the command is needed.
+  const bool is_incomplete = std::ranges::any_of(first.made(), is_missing);
+  const bool is_stale =
+      remakes_.has_new_source(first, named) || remakes_.is_undone(first) ||
+      (!is_incomplete && remakes_.has_new_source(first, reads_of_trial(first.text(), system)));
+  // main() may hand on what it has read by other means than a file.
+  const bool may_be_stale = !inputs.empty() && main_.has_edited_input();
+  if ((!is_stale && !may_be_stale) || remakes_.is_overruled(first)) return Need::kNone;
+  refuse_to_repeat_a_part(first);
+  return is_stale ? Need::kForNewSource : Need::kPerhaps;
+}
+
+/// It may add to the work of a command that has been left out, and would do so twice.
+void Commands::refuse_to_repeat_a_part(const Command& first) {
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : remakes_.inputs_of(first)) {
+    for (const Run& earlier : own_) {
+      if (earlier.began_ns != 0 || !remakes_.inputs_of(earlier.command).contains(name)) continue;
+      fmt::print(stderr,
+                 "bellows: main() needs `{}` again, which is only one of the commands that make "
+                 "{}; remove that first\n",
+                 first.text(), name);
+      std::_Exit(EXIT_FAILURE);
+    }
+  }
+}
+
+bool Commands::misses_its_work(const Command& first) const {
   const auto is_missing = [](const std::string& path) { return answer_of(path) == kNotFound; };
   const auto holds_work = [&](const std::string& path) {
     return is_in_working_folder(path) && changed_ns(path) > recorded_ns_;
@@ -153,28 +193,56 @@ bool Commands::must_repeat(const Command& first) const {
   std::_Exit(EXIT_FAILURE);
 }
 
-int Commands::run(const std::string& text, int (*system)(const char*)) {
-  const auto start = [&](children::Appends appends) {
-    if (!main_.is_later() || getpid() != process_) return system(text.c_str());
-    int status = 0;
-    children::start_confined(main_, appends, [&] { status = system(text.c_str()); });
-    return status;
-  };
-  if (!may_destroy(text)) return start(children::Appends::kNo);
-  const auto first = std::ranges::find(first_.commands(), text, &Command::text);
+int Commands::start(const std::string& text, System system, children::Errand errand) {
+  if (!main_.is_later() || getpid() != process_) return system(text.c_str());
+  int status = 0;
+  children::start_confined(main_, errand, [&] { status = system(text.c_str()); });
+  return status;
+}
+
+/// `first` is null unless an earlier main() has run it.
+Commands::Run Commands::perform(const std::string& text, System system, const Command* first) {
+  using enum children::Errand;
+  const bool is_remake = first != nullptr && main_.is_amendment();
   Run run;
-  if (first != first_.commands().end() && !must_repeat(*first)) {
-    run.command = *first;
-  } else {
-    run.began_ns = file_time_ns();
-    run.command.set_text(text);
-    run.command.set_status(start(children::Appends{first == first_.commands().end()}));
-    run.ended_ns = static_cast<std::int64_t>(unix_seconds() * 1e9);
-    for (const std::string& word : all_words_of(text)) {
-      // `mkdir -p` changes nothing where the folder is there already.
-      const bool may_be_local = answer_of(word) == kFoundFolder && !is_in_working_folder(word);
-      if (may_be_local || changed_ns(word) >= run.began_ns) run.command.add_made(word);
-    }
+  if (is_remake) run.command = *first;
+  const std::set<std::string> inputs = remakes_.inputs_of(run.command);
+  remakes_.begin(inputs);
+  run.began_ns = file_time_ns();
+  run.command.set_text(text);
+  run.command.set_status(start(text, system,
+                               is_remake          ? kAgain
+                               : first != nullptr ? kUsual
+                                                  : kNew));
+  run.ended_ns = static_cast<std::int64_t>(unix_seconds() * 1e9);
+  remakes_.end(inputs);
+  for (const std::string& word : all_words_of(text)) {
+    // `mkdir -p` changes nothing where the folder is there already.
+    const bool may_be_local = answer_of(word) == kFoundFolder && !is_in_working_folder(word);
+    if (may_be_local || changed_ns(word) >= run.began_ns) note_made(run, word);
+  }
+  return run;
+}
+
+void Commands::note_made(Run& run, const std::string& path) const {
+  if (std::ranges::count(run.command.made(), path) == 0) run.command.add_made(path);
+  const std::string name = name_of(AT_FDCWD, path.c_str());
+  if (main_.is_amendment() && main_.was_input(name)) remakes_.end({name});
+}
+
+int Commands::run(const std::string& text, System system) {
+  if (!may_destroy(text)) return start(text, system, children::Errand::kUsual);
+  const auto found = std::ranges::find(first_.commands(), text, &Command::text);
+  const Command* const first = found == first_.commands().end() ? nullptr : &*found;
+  const Need need = first != nullptr ? need_of_amendment(*first, system) : Need::kNone;
+  const bool is_left_out = first != nullptr && need == Need::kNone && !misses_its_work(*first);
+  Run run = is_left_out ? Run{*first} : perform(text, system, first);
+  if (need == Need::kForNewSource && first->status() == 0 && run.command.status() != 0) {
+    fmt::print(stderr,
+               "bellows: main() needs `{}` again, since a file that it reads has changed, but it "
+               "fails now; mend that file, or remove what the command has made\n",
+               text);
+    std::_Exit(EXIT_FAILURE);
   }
   const std::lock_guard lock(mutex_);
   return own_.emplace_back(std::move(run)).command.status();

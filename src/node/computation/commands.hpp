@@ -4,11 +4,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <string>
 #include <vector>
 
+#include "node/computation/children.hpp"
 #include "node/computation/first_main.hpp"
+#include "node/computation/remakes.hpp"
 #include "store/disk/disk.hpp"
 #include "wire/job.pb.h"
 
@@ -17,6 +20,7 @@ namespace bellows::node {
 /// The commands that main() starts. They may clear the way for its outputs, as `rm -rf out; mkdir
 /// out` does, and a later main() would lose the job's work by that. So it is only told how they
 /// first ended, unless it misses something that they made, as on another machine's own disk.
+/// An amendment's also runs those whose sources have changed.
 /// Whatever it does run is confined: see children.hpp. Thread-safe.
 class Commands {
  public:
@@ -27,7 +31,7 @@ class Commands {
   static void write(store::Disk& job, const wire::Computation& computation);
 
   /// `folder` is the computation's, as a whole path, or empty.
-  Commands(const std::string& folder, bool is_amended, FirstMain& main);
+  Commands(const std::string& folder, bool is_amended, FirstMain& main, Outputs& outputs);
 
   /// As system() does, for main(). Ends the process if the command can be neither run nor left out.
   int run(const std::string& text, int (*system)(const char*));
@@ -42,14 +46,26 @@ class Commands {
     std::int64_t ended_ns = 0;
   };
 
-  bool has_made_stale_input(const wire::MainFiles::Command& first) const;
-  bool must_repeat(const wire::MainFiles::Command& first) const;
+  using System = int (*)(const char*);
+  enum class Need : std::uint8_t { kNone, kPerhaps, kForNewSource };
+
+  int start(const std::string& text, System system, children::Errand errand);
+  Run perform(const std::string& text, System system, const wire::MainFiles::Command* first);
+  void note_made(Run& run, const std::string& path) const;
+  bool may_lead_to_a_file(const wire::MainFiles::Command& first) const;
+  std::set<std::string> reads_of_trial(const std::string& text, System system);
+  Need need_of_amendment(const wire::MainFiles::Command& first, System system);
+  void refuse_to_repeat_a_part(const wire::MainFiles::Command& first);
+  bool misses_its_work(const wire::MainFiles::Command& first) const;
 
   FirstMain& main_;
+  Outputs& outputs_;
   const pid_t process_ = getpid();  ///< A forked copy is confined already.
   wire::MainFiles first_;           ///< Constant.
-  std::int64_t recorded_ns_ = 0;
+  const std::int64_t recorded_ns_;
+  Remakes remakes_;
   std::mutex mutex_;
+  std::list<FirstMain> trials_;  ///< A child may outlast its command.
   std::vector<Run> own_;
 };
 

@@ -97,6 +97,7 @@ FirstMain::FirstMain(const std::string& folder, bool is_amended, Outputs& output
       // `amend` adopts inputs as they are now, and its main() may make them anew.
       if (is_amended && file.is_input && !outputs.has(name)) {
         own(now);
+        earlier_inputs_.insert(entry_of(now));
         has_edited_input_ |= !is_absent(now) && version_of(now).modified_ns != modified_ns;
         continue;
       }
@@ -106,10 +107,19 @@ FirstMain::FirstMain(const std::string& folder, bool is_amended, Outputs& output
   }
 }
 
+bool FirstMain::was_input(const std::string& name) const {
+  return earlier_inputs_.contains(entry_of(name));
+}
+
 void FirstMain::own(const std::string& name) {
   std::string entry = entry_of(name);
   const std::lock_guard lock(own_mutex_);
   own_.insert(std::move(entry));
+}
+
+void FirstMain::own_all_of(FirstMain& other) {
+  const std::scoped_lock lock(own_mutex_, other.own_mutex_);
+  own_.insert(other.own_.begin(), other.own_.end());
 }
 
 void FirstMain::renaming(const std::string& from, const std::string& to, bool is_real) {

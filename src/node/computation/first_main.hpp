@@ -43,15 +43,20 @@ class FirstMain {
   /// write afresh what the job has not added to.
   FirstMain(const std::string& folder, bool is_amended, Outputs& outputs);
 
+  /// For a command that is only tried. It may change nothing that exists.
+  explicit FirstMain(Outputs& outputs) : outputs_(outputs), is_later_(true), is_amended_(false) {}
+
   bool is_later() const { return is_later_; }
   bool is_amendment() const { return is_later_ && is_amended_; }
   /// For an amendment: whether an input has changed since the job took it.
   bool has_edited_input() const { return has_edited_input_; }
+  bool was_input(const std::string& name) const;
   /// Whether it is absent or this main()'s own. A last link is not followed.
   bool may_change(const std::string& name);
   /// The same, before it is made. One that is absent is this main()'s own from now on.
   bool claim(const std::string& name);
   void own(const std::string& name);
+  void own_all_of(FirstMain& other);
   /// Before a renaming, which unless it `is_real` only seems to succeed.
   void renaming(const std::string& from, const std::string& to, bool is_real);
   /// A link has been made, or has seemed to be.
@@ -117,6 +122,7 @@ class FirstMain {
   const bool is_later_;
   const bool is_amended_;
   bool has_edited_input_ = false;
+  std::set<std::string> earlier_inputs_;  ///< Constant. By entry_of().
   std::mutex own_mutex_;
   std::set<std::string> own_;  ///< By entry_of().
 };

@@ -120,7 +120,7 @@ Inputs::Inputs(const std::string& kept_folder, const std::string& folder)
       outputs_(folder),
       streams_(std::bind_front(&Inputs::note_stream, this)),
       first_main_(folder, is_plain_, outputs_),
-      commands_(folder, is_plain_, first_main_),
+      commands_(folder, is_plain_, first_main_, outputs_),
       logs_(outputs_, first_main_),
       closing_work_(is_plain_ ? "" : folder),
       process_(forked_reads_.main_process()) {}

@@ -24,7 +24,7 @@ constexpr const char* kAnyFile = "*";
 constexpr std::size_t kMaxNames = 1'000'000;
 constexpr std::array kMarkEndings{"log",     "placed", "held",     "joined", "made",
                                   "removed", "gone",   "received", "dump",   "answer",
-                                  "filled",  "stale",  "closing",  "ahead"};
+                                  "filled",  "stale",  "closing",  "ahead",  "remade"};
 constexpr useconds_t kPollUs = 2000;
 
 }  // namespace

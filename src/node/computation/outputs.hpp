@@ -54,6 +54,7 @@ class Outputs {
     kStale,    ///< It holds only what a Fortran unit's first record is to replace.
     kClosing,  ///< The code after run() adds to it in every process.
     kAhead,    ///< For Turns.
+    kRemade,   ///< For Remakes.
   };
   static constexpr const char* kLastingFolder = "logs";
   /// Gives the marks of all that lay in the folder `from` to its new names too. May throw.

@@ -122,7 +122,8 @@ BELLOWS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
   const auto start = [&] { pipe = next_popen()(command, mode); };
   if (Inputs* const inputs = programs_inputs(); inputs != nullptr && inputs->confines_children()) {
     // The loop may log through one that it writes to.
-    children::start_confined(inputs->first_main(), children::Appends{mode[0] == 'w'}, start);
+    using enum children::Errand;
+    children::start_confined(inputs->first_main(), mode[0] == 'w' ? kNew : kUsual, start);
   } else {
     start();
   }
