@@ -26,7 +26,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [An extended job can replace its first results](an-extended-job-renamed-a-stump.md), if a closing command has moved or packed its log.
 - [The loop can run ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md), when a phase first writes any.
 - [A leaver's own buffer is lost](a-leavers-own-buffer-was-dropped.md), if its file also gets a closing line or does not exist yet.
 - [What a kernel writes only at its first use can be lost](a-kernels-first-use-can-be-a-repeat.md).
@@ -618,4 +617,5 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [`suspend` said that a withdrawn job went on, and `cancel` left no end in the history](suspend-and-cancel-said-what-was-not-so.md)
 - [The request that was to relieve a hung node was made only once](a-lost-relief-was-not-replaced.md)
 - [Three reports of a stopped job were untrue](three-untrue-reports-of-a-stopped-job.md)
-- [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md).
+- [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md)
+- [An extended job renamed a stump over its results](an-extended-job-renamed-a-stump.md)

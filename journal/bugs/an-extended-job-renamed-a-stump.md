@@ -6,10 +6,12 @@ Found by an independent tester of programs.
 
 **Cause.** `main()` began the missing file anew, and the code after `run()` ran again.
 
-**Fix.** JOB notes such a renaming, and `amend` is refused until the file is back.
+**Fix.** JOB lists the program's outputs, and notes their sizes as that code begins. `amend` is refused if one has since gone or shrunk, and that code had renamed it, read it or started any command, or a launch script went on after it.
 
-**Still open** if a command moves the log, if it is renamed in two steps, or if it is packed and removed. The earlier lines are then lost in silence. Put the log back before `amend`.
+The test showed a second bug. Only `system()` was left out in a process that does not finish the job, so a closing `subprocess.run(["mv", ...])` or `popen` also ran at `create` and at each release. Now all commands are.
 
-**A failed attempt.** JOB noted which files with the mark `kLog` were there before that code and gone after it. That caught none of these, probably because a log that `main()` opens gets no such mark. The list should also take the files that `main()` has written.
+**Cost.** A process adds a line to a file in JOB for each new name that it writes. Whoever has cleared away outputs of such a job by hand must give `--unchecked earlier-outputs`.
 
-**Test.** `test_a_job_that_has_renamed_its_log_is_extended_only_with_that_log`, in `tests/e2e/test_output_habits.py`. The next test there is an expected failure.
+**Wrong guesses.** That it would do to note calls of `rename`: a command can move the log too. And that the mark `kLog` names all logs.
+
+**Tests.** `test_a_job_that_has_renamed_its_log_is_extended_only_with_that_log` and the two after it, in `tests/e2e/test_output_habits.py`.

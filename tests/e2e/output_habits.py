@@ -16,7 +16,8 @@ HABIT, ITERATIONS = sys.argv[1], int(sys.argv[2])
 
 log = open(
     "run.log"
-    if HABIT in ("thread", "pool", "buffer", "buffer-closing", "renamed", "moved", "heading")
+    if HABIT in ("thread", "pool", "buffer", "buffer-closing", "renamed", "heading")
+    or HABIT.startswith("moved")
     else os.devnull,
     "w",
 )
@@ -71,7 +72,7 @@ def work(tile: bellows.Tile) -> None:
     if HABIT == "heading" and not waiting:
         waiting.append(0)
         print("heading", file=log)
-    if HABIT == "station":
+    if HABIT in ("station", "station-moved", "station-removed"):
         append("run.log", tile.step)
     if HABIT == "unclosed" and tile.step % 30 == 0:
         os.write(os.open("dump", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b"%d\n" % tile.step)
@@ -154,7 +155,7 @@ def after_superstep(n: int) -> None:
         thread.join()
     if HABIT.startswith("buffer"):
         waiting.append(n)
-    if HABIT in ("renamed", "moved"):
+    if HABIT == "renamed" or HABIT.startswith("moved"):
         print(n, file=log)
     if HABIT == "pool":
         with ThreadPoolExecutor(1) as pool:
@@ -217,9 +218,18 @@ finally:
     if HABIT == "renamed":
         log.close()
         os.rename("run.log", "results")
-    if HABIT == "moved":
-        log.close()
+    if HABIT in ("moved", "station-moved"):
         os.system("mv run.log results")
+    if HABIT == "moved-by-child":
+        subprocess.run(["mv", "run.log", "results"], check=True)
+    if HABIT == "moved-twice":
+        os.rename("run.log", "tmp")
+        os.rename("tmp", "results")
+    if HABIT == "moved-by-copy":
+        Path("results").write_text(Path("run.log").read_text())
+        os.truncate("run.log", 0)
+    if HABIT == "station-removed":
+        os.remove("run.log")
     if HABIT == "exec" and Path("run.log").exists():
         Path("summary").write_text("done\n")
         os.execlp("sh", "sh", "-c", "echo done >> post.log")

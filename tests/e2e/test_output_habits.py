@@ -290,23 +290,30 @@ def test_a_units_first_record_replaces_an_earlier_runs(job: Job, first_part: int
     assert numbers("later.log") == [10, 20, 30]
 
 
-def test_a_job_that_has_renamed_its_log_is_extended_only_with_that_log(job: Job) -> None:
-    job.command("run", "--", *habit("renamed", 5), nodes=1, threads=1)
-    assert "rename that back" in job.refused("amend", "--", *habit("renamed", 10))
+@pytest.mark.parametrize(
+    "name", ["renamed", "moved", "moved-by-child", "moved-twice", "moved-by-copy", "station-moved"]
+)
+def test_a_job_that_has_renamed_its_log_is_extended_only_with_that_log(job: Job, name: str) -> None:
+    job.command("run", "--", *habit(name, 5), nodes=1, threads=1)
+    assert "rename that back" in job.refused("amend", "--", *habit(name, 10))
     os.rename("results", "run.log")
-    job.command("amend", "--", *habit("renamed", 10))
+    job.command("amend", "--", *habit(name, 10))
     job.command("run", nodes=1, threads=1)
     assert numbers("results") == list(range(1, 11))
 
 
-@still_open("an-extended-job-renamed-a-stump.md")
-def test_a_log_that_a_closing_command_has_moved_outlasts_amend(job: Job) -> None:
-    job.command("run", "--", *habit("moved", 5), nodes=1, threads=1)
-    assert numbers("results") == list(range(1, 6))
-    job.command("amend", "--", *habit("moved", 10))
-    job.command("run", nodes=1, threads=1)
-    if 1 not in numbers("results"):
-        pytest.fail("the first results are lost")
+@pytest.mark.parametrize("name, word", [("moved", "earlier-outputs"), ("station-removed", None)])
+def test_or_without_a_log_that_may_go(job: Job, name: str, word: str | None) -> None:
+    job.command("run", "--", *habit(name, 5), nodes=1, threads=1)
+    job.command("amend", "--", *habit(name, 10), unchecked=word)
+
+
+def test_a_closing_command_does_not_run_at_a_suspension(job: Job) -> None:
+    job.run(1, habit("moved-by-child", 10**6))
+    reach(job, 5)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert os.listdir() == ["run.log"]
 
 
 def test_a_leaver_may_empty_its_own_buffer(job: Job) -> None:

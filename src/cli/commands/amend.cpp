@@ -16,8 +16,10 @@
 #include "cli/slurm/queue.hpp"
 #include "grid/schema.hpp"
 #include "node/computation/contents.hpp"
+#include "node/computation/file_names.hpp"
 #include "node/computation/premise.hpp"
 #include "node/computation/probe.hpp"
+#include "node/computation/version.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -35,6 +37,7 @@ using wire::Ingredient;
 constexpr const char* kAudits = "audits";
 constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kHistory = "history";
+constexpr const char* kOutputs = "earlier-outputs";
 /// These three admit a program that `amend` would refuse. Off, as the job's record cannot tell if
 /// the word is true, and a false one gives a wrong answer unseen. Give the first if the time step
 /// is new or was cut to fit the old end, the second if the loop plans its next step from the end,
@@ -47,8 +50,8 @@ constexpr const char* kReductions = "reductions";
 /// the phases that have run in that iteration, and the constants that they used, are the same.
 constexpr const char* kIteration = "iteration";
 constexpr const char* kNothingNew = "nothing is new";
-constexpr std::array<std::string_view, 7> kWords{kIteration,  kAudits,     kCheckpoint, kHistory,
-                                                 kOldGlobals, kNewGlobals, kReductions};
+constexpr std::array<std::string_view, 8> kWords{kOutputs, kIteration,  kAudits,     kCheckpoint,
+                                                 kHistory, kOldGlobals, kNewGlobals, kReductions};
 
 bool has_word(const JobOptions& options, const char* word) {
   return std::ranges::count(options.settings.unchecked(), word) > 0;
@@ -149,6 +152,25 @@ void refuse_to_miss_inputs(const Job& job, const wire::Settings& after) {
           name, input, job.name, job.settings.computation().folder());
     }
   }
+}
+
+/// That code runs again at the new end, as does the rest of a launch script.
+void refuse_to_replace_results(const Job& job, const JobOptions& options) {
+  if (has_word(options, kOutputs)) return;
+  std::vector<std::string> gone;
+  for (const auto& [then, bytes] :
+       job.closing_work().outputs_taken(job.settings.computation().is_wrapped())) {
+    std::string name = node::moved(then, job.settings.directory(), std::filesystem::current_path());
+    if (node::version_of(name).size < bytes && node::version_of(then).size < bytes)
+      gone.push_back(std::move(name));
+  }
+  if (gone.empty()) return;
+  throw Error(
+      "{}{} has gone or shrunk since the job's end, so the code after run() might replace its "
+      "results by only the new part; copy, unpack or rename that back first, or if nothing can be "
+      "lost, pass `--unchecked {}`",
+      gone.front(), gone.size() > 1 ? fmt::format(", like {} more,", gone.size() - 1) : "",
+      kOutputs);
 }
 
 /// No record shows whether the new program would have begun that iteration as the old one did. It
@@ -409,6 +431,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
+  refuse_to_replace_results(job, options);
   const auto specimen = settle_debts(job, options);
 
   // Once the job is amended, no failure of the disk may say otherwise.

@@ -21,7 +21,6 @@
 #include "cli/local/inventory.hpp"
 #include "cli/local/preload.hpp"
 #include "node/computation/arithmetic.hpp"
-#include "node/computation/closing_work.hpp"
 #include "node/computation/commands.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/contents.hpp"
@@ -92,20 +91,6 @@ std::optional<std::string> find_original(const store::Folder& job, const wire::S
   std::error_code gone;
   if (!original || job.path() == *original || !fs::exists(*original, gone)) return std::nullopt;
   return original;
-}
-
-void refuse_renamed_outputs(const fs::path& job, const wire::Settings& settings,
-                            const std::string& earlier_directory) {
-  for (const auto& renaming :
-       node::ClosingWork(job / settings.computation().folder()).renamings()) {
-    const std::string from = node::moved(renaming.first, earlier_directory, settings.directory());
-    const std::string to = node::moved(renaming.second, earlier_directory, settings.directory());
-    if (fs::exists(from) || !fs::exists(to)) continue;
-    throw Error(
-        "the code after run() has renamed {0} to {1}, and would put only the new part there; copy "
-        "or rename that back to {0} first",
-        from, to);
-  }
 }
 
 /// One that the user may build again. The system's are the same on every node, or refused.
@@ -337,7 +322,6 @@ void adopt_program(const fs::path& job, wire::Settings& settings,
   settings.set_command(0, find_program(settings.command(0)));
   const std::string earlier_directory = settings.directory();
   settings.set_directory(fs::current_path());
-  if (!job.empty()) refuse_renamed_outputs(job, settings, earlier_directory);
   Launch launch =
       plain_launch(job, settings, node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
   if (!job.empty()) {

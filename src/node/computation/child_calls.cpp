@@ -58,10 +58,19 @@ void release_signals(const Inputs& inputs) {
   pthread_sigmask(SIG_SETMASK, &mask, nullptr);
 }
 
+/// A pool would start such a one again for ever.
+bool is_pythons_worker(char* const* words) {
+  for (; words != nullptr && *words != nullptr; ++words) {
+    if (std::strstr(*words, "from multiprocessing.") != nullptr) return true;
+  }
+  return false;
+}
+
 /// A search along the PATH tries many that are no programs.
 void before_exec(const char* path, char* const* words) {
   if (std::strchr(path, '/') != nullptr && pass_on([&] { return access(path, X_OK); }) != 0) return;
   Inputs::becoming_another_program();
+  if (!is_pythons_worker(words) && Inputs::leaves_out_closing_command()) syscall(SYS_exit_group, 0);
   const Inputs* const inputs = parents_inputs();
   if (inputs == nullptr || !inputs->is_child()) return;
   if (repeated_commands::leaves_out(path, words)) syscall(SYS_exit_group, 0);
@@ -94,7 +103,8 @@ posix_spawnattr_t with_childs_mask(const void* given) {
     };                                                                                            \
     FirstMain* const main = confining_main();                                                     \
     actions == nullptr ? repeated_commands::starting() : repeated_commands::running();            \
-    if (repeated_commands::leaves_out(path, words)) path = "/bin/true";                           \
+    if (Inputs::leaves_out_closing_command() || repeated_commands::leaves_out(path, words))       \
+      path = "/bin/true";                                                                         \
     main != nullptr ? children::start_confined(*main, children::Errand::kUsual, start) : start(); \
     return error;                                                                                 \
   }
@@ -103,6 +113,7 @@ BELLOWS_SPAWNS(posix_spawnp)
 // NOLINTEND(bugprone-macro-parentheses)
 
 BELLOWS_STANDS_IN(fork, pid_t) {
+  Inputs::leaves_out_closing_command();  // The child could not wait for the other nodes.
   repeated_commands::running();
   FirstMain* const main = confining_main();
   const Inputs* const inputs = parents_inputs();
@@ -170,6 +181,7 @@ BELLOWS_STANDS_IN(sem_open, void*, const char* name, int flags, mode_t mode, uns
 }
 
 extern "C" [[gnu::used, gnu::visibility("hidden")]] Call_fork* bellows_choose_vfork() {
+  Inputs::leaves_out_closing_command();
   repeated_commands::starting();
   return confining_main() != nullptr ? stand_in_fork : next<Call_fork>("vfork");
 }

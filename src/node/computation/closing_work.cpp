@@ -1,6 +1,7 @@
 #include "node/computation/closing_work.hpp"
 
 #include <fstream>
+#include <set>
 
 #include "node/computation/outputs.hpp"
 
@@ -9,7 +10,8 @@ namespace {
 
 constexpr const char* kHasEffect = "closing-work";
 constexpr const char* kHasEnded = "closing-work-ended";
-constexpr const char* kRenamings = "closing-work-renamings";
+constexpr const char* kOutputs = "closing-work-outputs";
+constexpr const char* kTakings = "closing-work-takings";
 constexpr Seconds kPatience = 0.2;  ///< With one who only looks.
 
 }  // namespace
@@ -30,17 +32,31 @@ std::filesystem::path ClosingWork::end_note() const {
   return folder_ / kHasEnded;
 }
 
-void ClosingWork::note_renaming(const std::string& from, const std::string& to) const {
-  if (!folder_.empty())
-    std::ofstream(folder_ / kRenamings, std::ios::app) << from << '\0' << to << '\0';
+void ClosingWork::note_outputs(const std::map<std::string, std::uint64_t>& sizes) const {
+  if (folder_.empty() || sizes.empty()) return;
+  std::ofstream file(folder_ / kOutputs, std::ios::app);
+  for (const auto& [name, bytes] : sizes) file << std::to_string(bytes) << name << '\0';
 }
 
-std::map<std::string, std::string> ClosingWork::renamings() const {
-  std::map<std::string, std::string> all;
-  std::ifstream file(folder_ / kRenamings);
-  for (std::string from, to; std::getline(std::getline(file, from, '\0'), to, '\0');)
-    all[from] = to;
-  return all;
+void ClosingWork::note_taking(const std::string& name) const {
+  if (!folder_.empty()) std::ofstream(folder_ / kTakings, std::ios::app) << name << '\0';
+}
+
+std::map<std::string, std::uint64_t> ClosingWork::outputs_taken(bool may_be_any) const {
+  std::set<std::string> taken;
+  std::ifstream takings(folder_ / kTakings);
+  for (std::string name; std::getline(takings, name, '\0');) taken.insert(name);
+  const auto is_taken = [&](std::string name) {
+    while (name.starts_with('/') && !taken.contains(name)) name.erase(name.rfind('/'));
+    return taken.contains(name);
+  };
+  std::map<std::string, std::uint64_t> sizes;
+  std::ifstream outputs(folder_ / kOutputs);
+  std::uint64_t bytes = 0;
+  for (std::string name; std::getline(outputs >> bytes, name, '\0');) {
+    if (may_be_any || is_taken(name)) sizes.emplace(name, bytes);
+  }
+  return sizes;
 }
 
 bool ClosingWork::is_owed() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -19,9 +20,14 @@ class ClosingWork {
   void note_effect() const;
   void note_end() const;
   std::filesystem::path end_note() const;
-  /// It renames, in earnest, a file that was written before run() returned.
-  void note_renaming(const std::string& from, const std::string& to) const;
-  std::map<std::string, std::string> renamings() const;
+  /// As it begins in earnest: the program's outputs, with their sizes.
+  void note_outputs(const std::map<std::string, std::uint64_t>& sizes) const;
+  /// It renames or reads that file or folder, and so may keep its contents elsewhere.
+  void note_taking(const std::string& name) const;
+  /// For that, if it starts a command.
+  static constexpr const char* kAnyFile = "";
+  /// The outputs that it may have so taken, or all of them.
+  std::map<std::string, std::uint64_t> outputs_taken(bool may_be_any) const;
   /// Whether it has any effect, and has not been run to its end in earnest.
   bool is_owed() const;
 

@@ -266,7 +266,7 @@ template <class Call>
 int rename_watched(int source, const char* from, int folder, const char* to, Call call) {
   if (is_left_out(folder, to)) return 0;
   if (Inputs* const any = from == nullptr || to == nullptr ? nullptr : Inputs::of_process())
-    any->renaming(source, from, folder, to);
+    any->taking(source, from);
   Inputs* const inputs = to == nullptr ? nullptr : programs_inputs();
   const bool may_replace = inputs == nullptr || inputs->replacing(folder, to);
   if (inputs != nullptr && from != nullptr && inputs->confines_children()) {
@@ -800,7 +800,7 @@ BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* 
 BELLOWS_STANDS_IN(system, int, const char* command) {
   if (Inputs* const programs = programs_inputs()) programs->turns().note_change();
   if (command == nullptr) return next_system()(command);
-  if (is_left_out(AT_FDCWD, ".")) return 0;
+  if (Inputs::leaves_out_closing_command() || is_left_out(AT_FDCWD, ".")) return 0;
   return repeated_commands::system(command, [&] {
     Inputs* const inputs = programs_inputs();
     return inputs == nullptr ? next_system()(command) : inputs->run_command(command, next_system());

@@ -123,7 +123,9 @@ Inputs::Inputs(const std::string& kept_folder, const std::string& folder)
       commands_(folder, is_plain_, first_main_, outputs_),
       logs_(outputs_, first_main_),
       closing_work_(is_plain_ ? "" : folder),
-      process_(forked_reads_.main_process()) {}
+      process_(forked_reads_.main_process()) {
+  if (!is_plain_) outputs_.keep_list();
+}
 
 std::optional<std::string> Inputs::counted_name(int folder, const char* path) const {
   if (!is_in_main_ && own_work() == Work::kRuntime) return std::nullopt;
@@ -152,6 +154,7 @@ const char* Inputs::opening(int folder, const char* path, int flags) {
   const std::optional<std::string> name =
       only_reads && !is_in_main_ ? std::nullopt : counted_name(folder, path);
   if ((flags & O_TMPFILE) == O_TMPFILE) return path;
+  if (!only_writes(flags) && (flags & O_DIRECTORY) == 0) taking(folder, path);
   if (!only_reads && epilogue_.has_begun()) epilogue_.writing(name_of(folder, path), flags);
   if (epilogue_.has_begun() && is_left_out(folder, path, !only_reads)) {
     if (const char* const draft = epilogue_.place_to_open(name_of(folder, path), flags)) {
@@ -555,12 +558,20 @@ bool Inputs::leaves_out(const std::string& name, bool changes) {
   return is_left_out;
 }
 
-void Inputs::renaming(int source, const char* from, int folder, const char* to) {
-  if (closing_thread == 0 || closing_thread != gettid()) return;
+void Inputs::taking(int folder, const char* path) {
+  if (closing_thread == 0) return;
   const Reporting reporting;
-  const std::string name = name_of(source, from);
-  if (answer_of(name) > 0 && !epilogue_.has_made(name) && outputs_.has(name))
-    closing_work_.note_renaming(name, name_of(folder, to));
+  const std::string name = name_of(folder, path);
+  if (!is_the_machines(name) && !is_installed(name)) closing_work_.note_taking(name);
+}
+
+bool Inputs::leaves_out_closing_command() {
+  Inputs* const inputs = ended_process != 0 ? of_process() : nullptr;
+  if (inputs == nullptr) return false;
+  if (inputs->is_left_out(AT_FDCWD, ".")) return true;
+  const Reporting reporting;
+  if (closing_thread != 0) inputs->closing_work_.note_taking(ClosingWork::kAnyFile);
+  return false;
 }
 
 /// What a rehearsal adds to a file may be a closing line, or lines from a buffer of the program's.
@@ -590,9 +601,8 @@ void Inputs::exiting() {
 }
 
 void Inputs::becoming_another_program() {
-  Inputs* const inputs = ended_process == getpid() ? of_process() : nullptr;
-  if (inputs == nullptr) return;
-  if (inputs->is_left_out(AT_FDCWD, ".")) std::_Exit(runs_exit_code);
+  if (ended_process != getpid()) return;
+  if (leaves_out_closing_command()) std::_Exit(runs_exit_code);
   exiting();
 }
 
@@ -737,6 +747,7 @@ void Inputs::end_run(int exit_code, std::function<void()> wait_for_others) {
   if (wait_for_others && !has_original_) {
     const Inside inside;
     claim_ = closing_work_.claim();
+    closing_work_.note_outputs(outputs_.listed());
     closing_thread = gettid();
     return epilogue_.perform(std::move(wait_for_others));
   }

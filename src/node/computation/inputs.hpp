@@ -99,8 +99,10 @@ class Inputs {
   void removed(int folder, const char* path);
   /// Whether a removal, a renaming or a command there is only to seem to succeed: see Epilogue.
   bool is_left_out(int folder, const char* path, bool changes = true);
-  /// Before a renaming that is not left out. For any code.
-  void renaming(int source, const char* from, int folder, const char* to);
+  /// The same for a command, unless run() has yet to return.
+  static bool leaves_out_closing_command();
+  /// Before a file is read, or renamed in earnest. For any code.
+  void taking(int folder, const char* path);
   /// A command may make a folder that the program has just missed. Fortran has no other way.
   /// If that was there already, the command's failure means nothing, and this gives zero.
   int run_command(const char* command, int (*system)(const char*));

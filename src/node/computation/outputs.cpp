@@ -13,6 +13,7 @@
 
 #include "base/clock.hpp"
 #include "base/hash.hpp"
+#include "node/computation/file_index.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/wrapper.hpp"
 
@@ -22,9 +23,11 @@ namespace {
 constexpr const char* kMarksFolder = "/outputs";
 constexpr const char* kAnyFile = "*";
 constexpr std::size_t kMaxNames = 1'000'000;
-constexpr std::array kMarkEndings{"log",     "placed", "held",     "joined", "made",
-                                  "removed", "gone",   "received", "dump",   "answer",
-                                  "filled",  "stale",  "closing",  "ahead",  "remade"};
+constexpr std::array kMarkEndings{"log",     "placed",   "held",   "joined", "made",   "removed",
+                                  "gone",    "received", "dump",   "answer", "filled", "stale",
+                                  "closing", "ahead",    "remade", "listed"};
+constexpr int kMostListedByOne = 5000;
+constexpr Answer kMaxListBytes = 1 << 20;
 constexpr useconds_t kPollUs = 2000;
 
 }  // namespace
@@ -39,6 +42,27 @@ bool Outputs::has(const std::string& name) {
   return true;
 }
 
+void Outputs::keep_list() {
+  if (!folder_.empty()) home_ = name_of(AT_FDCWD, ".");
+}
+
+void Outputs::add_to_list(const std::string& name) {
+  if (names_listed_ >= kMostListedByOne) return;
+  ++names_listed_;
+  if (answer_of(mark_of(kAnyFile, Mark::kListed)) < kMaxListBytes)
+    add_text(kAnyFile, Mark::kListed, 0, moved(name, home_, "."));
+}
+
+std::map<std::string, std::uint64_t> Outputs::listed() const {
+  std::map<std::string, std::uint64_t> sizes;
+  for (const auto& [step, path] : texts(kAnyFile, Mark::kListed)) {
+    const std::string name = (std::filesystem::path(home_) / path).lexically_normal();
+    if (const Answer size = sizes.contains(name) ? 0 : answer_of(name); size > 0)
+      sizes[name] = size;
+  }
+  return sizes;
+}
+
 void Outputs::mark_as_writer() {
   if (!is_writer_.exchange(true)) mark(kAnyFile, Mark::kLog);
 }
@@ -51,6 +75,8 @@ void Outputs::note(const std::string& name, std::uint8_t use) {
   const std::uint8_t before = add_uses(name, use) & kMarked;
   if ((use & ~before) == kWritten && !folder_.empty())
     guard_from_wrapper(folder_ + '/' + kLastingFolder, name);
+  if (use == kWritten && !home_.empty() && (add_uses(name, kOnList) & kOnList) == 0)
+    add_to_list(name);
   if (before != kMarked && (before | use) == kMarked) make(mark_of(name));
 }
 

@@ -30,6 +30,12 @@ class Outputs {
 
   bool has(const std::string& name);
 
+  /// From now on JOB lists what this process writes, by its path from the working folder.
+  void keep_list();
+  /// The files that any process has so listed, or the first few thousand, with their sizes now.
+  std::map<std::string, std::uint64_t> listed() const;
+  const std::string& home() const { return home_; }
+
   /// This process opens it so that it can read what it writes, as a database does.
   void reading_back(const std::string& name) { add_uses(name, kReadBack); }
   bool is_read_back(const std::string& name) { return (add_uses(name, 0) & kReadBack) != 0; }
@@ -55,6 +61,7 @@ class Outputs {
     kClosing,  ///< The code after run() adds to it in every process.
     kAhead,    ///< For Turns.
     kRemade,   ///< For Remakes.
+    kListed,   ///< For listed().
   };
   static constexpr const char* kLastingFolder = "logs";
   /// Gives the marks of all that lay in the folder `from` to its new names too. May throw.
@@ -77,8 +84,10 @@ class Outputs {
   static constexpr std::uint8_t kAsked = 2;
   static constexpr std::uint8_t kMarked = kWritten | kAsked;
   static constexpr std::uint8_t kReadBack = 4;
+  static constexpr std::uint8_t kOnList = 8;
 
   void note(const std::string& name, std::uint8_t use);
+  void add_to_list(const std::string& name);
   /// Gives those that it had before.
   std::uint8_t add_uses(const std::string& name, std::uint8_t uses);
   std::string mark_of(const std::string& name) const;
@@ -86,6 +95,8 @@ class Outputs {
   void make(const std::filesystem::path& mark) const;
 
   const std::string folder_;
+  std::string home_;  ///< Constant once the program runs.
+  std::atomic<int> names_listed_ = 0;
   std::atomic<bool> is_writer_ = false;
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::uint8_t> uses_;  ///< By the name's hash.

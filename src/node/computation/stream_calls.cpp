@@ -118,6 +118,7 @@ BELLOWS_STANDS_IN(fdopen, FILE*, int descriptor, const char* mode) {
 
 BELLOWS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
   FILE* pipe = nullptr;
+  if (Inputs::leaves_out_closing_command()) command = mode[0] == 'w' ? "cat >/dev/null" : ":";
   repeated_commands::running();
   const auto start = [&] { pipe = next_popen()(command, mode); };
   if (Inputs* const inputs = programs_inputs(); inputs != nullptr && inputs->confines_children()) {
