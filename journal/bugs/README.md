@@ -109,6 +109,8 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 ## Fixed
 
+- [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
+- [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
 - [Checkpoints were late on a store that could keep up](a-rest-made-checkpoints-late.md)
 - [One lost save was waited for twice, and past a leaver's deadline](one-save-was-waited-for-twice.md)
 - [On thin links, an iteration's results blocked a recovery or a handover](an-iterations-results-block-the-job.md)

@@ -4,11 +4,11 @@
 
 **Cause.** A member without data has to be replaced by a vote, and the one voter that was left could not hold it.
 
-**Fix.** Such a member marks its old etcd id as wiped, in `JOB/ledger`. If half the voters are marked, and the ledger has been silent for 10 s, one of them founds it anew. The others drop their data and join it. The nodes then write it again, as they do any empty ledger.
+**Fix.** Such a member marks itself as wiped, in `JOB/ledger`. If half the members are marked, and the ledger has been silent for 10 s, one of them founds it anew. The others drop their data and join it. The nodes then write it again, as they do any empty ledger.
 A member that is only away marks nothing, so no partition can found a second ledger.
 
 **Not chosen.** etcd's `--force-new-cluster` would keep the survivor's data, but that may be behind, which the nodes must allow for anyway.
 
-**Cost.** Events that only the old ledger held are lost, if the history's disk fails too. If no member at all is left to name the voters, the message still asks you to delete `JOB/ledger`.
+**Cost.** Events that only the old ledger held are lost, if the history's disk fails too. The first fix [failed if the third member restarted too](a-restarted-ledger-did-not-return.md).
 
 **Test.** `test_the_ledger_returns_after_two_of_three_members_have_lost_their_data`.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <system_error>
 #include <thread>
+#include <utility>
 
 namespace bellows::ledger {
 namespace {
@@ -16,6 +17,19 @@ bool is_ready(const std::future<std::vector<Member>>& reading, std::chrono::seco
 }
 
 }  // namespace
+
+std::vector<Member> KnownMembers::update(std::vector<Member> found) {
+  const std::scoped_lock lock(mutex_);
+  if (!found.empty()) members_ = std::move(found);
+  return members_;
+}
+
+Directory::Directory(std::filesystem::path job, std::shared_ptr<KnownMembers> known)
+    : job_(std::move(job)),
+      known_(known ? std::move(known) : std::make_shared<KnownMembers>()),
+      last_(known_->update({})) {
+  if (last_.empty()) last_ = known_->update(read_members(job_));
+}
 
 std::vector<Member> Directory::read() {
   // At most one thread is ever stuck in the disk.
@@ -31,7 +45,7 @@ std::vector<Member> Directory::read() {
 }
 
 const std::vector<Member>& Directory::last_known() {
-  if (auto members = read(); !members.empty()) last_ = std::move(members);
+  last_ = known_->update(read());
   return last_;
 }
 

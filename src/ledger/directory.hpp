@@ -2,20 +2,33 @@
 
 #include <filesystem>
 #include <future>
+#include <memory>
+#include <mutex>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "ledger/members.hpp"
 
 namespace bellows::ledger {
 
+/// The members that any of several directories has last found. For any thread.
+class KnownMembers {
+ public:
+  /// Keeps `found` unless it is empty, and gives what is kept.
+  std::vector<Member> update(std::vector<Member> found);
+
+ private:
+  std::mutex mutex_;
+  std::vector<Member> members_;
+};
+
 /// The private ledger's members, as JOB lists them. Calls to the ledger must end in good time even
 /// on a node whose shared disk hangs, since that is how a coordinator gives up its role.
 class Directory {
  public:
-  /// This alone waits for as long as the disk takes. A node may first need the ledger days later.
-  explicit Directory(std::filesystem::path job) : job_(std::move(job)), last_(read_members(job_)) {}
+  /// If none is known, this alone waits for as long as the disk takes. A node may first need the
+  /// ledger days later.
+  explicit Directory(std::filesystem::path job, std::shared_ptr<KnownMembers> known = nullptr);
 
   /// As they are now. None if the disk fails, or does not answer within a few seconds.
   std::vector<Member> read();
@@ -28,6 +41,7 @@ class Directory {
 
  private:
   std::filesystem::path job_;
+  std::shared_ptr<KnownMembers> known_;
   std::vector<Member> last_;
   std::future<std::vector<Member>> reading_;
 };

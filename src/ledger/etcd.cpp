@@ -108,10 +108,11 @@ Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
     : Etcd(job, settings,
            {Seal(net::load_credentials(job), settings.job_id()), load_login(job, settings)}) {}
 
-Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets)
+Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets,
+           std::shared_ptr<KnownMembers> known)
     : prefix_(key_folder(settings) + settings.job_id() + "/"), seal_(secrets.seal) {
   if (settings.etcd().empty()) {
-    directory_ = std::make_shared<Directory>(job);
+    directory_ = std::make_shared<Directory>(job, std::move(known));
     gateway_ = std::make_unique<Gateway>(private_access(job, directory_));
   } else {
     gateway_ = std::make_unique<Gateway>(

@@ -18,6 +18,7 @@ using Entry = protocol::LedgerEntry;
 
 class Directory;
 class Gateway;
+class KnownMembers;
 class Tenancy;
 struct Stored;
 
@@ -39,8 +40,10 @@ class Etcd {
  public:
   /// Makes no connection yet. Throws Error if the job's credentials cannot be read.
   Etcd(const std::filesystem::path& job, const wire::Settings& settings);
-  /// The same. For a site's etcd, it touches JOB only if the password is refused.
-  Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets);
+  /// The same. For a site's etcd, it touches JOB only if the password is refused. For a private
+  /// one, it goes by `known` while JOB fails.
+  Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets,
+       std::shared_ptr<KnownMembers> known = nullptr);
   ~Etcd();
 
   /// Linearizable. The stamp is empty if nothing has been written.

@@ -10,6 +10,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kWiped = ".wiped";
+
 std::string founding_mark(std::uint64_t founding) {
   return fmt::format("founding.{}", founding);
 }
@@ -23,15 +25,19 @@ bool make_mark(const fs::path& folder, const std::string& name) {
 
 }  // namespace
 
-void mark_as_wiped(const fs::path& job, const std::string& id) try {
-  make_mark(ledger_folder(job), "wiped." + id);
+void set_wiped(const fs::path& job, const std::string& name, bool is_wiped) try {
+  if (is_wiped) {
+    make_mark(ledger_folder(job), name + kWiped);
+  } else {
+    store::posix_disk(ledger_folder(job))->remove(name + kWiped);
+  }
 } catch (const Error&) {
   return;  // The others may be able to replace it all the same.
 }
 
-bool is_wiped(const fs::path& job, const std::string& id) {
+bool is_wiped(const fs::path& job, const std::string& name) {
   std::error_code unknown;
-  return fs::exists(ledger_folder(job) / ("wiped." + id), unknown);
+  return fs::exists(ledger_folder(job) / (name + kWiped), unknown);
 }
 
 std::uint64_t last_founding(const fs::path& job) {

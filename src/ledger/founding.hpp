@@ -9,9 +9,9 @@
 // JOB/ledger.
 namespace bellows::ledger {
 
-/// By etcd's id, which a member never gets again. Neither throws.
-void mark_as_wiped(const std::filesystem::path& job, const std::string& id);
-bool is_wiped(const std::filesystem::path& job, const std::string& id);
+/// From when a member finds its data gone until it has been enrolled again. Neither throws.
+void set_wiped(const std::filesystem::path& job, const std::string& name, bool is_wiped);
+bool is_wiped(const std::filesystem::path& job, const std::string& name);
 
 /// Zero for the first. A disk that fails shows no later one.
 std::uint64_t last_founding(const std::filesystem::path& job);

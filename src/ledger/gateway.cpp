@@ -229,9 +229,9 @@ bool Gateway::has_password_to_try() try {
 
 void Gateway::set_token(std::optional<std::string> token) {
   token_ = std::move(token);
-  // The second saves a round trip.
-  std::vector<std::string> headers{"Content-Type: application/json", "Expect:"};
-  if (access_.needs_leader) headers.emplace_back("Grpc-Metadata-hasleader: true");
+  // The second makes a member that is cut off say so at once; the third saves a round trip.
+  std::vector<std::string> headers{"Content-Type: application/json",
+                                   "Grpc-Metadata-hasleader: true", "Expect:"};
   if (token_ && !token_->empty()) headers.push_back("Authorization: " + *token_);
   headers_.reset();
   for (const std::string& header : headers)

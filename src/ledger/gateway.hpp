@@ -26,7 +26,6 @@ struct Access {
   net::Credentials credentials;  ///< Any of the paths may be empty.
   bool own_authority = false;    ///< Trust no other, not even the system's.
   Login login = {};
-  bool needs_leader = true;  ///< So a member that is cut off says so at once.
 };
 
 /// gRPC's codes for a refusal, as far as they matter here. etcd's words for them differ between its

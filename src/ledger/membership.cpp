@@ -17,7 +17,7 @@ using nlohmann::json;
 // etcd refuses a change of members until those that it has have been in touch for five seconds.
 constexpr Seconds kPatience = 60;
 constexpr Seconds kRetryAfter = 0.2;
-// The member that lists the voters may be behind, so the ledger must also have been silent so long.
+// A member that is listed may have no vote, so the ledger must also have been silent so long.
 constexpr Seconds kSilenceBeforeFounding = 10;
 
 /// A member as etcd itself knows it.
@@ -75,30 +75,16 @@ std::optional<std::string> try_to_enrol(Gateway& gateway, const Member& member,
   return std::nullopt;
 }
 
-/// As any member last knew them, though it may have no leader.
-std::vector<Enrolled> last_enrolled(const std::filesystem::path& job) {
-  Access access = private_access(job);
-  access.needs_leader = false;
-  Gateway gateway(std::move(access));
-  return list_enrolled(gateway).value_or(std::vector<Enrolled>());
-}
-
+/// JOB says who the members are, since one that has restarted without a quorum answers no client.
 bool has_lost_its_majority(Gateway& gateway, const std::filesystem::path& job) {
-  auto voters = last_enrolled(job);
-  std::erase_if(voters, [](const Enrolled& entry) { return entry.is_learner; });
+  const std::vector<Member> members = read_members(job);
   const auto wiped = std::ranges::count_if(
-      voters, [&](const Enrolled& entry) { return is_wiped(job, entry.id.get<std::string>()); });
-  return wiped > 0 && 2 * wiped >= std::ssize(voters) &&
+      members, [&](const Member& member) { return is_wiped(job, member.name); });
+  return wiped > 0 && 2 * wiped >= std::ssize(members) &&
          !gateway.call("/v3/kv/range", {{"key", to_base64("/bellows")}});
 }
 
 }  // namespace
-
-void report_wiped(const std::filesystem::path& job, const std::string& name) {
-  for (const Enrolled& entry : last_enrolled(job)) {
-    if (entry.name == name) mark_as_wiped(job, entry.id.get<std::string>());
-  }
-}
 
 Enrolment enrol(const std::filesystem::path& job, const Member& member) {
   Gateway gateway(private_access(job));
@@ -109,7 +95,6 @@ Enrolment enrol(const std::filesystem::path& job, const Member& member) {
     const std::uint64_t earlier = std::exchange(founding, last_founding(job));
     if (auto cluster = try_to_enrol(gateway, member, learners_since))
       return {founding, std::move(cluster)};
-    report_wiped(job, member.name);
     if (founding != earlier || !has_lost_its_majority(gateway, job)) had_hope_at = steady_seconds();
     if (steady_seconds() > had_hope_at + kSilenceBeforeFounding &&
         claim_founding(job, founding + 1))
@@ -117,8 +102,8 @@ Enrolment enrol(const std::filesystem::path& job, const Member& member) {
     sleep_for(kRetryAfter);
   }
   throw Error(
-      "cannot add '{}' to the ledger ({}); start its other members first, or if all have lost "
-      "their data delete JOB/ledger",
+      "cannot add '{}' to the ledger ({}); start its other members first, or if they are "
+      "gone delete JOB/ledger",
       member.name, gateway.error());
 }
 

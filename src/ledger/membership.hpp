@@ -9,9 +9,6 @@
 
 namespace bellows::ledger {
 
-/// For a member that finds its data gone, before it waits for its turn to enrol.
-void report_wiped(const std::filesystem::path& job, const std::string& name);
-
 struct Enrolment {
   std::uint64_t founding = 0;
   std::optional<std::string> cluster;  ///< For --initial-cluster. Nothing if it is to found one.

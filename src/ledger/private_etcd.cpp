@@ -43,8 +43,9 @@ class FolderLock {
     fs::permissions(folder, fs::perms::owner_all, ignored);
     file_ = open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
     if (file_ < 0) throw Error("cannot write in {}: {}", folder.string(), std::strerror(errno));
-    flock(file_, LOCK_EX);  // Some shared file systems have no locks, and must do without.
   }
+  /// Some shared file systems have no locks, and must do without.
+  void take() const { flock(file_, LOCK_EX); }
   ~FolderLock() { close(file_); }
   FolderLock(const FolderLock&) = delete;
   FolderLock& operator=(const FolderLock&) = delete;
@@ -203,11 +204,15 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
                 address.to_string());
   }
   const fs::path data = data_folder(options);
-  if (!has_data(job, data) && read_members(job).size() > 1) {
-    check_may_start(options);
-    report_wiped(job, options.name);
-  }
   const FolderLock lock(ledger_folder(job));
+  // One that has its data takes no turn: whoever has the lock may be waiting for it.
+  const bool is_sound = has_data(job, data);
+  if (const auto all = read_members(job);
+      all.size() > 1 && std::ranges::count(all, options.name, &Member::name) > 0) {
+    if (!is_sound) check_may_start(options);
+    set_wiped(job, options.name, !is_sound);
+  }
+  if (!is_sound) lock.take();
 
   check_may_start(options);
   const std::vector<Member> members = read_members(job);
@@ -229,7 +234,7 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
     launch.doors = {member.client_url.substr(kScheme.size()), kClientFile,
                     member.peer_url.substr(kScheme.size()), kPeerFile};
   }
-  if (has_data(job, data)) {
+  if (is_sound || has_data(job, data)) {
     publish_member(job, member);
     if (!alone) update_peer_urls(job);
     return launch;
@@ -238,6 +243,7 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
   if (!alone) update_peer_urls(job);
   const Enrolment enrolment =
       alone ? Enrolment{last_founding(job), std::nullopt} : enrol(job, member);
+  set_wiped(job, options.name, false);
   note_founding(data, enrolment.founding);
   std::ranges::move(first_start_flags(member, enrolment), std::back_inserter(launch.command));
   publish_member(job, member);

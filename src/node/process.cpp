@@ -15,11 +15,13 @@
 #include "base/explain.hpp"
 #include "grid/program.hpp"
 #include "hdf5/skeleton.hpp"
+#include "ledger/directory.hpp"
 #include "ledger/members.hpp"
 #include "net/tcp.hpp"
 #include "node/crash.hpp"
 #include "node/door.hpp"
 #include "node/housekeeper.hpp"
+#include "node/interim_beacon.hpp"
 #include "node/job_folder.hpp"
 #include "node/log.hpp"
 #include "node/machine.hpp"
@@ -189,28 +191,44 @@ class Process {
     if (variable("BELLOWS_SKEW") == "on") config.skew = protocol::Skew::kAlways;
     ProcessWorld world(
         {doorbell_, *log_, housekeeper_.trace(), options_.threads, exports_, *proved_slip_},
-        std::move(transport),
-        std::make_unique<ledger::Etcd>(job_.way(), settings_, ledger_secrets_));
-    // For when it is fenced off. JOB is read for this, and may hang by then.
-    ledger::Etcd etcd(job_.way(), settings_, ledger_secrets_);
+        std::move(transport), make_etcd());
+    // For when it is fenced off. JOB is read for these, and may hang by then.
+    const auto etcd = make_etcd();
+    auto beacons_etcd = make_etcd();
     protocol::Node node(world, std::move(config), std::exchange(copies_, {}));
+    interim_beacon_.reset();
 
     watchdog::may_be_needed();
     Outcome outcome = drive(world, node);
     watch_exit(outcome);
+    if (outcome.kind == Outcome::Kind::kFenced && outcome.may_be_missed)
+      interim_beacon_.emplace(beacon_of(node, tcp.id), folder_.disk(), std::move(beacons_etcd));
     world.shut_down();
     std::this_thread::sleep_for(std::chrono::duration<Seconds>(outcome.linger_s));
     if (outcome.kind == Outcome::Kind::kFenced) {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
-      const std::optional<std::string> obstacle = wait_to_rejoin(world, etcd, tcp.id, outcome);
+      const std::optional<std::string> obstacle = wait_to_rejoin(world, *etcd, tcp.id, outcome);
       may_be_missed_ = outcome.may_be_missed;
       copies_ = node.copies();
       if (!obstacle) return std::nullopt;
+      interim_beacon_.reset();
       outcome = {Outcome::Kind::kFailed, *obstacle};
       watch_exit(outcome);
     }
     vacate_site_etcd();
     return leave(world, outcome);
+  }
+
+  std::unique_ptr<ledger::Etcd> make_etcd() const {
+    return std::make_unique<ledger::Etcd>(job_.way(), settings_, ledger_secrets_, ledger_members_);
+  }
+
+  wire::Beacon beacon_of(const protocol::Node& node, NodeId id) const {
+    wire::Beacon beacon;
+    beacon.set_name(options_.name);
+    *beacon.mutable_inventory() = node.copies().inventory();
+    beacon.mutable_inventory()->set_node(id);
+    return beacon;
   }
 
   /// The last coordinator does it. If it cannot, the keys expire by themselves.
@@ -371,6 +389,8 @@ class Process {
   const wire::Settings settings_;
   const ledger::Secrets ledger_secrets_{{credentials_, settings_.job_id()},
                                         ledger::load_login(job_.way(), settings_)};
+  const std::shared_ptr<ledger::KnownMembers> ledger_members_ =
+      std::make_shared<ledger::KnownMembers>();
   const JobFolder folder_;
   const Presence presence_;
   const std::shared_ptr<ProvedSlip> proved_slip_ = std::make_shared<ProvedSlip>();
@@ -386,6 +406,7 @@ class Process {
   bool may_be_missed_ = false;  ///< See Outcome.
   bool has_finished_job_ = false;
   protocol::Copies copies_;  ///< Between incarnations.
+  std::optional<InterimBeacon> interim_beacon_;
   ExportWriter exports_{folder_.disk(), doorbell_, *log_};
 };
 

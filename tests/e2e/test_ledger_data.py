@@ -116,6 +116,27 @@ def test_a_member_is_not_announced_before_it_has_caught_up(job, tmp_path):
     assert (tmp_path / "started").exists()
 
 
+@pytest.mark.parametrize("order, wiped", [("xyz", "x"), ("zxy", "xy")])
+def test_the_ledger_returns_after_all_its_machines_have_restarted(job, assert_exact, order, wiped):
+    job.create(2, GAUNTLET.command(pace=0.1))
+    members = {name: job.ledger(name=name) for name in "xyz"}
+    for name in "ab":
+        job.node(name)
+    job.events.wait("saved")
+    for member in members.values():
+        member.kill()
+    for name in wiped:
+        shutil.rmtree(job.path / "ledger" / name)
+    for name in order:
+        members[name] = job.spawn("ledger", name=name)
+        time.sleep(2)
+    wait_until(lambda: all(it.stdout or not it.running for it in members.values()), "the members")
+    assert all(member.running for member in members.values())
+    job.release("b")
+    assert not job.events.all("rollback", source="start")
+    assert_exact(job)
+
+
 def test_the_ledger_returns_after_two_of_three_members_have_lost_their_data(job, assert_exact):
     job.create(2, GAUNTLET.command(pace=0.1))
     members = {name: job.ledger(name=name) for name in "xyz"}

@@ -95,6 +95,26 @@ def test_the_larger_side_waits_for_the_only_copies_of_the_save(new_job):
     job.settle()
 
 
+@pytest.mark.parametrize("ailment", ["stale_mount", "hung_mount"])
+def test_holders_with_a_bad_mount_show_life_while_they_rejoin(new_job, ailment):
+    job = new_job(pace=0.2, mbit=MBIT, failure_timeout=TIMEOUT_S, can_sicken=True)
+    job.start(5, "--checkpoint-every", 0)
+    job.client.wait("saved")
+    followers = job.followers()
+    pair = next(names for names in job.layout()["holders"] if {*names} <= {*followers})
+    heals = [job.faults.partition(pair)] + [job.faults.sicken(name, ailment).heal for name in pair]
+    for name in pair:
+        job.client.wait("lost", node=name)
+    if ailment == "hung_mount":
+        heals.pop(0)()
+    # Silent holders are given as long as the job has run.
+    time.sleep(time.time() - job.client.events("started")[0]["t"] + 4 * TIMEOUT_S)
+    for heal in heals:
+        heal()
+    assert job.client.wait("rollback")["source"] == "memory"
+    job.steps(2)
+
+
 def test_a_short_notice_does_not_end_that_wait(new_job):
     job = new_job(pace=0.2, failure_timeout=2 * TIMEOUT_S)
     job.start(5, "--checkpoint-every", 0, "--release-within", 1)

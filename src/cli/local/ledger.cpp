@@ -103,8 +103,10 @@ bool LocalLedger::start_and_wait() {
   start();
   try {
     ledger::wait_until_healthy(options_.job, endpoint_,
-                               doubts_data ? kLonePatience : kStartPatience,
-                               [this] { return is_running() && stop_signal() == 0; });
+                               doubts_data ? kLonePatience : kStartPatience, [this] {
+                                 if (is_left_behind()) process_->kill();
+                                 return is_running() && stop_signal() == 0;
+                               });
   } catch (const Error& error) {
     if (!process_->running()) return false;
     if (stop_signal() != 0) return true;
