@@ -45,3 +45,6 @@ From 800,000,000 and from 800,100,000, all with `--last-copy`: 4,000 mixed, 3,00
 | 800130003 | A late leaver: a successor begins the wait for a save again, as in 704002073 | [Mended](bugs/one-save-was-waited-for-twice.md) |
 | 800001122 | Exposed with no deadline due, after a copy was damaged | Open. The report is true, since the damage had exposed the job, and a newer checkpoint let the leaver go. The judge allows neither |
 | 800030305 | A healthy node evicted, after a refusal while the ledger was away | Open. The eviction lands when the ledger is back, 33 s after the refusal has ended |
+
+Of 800 storms with frames, snapshots or long iterations, from 900,000,000, one failed. In 900100061 the coordinator died just after it had published a checkpoint, and the job then suspended.
+`suspended` names that checkpoint's step, but no `checkpoint` event does, so the judge calls the save unwritten. That is open.

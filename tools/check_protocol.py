@@ -16,7 +16,7 @@ EDITS = {
     "office": r"office_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
 }
 # These set the state up before a term or an era has a cursor. Its writers start only after that.
-OPENERS = {"recovery.cpp", "fallback.cpp", "succession.cpp"}
+OPENERS = {"recovery.cpp", "rescue.cpp", "fallback.cpp", "succession.cpp"}
 
 CONSTANT = re.compile(r"constexpr [\w:]+ (k\w+) = [-\d]")
 # These describe a format or the hardware, and steer nothing.

@@ -109,6 +109,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 ## Fixed
 
+- [A lasting partition stopped the job for good](a-lasting-partition-stopped-the-job-for-good.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
 - [Checkpoints were late on a store that could keep up](a-rest-made-checkpoints-late.md)

@@ -8,6 +8,6 @@
 
 **Test.** `LongPartition.*`, and `Exits.ALeaverThatCannotComeBackIsWaitedForUntilItCan`.
 
-**Cost.** The job stands, and its leavers are late, until the network is mended or the holders are killed. A smaller side that has the whole save does not take the job over.
+**Cost.** The job stands, and its leavers are late, until the network is mended, the holders are killed, or [their save is in JOB](a-lasting-partition-stopped-the-job-for-good.md). A smaller side that has the whole save does not take the job over.
 
 **Wrong guesses.** An independent tester of the core found two holes in the first fix. Holders that had been asked for exited after three minutes. And those whose parent and neighbours were on their own side noticed nothing, so heartbeats now say whether they come all the way from the coordinator.

@@ -20,6 +20,7 @@
 #include "protocol/member/watch.hpp"
 #include "protocol/work/save/chapter_fetcher.hpp"
 #include "protocol/work/save/inventory_reporter.hpp"
+#include "protocol/work/save/summoned_writer.hpp"
 #include "protocol/work/work.hpp"
 
 namespace bellows::protocol {
@@ -80,6 +81,7 @@ class Node::Parts {
   DiskWork::Checkpoint checkpoint_;
   Exit exit_{context_, [this] { return copies_.inventory(); }};
   Beacon beacon_{context_, [this] { return copies_.inventory(); }};
+  SummonedWriter summoned_writer_{context_, copies_};
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -262,6 +264,8 @@ void Node::Parts::advance_parts() {
   follow_view();
   if (coordinator_ && coordinator_->is_in_touch()) broadcast_.anchor();
   beacon_.advance(is_out_of_touch());
+  summoned_writer_.advance(beacon_.is_in_folder() ||
+                           (context_.has_view() && context_.record().awaits_holders()));
   if (exit_.is_holding()) return hold_copies();
   exit_.advance(coordinator_ && !coordinator_->cannot_resume(),
                 election_ && election_->is_awaited());

@@ -115,6 +115,22 @@ def test_holders_with_a_bad_mount_show_life_while_they_rejoin(new_job, ailment):
     job.steps(2)
 
 
+def test_the_save_of_holders_that_stay_cut_off_goes_by_way_of_the_folder(new_job):
+    job = new_job("gauntlet", pace=0.2, mbit=MBIT, failure_timeout=TIMEOUT_S)
+    job.start(5, "--checkpoint-every", 0, "--save-every", 3)
+    job.steps(10)
+    job.client.wait("saved")
+    followers = job.followers()
+    pair = next(names for names in job.layout()["holders"] if {*names} <= {*followers})
+    heal = job.faults.partition(pair)
+    rollback = job.client.wait("rollback")
+    saved = [it["step"] for it in job.client.events("saved") if it["t"] < rollback["t"]]
+    assert (rollback["source"], rollback["step"]) == ("checkpoint", saved[-1])
+    job.steps(3)
+    heal()
+    job.settle()
+
+
 def test_a_short_notice_does_not_end_that_wait(new_job):
     job = new_job(pace=0.2, failure_timeout=2 * TIMEOUT_S)
     job.start(5, "--checkpoint-every", 0, "--release-within", 1)

@@ -63,6 +63,7 @@ class Exits : public Script {
       scenario.part_s = 5;
     };
     begin(5);
+    prevent_rescue();
     run_for(130 + 0.13 * GetParam());
     const auto pair = holders_and_others(5).first;
     cut_off_and_reclaim({pair[0]}, 5, lasts);
@@ -85,6 +86,7 @@ class Exits : public Script {
   /// to join again.
   std::vector<int> begin_and_fence_off_a_pair(Seconds lasts) {
     begin_checked(5);
+    prevent_rescue();
     run_for(130);
     const auto [pair, others] = holders_and_others(5);
     cut(pair, others, lasts);

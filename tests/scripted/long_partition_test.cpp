@@ -34,14 +34,20 @@ class LongPartition : public TimedScript {
 
   void expect_the_save_to_last_for(Seconds cut_s) {
     const Step saved = node(0).copies().inventory().kept_step();
-    for (int half = 0; half < 2; ++half) run_for(cut_s / 2 - 1);
-    EXPECT_THAT(events("rollback"), IsEmpty());
-    EXPECT_THAT(warnings(), Contains(HasSubstr("still write to the job's folder")));
-    run_until_event("rollback");
+    if (GetParam() == 1) {
+      prevent_rescue();
+      for (int half = 0; half < 2; ++half) run_for(cut_s / 2 - 1);
+      EXPECT_THAT(events("rollback"), IsEmpty());
+      EXPECT_THAT(warnings(), Contains(HasSubstr("still write to the job's folder")));
+    }
+    const Seconds began = cluster().now();
+    const auto has_rolled_back = [&] { return !events("rollback").empty(); };
+    run_until([&] { return has_rolled_back() || cluster().now() > began + cut_s / 2; });
+    run_until(has_rolled_back);
     EXPECT_GE(restored_step(), saved);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, LongPartition, ::testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, LongPartition, ::testing::Values(1, 2));
 
 TEST_P(LongPartition, SilenceEverywhereGoesBackToTheStartIfThereIsNoCheckpoint) {
   begin(4);
@@ -96,10 +102,51 @@ TEST_P(LongPartition, HoldersThatReachTheFolderAreWaitedFor) {
   expect_the_save_to_last_for(400);
 }
 
+TEST_P(LongPartition, TheirSaveGoesByWayOfTheFolder) {
+  begin(5);
+  run_for(10);
+  const auto [pair, others] = holders_and_others(5);
+  const Step saved = node(0).copies().inventory().kept_step();
+  cut(pair, others, 250);
+  reclaim(others.back(), others.back() + 1);
+  run_for(120);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_GE(restored_step(), saved);
+  EXPECT_THAT(events("released"), Contains(machine(others.back()).name));
+}
+
+TEST_P(LongPartition, SoDoesThatOfAnEvenSplit) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_saves_within_rack(true); };
+  begin(8, 0, 4);
+  run_for(10);
+  const Step saved = node(0).copies().inventory().kept_step();
+  cut({0, 1, 2, 3}, {4, 5, 6, 7}, 280);
+  run_for(160);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_GE(restored_step(), saved);
+}
+
+TEST_P(LongPartition, AWriterThatDiesMeanwhileIsReplaced) {
+  begin(4);
+  const Step saved = node(0).copies().inventory().kept_step();
+  cut({0}, {1, 2, 3}, 290);
+  cut({1}, {2, 3}, 290);
+  cut({2}, {3}, 290);
+  for (const int number : {0, 1, 2, 3})
+    machine(number).mount = {.kind = MountHealth::kFailsWrites, .paths = "checkpoints"};
+  run_for(200);
+  node(&coordinator() == &node(3) ? 2 : 3).cut_power();
+  for (const int number : {0, 1, 2, 3}) machine(number).mount = {};
+  run_for(40);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_GE(restored_step(), saved);
+}
+
 TEST_P(LongPartition, TheWaitEndsWhenTheyAreKilled) {
   begin(5);
   const auto [pair, others] = holders_and_others(5);
   cut(pair, others, 400);
+  prevent_rescue();
   run_for(200);
   EXPECT_THAT(events("rollback"), IsEmpty());
   for (const int number : pair) node(number).cut_power();

@@ -75,6 +75,8 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
     sim::refuse(*cluster_, machine(number), ways, lasts);
   }
   void fill_disk(Seconds lasts);
+  /// The disk refuses a summons, so that hidden copies can come back only over the network.
+  void prevent_rescue() { cluster_->job_volume()->set_failing("summons"); }
   void take_ledger_away(Seconds lasts);
 
   /// The `node` of each such event so far.

@@ -17,6 +17,7 @@ class Beacon {
       : context_(context), list_copies_(std::move(list_copies)), tasks_(context.world()) {}
 
   void advance(bool is_out_of_touch);
+  bool is_in_folder() const { return folder_.is_lit && !has_folder_failed_; }
 
  private:
   struct Place {

@@ -7,6 +7,7 @@
 
 #include "protocol/coordinator/failure/stock.hpp"
 #include "protocol/coordinator/office/roster.hpp"
+#include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
 
@@ -66,6 +67,7 @@ void Holders::set_given_up(bool is_given_up) {
 void Holders::review() {
   const auto& record = office_.draft();
   if (record.has_restore()) awaited_until_.clear();
+  if (record.has_restore() || has_ended(record)) rescue_.call_off();
   office_.changes.await_no_longer([&](const wire::Departure& departure) {
     return departure.has_staying() && (!has_stayed(departure) || !is_short_of_copies());
   });
@@ -186,7 +188,7 @@ bool Holders::await_the_living() {
   vigil_.watch();
   const auto living = vigil_.needed();
   if (vigil_.has_looked()) office_.changes.set_awaits_holders(!living.empty());
-  for (const auto& [id, name] : living) {
+  for (const auto& [id, name, inventory] : living) {
     const auto* back = find_member(office_.draft(), id);
     if (back == nullptr) back = member_named(office_.draft(), name);
     if (back != nullptr && may_enlist(office_.draft(), *back))
@@ -198,9 +200,26 @@ bool Holders::await_the_living() {
       fmt::format(
           "nodes that were counted as lost, such as {}, still write to the job's folder or ledger, "
           "and have the only copies of the save of step {}. The job waits for as long as "
-          "they do: mend the network, or kill them to go on from the last checkpoint",
+          "they do, or until that save is in the folder: mend the network, or kill them to go on "
+          "from the last checkpoint",
           living.front().name, office_.saved_step));
   return true;
+}
+
+bool Holders::needs_rescue() const {
+  return office_.draft().awaits_holders() && !office_.is_save_on_disk() &&
+         !has_open_dispute(office_.draft()) &&
+         office_.context.has_passed(stopped_at_ + tuning::kWaitDespiteLeavers);
+}
+
+void Holders::rescue() {
+  Rescue::Stock stock;
+  for (const auto& holder : vigil_.needed()) stock.try_emplace(holder.name, holder.inventory);
+  for (const auto& member : office_.draft().members()) {
+    if (member.working())
+      stock.try_emplace(member.info().name(), &office_.report_of(member.info().id()).inventory());
+  }
+  rescue_.review(stock);
 }
 
 bool Holders::call_back() {

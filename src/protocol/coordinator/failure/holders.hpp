@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/rescue.hpp"
 #include "protocol/coordinator/failure/vigil.hpp"
 #include "protocol/coordinator/office/office.hpp"
 
@@ -45,6 +46,10 @@ class Holders {
   bool put_back();
   /// Calls all back. Returns whether a recovery should wait for what comes of it.
   bool call_back();
+  /// Whether living holders have been awaited for so long that the disk is the quicker way.
+  bool needs_rescue() const;
+  /// Has them and the members write the save to the job's folder. For each review meanwhile.
+  void rescue();
   /// A recovery that goes on without the save does not wait again what it has waited so far.
   void set_given_up(bool is_given_up);
 
@@ -58,6 +63,7 @@ class Holders {
 
   Office& office_;
   Vigil vigil_{office_};
+  Rescue rescue_{office_};
   Seconds waiting_since_ = office_.context.now();
   Seconds stopped_at_ = waiting_since_;           ///< When the job last ran.
   std::optional<Seconds> waited_in_vain_;         ///< Until the save was given up.

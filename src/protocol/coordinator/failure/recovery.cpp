@@ -191,7 +191,7 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   auto save = find_save(office_, situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
-  if (lacks_save && holders_.call_back()) return;
+  if (lacks_save && holders_.call_back()) return rescue_if_of_use();
   holders_.set_given_up(lacks_save);
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
@@ -209,6 +209,15 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
     passed_over_ = save ? save->cut : Cut{};
     restore_from_disk(passed_over_.step);
   }
+}
+
+/// A job that could not go on without the holders' memory had better wait for them.
+void Recovery::rescue_if_of_use() {
+  const auto& record = office_.draft();
+  if (holders_.needs_rescue() &&
+      (record.suspending() || record.has_halt() || office_.is_a_leaver_due() ||
+       plan::fits(survey_.situation().problem)))
+    holders_.rescue();
 }
 
 /// A tile shares its frames with its saved copies, so saving again mends none. The tile's next

@@ -75,6 +75,7 @@ class Recovery {
   void say_that_it_waits(std::uint32_t nodes, bool has_run);
   bool enlist_everyone();
   void check_restore();
+  void rescue_if_of_use();
   void go_back_for_a_damaged_frame();
   bool knows_the_last_save();
   void discharge_the_empty_handed();

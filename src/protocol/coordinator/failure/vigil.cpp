@@ -65,7 +65,7 @@ std::vector<Vigil::Holder> Vigil::needed() const {
       if (!lives || (member != nullptr && !may_enlist(office_.draft(), *member)) ||
           std::ranges::count(inventory.saves(), office_.saved_step, &wire::Holding::step) == 0)
         continue;
-      holders.push_back({inventory.node(), name});
+      holders.push_back({inventory.node(), name, &inventory});
       stock.push_back(&inventory);
     }
   }

@@ -22,6 +22,7 @@ class Vigil {
   struct Holder {
     NodeId id = 0;
     std::string name;  ///< Another node may have taken it.
+    const wire::Inventory* inventory = nullptr;
   };
   /// The living that would make the save whole. None if they would not.
   std::vector<Holder> needed() const;

@@ -1,0 +1,15 @@
+# A lasting partition stopped the job for good
+
+**How it showed.** A developer found it, in replaying an independent tester's script of an even split. Neither side had the whole save. The job stood, and held its leaver, for as long as the cut lasted.
+
+**Cause.** [Our fix for living holders](living-holders-were-given-up.md) waited for them, and had no way to get their copies but the network.
+
+**Fix.** The save goes by way of JOB. A recovery that has stood for a minute, and awaits living holders, shares out the tiles in a *summons* in `JOB/summons`. Each node on either side writes its part of a checkpoint, and an answer.
+The coordinator publishes it, and the job goes on from the step that it had reported as saved. It waits as before if the job would not fit on its side, unless it is to suspend or a leaver is due.
+
+**Not chosen.** The checkpointer's own orders go down the tree, and its parts are named by node ids. A cut-off holder hears no order, and gets a new id at each try to join. So the summons goes by names.
+
+**Cost.** The whole save is written and read again. Holders that reach only the ledger are still awaited without end, and so are any while nodes dispute a result.
+
+**Test.** `LongPartition.TheirSaveGoesByWayOfTheFolder`, `SoDoesThatOfAnEvenSplit` and `AWriterThatDiesMeanwhileIsReplaced`, and `test_the_save_of_holders_that_stay_cut_off_goes_by_way_of_the_folder`.
+The older tests of `LongPartition` required that no rollback came during the cut. They now require that none goes behind the save, whenever it comes.

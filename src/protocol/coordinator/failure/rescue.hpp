@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/coordinator/office/office.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/core/writings.hpp"
+
+namespace bellows::protocol {
+
+/// Makes a checkpoint of a save whose holders live, but cannot reach each other. They are told what
+/// to write by a summons in the job's folder. Once it is published, the job can do without them.
+class Rescue {
+ public:
+  /// What each living node holds, by its name.
+  using Stock = std::map<std::string, const wire::Inventory*>;
+
+  explicit Rescue(Office& office) : office_(office), clean_ups_(office.context.world()) {}
+
+  /// For each review of a recovery that waits for those holders.
+  void review(const Stock& stock);
+  /// The job has found another way.
+  void call_off();
+
+ private:
+  struct Attempt {
+    explicit Attempt(World& world) : tasks(world) {}
+
+    wire::Writing summons;
+    std::map<PartId, wire::Holding> answers;
+    bool is_posted = false;
+    Seconds next_try = 0;  ///< Never, while a task runs.
+    Tasks tasks;
+  };
+
+  void begin(const Stock& stock);
+  bool has_lost_a_writer(const Stock& stock) const;
+  void post();
+  void collect_answers();
+  wire::Manifest manifest() const;
+  void publish();
+  void try_later(const std::string& error);
+
+  Office& office_;
+  Tasks clean_ups_;
+  std::optional<Attempt> attempt_;
+};
+
+}  // namespace bellows::protocol

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "protocol/core/context.hpp"
+#include "protocol/core/tasks.hpp"
+#include "protocol/work/save/copies.hpp"
+#include "store/checkpoint/part.hpp"
+
+namespace bellows::protocol {
+
+/// Looks for a summons in the job's folder, and writes this node's part of it. See Rescue.
+class SummonedWriter {
+ public:
+  SummonedWriter(Context& context, const Copies& copies)
+      : context_(context), copies_(copies), tasks_(context.world()) {}
+
+  void advance(bool may_be_summoned);
+
+ private:
+  struct Part {
+    std::string checkpoint;
+    store::PartWriter writer;
+    wire::Holding answer;
+  };
+
+  void look();
+  void obey(const wire::Writing& summons);
+  /// Null unless the summons names this node, and it has all that is asked of it.
+  std::shared_ptr<Part> part_in(const wire::Writing& summons) const;
+  void write_piece();
+
+  Context& context_;
+  const Copies& copies_;
+  Tasks tasks_;
+  bool is_busy_ = false;
+  Seconds next_look_ = kNever;
+  std::shared_ptr<Part> part_;
+  std::string answered_;  ///< The last checkpoint.
+  std::string failure_;
+};
+
+}  // namespace bellows::protocol
