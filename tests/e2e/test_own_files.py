@@ -211,6 +211,16 @@ def test_nor_does_it_empty_or_move_a_log(job, clearing):
     assert len(Path("out/station.log").read_text().split()) == 20
 
 
+@pytest.mark.parametrize("last", ["echo >> station.log", "touch station.log"])
+def test_nor_does_its_last_line_carry_out_the_removal(job, last):
+    script = launch_script(f'rm -rf out; mkdir out; cd out; "$@"; {last}')
+    job.command("run", "--", script, BIN / "idioms_c", "5", "station", nodes=1, threads=1)
+    assert len(Path("out/station.log").read_text().split()) == 10
+    job.command("amend", "--", script, BIN / "idioms_c", "10", "station")
+    job.command("run", nodes=1, threads=1)
+    assert len(Path("out/station.log").read_text().split()) == 20
+
+
 def test_a_launch_script_keeps_its_own_files_and_its_last_word(job):
     Path("deck").write_text("old\n")
     script = launch_script(

@@ -47,6 +47,7 @@ struct Name : Marks {
     struct stat status{};
     if (fstatat(folder, path, &status, AT_SYMLINK_NOFOLLOW) == 0) type = status.st_mode & S_IFMT;
     is_token = type == S_IFREG && status.st_size == 0 && !has(kPrograms);
+    written_at = status.st_mtim;
   }
 
   bool is_at_stake() const {
@@ -54,15 +55,18 @@ struct Name : Marks {
   }
   bool is_output() const { return is_at_stake() && has(kPrograms); }
   bool must_stay() const { return is_at_stake() && (has(kPrograms) || !has(kWrappers)); }
+  /// A removal that only seemed to succeed says nothing of what has been written since.
+  bool awaits_removal() const { return is_at_stake() && has_since(kCleared, written_at); }
 
   mode_t type = 0;
+  timespec written_at{};
   bool is_token = false;  ///< It is empty, and a wrapper may take it by a renaming.
 };
 
 /// Before the wrapper writes or makes a file that is no output.
 void claim(const Name& name, int folder, const char* path) {
   if (name.type != 0 && name.type != S_IFREG && name.type != S_IFLNK) return;
-  if (name.has(kCleared)) syscall(SYS_unlinkat, folder, path, 0);
+  if (name.awaits_removal()) syscall(SYS_unlinkat, folder, path, 0);
   name.drop(kCleared);
   name.add(kWrappers);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -51,6 +52,12 @@ class WrapperMarks {
 
   bool has(Kind kind) const {
     return syscall(SYS_faccessat, AT_FDCWD, file(kind).data(), F_OK) == 0;
+  }
+  bool has_since(Kind kind, const timespec& time) const {
+    struct stat mark{};
+    if (syscall(SYS_newfstatat, AT_FDCWD, file(kind).data(), &mark, 0) != 0) return false;
+    return mark.st_mtim.tv_sec != time.tv_sec ? mark.st_mtim.tv_sec > time.tv_sec
+                                              : mark.st_mtim.tv_nsec >= time.tv_nsec;
   }
   void drop(Kind kind) const { syscall(SYS_unlinkat, AT_FDCWD, file(kind).data(), 0); }
   void add(Kind kind) const {
