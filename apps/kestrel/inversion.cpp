@@ -37,7 +37,7 @@ Inversion::Inversion(const Options& options, const Scheme& scheme, const Survey&
   declare_pass_ends();
   declare_updates();
   if (model != nullptr) program_.preflight([this] { check_velocities(*model_, scheme_); });
-  if (survey.is_synthetic()) program_.premise(synthetic_premise());
+  program_.premise(survey.is_synthetic() ? synthetic_premise() : "a recorded survey");
   program_.start([this](Tile& tile) { start(tile); });
   program_.loop([this](Loop& loop) { return work_on_shot(loop); });
   options.steps ? program_.stop_after(*options.steps) : program_.expect_steps(expected_steps());

@@ -233,6 +233,13 @@ def test_nor_with_another_synthetic_survey(job):
     job.command("amend", "--", *kestrel(2 * observed, ("--snapshot-every", 1000)))
 
 
+def test_nor_is_a_synthetic_survey_exchanged_for_a_recorded_one(job, tmp_path):
+    kestrel = program("kestrel", "--model", model_in(tmp_path / "model.h5"), "--shots", 2)
+    assert job.run(1, [*kestrel, "--duration", "0.3", "--iterations", "0"]).wait() == 0
+    recorded = "--observed", shots_in(tmp_path / "shots.h5"), "--steps", 5000
+    assert "a recorded survey where" in job.refused("amend", "--", *kestrel, *recorded)
+
+
 @still_open("a-segy-model-can-lose-whole-lines.md")
 def test_a_model_with_no_count_of_its_traces_may_not_lose_a_line(tmp_path):
     def uncounted(name, model):
