@@ -84,7 +84,8 @@ std::optional<CellType> array_of(Dwarf_Die die) {
     const auto last = number_of(range, DW_AT_upper_bound);
     const auto first =
         dwarf_hasattr(&range, DW_AT_lower_bound) != 0 ? number_of(range, DW_AT_lower_bound) : 1;
-    if (!array || !first || !last || *last < *first) return std::nullopt;
+    if (!array || !first || !last) return std::nullopt;
+    if (*last < *first) return CellType{};
     array->dims.insert(array->dims.begin(), *last - *first + 1);
   }
   return array;
@@ -100,6 +101,7 @@ std::optional<CellType> record_of(Dwarf_Die die, std::size_t bytes) {
   for (const Dwarf_Die& child : children_of(die)) {
     std::optional<CellType> member = describe_type_of(child);
     const auto offset = number_of(child, DW_AT_data_member_location);
+    if (member && member->bytes == 0) continue;
     if (!member || !offset || !follows(*offset)) return std::nullopt;
     member->name = name_of(child);
     member->offset = *offset;
@@ -118,7 +120,8 @@ std::optional<CellType> describe_type_of(Dwarf_Die die) {
   const int tag = dwarf_tag(&*type);
   if (tag == DW_TAG_array_type) return array_of(*type);
   const int bytes = dwarf_bytesize(&*type);
-  if (bytes <= 0) return std::nullopt;
+  if (bytes < 0) return std::nullopt;
+  if (bytes == 0) return CellType{};
   return tag == DW_TAG_structure_type ? record_of(*type, bytes) : scalar_of(*type, bytes);
 }
 

@@ -3,9 +3,13 @@ module injector_kernels
   use, intrinsic :: iso_c_binding
   use bellows
   implicit none
-  type particle
+  type, abstract :: body
+  end type
+  type, extends(body) :: particle
     real(8) :: x, y
     integer :: id
+    real(8) :: tracers(0) = 0
+    character(0) :: label = ''
   end type
   type, bind(c) :: cell
     integer(c_int8_t) :: level
