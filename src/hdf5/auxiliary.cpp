@@ -45,16 +45,16 @@ void add_if_map(const ArrayFile& file, const std::string& name, const Variable& 
   for (std::size_t d = 0; d < outline.dimensions.size(); ++d) {
     if (outline.dimensions[d].size > 1) wide.push_back(d);
   }
-  if (outline.type.empty() || wide.size() != 2 || std::ranges::count(outline.shape(), 0) > 0)
-    return;
+  if (outline.type.empty() || wide.size() < 2 || std::ranges::count(outline.shape(), 0) > 0) return;
   const std::vector<Dimension> own = file.describe(name).dimensions;
-  for (const int side : {0, 1}) {
-    const Dimension& along = own[wide[side]];
+  for (const std::size_t side : wide) {
+    const Dimension& along = own[side];
+    const std::size_t across = side == wide.back() ? wide[wide.size() - 2] : wide.back();
     // Dimensions without names are matched from the last, as NumPy does.
     const bool is_it = along.name.empty() || dimension.name.empty()
                            ? &own.back() - &along == &variable.dimensions.back() - &dimension
                            : along.identity == dimension.identity;
-    if (is_it && along.size == dimension.size) maps.push_back({name, wide[side], wide[1 - side]});
+    if (is_it && along.size == dimension.size) maps.push_back({name, side, across});
   }
 }
 
@@ -79,7 +79,8 @@ Auxiliaries auxiliaries_of(const ArrayFile& file, const std::string& name, const
       continue;
     if (!is_named && std::ranges::count(variable.shape(), along->size) > 1) {
       const std::string own_name = fs::path(*path).filename();
-      if (std::ranges::count(variable.dimensions, own_name, &Dimension::name) != 1) {
+      if (std::ranges::count(variable.dimensions, own_name, &Dimension::name) != 1 &&
+          dimension.coordinates.empty()) {
         throw Error(
             "its attribute 'coordinates' lists '{}', which could lie along several of its "
             "dimensions; attach it to one as a scale",

@@ -92,6 +92,10 @@ void set_coordinates(const std::vector<double>& given, const Variable& variable,
   if (axis.is_reversed) std::ranges::reverse(values);
   axis.rounding = std::max(std::abs(values.front()), std::abs(values.back())) *
                   (variable.type == "f64" ? 16 * DBL_EPSILON : FLT_EPSILON);
+  // What is merely called a depth, and is mostly negative, is often an elevation.
+  if (axis.points_up == false && values.front() + values.back() < 0 &&
+      !has_word_in(variable.text("positive"), " down "))
+    axis.points_up.reset();
 }
 
 void read_coordinates(const ArrayFile& file, const std::string& name, const Variable& variable,
@@ -120,11 +124,6 @@ InputAxis axis_of(const ArrayFile& file, const Dimension& dimension, const std::
   } catch (const Error& error) {
     throw Error("the coordinates of its axis '{}': {}", axis.name, error.what());
   }
-  // What is merely called a depth, and is mostly negative, is often an elevation.
-  if (axis.points_up == false && !axis.coordinates.empty() &&
-      axis.coordinates.front() + axis.coordinates.back() < 0 &&
-      !has_word_in(coordinates.text("positive"), " down "))
-    axis.points_up.reset();
   return axis;
 }
 
@@ -155,19 +154,31 @@ bool run_alike(const std::vector<InputAxis>& axes) {
          std::ranges::count(axes, axes[0].is_reversed, &InputAxis::is_reversed) == std::ssize(axes);
 }
 
-/// The axis that coordinates of two dimensions give, if they agree on it and its name allows that.
+Role role_of_map(const ArrayFile& file, const Map& map) {
+  return role_of(std::filesystem::path(map.name).filename(), file.describe(map.name));
+}
+
+/// The axis that coordinates of more dimensions give, if they agree on it and its name allows that.
 std::optional<InputAxis> mapped_axis(const ArrayFile& file, const Dimension& dimension,
                                      const std::vector<Map>& maps) {
   const Role named = role_of(dimension.name, {});
   std::vector<InputAxis> axes;
   std::vector<std::string> names;
+  const auto is_horizontal = [&](const Map& map) {
+    return role_of_map(file, map) <= Role::kY && course_of(file, map);
+  };
   int best = 1;
   for (const Map& map : maps) {
     const Variable variable = file.describe(map.name);
-    const Role role = role_of(std::filesystem::path(map.name).filename(), variable);
-    if (role > Role::kY || (named != Role::kUnknown && named != role)) continue;
+    const Role role = role_of_map(file, map);
+    if (role > Role::kZ || (named != Role::kUnknown && named != role)) continue;
     const auto course = course_of(file, map);
     if (!course) continue;
+    // Along any other axis than the vertical one, a depth is that of a floor.
+    if (role == Role::kZ && named != role &&
+        (!course->is_main || !course->is_strict || !course->falls ||
+         std::ranges::any_of(maps, is_horizontal)))
+      continue;
     const bool is_in_place = named == role || (role == Role::kX) == (map.along > map.across);
     const int merit = (course->is_main ? 2 : 0) + (is_in_place ? 1 : 0);
     if (merit < best) continue;
@@ -177,6 +188,8 @@ std::optional<InputAxis> mapped_axis(const ArrayFile& file, const Dimension& dim
     }
     InputAxis axis{
         .size = dimension.size, .name = dimension.name, .units = variable.units(), .role = role};
+    if (role == Role::kZ && !course->values.empty())
+      axis.points_up = points_up(std::filesystem::path(map.name).filename(), variable);
     if (!course->values.empty()) set_coordinates(course->values, variable, axis);
     axis.is_reversed = course->falls;
     axes.push_back(axis);
@@ -194,13 +207,8 @@ std::optional<InputAxis> mapped_axis(const ArrayFile& file, const Dimension& dim
   return axes[0];
 }
 
-/// By its own coordinates, or else by auxiliary ones.
-InputAxis choose_axis(const ArrayFile& file, const std::string& name, const Variable& variable,
+InputAxis listed_axis(const ArrayFile& file, const std::string& name, const Variable& variable,
                       const Dimension& dimension) {
-  if (dimension.coordinates.size() > 1) {
-    if (auto best = best_of(file, dimension, dimension.coordinates); !best.empty()) return best[0];
-  }
-  if (!dimension.coordinates.empty()) return axis_of(file, dimension, dimension.coordinates[0]);
   const Auxiliaries listed = auxiliaries_of(file, name, variable, dimension);
   const std::vector<InputAxis> best = best_of(file, dimension, listed.all);
   if (run_alike(best)) return best[0];
@@ -218,6 +226,51 @@ InputAxis choose_axis(const ArrayFile& file, const std::string& name, const Vari
         listed.absent);
   }
   return axis_of(file, dimension, "");
+}
+
+/// Whether its coordinates merely count its cells, from 0 or from 1.
+bool is_counted(const InputAxis& axis) {
+  const std::vector<double>& values = axis.coordinates;
+  const auto skips = [](double one, double next) { return next != one + 1; };
+  return !values.empty() && !axis.is_reversed && (axis.units.empty() || axis.units == "1") &&
+         (values[0] == 0 || values[0] == 1) &&
+         std::ranges::adjacent_find(values, skips) == values.end();
+}
+
+/// By listed coordinates that are straight, agree, and are themselves labelled as of that `role`.
+std::optional<InputAxis> placed_axis(const ArrayFile& file, Auxiliaries listed,
+                                     const Dimension& dimension, Role role) {
+  const auto is_other = [&](const std::filesystem::path& source) {
+    const Role own = role_of(source.filename(), file.describe(source));
+    return own > Role::kZ || (role != Role::kUnknown && role != own);
+  };
+  std::erase_if(listed.all, is_other);
+  const std::vector<InputAxis> best = best_of(file, dimension, listed.all);
+  if (run_alike(best) && is_sorted(best[0])) return best[0];
+  std::vector<InputAxis> mapped;
+  for (const Map& map : listed.maps) {
+    const auto course = is_other(map.name) ? std::nullopt : course_of(file, map);
+    if (!course || course->values.empty()) continue;
+    if (const auto axis = mapped_axis(file, dimension, {map})) mapped.push_back(*axis);
+  }
+  if (!run_alike(mapped)) return std::nullopt;
+  return std::ranges::min(mapped, {}, &InputAxis::role);
+}
+
+/// By its own coordinates, or else by auxiliary ones. A count gives way to those that plainly say
+/// where the cells are, and settles the matter if they do not.
+InputAxis choose_axis(const ArrayFile& file, const std::string& name, const Variable& variable,
+                      const Dimension& dimension) {
+  if (dimension.coordinates.empty()) return listed_axis(file, name, variable, dimension);
+  if (dimension.coordinates.size() > 1) {
+    const auto best = best_of(file, dimension, dimension.coordinates);
+    const auto telling = std::ranges::find_if_not(best, is_counted);
+    if (!best.empty()) return telling != best.end() ? *telling : best[0];
+  }
+  InputAxis own = axis_of(file, dimension, dimension.coordinates[0]);
+  if (!is_counted(own)) return own;
+  return placed_axis(file, auxiliaries_of(file, name, variable, dimension), dimension, own.role)
+      .value_or(own);
 }
 
 /// Only times are taken for its coordinates.

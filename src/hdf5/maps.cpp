@@ -15,12 +15,13 @@ using Line = std::vector<double>;
 /// Missing cells are NaNs.
 std::vector<Line> some_lines(const ArrayFile& file, const Map& map, const Variable& variable) {
   const Encoding encoding(variable);
-  std::vector<Index> first(variable.dimensions.size(), 0), size = variable.shape();
-  const Index last = size[map.across] - 1;
-  size[map.across] = 1;
-  std::vector<Line> lines(std::min<Index>(5, last + 1));
+  const std::vector<Index> shape = variable.shape();
+  std::vector<Index> first(shape.size(), 0), size(shape.size(), 1);
+  size[map.along] = shape[map.along];
+  std::vector<Line> lines(std::min<Index>(5, shape[map.across]));
   for (Index nth = 0; nth < std::ssize(lines); ++nth) {
-    first[map.across] = nth * last / std::max<Index>(1, std::ssize(lines) - 1);
+    for (std::size_t d = 0; d < shape.size(); ++d)
+      first[d] = nth * (shape[d] - size[d]) / std::max<Index>(1, std::ssize(lines) - 1);
     for (const Number stored : file.read(map.name, first, size)) {
       const bool is_missing = encoding.why_missing(stored) != nullptr;
       lines[nth].push_back(is_missing ? NAN : static_cast<double>(encoding.value_of(stored)));
@@ -53,7 +54,7 @@ std::optional<Course> strict_course(std::vector<Line> lines, double cells_across
   // A projection's rounding may have bent it, by far less than a cell.
   const bool is_straight =
       bend < step / 20 && std::ranges::none_of(merged, [](double one) { return std::isnan(one); });
-  return Course{is_straight ? merged : Line(), *falls.begin(), step > bend / cells_across};
+  return Course{is_straight ? merged : Line(), *falls.begin(), step > bend / cells_across, true};
 }
 
 double median_of(Line values) {

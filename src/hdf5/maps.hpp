@@ -8,8 +8,8 @@
 
 namespace bellows::hdf5 {
 
-/// A coordinate of two dimensions, such as lat(y, x), as seen along one of them. Any further
-/// dimensions have one cell.
+/// A coordinate of several dimensions, such as lat(y, x), as seen along one of them. Of the others,
+/// `across` is the fastest.
 struct Map {
   std::string name;
   std::size_t along;
@@ -19,7 +19,8 @@ struct Map {
 struct Course {
   std::vector<double> values;  ///< In the file's order. None unless all its lines are the same.
   bool falls;
-  bool is_main;  ///< It changes faster this way than across.
+  bool is_main;            ///< It changes faster this way than across.
+  bool is_strict = false;  ///< It runs that way at every step.
 };
 
 /// Nothing if it rises about as often as it falls, as it does round a pole. A few of its lines

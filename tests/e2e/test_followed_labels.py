@@ -154,6 +154,40 @@ def test_nor_does_a_kink(path, names, kink):
     assert "and fall along its axis" in refusal(path, "u")
 
 
+@pytest.mark.parametrize("names", ["y x", "j i"])
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_count_of_the_cells_does_not_hide_that_latitudes_fall(path, names, first):
+    counts = {name: (name, first + np.arange(12)) for name in names.split()}
+    for lat in (names[0], FALLING), (names, np.meshgrid(METRES, FALLING)[1]):
+        write(path, {**counts, "lat": lat, "u": (names, MAP[::-1], "lat")})
+        assert_holds(path, "u", MAP)
+    write(path, {**counts, "area": (names[0], FALLING), "u": (names, MAP, "area")})
+    assert_holds(path, "u", MAP)
+
+
+@pytest.mark.parametrize("names", ["z x", "k i", "z y x", "k j i"])
+def test_depths_of_several_dimensions_that_fall_are_followed_or_refused(path, names):
+    cells = CUBE if len(names.split()) == 3 else MAP
+    k, *_, i = np.indices(cells.shape)
+
+    def write_depths(depth, u):
+        write(path, {"depth": (names, depth), "u": (names, u, "depth")})
+
+    write_depths(200 - 10 * k, cells[::-1])
+    assert_holds(path, "u", cells)
+    write_depths((1 + k) * (100 + i), cells)
+    assert_holds(path, "u", cells)
+    write_depths((12 - k) * (100 + i), cells[::-1])
+    assert f"fall along its axis '{names[0]}'" in refusal(path, "u")
+
+
+def test_the_depth_of_a_floor_turns_no_map(path):
+    lon, lat = np.meshgrid(METRES, METRES)
+    maps = {"lon": ("j i", lon), "lat": ("j i", lat), "depth": ("j i", 500 - lon)}
+    write(path, {**maps, "u": ("j i", MAP, "depth lat lon")})
+    assert_holds(path, "u", MAP)
+
+
 def write_labelled(path, **labels):
     write(path, {"a": ("a", METRES), "b": ("b", METRES), "u": ("b a", MAP)})
     with netCDF4.Dataset(path, "a") as file:
