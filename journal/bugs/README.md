@@ -29,7 +29,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [The loop can run ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md), when a phase first writes any.
 - [A leaver's own buffer is lost](a-leavers-own-buffer-was-dropped.md), if its file also gets a closing line or does not exist yet.
 - [What a kernel writes only at its first use can be lost](a-kernels-first-use-can-be-a-repeat.md).
-- [A replay can undo what `system()` has done by a wildcard](a-replay-undoes-a-wildcards-work.md).
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
@@ -626,3 +625,5 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Three reports of a stopped job were untrue](three-untrue-reports-of-a-stopped-job.md)
 - [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md)
 - [An extended job renamed a stump over its results](an-extended-job-renamed-a-stump.md)
+- [A replay undid what `system()` had done by a wildcard](a-replay-undoes-a-wildcards-work.md)
+- [A replayed command overwrote its results](a-replayed-command-overwrote-its-results.md)

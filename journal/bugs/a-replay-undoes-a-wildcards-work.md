@@ -1,4 +1,4 @@
-# A replay can undo what `system()` has done by a wildcard
+# A replay undid what `system()` had done by a wildcard
 
 Found by an independent tester of the fixes.
 
@@ -6,8 +6,6 @@ Found by an independent tester of the fixes.
 
 **Cause.** Before a command with a pipe, a replay writes its drafts to their files. It spares only those that a command which it left out has named (`Repeat::put_off` and `show_drafts`).
 
-**Fix.** Commands that `subprocess` starts are [now all run again](a-replay-ran-half-a-chain-of-commands.md) in such a job.
+**Fix.** A replay [puts such files back](a-replayed-command-overwrote-its-results.md) as it ends.
 
-**Still open** for `system()`. Spell out the file's name in the command.
-
-**Test.** Expected to fail, in `tests/e2e/test_output_habits.py`: `test_a_replay_spares_what_system_has_finished_by_a_wildcard`.
+**Test.** `test_a_replay_spares_what_system_has_finished_by_a_wildcard`, in `tests/e2e/test_output_habits.py`.

@@ -118,6 +118,11 @@ def before_superstep(n: int) -> None:
         subprocess.run("echo done > scratch", shell=True, check=True)
         subprocess.check_output(f"sort scratch | uniq > result{n}", shell=True)
         subprocess.run(["rm", "-f", "scratch"], check=True)
+    if HABIT == "chain-to-file":
+        subprocess.run("echo done > scratch", shell=True, check=True)
+        with open(f"result{n}", "w") as result:
+            subprocess.run(["sort", "scratch"], stdout=result, check=False)
+        subprocess.run(["rm", "-f", "scratch"], check=True)
     if HABIT == "chain-in-folder":
         subprocess.run(["mkdir", "-p", f"stage{n}"], check=True)
         Path(f"stage{n}/part").write_text("done\n")
@@ -199,6 +204,10 @@ def iterate(loop: bellows.Loop) -> bool:
     n = loop.iteration + 1
     if HABIT.endswith("parts"):
         dump_by_kernels(loop, n)
+    for step in range(1, 151) if HABIT == "tails" else ():
+        loop.run(work).result(total)
+        append("run.log", step)
+        subprocess.check_output(f"tail -n 1 run.log > last{step}", shell=True)
     before_superstep(n)
     loop.run(work).result(total)
     after_superstep(n)

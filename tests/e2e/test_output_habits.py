@@ -180,9 +180,17 @@ def contents_after_a_handover(job: Job, name: str) -> set[str]:
     return {path.read_text() for path in Path().iterdir()}
 
 
-@pytest.mark.parametrize("name", ["piped-chain", "chain-in-folder", "wildcard"])
+@pytest.mark.parametrize("name", ["piped-chain", "chain-in-folder", "chain-to-file", "wildcard"])
 def test_a_replay_runs_all_of_a_chain_of_commands(job: Job, name: str) -> None:
     assert contents_after_a_handover(job, name) == {"done\n"}
+
+
+def test_a_replayed_command_leaves_its_result_as_it_was(job: Job) -> None:
+    job.run(2, habit("tails", 1), tile=16)
+    reach(job, 5)
+    job.release(job.status()["coordinator"])
+    job.digest()
+    assert [numbers(f"last{step}")[0] for step in range(1, 151)] == list(range(1, 151))
 
 
 def test_a_repeated_kernel_runs_all_of_a_chain_of_commands(job: Job) -> None:
@@ -190,7 +198,6 @@ def test_a_repeated_kernel_runs_all_of_a_chain_of_commands(job: Job) -> None:
     assert not os.listdir()
 
 
-@still_open("a-replay-undoes-a-wildcards-work.md")
 def test_a_replay_spares_what_system_has_finished_by_a_wildcard(job: Job) -> None:
     contents = contents_after_a_handover(job, "wildcard-system")
     if "raw\n" in contents:

@@ -2,13 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <wordexp.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
-#include <filesystem>
-#include <fstream>
 #include <sstream>
 #include <string_view>
 #include <vector>
@@ -16,6 +13,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "node/computation/children.hpp"
+#include "node/computation/command_words.hpp"
 #include "node/computation/file_index.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/version.hpp"
@@ -29,24 +27,6 @@ using Command = wire::MainFiles::Command;
 constexpr const char* kFile = "/main-commands";
 constexpr std::array kHarmless{"cat",   "cd",     "date",  "echo", "hostname", "ls",
                                "mkdir", "printf", "sleep", "test", "touch",    "true"};
-constexpr std::streamsize kMaxScriptBytes = 64 << 10;
-
-/// With variables and patterns expanded, and without the shell's operators.
-std::vector<std::string> words_of(std::string text) {
-  const auto is_operator = [](char c) {
-    return std::string_view("\n|&;<>()`").find(c) != std::string_view::npos;
-  };
-  std::ranges::replace_if(text, is_operator, ' ');
-  std::vector<std::string> words;
-  if (wordexp_t found{}; wordexp(text.c_str(), &found, WRDE_NOCMD) == 0) {
-    words.assign(found.we_wordv, found.we_wordv + found.we_wordc);
-    wordfree(&found);
-    return words;
-  }
-  std::istringstream plain(text);
-  for (std::string word; plain >> word;) words.push_back(word);
-  return words;
-}
 
 bool empties_a_file(const std::string& text) {
   for (std::size_t at = text.find('>'); at != std::string::npos; at = text.find('>', at + 2)) {
@@ -67,21 +47,6 @@ bool may_destroy(std::string text) {
     if (std::ranges::count(kHarmless, program) == 0) return true;
   }
   return false;
-}
-
-/// With those of the scripts that it names.
-std::vector<std::string> all_words_of(const std::string& text) {
-  std::vector<std::string> words = words_of(text);
-  for (const std::string& word : std::vector(words)) {
-    std::error_code absent;
-    if (!std::filesystem::is_regular_file(word, absent)) continue;
-    std::string script(kMaxScriptBytes, '\0');
-    script.resize(std::ifstream(word).read(script.data(), kMaxScriptBytes).gcount());
-    std::istringstream lines(script.starts_with("#!") || word.ends_with(".sh") ? script : "");
-    for (std::string line; std::getline(lines, line);)
-      std::ranges::copy(words_of(line), std::back_inserter(words));
-  }
-  return words;
 }
 
 /// Negative if there is no such file.

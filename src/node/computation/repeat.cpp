@@ -307,6 +307,11 @@ void Repeat::show_drafts(const Exempt& is_wanted) {
   }
 }
 
+void Repeat::settle(const std::string& name) {
+  if (shown_.contains(name) && drafts_.contains(name))
+    drafts_.at(name).shown_bytes = answer_of(drafts_.at(name).path);
+}
+
 bool Repeat::Draft::is_shown() const {
   return shown_bytes >= 0 && shown_bytes == answer_of(path);
 }

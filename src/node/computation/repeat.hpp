@@ -62,6 +62,8 @@ class Repeat {
   void make_missing_real(const std::string& folder = "");
   /// For a command, which is run in earnest: files that were begun afresh get what the drafts hold.
   void show_drafts(const Exempt& is_wanted);
+  /// The real file is as this code would have left it.
+  void settle(const std::string& name);
   bool has_shown() const { return !shown_.empty(); }
   bool has_scratch() const { return has_drafts() || !own_.empty() || !folders_.empty(); }
   bool is_scratch(const std::string& name) const { return drafts_.contains(name) || is_own(name); }

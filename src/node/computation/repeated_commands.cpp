@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
 
 #include "grid/call.hpp"
+#include "node/computation/command_words.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/watched_call.hpp"
 
@@ -38,7 +40,12 @@ ino_t working_folder() {
 ino_t pipe_at(int descriptor) {
   struct stat file{};
   if (fcntl(descriptor, F_GETFD) != 0 || fstat(descriptor, &file) != 0) return 0;
-  const bool has_no_name = S_ISREG(file.st_mode) && file.st_nlink == 0;
+  std::error_code unknown;
+  // A draft stands for a file that has one.
+  const bool has_no_name = S_ISREG(file.st_mode) && file.st_nlink == 0 &&
+                           !std::filesystem::read_symlink(path_of(descriptor), unknown)
+                                .native()
+                                .starts_with("/memfd:draft");
   return S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode) || has_no_name ? file.st_ino : 0;
 }
 
@@ -62,6 +69,16 @@ std::string as_word(std::string_view word) {
   return text + '\'';
 }
 
+/// What follows a shell's `-c` is a command itself.
+std::string as_text(char* const* words) {
+  std::string text;
+  for (bool is_command = false; words != nullptr && *words != nullptr; ++words) {
+    text += is_command ? std::string(" ") + *words : as_word(*words);
+    is_command = std::string_view(*words) == "-c";
+  }
+  return text;
+}
+
 /// Whether the program that this process is about to start has a pipe, or a folder of its own.
 bool is_tied() {
   const Inside inside;
@@ -78,6 +95,12 @@ void leave_out_no_more() {
     report([&] { inputs->outputs().mark(kAnyCommand, kAnswer); });
 }
 
+/// Null unless this is a repeat of the loop that has nothing new to write.
+FinishedFiles* files_to_spare(Inputs& inputs) {
+  const Repeat* const repeat = Repeat::for_names();
+  return repeat != nullptr && !repeat->has_news() ? inputs.turns().finished_files() : nullptr;
+}
+
 /// A command that runs in earnest gets to see the drafts, and the work of those before it.
 void prepare() {
   needs_only_pipes = false;
@@ -85,6 +108,9 @@ void prepare() {
   if (inputs == nullptr) return;
   inputs->turns().note_change();
   inputs->turns().note_output();
+  if (FinishedFiles* const files = inputs->turns().finished_files())
+    report([&] { files->note_command(); });
+  FinishedFiles* const spared = files_to_spare(*inputs);
   Repeat* const repeat = Repeat::for_names();
   if (repeat == nullptr) return;
   report([&] {
@@ -98,6 +124,7 @@ void prepare() {
     // The child of vfork() has descriptors of its own.
     if (!inputs->is_child()) repeat->make_missing_real();
     repeat->show_drafts([&](const std::string& name) {
+      if (spared != nullptr) spared->keep(name);
       return inputs->turns().is_the_loops(*repeat) || inputs->turns().is_unchecked(name);
     });
   });
@@ -116,6 +143,7 @@ int system(const char* command, const std::function<int()>& run) {
     return static_cast<int>(pass_on([&] { return outputs.number_of(name, kAnswer); }).value_or(0));
   }
   prepare();
+  naming(command);
   const int status = run();
   report([&] { status > 0 ? outputs.mark(name, kAnswer, status) : outputs.unmark(name, kAnswer); });
   return status;
@@ -140,6 +168,16 @@ void reading(int folder, const char* path, bool is_new_scratch) {
   if (!commands.empty()) prepare();
   for (const std::string& command : commands)
     report([&] { std::ignore = std::system(command.c_str()); });  // NOLINT: it is the program's.
+}
+
+void naming(const std::string& command) {
+  Inputs* const inputs = calls_inputs();
+  if (inputs == nullptr) return;
+  if (FinishedFiles* const spared = files_to_spare(*inputs)) {
+    report([&] {
+      for (const std::string& name : files_named_by(command)) spared->keep(name);
+    });
+  }
 }
 
 void running() {
@@ -167,7 +205,10 @@ bool leaves_out(const char* program, char* const* words) {
     leave_out_no_more();
   }
   Repeat* const repeat = needs_only_pipes ? Repeat::for_names() : nullptr;
-  if (repeat == nullptr) return false;
+  if (repeat == nullptr) {
+    if (calls_inputs() != nullptr) naming(as_text(words));
+    return false;
+  }
   const Inside inside;
   std::string command = "cd" + as_word(name_of(AT_FDCWD, ".")) + " &&" + as_word(program);
   for (char* const* word = words + 1; *words != nullptr && *word != nullptr; ++word)

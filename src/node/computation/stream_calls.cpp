@@ -120,6 +120,7 @@ BELLOWS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
   FILE* pipe = nullptr;
   if (Inputs::leaves_out_closing_command()) command = mode[0] == 'w' ? "cat >/dev/null" : ":";
   repeated_commands::running();
+  repeated_commands::naming(command);
   const auto start = [&] { pipe = next_popen()(command, mode); };
   if (Inputs* const inputs = programs_inputs(); inputs != nullptr && inputs->confines_children()) {
     // The loop may log through one that it writes to.

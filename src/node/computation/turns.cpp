@@ -53,6 +53,7 @@ void Turns::note_change() {
   lock_ = lock_and_read_written();  // A repeat too, since the folders that it makes are real.
   is_repeat_ |= written_.has(step_);
   has_changed_ = !is_repeat_;
+  if (has_changed_) finished_.note_turn(step_);
   if (is_repeat_) Repeat::enter(&loops_);
   errno = error;
 }
@@ -97,6 +98,10 @@ void Turns::drop_repeat() {
   file_buffers::flush_touched();
   threads->end(Repeat::End::kDrop);
   end_repeat();
+}
+
+FinishedFiles* Turns::finished_files() {
+  return is_in_turn && depth == 0 ? &finished_ : nullptr;
 }
 
 void Turns::begin_run() {
@@ -153,6 +158,12 @@ void Turns::begin_turn(grid::Turn turn, Step step) {
 void Turns::close_turn() {
   file_buffers::flush_touched();
   Repeat::enter(nullptr);
+  {
+    const Inside inside;
+    const Step next =
+        turn_ == grid::Turn::kReplay ? grid::own_call().value_or(grid::Call()).step : step_ + 1;
+    for (const std::string& name : finished_.put_back(next)) loops_.settle(name);
+  }
   if (std::exchange(has_changed_, false) && step_ > 0) set_written({last_results_, step_});
   lock_.reset();
 }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "grid/repeat_watch.hpp"
+#include "node/computation/finished_files.hpp"
 #include "node/computation/logs.hpp"
 #include "node/computation/outputs.hpp"
 #include "node/computation/repeat.hpp"
@@ -40,6 +41,8 @@ class Turns final : public grid::RepeatWatch {
   void drop_repeat();
   /// Whether the loop goes on in earnest from there.
   bool is_the_loops(const Repeat& repeat) const { return &repeat == &loops_; }
+  /// Null unless this thread is in a turn that is no mere check.
+  FinishedFiles* finished_files();
   void begin_run() override;
   void begin_turn(grid::Turn turn, Step step) override;
   bool wants_replay() override;
@@ -74,6 +77,7 @@ class Turns final : public grid::RepeatWatch {
 
   std::mutex mutex_;  ///< Held for all the turns of a call.
   Repeat loops_{logs_, std::cref(is_exempt_), Repeat::Reach::kCalls};
+  FinishedFiles finished_{outputs_};
   grid::Turn turn_ = grid::Turn::kReplay;
   Step step_ = 0;
   Step last_results_ = 0;

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/types.hpp"
+#include "node/computation/outputs.hpp"
+#include "node/computation/version.hpp"
+
+namespace bellows::node {
+
+/// A repeat of the loop may have to run commands in earnest, though these meet the files of a later
+/// time. So the files that are at stake are kept in memory, and put back as its turn ends. For one
+/// thread at a time, or its child of vfork().
+class FinishedFiles {
+ public:
+  explicit FinishedFiles(Outputs& outputs) : outputs_(outputs) {}
+
+  /// The turn after that superstep begins to change files in earnest.
+  void note_turn(Step step);
+  /// JOB keeps the times of such turns only from now on.
+  void note_command();
+
+  void keep(const std::string& name);
+  /// Puts back those that were finished before the turn after superstep `next` was first tried, and
+  /// gives their names. Any other is better as the repeat has left it.
+  std::vector<std::string> put_back(Step next);
+
+ private:
+  struct File {
+    Version version;
+    std::string bytes;
+  };
+
+  std::int64_t first_change_ns(Step next) const;
+
+  Outputs& outputs_;
+  bool has_commands_ = false;
+  Step step_ = 0;
+  std::int64_t unnoted_ns_ = 0;  ///< When that turn began, unless JOB has it.
+  std::map<std::string, File> kept_;
+  std::size_t kept_bytes_ = 0;
+};
+
+}  // namespace bellows::node
