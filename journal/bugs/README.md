@@ -60,7 +60,6 @@ Nothing is lost.
 
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
-- [A resume fails an iteration that begins by renaming the last one's file](a-resume-fails-an-iterations-first-rename.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
 - [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
@@ -627,3 +626,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [An extended job renamed a stump over its results](an-extended-job-renamed-a-stump.md)
 - [A replay undid what `system()` had done by a wildcard](a-replay-undoes-a-wildcards-work.md)
 - [A replayed command overwrote its results](a-replayed-command-overwrote-its-results.md)
+- [A resume fails an iteration that begins by renaming the last one's file](a-resume-fails-an-iterations-first-rename.md)

@@ -6,6 +6,6 @@ Found by an independent tester of the fixes.
 
 **Cause.** Going by the code, `Retries::removing` notes no removal of a file that the same turn has begun. But one turn spans the end of an iteration and the start of the next, and a successor runs only the second half again.
 
-**Still open.** No fix has been tried. Rename the file in the iteration that writes it.
+**Fix.** The top of an iteration now counts as the start of a call.
 
-**Test.** Expected to fail, in `tests/e2e/test_output_habits.py`: `test_a_resumed_iteration_may_rename_the_last_ones_file`.
+**Test.** `test_a_resumed_iteration_may_rename_the_last_ones_file`, in `tests/e2e/test_output_habits.py`.

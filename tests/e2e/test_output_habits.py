@@ -205,7 +205,6 @@ def test_a_replay_spares_what_system_has_finished_by_a_wildcard(job: Job) -> Non
     assert contents == {"done\n"}
 
 
-@still_open("a-resume-fails-an-iterations-first-rename.md")
 def test_a_resumed_iteration_may_rename_the_last_ones_file(job: Job) -> None:
     job.run(1, habit("latest", 200), tile=16)
     reach(job, 5)
