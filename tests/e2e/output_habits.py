@@ -151,6 +151,10 @@ def before_superstep(n: int) -> None:
 def after_superstep(n: int) -> None:
     if HABIT in ("late", "exec") and n == ITERATIONS:
         append("run.log", n)
+    if HABIT == "echo-system":
+        os.system(f"echo {n} >> run.log")
+    if HABIT == "echo-subprocess":
+        subprocess.run(f"echo {n} >> run.log", shell=True, check=True)
     if HABIT == "latest":
         Path("latest").write_text(str(n))
     if HABIT == "thread":

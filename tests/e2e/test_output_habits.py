@@ -314,6 +314,16 @@ def test_or_without_a_log_that_may_go(job: Job, name: str, word: str | None) -> 
     job.command("amend", "--", *habit(name, 10), unchecked=word)
 
 
+@pytest.mark.parametrize("name", ["echo-system", "echo-subprocess"])
+def test_a_launch_script_spares_what_a_command_has_written(job: Job, name: str) -> None:
+    Path("go.sh").write_text('#!/bin/sh\necho 0 > run.log\nexec "$@"\n')
+    Path("go.sh").chmod(0o755)
+    job.command("run", "--", "./go.sh", *habit(name, 5), nodes=1, threads=1)
+    job.command("amend", "--", "./go.sh", *habit(name, 10))
+    job.command("run", nodes=1, threads=1)
+    assert set(numbers("run.log")) == set(range(11))
+
+
 def test_a_closing_command_does_not_run_at_a_suspension(job: Job) -> None:
     job.run(1, habit("moved-by-child", 10**6))
     reach(job, 5)

@@ -42,6 +42,12 @@ bool Outputs::has(const std::string& name) {
   return true;
 }
 
+void Outputs::written_by_command(const std::string& name) {
+  if (home_.empty() || (add_uses(name, kOnList) & kOnList) != 0) return;
+  guard_from_wrapper(folder_ + '/' + kLastingFolder, name);
+  add_to_list(name);
+}
+
 void Outputs::keep_list() {
   if (!folder_.empty()) home_ = name_of(AT_FDCWD, ".");
 }

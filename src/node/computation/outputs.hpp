@@ -26,6 +26,8 @@ class Outputs {
 
   /// Before the file is touched, so that no node finds it without its mark.
   void writing(const std::string& name) { note(name, kWritten); }
+  /// After a command of the program has written it.
+  void written_by_command(const std::string& name);
   void asking(const std::string& name) { note(name, kAsked); }
 
   bool has(const std::string& name);

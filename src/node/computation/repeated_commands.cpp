@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "grid/call.hpp"
@@ -29,6 +30,9 @@ constexpr const char* kSpawned = "' && '";
 
 thread_local bool needs_only_pipes = false;
 thread_local ino_t parents_folder = 0;
+/// The last that this thread has started in earnest, until it has ended.
+thread_local std::string last_command;
+thread_local std::int64_t last_start_ns = 0;
 
 ino_t working_folder() {
   const Inside inside;
@@ -95,6 +99,16 @@ void leave_out_no_more() {
     report([&] { inputs->outputs().mark(kAnyCommand, kAnswer); });
 }
 
+void note_its_outputs() {
+  Inputs* const inputs = calls_inputs();
+  if (inputs == nullptr || last_command.empty()) return;
+  report([&] {
+    for (const std::string& name : files_named_by(std::exchange(last_command, {}))) {
+      if (version_of(name).modified_ns >= last_start_ns) inputs->outputs().written_by_command(name);
+    }
+  });
+}
+
 /// Null unless this is a repeat of the loop that has nothing new to write.
 FinishedFiles* files_to_spare(Inputs& inputs) {
   const Repeat* const repeat = Repeat::for_names();
@@ -145,6 +159,7 @@ int system(const char* command, const std::function<int()>& run) {
   prepare();
   naming(command);
   const int status = run();
+  note_its_outputs();
   report([&] { status > 0 ? outputs.mark(name, kAnswer, status) : outputs.unmark(name, kAnswer); });
   return status;
 }
@@ -173,6 +188,8 @@ void reading(int folder, const char* path, bool is_new_scratch) {
 void naming(const std::string& command) {
   Inputs* const inputs = calls_inputs();
   if (inputs == nullptr) return;
+  last_command = command;
+  last_start_ns = file_time_ns();
   if (FinishedFiles* const spared = files_to_spare(*inputs)) {
     report([&] {
       for (const std::string& name : files_named_by(command)) spared->keep(name);
@@ -218,6 +235,7 @@ bool leaves_out(const char* program, char* const* words) {
 }
 
 void ended(int status) {
+  note_its_outputs();
   if (status != 0) leave_out_no_more();
 }
 

@@ -135,7 +135,9 @@ BELLOWS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
 
 BELLOWS_STANDS_IN(pclose, int, FILE* pipe) {
   if (Inputs* const inputs = Inputs::of_process()) inputs->closing(pipe);
-  return next_pclose()(pipe);
+  const int status = next_pclose()(pipe);
+  repeated_commands::ended(status);
+  return status;
 }
 
 void link_stream_calls() {}
