@@ -6,9 +6,11 @@ Found by the developer of the rules for a program's files. It was first listed a
 
 **Cause.** Such a process only rehearses that code, so that a closing line comes once.
 
-**Fix.** `create` tries a process that computes nothing. If that adds nothing to a file after `run()`, then whatever a node adds there has come from its calls, and is kept.
+**Fix.** A leaver adds those of its lines that look like records: each differs only in its numbers from another, or from one of the log's last (`late_lines.cpp`). It leaves out as many at the end as a process adds that has computed nothing, which `create` tries.
 Such lines come late.
 
-**Still open.** They are dropped if the file also gets a closing line, or does not exist yet. Empty the buffer within the call that fills it.
+**Wrong guess.** That all lines are records if that process adds none. An independent tester of programs found that `if (series) fputs("</series>", series)` then put a footer in the middle of the file at each release.
 
-**Test.** `test_a_leaver_may_empty_its_own_buffer`, in `tests/e2e/test_output_habits.py`. `test_a_leaver_may_empty_its_buffer_into_any_file` is expected to fail.
+**Still open** for a buffered line that is like no other, which goes only to the node's log, and for binary records before a closing one. The calls are the same as for a footer. Empty the buffer within the call that fills it.
+
+**Tests.** Those from `test_a_leaver_may_empty_its_own_buffer` on, in `tests/e2e/test_output_habits.py`. `test_a_leaver_may_empty_a_buffer_of_one_line` is expected to fail.

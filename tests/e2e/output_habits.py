@@ -16,7 +16,8 @@ HABIT, ITERATIONS = sys.argv[1], int(sys.argv[2])
 
 log = open(
     "run.log"
-    if HABIT in ("thread", "pool", "buffer", "buffer-closing", "renamed", "heading")
+    if HABIT
+    in ("thread", "pool", "buffer", "buffer-closing", "buffer-footer", "renamed", "heading")
     or HABIT.startswith("moved")
     else os.devnull,
     "w",
@@ -225,6 +226,10 @@ finally:
         log.writelines(f"{n}\n" for n in waiting)
     if HABIT == "buffer-closing":
         print(0, file=log)
+    if HABIT == "buffer-footer" and waiting:
+        print("end", file=log)
+    if HABIT == "buffer-one" and 3 in waiting:
+        append("run.log", 3)
     if HABIT == "buffer-new":
         for number in waiting:
             append("run.log", number)

@@ -340,15 +340,31 @@ def test_a_leaver_may_empty_its_own_buffer(job: Job) -> None:
     assert set(numbers("run.log")) >= set(range(1, 10))
 
 
-@still_open("a-leavers-own-buffer-was-dropped.md")
 @pytest.mark.parametrize("name", ["buffer-closing", "buffer-new"])
 def test_a_leaver_may_empty_its_buffer_into_any_file(job: Job, name: str) -> None:
     job.run(1, habit(name, 10**6), unchecked="statics")
     reach(job, 10)
     job.command("suspend")
     assert job.runner.wait() == 0
-    if not Path("run.log").exists() or not set(numbers("run.log")) >= set(range(1, 10)):
-        pytest.fail("the buffer is lost")
+    assert set(numbers("run.log")) >= set(range(1, 10)) and 0 not in numbers("run.log")
+
+
+def test_a_leaver_writes_no_footer_though_only_a_process_that_computed_would(job: Job) -> None:
+    job.run(1, habit("buffer-footer", 10**6), unchecked="statics")
+    reach(job, 10)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert "end" not in Path("run.log").read_text()
+
+
+@still_open("a-leavers-own-buffer-was-dropped.md")
+def test_a_leaver_may_empty_a_buffer_of_one_line(job: Job) -> None:
+    job.run(1, habit("buffer-one", 10**6), unchecked="statics")
+    reach(job, 10)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    if not Path("run.log").exists():
+        pytest.fail("the line is only in the node's log")
 
 
 @still_open("a-kernels-first-use-can-be-a-repeat.md")

@@ -23,6 +23,7 @@
 #include "grid/user_code.hpp"
 #include "node/computation/children.hpp"
 #include "node/computation/file_names.hpp"
+#include "node/computation/late_lines.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/placing.hpp"
 #include "node/computation/wrapper.hpp"
@@ -575,7 +576,7 @@ bool Inputs::leaves_out_closing_command() {
 }
 
 /// What a rehearsal adds to a file may be a closing line, or lines from a buffer of the program's.
-/// It is the second if the process that `create` tries, which computes nothing, adds nothing there.
+/// The process that `create` tries computes nothing, so all that it adds are closing lines.
 void Inputs::hand_in_late_lines() {
   const Repeat* const repeat = ended_process == getpid() ? Repeat::for_writes() : nullptr;
   if (repeat == nullptr || runs_exit_code != 0) return;
@@ -584,11 +585,20 @@ void Inputs::hand_in_late_lines() {
   for (const auto& [name, draft] : epilogue_.additions())
     added[name] += (std::ostringstream() << std::ifstream(draft).rdbuf()).str();
   for (const auto& [name, bytes] : added) {
-    if (bytes.empty() || outputs_.is_marked(name, Outputs::Mark::kClosing)) continue;
+    if (bytes.empty()) continue;
+    const auto closing_lines = outputs_.number_of(name, Outputs::Mark::kClosing);
     if (grid::call_watch == nullptr) {
-      outputs_.mark(name, Outputs::Mark::kClosing);
-    } else if (answer_of(name) >= 0) {
-      std::ofstream(name, std::ios::app) << bytes;
+      if (!closing_lines)
+        outputs_.mark(name, Outputs::Mark::kClosing,
+                      std::count(bytes.begin(), bytes.end() - 1, '\n') + 1);
+    } else if (bytes.find('\0') != std::string::npos) {
+      if (!closing_lines && answer_of(name) >= 0) std::ofstream(name, std::ios::app) << bytes;
+    } else {
+      const std::string_view records = records_among(bytes, name, closing_lines.value_or(0));
+      if (!records.empty()) std::ofstream(name, std::ios::app) << records;
+      if (records.size() == bytes.size() || closing_lines) continue;
+      fmt::print(stderr, "bellows: left to the node that finishes the job, as the end of {}: {}\n",
+                 name, bytes.substr(records.size()));
     }
   }
 }

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+namespace bellows::node {
+
+/// What the code after run() adds to a log may be records from a buffer of the program's, and then
+/// closing lines, which only the job's last process may write. Gives the records. A line is taken
+/// for one if it differs only in its numbers from another there, or from one of the log's last.
+/// At least `closing_lines` are left out.
+std::string_view records_among(std::string_view added, const std::string& log,
+                               std::size_t closing_lines);
+
+}  // namespace bellows::node
