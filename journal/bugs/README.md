@@ -628,3 +628,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A replayed command overwrote its results](a-replayed-command-overwrote-its-results.md)
 - [A resume fails an iteration that begins by renaming the last one's file](a-resume-fails-an-iterations-first-rename.md)
 - [A launch script emptied what a command had written](a-launch-script-emptied-a-commands-file.md)
+- [A full JOB lost a rotated log](a-full-job-folder-lost-a-rotated-log.md)

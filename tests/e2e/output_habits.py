@@ -192,9 +192,9 @@ def after_superstep(n: int) -> None:
         append("dump.tmp/step", n)
         if n % 10 == 0:
             os.rename("dump.tmp", f"dump{n}")
-    if HABIT == "rotation":
+    if HABIT.endswith("rotation"):
         append("run.log", n)
-        if n == 50:
+        if n == (50 if HABIT == "rotation" else 150):
             if os.path.exists("spinup.log"):
                 os.remove("spinup.log")
             os.rename("run.log", "spinup.log")

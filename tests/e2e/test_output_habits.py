@@ -1,6 +1,7 @@
 """A program's own files should come out as for one process, and should never stop its job."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -123,6 +124,22 @@ def test_a_rollback_keeps_the_lines_of_a_rotated_log(
     last = rolled_back(job, name, unchecked=unchecked)
     found = {number for log in Path().rglob("*.log") for number in numbers(str(log))}
     assert found == set(range(1, last + 1))
+
+
+def test_also_if_the_jobs_folder_was_full_at_the_rotation(tmp_path: Path, small_disk: Any) -> None:
+    folder, resize = small_disk
+    resize("200m")
+    with Job(tmp_path / "processes", folder / "job") as job:
+        go_on_from_a_checkpoint(job, habit("late-rotation", 13), habit("late-rotation", 10**6))
+        reach(job, 15)
+        resize(shutil.disk_usage(folder).used + 2**20)
+        subprocess.run(["dd", "if=/dev/zero", f"of={folder}/filler", "bs=64k"], capture_output=True)
+        reach(job, 155)
+        resize("200m")
+        roll_back_across(job, job.status()["step"] + 10)
+        reach(job, 160)
+        last = finish_soon(job, lambda last: habit("late-rotation", last))
+    assert set(numbers("spinup.log") + numbers("run.log")) == set(range(1, last + 1))
 
 
 @pytest.mark.parametrize("kills_coordinator", [False, True])

@@ -82,6 +82,7 @@ void InputWatch::end() {
   Retries::end_call();
   if (is_in_kernel()) call_filter::end_kernel();
   const Inside inside;
+  inputs_.outputs().make_owed_marks();
   FileUses uses = inputs_.take_uses_by_call();
   if (const auto changed = inputs_.kept().find_changed()) uses[*changed].has_spoilt_copy = true;
   // Whoever takes the threads' uses has cleared `is_at_ease_` before, so that is read later.

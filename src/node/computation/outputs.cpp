@@ -28,6 +28,8 @@ constexpr std::array kMarkEndings{"log",     "placed",   "held",   "joined", "ma
                                   "closing", "ahead",    "remade", "listed"};
 constexpr int kMostListedByOne = 5000;
 constexpr Answer kMaxListBytes = 1 << 20;
+constexpr std::size_t kMostOwed = 100'000;
+constexpr Seconds kRetryGap = 0.1;
 constexpr useconds_t kPollUs = 2000;
 
 }  // namespace
@@ -107,18 +109,53 @@ void Outputs::move_marks(const std::string& from, const std::string& to) const {
 
 bool Outputs::is_marked(const std::string& name, Mark mark) const {
   std::error_code unknown;
-  return !folder_.empty() && std::filesystem::exists(mark_of(name, mark), unknown);
+  return !folder_.empty() &&
+         (owed(name, mark) || std::filesystem::exists(mark_of(name, mark), unknown));
+}
+
+void Outputs::mark(const std::string& name, Mark mark, std::uint64_t number) const {
+  if (folder_.empty()) return;
+  set_owed(name, mark, std::nullopt);
+  if (!write_mark(name, mark, number)) set_owed(name, mark, number);
+}
+
+std::optional<std::uint64_t> Outputs::owed(const std::string& name, Mark mark) const {
+  if (!owes_marks_) return std::nullopt;
+  const std::lock_guard lock(owed_mutex_);
+  const auto found = owed_.find({name, mark});
+  return found == owed_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Outputs::set_owed(const std::string& name, Mark mark,
+                       std::optional<std::uint64_t> number) const {
+  if (!number && !owes_marks_) return;
+  const std::lock_guard lock(owed_mutex_);
+  owed_.erase({name, mark});
+  if (number && owed_.size() < kMostOwed) owed_[{name, mark}] = *number;
+  owes_marks_ = !owed_.empty();
+}
+
+void Outputs::make_owed_marks() const {
+  if (!owes_marks_) return;
+  const std::unique_lock lock(owed_mutex_, std::try_to_lock);
+  if (!lock || steady_seconds() < next_try_) return;
+  auto at = owed_.begin();
+  while (at != owed_.end() && write_mark(at->first.first, at->first.second, at->second))
+    at = owed_.erase(at);
+  owes_marks_ = !owed_.empty();
+  next_try_ = steady_seconds() + kRetryGap;
 }
 
 /// In place, so that nobody finds it empty meanwhile.
-void Outputs::mark(const std::string& name, Mark mark, std::uint64_t number) const {
-  if (folder_.empty()) return;
+bool Outputs::write_mark(const std::string& name, Mark mark, std::uint64_t number) const {
   std::fstream file(mark_of(name, mark));
   if (!file) {
     make(mark_of(name, mark));
     file.open(mark_of(name, mark));
   }
   file << fmt::format("{:20} {}", number, name);
+  file.close();
+  return !file.fail();
 }
 
 void Outputs::add_text(const std::string& name, Mark mark, Step step,
@@ -144,10 +181,12 @@ std::optional<std::string> Outputs::text_at(const std::string& name, Mark mark, 
 }
 
 void Outputs::unmark(const std::string& name, Mark mark) const {
+  set_owed(name, mark, std::nullopt);
   if (!folder_.empty()) unlink(mark_of(name, mark).c_str());
 }
 
 std::optional<std::uint64_t> Outputs::number_of(const std::string& name, Mark mark) const {
+  if (const auto own = owed(name, mark)) return own;
   std::uint64_t number = 0;
   if (folder_.empty() || !(std::ifstream(mark_of(name, mark)) >> number)) return std::nullopt;
   return number;

@@ -18,7 +18,7 @@ namespace bellows::node {
 /// before it adds to a log, and nodes rightly get different answers. So one that a process has both
 /// written and asked for gets a mark in JOB, which tells the others.
 ///
-/// Thread-safe. Nothing here throws: a mark that is lost can only stop the job or refuse a node.
+/// Thread-safe. Nothing here throws.
 class Outputs {
  public:
   /// By the computation's folder, as a whole path. If that is empty, no marks are made.
@@ -76,6 +76,8 @@ class Outputs {
   void unmark(const std::string& name, Mark mark) const;
   bool is_marked(const std::string& name, Mark mark) const;
   void mark(const std::string& name, Mark mark, std::uint64_t number) const;
+  /// A mark that JOB could not take is kept in memory. This tries again, now and then.
+  void make_owed_marks() const;
   std::optional<std::uint64_t> number_of(const std::string& name, Mark mark) const;
   /// Keeps other processes waiting here, until the result is dropped. They go on without it after
   /// `patience`, since this one may have been paused, and get nothing.
@@ -94,6 +96,9 @@ class Outputs {
   std::uint8_t add_uses(const std::string& name, std::uint8_t uses);
   std::string mark_of(const std::string& name) const;
   std::string mark_of(const std::string& name, Mark mark) const;
+  bool write_mark(const std::string& name, Mark mark, std::uint64_t number) const;
+  std::optional<std::uint64_t> owed(const std::string& name, Mark mark) const;
+  void set_owed(const std::string& name, Mark mark, std::optional<std::uint64_t> number) const;
   void make(const std::filesystem::path& mark) const;
 
   const std::string folder_;
@@ -102,6 +107,10 @@ class Outputs {
   std::atomic<bool> is_writer_ = false;
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::uint8_t> uses_;  ///< By the name's hash.
+  mutable std::atomic<bool> owes_marks_ = false;
+  mutable std::mutex owed_mutex_;
+  mutable std::map<std::pair<std::string, Mark>, std::uint64_t> owed_;
+  mutable Seconds next_try_ = 0;
 };
 
 }  // namespace bellows::node
