@@ -104,7 +104,10 @@ void note_its_outputs() {
   if (inputs == nullptr || last_command.empty()) return;
   report([&] {
     for (const std::string& name : files_named_by(std::exchange(last_command, {}))) {
-      if (version_of(name).modified_ns >= last_start_ns) inputs->outputs().written_by_command(name);
+      if (version_of(name).modified_ns < last_start_ns) continue;
+      inputs->outputs().written_by_command(name);
+      if (grid::own_call().value_or(grid::Call()).tile)
+        inputs->outputs().mark(name, Outputs::Mark::kFilled);
     }
   });
 }
