@@ -1,4 +1,4 @@
-# What a kernel writes only at its first use can be lost
+# What a kernel writes only at its first use was lost
 
 Found by the developer of the rules for a program's files. It was first listed as an upgrade step.
 
@@ -6,6 +6,8 @@ Found by the developer of the rules for a program's files. It was first listed a
 
 **Cause.** A spot check runs the kernel before the call that counts. That sets the flag, and [writes nothing](repeated-calls-wrote-twice.md).
 
-**Still open.** No fix has been tried. The check cannot come second, since a kernel may update its input. Write the heading in `main()`, or by the step's number.
+**Fix.** The check cannot come second, since a kernel may update its input. So a rehearsal that has written anything is run again. What only the first run wrote goes into the file, once for the job (`first_use.cpp`).
 
-**Test.** Expected to fail, in `tests/e2e/test_output_habits.py`: `test_a_kernel_may_write_a_heading_at_its_first_use`.
+**Cost.** One more rehearsal in each spot check of a kernel that writes files.
+
+**Test.** `test_a_kernel_may_write_a_heading_at_its_first_use`, in `tests/e2e/test_output_habits.py`.

@@ -15,6 +15,7 @@
 #include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
+#include "node/computation/first_use.hpp"
 #include "node/draws.hpp"
 #include "node/list_rota.hpp"
 #include "node/main_thread.hpp"
@@ -144,6 +145,13 @@ class SpotChecker {
     return rehearse(real, {}, kWide);
   }
 
+  Outcome rehearse_first(grid::KernelContext& real) const {
+    FirstUse use;  // NOLINT(misc-const-correctness): each repeat reports to it.
+    Outcome clean = rehearse_watching_writes(real);
+    if (clean && use.has_written() && rehearse(real, {}, kWide)) use.hand_in();
+    return clean;
+  }
+
   void check(grid::KernelContext& real) try {
     const Seconds until = clock_() + Sampler::kBurst;
     check_call(real, until);
@@ -163,7 +171,7 @@ class SpotChecker {
 
   /// A long kernel is given only one poison each time, so they take turns.
   void check_call(grid::KernelContext& real, Seconds until) {
-    const Outcome clean = rehearse_watching_writes(real);
+    const Outcome clean = rehearse_first(real);
     if (real.box != real.whole) rehearse(real, grid::kPoisonForWrites, watched(kAsReal));
     const std::size_t first = real.is_debut ? 0 : ++later_checks_;
     for (std::size_t tried = 0; tried < grid::kPoisons.size(); ++tried) {

@@ -384,7 +384,6 @@ def test_a_leaver_may_empty_a_buffer_of_one_line(job: Job) -> None:
         pytest.fail("the line is only in the node's log")
 
 
-@still_open("a-kernels-first-use-can-be-a-repeat.md")
 def test_a_kernel_may_write_a_heading_at_its_first_use(job: Job) -> None:
     job.command("run", "--", *habit("heading", 5), nodes=1, threads=1, unchecked="statics")
     if not Path("run.log").read_text():

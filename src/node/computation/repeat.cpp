@@ -249,15 +249,31 @@ bool Repeat::swallow(int descriptor, std::string_view bytes) {
   const Inside inside;
   const bool appends = (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
   if (has_news_) note_rewrite(descriptor, bytes, appends);
-  if (const auto behind = has_news_ ? logs_.bytes_behind(descriptor) : std::nullopt) {
+  const bool is_kept = has_news_ || keeps_additions_;
+  if (const auto behind = is_kept ? logs_.bytes_behind(descriptor) : std::nullopt) {
     std::string& added = news_[name_of(descriptor, "")];
     if (*behind >= 0 && *behind <= std::ssize(added))
       added.replace(added.size() - *behind, bytes.size(), bytes);
-  } else if (has_news_ &&
+  } else if (is_kept &&
              (appends || lseek(descriptor, 0, SEEK_CUR) >= answer_of(path_of(descriptor)))) {
     news_[name_of(descriptor, "")] += bytes;
   }
   return !appends && logs_.has(descriptor);
+}
+
+Repeat::Writings Repeat::writings() const {
+  constexpr Answer kMaxBytes = 64 << 20;
+  Writings all;
+  for (const auto& [name, added] : news_) all[name] = {added};
+  for (const auto& [name, draft] : drafts_) {
+    // One that stays open is handed in as it is.
+    if (draft.kind == Draft::Kind::kCopy || draft.precedes_command || !openings_of(draft).empty())
+      continue;
+    const bool fits = answer_of(draft.path) - draft.old_bytes <= kMaxBytes;
+    all[name] = {fits ? read_from(draft.path, draft.old_bytes) : "",
+                 draft.kind == Draft::Kind::kAfresh};
+  }
+  return all;
 }
 
 void Repeat::hand_in(const std::string& name, const Draft& draft, bool is_open, End end) {
@@ -284,13 +300,18 @@ void Repeat::hand_in(const std::string& name, const Draft& draft, bool is_open, 
       << std::ifstream(draft.path, std::ios::binary).seekg(draft.old_bytes).rdbuf();
 }
 
-void Repeat::leave(const std::string& name, const Draft& draft, End end) {
+std::vector<int> Repeat::openings_of(const Draft& draft) const {
   std::vector<int> open;
   for (const int descriptor : descriptors_) {
     std::error_code closed;
     if (descriptor != draft.descriptor && fs::equivalent(path_of(descriptor), draft.path, closed))
       open.push_back(descriptor);
   }
+  return open;
+}
+
+void Repeat::leave(const std::string& name, const Draft& draft, End end) {
+  const std::vector<int> open = openings_of(draft);
   logs_.leave_draft(open, name, draft.kind == Draft::Kind::kAddition,
                     [&] { hand_in(name, draft, !open.empty(), end); });
   close(draft.descriptor);

@@ -97,6 +97,14 @@ class Repeat {
   /// Gives whether the caller has to move on by as many bytes.
   bool swallow(int descriptor, std::string_view bytes);
   void swallow_cut(int descriptor, off_t size);
+  struct Writing {
+    std::string bytes;
+    bool is_whole = false;  ///< Or else they are added.
+  };
+  using Writings = std::map<std::string, Writing>;
+  /// What its drafts hold, and what it has added to open files since keep_additions().
+  Writings writings() const;
+  void keep_additions() { keeps_additions_ = true; }
   /// From now on the code is an amended program's, which may have more to say than the earlier one.
   void expect_news() { has_news_ = true; }
   const std::map<std::string, std::string>& news() const { return news_; }
@@ -145,6 +153,7 @@ class Repeat {
   const char* draft(const std::string& name, Draft::Kind kind, off_t old_bytes);
   bool seems_there(const std::string& name) const;
   bool drop(const std::string& name);
+  std::vector<int> openings_of(const Draft& draft) const;
   void leave(const std::string& name, const Draft& draft, End end);
   void hand_in(const std::string& name, const Draft& draft, bool is_open, End end);
 
@@ -161,6 +170,7 @@ class Repeat {
   std::map<std::string, bool> shown_;  ///< Each with whether it was missing.
   std::map<std::string, Rewrite> rewrites_;
   bool has_news_ = false;
+  bool keeps_additions_ = false;
   bool is_ahead_ = false;
   std::map<std::string, std::string> news_;  ///< What has been added to each file, if so.
 };

@@ -10,6 +10,7 @@
 #include "grid/call.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/file_buffers.hpp"
+#include "node/computation/first_use.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::node {
@@ -78,6 +79,7 @@ void Turns::begin_repeat(bool is_unwinding) {
   if (depth++ == 0) {
     file_buffers::flush_touched();
     threads = new Repeat(logs_, std::cref(is_exempt_), Repeat::Reach::kCalls);
+    if (FirstUse::is_watched()) threads->keep_additions();
     around = Repeat::enter(threads);
   }
   if (is_unwinding) threads->set_reach(Repeat::Reach::kAllCode);
@@ -90,6 +92,7 @@ void Turns::end_repeat() {
   Repeat::enter(std::exchange(around, nullptr));
   const std::unique_ptr<Repeat> repeat(std::exchange(threads, nullptr));
   const auto call = grid::own_call();
+  FirstUse::note(*repeat, outputs_);
   repeat->end(call && !call->tile ? Repeat::End::kDrop : Repeat::End::kKeepOpen);
 }
 
