@@ -26,7 +26,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [The loop can run ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md), when a phase first writes any.
 - [A leaver's own buffer is lost](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
@@ -629,3 +628,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A launch script emptied what a command had written](a-launch-script-emptied-a-commands-file.md)
 - [A full JOB lost a rotated log](a-full-job-folder-lost-a-rotated-log.md)
 - [What a kernel writes only at its first use was lost](a-kernels-first-use-can-be-a-repeat.md)
+- [The loop ran ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md)

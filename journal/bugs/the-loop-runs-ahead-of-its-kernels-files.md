@@ -1,4 +1,4 @@
-# The loop can run ahead of its kernels' files
+# The loop ran ahead of its kernels' files
 
 Found by an independent tester of programs.
 
@@ -10,7 +10,9 @@ Found by an independent tester of programs.
 
 **Cost.** Such a phase ends its stretch, and so gains nothing from skewing. Use `emit` in a phase that has to be fast.
 
-**Still open** for the first dump or two of a phase that has run before without writing. Dump in a phase of its own, or give the phase a reduction.
-To hold the loop at its `rename` would mend that. But a rollback could not unwind it from inside the C library.
+That left the first dump of a phase that has run before without writing. So the loop also waits for any phase before which it has begun a file or made a folder.
+If it has given no such sign, and has gone on to rename the file or start a command, the kernel's write stops the job and names the file.
 
-**Tests.** In `tests/e2e/test_output_habits.py`, `test_the_loop_waits_for_kernels_that_write_files` passes, and the one after it is expected to fail.
+**Option.** To hold the loop at its `rename` would stop no job. But a rollback could not unwind it from inside the C library.
+
+**Tests.** `test_the_loop_waits_for_kernels_that_write_files` and the two after it, in `tests/e2e/test_output_habits.py`.

@@ -81,15 +81,19 @@ def work(tile: bellows.Tile) -> None:
 
 @program.phase(reads=u)
 def dump(tile: bellows.Tile) -> None:
-    if tile.box.contains(32) and (HABIT != "late-parts" or tile.step > 40):
+    if tile.box.contains(32) and (not HABIT.startswith("late") or tile.step > 40):
         file = os.open("dump.tmp", os.O_WRONLY | os.O_CREAT)
         os.pwrite(file, b"cells", len("heading "))
         os.close(file)
 
 
 def dump_by_kernels(loop: bellows.Loop, n: int) -> None:
-    if HABIT == "late-parts" and n <= 20:
+    if HABIT.startswith("late") and n <= 20:
         loop.run(dump)
+        return
+    if HABIT == "late-bare-parts":
+        loop.run(dump)
+        os.system(f"mv dump.tmp dump{n}")
         return
     with open("dump.tmp", "w") as file:
         file.write("heading ")

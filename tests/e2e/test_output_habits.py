@@ -287,13 +287,17 @@ def test_the_loop_waits_for_kernels_that_write_files(job: Job) -> None:
     assert [path.read_text() for path in Path().iterdir()] == ["heading cells"] * 30
 
 
-@still_open("the-loop-runs-ahead-of-its-kernels-files.md")
 def test_also_the_first_time_that_a_routine_phase_writes_one(job: Job) -> None:
     job.command("run", "--", *habit("late-parts", 30), nodes=1, threads=1)
-    assert Path("dump30").read_text() == "heading cells"
-    if Path("dump21").read_text() != "heading cells":
-        pytest.fail("the first dump was renamed too early")
-    pytest.skip("the machine was too busy for the loop to run ahead")
+    assert [path.read_text() for path in Path().iterdir()] == ["heading cells"] * 10
+
+
+def test_a_loop_that_has_run_ahead_of_a_dump_is_stopped(job: Job) -> None:
+    result = job.attempt("run", "--", *habit("late-bare-parts", 30), nodes=1, threads=1)
+    if Path("dump21").exists():  # The machine was too busy for the loop to run ahead.
+        assert result.returncode == 0
+    else:
+        assert result.returncode > 0 and "before kernels wrote" in result.stderr
 
 
 def test_a_handover_spares_what_kernels_have_put_into_an_open_dump(job: Job) -> None:

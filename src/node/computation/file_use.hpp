@@ -32,6 +32,7 @@ struct FileUse {
   bool is_read_on = false;        ///< From where earlier code had left it. See LeftOpen.
   bool is_misplaced = false;      ///< The same for a write. See Logs.
   bool is_stray = false;          ///< See Logs::take_stray().
+  bool is_too_late = false;       ///< See Turns::was_taken_early().
   bool is_a_childs = false;       ///< See children::take_lost().
   bool is_the_originals = false;  ///< See kOriginalVariable.
   /// The openings for reading only, less those that are known to have been closed unread.

@@ -147,6 +147,13 @@ void InputWatch::judge(const std::string& name, const FileUse& use) {
     return judge_input(*input, use);
   if (use.is_read_on && name.starts_with(kPipePrefix)) fail_for_breach(explain_reading_on(name));
   if (use.is_made && use.is_removed) return;  // A scratch file.
+  if (use.is_too_late) {
+    fail_for_breach(fmt::format(
+        "the loop has run ahead to a renaming or a command before kernels wrote {0}; write it in a "
+        "phase of its own or one with a reduction, or pass `--unchecked {0}` if the loop does not "
+        "use it",
+        name));
+  }
   if (is_installed(name)) {
     if (use.read && *use.read != kAbsent) take_file(name, *use.read);
   } else if (use.read) {

@@ -313,6 +313,10 @@ void Inputs::wrapped(FILE* stream) {
     streams_.add({stream, name_of(fileno(stream), ""), __fwritable(stream) != 0});
 }
 
+void Inputs::writing_too_late(const std::string& name) {
+  note(name, [](FileUse& use) { use.is_too_late = true; });
+}
+
 void Inputs::compressing(const char* path) {
   const Reporting reporting;
   if (const auto name = is_in_main_ ? counted_name(AT_FDCWD, path) : std::nullopt)

@@ -72,6 +72,8 @@ class Inputs {
   void duplicated(int descriptor, int copy);
   /// A stream has been made for an open descriptor.
   void wrapped(FILE* stream);
+  /// See Turns::was_taken_early().
+  void writing_too_late(const std::string& name);
   void compressing(const char* path);
   /// It is mapped so that stores reach the file.
   void mapping(int descriptor);

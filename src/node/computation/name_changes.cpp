@@ -105,9 +105,15 @@ void note_kernels_output(int folder, const char* path, int flags) {
     const std::string name = name_of(folder, path);
     if (is_the_machines(name)) return;
     inputs->turns().note_output();
+    if ((flags & (O_APPEND | O_EXCL)) == 0 && inputs->turns().was_taken_early(name))
+      inputs->writing_too_late(name);
     if ((flags & (O_TRUNC | O_EXCL)) == 0 && exists(name))
       inputs->outputs().mark(name, Outputs::Mark::kFilled);
   });
+}
+
+void note_preparation() {
+  if (Inputs* const inputs = Inputs::of_process()) inputs->turns().note_preparation();
 }
 
 void clear_way(Retries& retries, const std::string& name, Repeat* repeat, int flags) {
@@ -148,6 +154,7 @@ const char* opening(int folder, const char* path, const char* place, int flags, 
     repeated_commands::reading(folder, path, is_scratch);
   if (const auto call = grid::own_call(); call && call->tile && (flags & O_ACCMODE) != O_RDONLY)
     note_kernels_output(folder, path, flags);
+  if ((flags & (O_CREAT | O_APPEND)) == O_CREAT) note_preparation();
   if ((flags & O_DIRECTORY) != 0) asking(folder, path);
   const bool may_remove = (flags & O_ACCMODE) == O_RDWR && opener == Opener::kShowsWrites;
   if (!is_resumed && ((flags & (O_CREAT | O_TRUNC)) != 0 || may_remove)) {
@@ -182,6 +189,7 @@ const char* asking(int folder, const char* path) {
 Outcome making(int folder, const char* path, const char* target) {
   Outcome outcome;
   const bool makes_folder = target == nullptr;
+  if (makes_folder) note_preparation();
   judge_name(folder, path, [&](Retries& retries, const std::string& name, Repeat* repeat) {
     const fs::path around = fs::path(name).parent_path();
     revive(retries, around, repeat);
@@ -241,6 +249,8 @@ Outcome renaming(int source, const char* from, int folder, const char* to) {
     }
   };
   judge_name(folder, to, judge);
+  if (Inputs* const inputs = grid::own_call() ? Inputs::of_process() : nullptr)
+    report([&] { inputs->turns().note_taking(name_of(source, from)); });
   if (!outcome && Repeat::for_names() != nullptr) judge_name(source, from, judge);
   return outcome;
 }

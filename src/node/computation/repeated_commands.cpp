@@ -125,6 +125,7 @@ void prepare() {
   if (inputs == nullptr) return;
   inputs->turns().note_change();
   inputs->turns().note_output();
+  report([&] { inputs->turns().note_taking(""); });
   if (FinishedFiles* const files = inputs->turns().finished_files())
     report([&] { files->note_command(); });
   FinishedFiles* const spared = files_to_spare(*inputs);

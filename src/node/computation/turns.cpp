@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <memory>
 #include <utility>
 
@@ -61,18 +62,43 @@ void Turns::note_change() {
 
 void Turns::note_output(std::optional<int> descriptor) {
   const auto call = grid::own_call();
-  if (!call || !call->tile || call->name == nullptr || writes_files(call->name)) return;
+  if (!call || !call->tile || call->name == nullptr) return;
+  if (const std::lock_guard lock(writers_mutex_); writers_.contains(call->name)) return;
   const Inside inside;
   if (descriptor && !logs_.has(*descriptor)) return;
-  if (const std::lock_guard lock(writers_mutex_); !writers_.insert(call->name).second) return;
   const int error = errno;
-  outputs_.add_text(kWriters, Outputs::Mark::kFilled, 0, call->name);
+  const auto is_this = [&](const auto& entry) { return entry.second == call->name; };
+  if (std::ranges::none_of(outputs_.texts(kWriters, Outputs::Mark::kFilled), is_this)) {
+    if (outputs_.number_of(kTheLoop, Outputs::Mark::kAhead).value_or(0) / kMostAhead >= call->step)
+      overtaken_step_ = call->step;
+    outputs_.add_text(kWriters, Outputs::Mark::kFilled, 0, call->name);
+  }
   errno = error;
+  const std::lock_guard lock(writers_mutex_);
+  writers_.insert(call->name);
+}
+
+void Turns::note_preparation() {
+  if (is_in_turn && depth == 0) has_prepared_ = true;
+}
+
+void Turns::note_taking(const std::string& name) {
+  if (is_in_turn && depth == 0 && has_changed_ && turn_ == grid::Turn::kMayBeEarly)
+    outputs_.mark(name, Outputs::Mark::kAhead, step_);
+}
+
+bool Turns::was_taken_early(const std::string& name) {
+  const Step step = grid::own_call().value_or(grid::Call()).step;
+  if (step == 0 || step != overtaken_step_) return false;
+  const auto is_taken = [&](const std::string& one) {
+    return outputs_.number_of(one, Outputs::Mark::kAhead) >= step;
+  };
+  return is_taken("") || is_taken(name) || is_taken(std::filesystem::path(name).parent_path());
 }
 
 bool Turns::writes_files(const std::string& phase) {
   const std::lock_guard lock(writers_mutex_);
-  return writers_.contains(phase);
+  return has_prepared_ || writers_.contains(phase);
 }
 
 void Turns::begin_repeat(bool is_unwinding) {
@@ -141,6 +167,7 @@ void Turns::begin_turn(grid::Turn turn, Step step) {
   if (depth > 0) return;
   std::exchange(is_in_turn, true) ? close_turn() : mutex_.lock();
   turn_ = turn;
+  has_prepared_ = false;
   step_ = step;
   retries_.begin_turn(step);
   if (turn == kAfterResults) last_results_ = step;

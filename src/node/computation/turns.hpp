@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -34,6 +35,13 @@ class Turns final : public grid::RepeatWatch {
   void note_change();
   /// That is one of the program's own files, or a command's. A descriptor counts if Logs has it.
   void note_output(std::optional<int> descriptor = {});
+
+  /// The loop begins a file or a folder, which the next phase may be meant to fill.
+  void note_preparation();
+  /// It renames that file. For a command, which may use any, `name` is empty.
+  void note_taking(const std::string& name);
+  /// Whether it has done so ahead of this kernel, which is about to write the file.
+  bool was_taken_early(const std::string& name);
 
   void begin_repeat(bool is_unwinding) override;
   void end_repeat() override;
@@ -74,6 +82,9 @@ class Turns final : public grid::RepeatWatch {
 
   std::mutex writers_mutex_;
   std::set<std::string> writers_;  ///< Phases. Other processes' are read along with `written_`.
+  /// A superstep that the loop has run past, and in which a phase has first written a file.
+  std::atomic<Step> overtaken_step_ = 0;
+  std::atomic<bool> has_prepared_ = false;  ///< In the last turn.
 
   std::mutex mutex_;  ///< Held for all the turns of a call.
   Repeat loops_{logs_, std::cref(is_exempt_), Repeat::Reach::kCalls};
