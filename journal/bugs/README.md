@@ -629,3 +629,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A full JOB lost a rotated log](a-full-job-folder-lost-a-rotated-log.md)
 - [What a kernel writes only at its first use was lost](a-kernels-first-use-can-be-a-repeat.md)
 - [The loop ran ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md)
+- [`BACKSPACE` garbled a log](backspace-garbled-a-log.md)

@@ -308,6 +308,11 @@ def test_a_handover_spares_what_kernels_have_put_into_an_open_dump(job: Job) -> 
     assert Path("dump1").read_text() == "heading cells"
 
 
+def test_a_backspace_in_a_log_stops_the_job(job: Job) -> None:
+    result = job.attempt("run", "--", *program("idioms_fortran", 5, "back"), nodes=1, threads=1)
+    assert result.returncode > 0 and "back.log at a place that differs" in result.stderr
+
+
 @pytest.mark.parametrize("first_part", [5, 15])
 def test_a_units_first_record_replaces_an_earlier_runs(job: Job, first_part: int) -> None:
     Path("later.log").write_text("7\n" * 50)

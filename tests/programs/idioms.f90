@@ -60,6 +60,8 @@ contains
       write (28, *) n
       if (mod(n, 100) == 0) close (28)
     end if
+    if (has('back')) write (30, *) n
+    if (has('back')) backspace (30)
     if (has('rewound')) rewind (19)
     if (has('rewound')) write (19, '(i0)') n, -n
     if (has('lazy') .and. mod(n, 25) == 1) then
@@ -125,6 +127,7 @@ program main
   if (has('station')) open (14, file='station-gauge.log')
   if (has('stream')) open (16, file='stream.bin', access='stream', status='replace')
   if (has('dots')) open (17, file='dots.log')
+  if (has('back')) open (30, file='back.log', status='replace')
   if (has('rewound')) open (19, file='rewound')
   if (has('deck')) open (23, file='notes', action='read')
   if (has('deck')) close (23)

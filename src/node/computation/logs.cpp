@@ -104,6 +104,7 @@ struct Logs::Log {
   int late_writes = 0;
   bool is_unit = false;  ///< Fortran writes it in sequence.
   bool is_rewound = false;
+  std::optional<Placing> rewinding;
   bool owes_beginning = false;    ///< Its first record was swallowed.
   std::optional<off_t> shift;     ///< Of its true position, while it has gone back within a record.
   bool has_written = false;       ///< As far as that is seen, which it is not for stdio.
@@ -408,6 +409,7 @@ void Logs::unit_does(int descriptor, Statement statement) {
   }
   if (statement != Statement::kWriteOn) {
     log->is_rewound = statement == Statement::kRewind && !is_in_main_;
+    if (log->is_rewound) log->rewinding.emplace().add();
     log->unit_placing.reset();
   } else if (!log->is_placed || log->appends) {
     log->is_unit = true;
@@ -415,6 +417,14 @@ void Logs::unit_does(int descriptor, Statement statement) {
   } else if (log->unit_placing && log->unit_placing->has_lapsed() && log->is_shared) {
     log->is_misplaced = needs_look_ = true;
   }
+}
+
+/// The record before may be another process's.
+void Logs::unit_goes_back(int descriptor) {
+  const auto [log, lock] = hold(descriptor);
+  if (!log || is_in_main_ || !log->is_unit || (!log->is_shared && !log->first_seen_at)) return;
+  if (log->rewinding) log->rewinding->has_lapsed();
+  if (!log->rewinding || !log->rewinding->holds()) log->is_misplaced = needs_look_ = true;
 }
 
 void Logs::unit_is_at_start(int descriptor) {

@@ -64,6 +64,7 @@ class Logs {
   /// Fortran's statements. Its library seeks when it need not, and skips a seek when it can.
   enum class Statement : std::uint8_t { kWriteOn, kWriteAt, kRewind, kSeekEnd };
   void unit_does(int descriptor, Statement statement);
+  void unit_goes_back(int descriptor);
   /// Its OPEN does not append.
   void unit_is_at_start(int descriptor);
   enum class Connection : std::uint8_t {
