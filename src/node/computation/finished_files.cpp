@@ -1,5 +1,6 @@
 #include "node/computation/finished_files.hpp"
 
+#include <algorithm>
 #include <fstream>
 #include <iterator>
 #include <limits>
@@ -40,6 +41,7 @@ std::int64_t FinishedFiles::first_change_ns(Step next) const {
 }
 
 void FinishedFiles::keep(const std::string& name) {
+  if (repeats_start_ns_ == 0) repeats_start_ns_ = file_time_ns();
   if (kept_.contains(name)) return;
   File& file = kept_[name] = {kAbsent, ""};
   const Version version = version_of(name);
@@ -51,7 +53,7 @@ void FinishedFiles::keep(const std::string& name) {
 
 std::vector<std::string> FinishedFiles::put_back(Step next) {
   if (kept_.empty()) return {};
-  const std::int64_t limit_ns = first_change_ns(next);
+  const std::int64_t limit_ns = std::min(first_change_ns(next), repeats_start_ns_);
   std::vector<std::string> names;
   for (const auto& [name, file] : std::exchange(kept_, {})) {
     // Kernels may be writing by now.

@@ -24,6 +24,8 @@ class FinishedFiles {
   /// JOB keeps the times of such turns only from now on.
   void note_command();
 
+  /// What changes from now on is the work of a new repeat.
+  void begin_repeat() { repeats_start_ns_ = 0; }
   void keep(const std::string& name);
   /// Puts back those that were finished before the turn after superstep `next` was first tried, and
   /// gives their names. Any other is better as the repeat has left it.
@@ -41,6 +43,7 @@ class FinishedFiles {
   bool has_commands_ = false;
   Step step_ = 0;
   std::int64_t unnoted_ns_ = 0;  ///< When that turn began, unless JOB has it.
+  std::int64_t repeats_start_ns_ = 0;
   std::map<std::string, File> kept_;
   std::size_t kept_bytes_ = 0;
 };

@@ -328,6 +328,14 @@ void Repeat::show_drafts(const Exempt& is_wanted) {
   }
 }
 
+std::vector<std::string> Repeat::begun() const {
+  std::vector<std::string> names;
+  for (const auto& [name, draft] : drafts_) {
+    if (draft.kind == Draft::Kind::kAfresh && !draft.is_shown()) names.push_back(name);
+  }
+  return names;
+}
+
 void Repeat::settle(const std::string& name) {
   if (shown_.contains(name) && drafts_.contains(name))
     drafts_.at(name).shown_bytes = answer_of(drafts_.at(name).path);

@@ -64,6 +64,7 @@ class Repeat {
   void show_drafts(const Exempt& is_wanted);
   /// The real file is as this code would have left it.
   void settle(const std::string& name);
+  std::vector<std::string> begun() const;
   bool has_shown() const { return !shown_.empty(); }
   bool has_scratch() const { return has_drafts() || !own_.empty() || !folders_.empty(); }
   bool is_scratch(const std::string& name) const { return drafts_.contains(name) || is_own(name); }

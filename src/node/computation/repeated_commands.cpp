@@ -139,10 +139,12 @@ void prepare() {
         std::ignore = std::system(quiet.c_str());  // NOLINT: it is the program's.
       }
     }
+    if (spared != nullptr) {
+      for (const std::string& name : repeat->begun()) spared->keep(name);
+    }
     // The child of vfork() has descriptors of its own.
     if (!inputs->is_child()) repeat->make_missing_real();
     repeat->show_drafts([&](const std::string& name) {
-      if (spared != nullptr) spared->keep(name);
       return inputs->turns().is_the_loops(*repeat) || inputs->turns().is_unchecked(name);
     });
   });

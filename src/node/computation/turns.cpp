@@ -137,6 +137,7 @@ void Turns::begin_run() {
   if (depth > 0 || !is_in_turn) return;
   const Inside inside;
   loops_.end(Repeat::End::kDrop);
+  finished_.begin_repeat();
   logs_.begin_run();
   retries_.begin_run();
   if (turn_ == grid::Turn::kTakeover) loops_.expect_news();
