@@ -630,3 +630,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [What a kernel writes only at its first use was lost](a-kernels-first-use-can-be-a-repeat.md)
 - [The loop ran ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md)
 - [`BACKSPACE` garbled a log](backspace-garbled-a-log.md)
+- [A replay cut a file back to its last command](a-replay-cut-a-file-back.md)

@@ -217,6 +217,13 @@ def iterate(loop: bellows.Loop) -> bool:
         loop.run(work).result(total)
         append("run.log", step)
         subprocess.check_output(f"tail -n 1 run.log > last{step}", shell=True)
+    if HABIT == "shot":
+        Path("shot").write_text("0\n")
+        subprocess.check_output(["date"])
+        os.system("true")
+        for step in range(1, 151):
+            loop.run(work).result(total)
+            append("shot", step)
     before_superstep(n)
     loop.run(work).result(total)
     after_superstep(n)

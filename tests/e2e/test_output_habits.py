@@ -210,6 +210,14 @@ def test_a_replayed_command_leaves_its_result_as_it_was(job: Job) -> None:
     assert [numbers(f"last{step}")[0] for step in range(1, 151)] == list(range(1, 151))
 
 
+def test_a_replay_cuts_no_file_back_to_its_last_command(job: Job) -> None:
+    job.run(2, habit("shot", 1), tile=16)
+    reach(job, 5)
+    job.release(job.status()["coordinator"])
+    job.digest()
+    assert numbers("shot") == list(range(151))
+
+
 def test_a_repeated_kernel_runs_all_of_a_chain_of_commands(job: Job) -> None:
     job.command("run", "--", *habit("relay", 20), nodes=1, threads=1)
     assert not os.listdir()

@@ -277,7 +277,9 @@ Repeat::Writings Repeat::writings() const {
 }
 
 void Repeat::hand_in(const std::string& name, const Draft& draft, bool is_open, End end) {
-  if (draft.is_shown() || (draft.precedes_command && !is_open && !has_news_)) return;
+  const bool is_cut_back = shown_.contains(name) && answer_of(name) != kNotFound;
+  if (draft.is_shown() || (draft.precedes_command && !is_open && !has_news_ && !is_cut_back))
+    return;
   if (end != End::kKeepOpen && draft.kind == Draft::Kind::kAfresh && answer_of(name) != kNotFound &&
       logs_.is_filled_by_kernels(name))
     return;
