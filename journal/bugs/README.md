@@ -631,3 +631,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [The loop ran ahead of its kernels' files](the-loop-runs-ahead-of-its-kernels-files.md)
 - [`BACKSPACE` garbled a log](backspace-garbled-a-log.md)
 - [A replay cut a file back to its last command](a-replay-cut-a-file-back.md)
+- [A resume doubled a collection's footer](a-resume-doubled-a-footer.md)

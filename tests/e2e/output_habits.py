@@ -22,6 +22,9 @@ log = open(
     else os.devnull,
     "w",
 )
+if HABIT == "collection":
+    collection = os.open("run.log", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+    os.write(collection, b"0\n")
 waiting: list[int] = []
 program = bellows.Program((64,))
 u = program.field("u")
@@ -156,6 +159,9 @@ def before_superstep(n: int) -> None:
 def after_superstep(n: int) -> None:
     if HABIT in ("late", "exec") and n == ITERATIONS:
         append("run.log", n)
+    if HABIT == "collection":
+        os.lseek(collection, -2, os.SEEK_END)
+        os.write(collection, b"%d\n0\n" % n)
     if HABIT == "echo-system":
         os.system(f"echo {n} >> run.log")
     if HABIT == "echo-subprocess":

@@ -316,6 +316,15 @@ def test_a_handover_spares_what_kernels_have_put_into_an_open_dump(job: Job) -> 
     assert Path("dump1").read_text() == "heading cells"
 
 
+def test_a_resume_does_not_repeat_a_footer_that_the_loop_moves(job: Job) -> None:
+    job.run(1, habit("collection", 150), tile=16)
+    reach(job, 5)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    job.command("run", nodes=1, threads=1)
+    assert numbers("run.log") == [*range(1, 151), 0]
+
+
 def test_a_backspace_in_a_log_stops_the_job(job: Job) -> None:
     result = job.attempt("run", "--", *program("idioms_fortran", 5, "back"), nodes=1, threads=1)
     assert result.returncode > 0 and "back.log at a place that differs" in result.stderr

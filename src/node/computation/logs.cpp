@@ -362,6 +362,7 @@ off_t Logs::seeking(int descriptor, off_t offset, int whence, FILE* stream) {
   }
   if (whence == SEEK_END) {
     log->is_placed = true;
+    if (offset != 0 && log->is_shared && !is_in_main_) mark(*log, kPlaced);
     offset == 0 ? log->append_from(size_of(descriptor)) : log->set_appends(false);
     return 0;
   }
