@@ -195,7 +195,7 @@ class Process {
     // For when it is fenced off. JOB is read for these, and may hang by then.
     const auto etcd = make_etcd();
     auto beacons_etcd = make_etcd();
-    protocol::Node node(world, std::move(config), std::exchange(copies_, {}));
+    protocol::Node node(world, std::move(config), std::exchange(legacy_, {}));
     interim_beacon_.reset();
 
     watchdog::may_be_needed();
@@ -209,7 +209,7 @@ class Process {
       log_->info("fenced off: {}; joining again as a newcomer", outcome.why);
       const std::optional<std::string> obstacle = wait_to_rejoin(world, *etcd, tcp.id, outcome);
       may_be_missed_ = outcome.may_be_missed;
-      copies_ = node.copies();
+      legacy_ = node.legacy();
       if (!obstacle) return std::nullopt;
       interim_beacon_.reset();
       outcome = {Outcome::Kind::kFailed, *obstacle};
@@ -405,7 +405,7 @@ class Process {
   std::string bulk_listen_;
   bool may_be_missed_ = false;  ///< See Outcome.
   bool has_finished_job_ = false;
-  protocol::Copies copies_;  ///< Between incarnations.
+  protocol::Node::Legacy legacy_;  ///< Between incarnations.
   std::optional<InterimBeacon> interim_beacon_;
   ExportWriter exports_{folder_.disk(), doorbell_, *log_};
 };

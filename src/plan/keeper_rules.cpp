@@ -106,7 +106,7 @@ bool KeeperRules::can_avoid_preemptible() const {
     if (!is_stable(node) || bytes <= share_bytes_) return true;
     if (bytes <= kStableOverload * share_bytes_)
       return owned_[node].live_bytes + bytes <= static_cast<double>(nodes_[node].capacity_bytes);
-    return bytes <= kMostRackOverload * share_bytes_ && has_memory_to_keep(node, bytes);
+    return has_memory_to_keep(node, bytes);
   });
 }
 

@@ -27,8 +27,11 @@ namespace bellows::protocol {
 
 class Node::Parts {
  public:
-  Parts(World& world, NodeConfig config, Copies earlier)
-      : context_(world, std::move(config)), copies_(std::move(earlier)) {
+  Parts(World& world, NodeConfig config, Legacy earlier)
+      : context_(world, std::move(config)),
+        copies_(std::move(earlier.copies)),
+        brought_edition_(earlier.arrears.edition()) {
+    if (brought_edition_ != 0) context_.set_arrears(std::move(earlier.arrears));
     copies_.keep_for_return();
   }
 
@@ -46,6 +49,7 @@ class Node::Parts {
                            coordinator_ ? coordinator_->phase_times() : wire::PhaseTimes());
   }
   const Copies& copies() const { return copies_; }
+  Legacy legacy() const { return {copies_, context_.arrears()}; }
   const Catalog* catalog() const { return coordinator_ ? &coordinator_->catalog() : nullptr; }
 
  private:
@@ -53,6 +57,7 @@ class Node::Parts {
   void advance_parts();
   void follow_view();
   void hold_copies();
+  void drop_brought_arrears();
   bool is_out_of_touch() const;
   void accuse(const wire::Suspicion& suspicion);
   void seek_coordinator();
@@ -69,6 +74,7 @@ class Node::Parts {
   SpeedTest speed_test_{context_, contacts_};
   Findings findings_{context_};
   Copies copies_;
+  std::uint64_t brought_edition_;  ///< Of the arrears that came with them.
   ChapterFetcher chapter_fetcher_{
       context_, copies_, [this](std::uint64_t last) {
         const auto chain = coordinator_ ? coordinator_->chapters().find(last) : nullptr;
@@ -260,8 +266,17 @@ bool Node::Parts::is_out_of_touch() const {
   return is_taking_stock(context_.record()) && !context_.view().is_working(context_.self());
 }
 
+/// Once the job has chosen its save without them.
+void Node::Parts::drop_brought_arrears() {
+  if (brought_edition_ == 0 || !context_.has_view() || !context_.record().has_restore()) return;
+  if (std::exchange(brought_edition_, 0) == context_.arrears().edition() &&
+      !context_.view().is_working(context_.self()))
+    context_.clear_arrears();
+}
+
 void Node::Parts::advance_parts() {
   follow_view();
+  drop_brought_arrears();
   if (coordinator_ && coordinator_->is_in_touch()) broadcast_.anchor();
   beacon_.advance(is_out_of_touch());
   summoned_writer_.advance(beacon_.is_in_folder() ||
@@ -318,7 +333,7 @@ NodeGauges Node::Parts::gauges() {
   return gauges;
 }
 
-Node::Node(World& world, NodeConfig config, Copies earlier)
+Node::Node(World& world, NodeConfig config, Legacy earlier)
     : parts_(std::make_unique<Parts>(world, std::move(config), std::move(earlier))) {}
 
 Node::~Node() = default;
@@ -357,6 +372,10 @@ NodeGauges Node::gauges() const {
 
 const Catalog* Node::catalog() const {
   return parts_->catalog();
+}
+
+Node::Legacy Node::legacy() const {
+  return parts_->legacy();
 }
 
 const Copies& Node::copies() const {

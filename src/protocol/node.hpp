@@ -14,8 +14,14 @@ namespace bellows::protocol {
 /// One incarnation of a node: the whole protocol, with no socket, clock, thread or disk of its own.
 class Node {
  public:
-  /// `earlier` are the copies() of an incarnation that was fenced off, and had the same shelf.
-  Node(World& world, NodeConfig config, Copies earlier = {});
+  /// What an incarnation that was fenced off leaves to the next, which has the same shelf. A save
+  /// is of no use without the output before it.
+  struct Legacy {
+    Copies copies;
+    wire::Arrears arrears;
+  };
+
+  Node(World& world, NodeConfig config, Legacy earlier = {});
   ~Node();
 
   void receive(const wire::Peer& from, wire::Message message);
@@ -38,6 +44,7 @@ class Node {
   NodeGauges gauges() const;
   std::vector<wire::PhaseStatus> phases() const;
   const Copies& copies() const;
+  Legacy legacy() const;
   /// Null unless this node coordinates.
   const Catalog* catalog() const;
 

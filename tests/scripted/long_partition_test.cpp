@@ -229,6 +229,17 @@ TEST_P(LongPartition, HoldersAreWaitedForThoughOthersTakeTheirNames) {
   expect_the_save_to_last_for(160);
 }
 
+TEST_P(LongPartition, HoldersThatHaveSavedOnUnreportedAreWaitedFor) {
+  begin(3, 1);
+  run_for(5);
+  const Step saved = node(0).copies().inventory().kept_step();
+  fill_disk(45);
+  run_for(10);
+  give_the_role_to_a_newcomer(200);
+  run_until_event("rollback");
+  EXPECT_GT(restored_step(), saved);
+}
+
 TEST_P(LongPartition, ANewcomerThatIsAskedBackDoesNotEndTheJob) {
   begin(3, 1);
   const Step saved = node(0).copies().inventory().kept_step();

@@ -73,6 +73,7 @@ class Context {
   /// The newest edition that this node has been sent, or has issued.
   const wire::Arrears& arrears() const { return arrears_; }
   void set_arrears(wire::Arrears arrears);
+  void clear_arrears() { arrears_.Clear(); }
 
   /// Whether the order has a cursor for the record's era. The two travel apart.
   bool is_stepping() const;

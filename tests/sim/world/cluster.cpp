@@ -63,13 +63,13 @@ Cluster::Cluster(std::uint64_t seed, const std::function<Scenario(Random&)>& mak
   scenario_.workload.watch_supersteps([this](Step step) { tell(&Watcher::on_superstep, step); });
 }
 
-void Cluster::start(Machine& machine, const Process* earlier, protocol::Copies copies) {
+void Cluster::start(Machine& machine, const Process* earlier, protocol::Node::Legacy legacy) {
   if (machine.process != nullptr) return;
   // Random like a real one, but its last digits count the incarnations, for whoever reads a trace.
   const NodeId id = (1 + random_.below(999)) * 1000000 + processes_.size() + 1;
   note("{} starts as {}", machine.name, id);
   machine.process =
-      (processes_[id] = std::make_unique<Process>(*this, machine, id, earlier, std::move(copies)))
+      (processes_[id] = std::make_unique<Process>(*this, machine, id, earlier, std::move(legacy)))
           .get();
 }
 

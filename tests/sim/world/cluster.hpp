@@ -40,7 +40,8 @@ class Cluster {
 
   /// Starts a node, unless the machine has one.
   /// With `earlier`, it is that process which joins again, with its saved copies.
-  void start(Machine& machine, const Process* earlier = nullptr, protocol::Copies copies = {});
+  void start(Machine& machine, const Process* earlier = nullptr,
+             protocol::Node::Legacy legacy = {});
   std::vector<Process*> alive();
   Process& process(NodeId id) { return *processes_.at(id); }
 

@@ -53,7 +53,7 @@ std::uint64_t term_of_last_stop(Cluster& cluster) try {
 }  // namespace
 
 Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier,
-                 protocol::Copies copies)
+                 protocol::Node::Legacy legacy)
     : cluster_(cluster),
       machine_(machine),
       id_(id),
@@ -80,7 +80,7 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
         cluster_.tell(&Watcher::on_message, header);
         cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
       });
-  node_ = std::make_unique<protocol::Node>(*this, make_config(earlier), std::move(copies));
+  node_ = std::make_unique<protocol::Node>(*this, make_config(earlier), std::move(legacy));
   enter([] {});
 }
 
@@ -203,8 +203,9 @@ void Process::stop(protocol::Outcome outcome) {
   cluster_.tell(&Watcher::on_exit, *this, outcome);
   // A real node waits for its kernels before it joins again.
   if (outcome.kind != protocol::Outcome::Kind::kFenced || stuck_ != nullptr) return;
-  cluster_.timeline().after(std::max(0.05, machine_.kernel_ends_at - cluster_.now()),
-                            [this, kept = copies()] { cluster_.start(machine_, this, kept); });
+  cluster_.timeline().after(
+      std::max(0.05, machine_.kernel_ends_at - cluster_.now()),
+      [this, kept = node_->legacy()] { cluster_.start(machine_, this, kept); });
 }
 
 void Process::end() {

@@ -50,7 +50,7 @@ struct Machine {
 class Process : public protocol::World, public Endpoint {
  public:
   Process(Cluster& cluster, Machine& machine, NodeId id, const Process* earlier,
-          protocol::Copies copies);
+          protocol::Node::Legacy legacy);
 
   NodeId id() const { return id_; }
   Machine& machine() const { return machine_; }

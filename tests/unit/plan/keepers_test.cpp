@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <numeric>
 
 #include <map>
 
@@ -109,8 +110,15 @@ TEST(Keepers, PreemptibleNodesAreKeptOnOthersUpToAPoint) {
   EXPECT_EQ(part_where(most, both), 0);
   EXPECT_LE(peak_bytes(most, most.keepers), 3 * 1.05);
 
-  const Problem nearly_all =
-      placed(32, [](Node& node, int index) { node.preemptible = index >= 4; });
+  Problem nearly_all = placed(32, [](Node& node, int index) { node.preemptible = index >= 4; });
+  EXPECT_EQ(part_where(nearly_all, both), 0);
+  EXPECT_LE(peak_bytes(nearly_all, nearly_all.keepers), 7 * 1.05);
+
+  const auto share = std::reduce(nearly_all.bytes.begin(), nearly_all.bytes.end()) / 32;
+  nearly_all = placed(32, [&](Node& node, int index) {
+    node.preemptible = index >= 4;
+    node.capacity_bytes = 8 * share;
+  });
   EXPECT_NEAR(part_where(nearly_all, both), 0.875 - 1.5 * 0.125, 0.03);
   EXPECT_LE(peak_bytes(nearly_all, nearly_all.keepers), 1.55);
 }

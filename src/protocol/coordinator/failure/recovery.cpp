@@ -187,12 +187,15 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   if (!office_.scribe.is_settled() || is_about_to_hand_over()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
   if (!has_stock(office_) || !office_.safekeeping.collect() || !knows_the_last_save()) return;
+  // Holders that have joined again no longer know which of their cuts was kept.
+  office_.saved_step = std::max(office_.saved_step, office_.safekeeping.take_inherited_save());
   auto situation = survey_.situation(is_working);
   auto save = find_save(office_, situation);
   office_.stock = {record.era(), save ? save->cursor.step() : 0};
   const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
   if (lacks_save && holders_.call_back()) return rescue_if_of_use();
   holders_.set_given_up(lacks_save);
+  office_.safekeeping.take_over();
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
     if (save && !is_on_disk(save->cursor)) return restore_from_memory(std::move(*save));

@@ -55,6 +55,8 @@ std::vector<Vigil::Holder> Vigil::needed() const {
   for (const auto& member : office_.draft().members()) {
     if (member.working()) stock.push_back(&office_.report_of(member.info().id()).inventory());
   }
+  // They may have saved on, while the history could not be told.
+  const auto will_do = [&](Step step) { return step >= office_.saved_step; };
   std::vector<Holder> holders;
   for (const Place* place : {&folder_, &ledger_}) {
     for (const auto& [name, seen] : place->seen) {
@@ -63,14 +65,14 @@ std::vector<Vigil::Holder> Vigil::needed() const {
       const bool lives = place->read_at < seen.changed_at + 2 * office_.context.failure_timeout();
       const auto* member = find_member(office_.draft(), inventory.node());
       if (!lives || (member != nullptr && !may_enlist(office_.draft(), *member)) ||
-          std::ranges::count(inventory.saves(), office_.saved_step, &wire::Holding::step) == 0)
+          std::ranges::none_of(inventory.saves(), will_do, &wire::Holding::step))
         continue;
       holders.push_back({inventory.node(), name, &inventory});
       stock.push_back(&inventory);
     }
   }
   const auto whole = whole_cuts(stock, office_.context.tile_count());
-  if (std::ranges::count(whole, office_.saved_step, &Cut::step) == 0) holders.clear();
+  if (std::ranges::none_of(whole, will_do, &Cut::step)) holders.clear();
   return holders;
 }
 

@@ -25,6 +25,13 @@ void strike_out_saves(Chronicle::Events& events) {
   }
 }
 
+auto whole_saves(const Office& office) {
+  std::vector<const wire::Inventory*> stock;
+  for (const auto& member : office.draft().members())
+    stock.push_back(&office.report_of(member.info().id()).inventory());
+  return whole_cuts(stock, office.context.tile_count());
+}
+
 }  // namespace
 
 void Safekeeping::when_safe(std::function<void()> callback) {
@@ -48,8 +55,8 @@ bool Safekeeping::collect() {
   }
   if (newest.first <= covered_) return true;
   if (newest.first <= context.arrears().edition()) {
-    covered_ = context.arrears().edition();
-    office_.chronicle.inherit(what_stands_of(context.arrears().events()));
+    // While no save is whole, holders may yet bring one back.
+    if (!whole_saves(office_).empty()) take_over();
     return true;
   }
   if (std::exchange(asked_, newest.second) == newest.second) return false;
@@ -59,13 +66,19 @@ bool Safekeeping::collect() {
   return false;
 }
 
+void Safekeeping::take_over() {
+  const auto& arrears = office_.context.arrears();
+  if (arrears.edition() <= covered_) return;
+  covered_ = arrears.edition();
+  const auto events = what_stands_of(arrears.events());
+  office_.chronicle.inherit(events);
+  inherited_save_ = last_save_in(events);
+}
+
 /// They will be logged after the losses since. So a save that those have taken must not seem to be
 /// promised anew, and with no save left the supersteps are all run again.
 Chronicle::Events Safekeeping::what_stands_of(Chronicle::Events events) const {
-  std::vector<const wire::Inventory*> stock;
-  for (const auto& member : office_.draft().members())
-    stock.push_back(&office_.report_of(member.info().id()).inventory());
-  const auto saves = whole_cuts(stock, office_.context.tile_count());
+  const auto saves = whole_saves(office_);
   if (saves.empty())
     erase_if(events, [](const wire::Event& event) { return event.event() != "snapshot"; });
   if (std::ranges::count(saves, last_save_in(events), &Cut::step) == 0) strike_out_saves(events);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <utility>
 
 #include "protocol/coordinator/office/chronicle.hpp"
 #include "protocol/core/context.hpp"
@@ -22,8 +23,12 @@ class Safekeeping {
   void when_safe(std::function<void()> callback);
 
   /// For a recovery that has taken stock: gets the newest arrears that any working member holds.
-  /// Returns whether the chronicle has them.
+  /// Returns whether they are here. They are logged once a save is whole.
   bool collect();
+  /// Logs those that have been collected, though no save may be whole.
+  void take_over();
+  /// Gives, once, the last whole save that those report. Zero if there is none.
+  Step take_inherited_save() { return std::exchange(inherited_save_, 0); }
 
   void advance();
 
@@ -37,6 +42,7 @@ class Safekeeping {
   void issue(bool with_events);
 
   Office& office_;
+  Step inherited_save_ = 0;
   std::deque<Waiter> waiters_;
   std::uint64_t covered_;          ///< The chronicle lacks nothing of this edition, or earlier.
   std::uint64_t issued_mark_ = 0;  ///< How far this term's last edition goes.
