@@ -28,8 +28,6 @@ Both ended with the digest of a run alone, and their final exports equalled the 
 | The table of estimates gave 24 to 100 s for 16 leavers, where the command says 13 to 24 s | sizing |
 | The packages hold no Python module, and Python lacks coarse fields and particles | installing, Python |
 
-One thing remains: a job on one node warns of one copy "until the next save", though none can come.
-
 ## What was cut
 
 | Page | Words before | After | How |

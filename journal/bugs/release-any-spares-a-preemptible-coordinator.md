@@ -4,8 +4,8 @@
 
 **Cause.** `choose_leavers` ranks the spared node, which is the coordinator, last of all, even if it is preemptible.
 
-**Still open.** Ranking by preemption first should mend it, at the cost of a handover in such releases. That has not been tried. The unit test `PreemptibleNodesGoFirstThenSparesAndTheSparedLast` asks for today's order, and would have to be replaced.
+**Fix.** Preemption ranks first, and the coordinator is spared only among nodes of its own kind.
 
-**What to do.** Release that node with `--names`, or start a stable node first, so that it coordinates.
+**Cost.** A handover in such a release.
 
-**Test.** `OpenBugs.ReleaseAnyTakesAPreemptibleCoordinatorFirst` is expected to fail.
+**Test.** `Releases.ReleaseAnyTakesAPreemptibleCoordinatorFirst`. The unit test `PreemptibleNodesGoFirstThenSparesAndTheSparedLast` asked for the wrong order, and now asks for the promised one.

@@ -46,7 +46,8 @@ Assignment spread_among(const Problem& problem, const Holders& holders, Assignme
 /// What the busiest of `nodes` has to fetch, for each tile to be on its one.
 double most_bytes_lacking(const Problem& problem, const Holders& holders, const Assignment& nodes);
 
-/// The `count` nodes, not leaving already, that are cheapest to drain; `spared` only if it must be.
+/// The `count` nodes, not leaving already, that are cheapest to drain. Preemptible ones go first,
+/// and `spared` is the last of its kind.
 std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count, NodeIndex spared);
 
 /// A node's threads take its tiles in rounds, and those that have none in the last still wait for

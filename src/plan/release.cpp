@@ -233,7 +233,7 @@ std::vector<NodeIndex> choose_leavers(const Problem& problem, std::size_t count,
   // and hosts, because everything that moves has to come in through their uplinks.
   const double mean = std::accumulate(owned.begin(), owned.end(), 1.0) / owned.size();
   const auto cost = [&](NodeIndex index) {
-    return std::tuple(index == spared, !problem.nodes[index].preemptible, owned[index] > 0,
+    return std::tuple(!problem.nodes[index].preemptible, index == spared, owned[index] > 0,
                       owned[index] > mean * 0.6, owned[index] > mean * 1.5, -*crowd[index].first,
                       -*crowd[index].second, owned[index], ~index);
   };

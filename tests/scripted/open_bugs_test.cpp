@@ -29,19 +29,6 @@ TEST_P(OpenBugs, AJobOfOneHugeTileMovesWithNoRollback) {
   require_release_without_rollback(0, 1);
 }
 
-TEST_P(OpenBugs, ReleaseAnyTakesAPreemptibleCoordinatorFirst) {
-  expect_to_fail("release-any-spares-a-preemptible-coordinator.md", "a stable node was given back");
-  prepare_ = [this] {
-    for (const int number : {0, 1, 2}) machine(number).spec.preemptible = number == 0;
-  };
-  begin(3);
-  wire::Request request;
-  request.mutable_release()->set_any(1);
-  client().ask(request);
-  run_until_event("released");
-  require(events("released") == Names{machine(0).name}, "a stable node was given back");
-}
-
 TEST_P(OpenBugs, ALeaverThatCanLearnNothingGoesOnTime) {
   expect_to_fail("a-leaver-that-is-cut-off-stays.md", "a leaver was late");
   begin(4);

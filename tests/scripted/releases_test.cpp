@@ -381,5 +381,17 @@ TEST_P(Releases, ManyRequestsThatWaitForTheLedgerAreGrantedOnceEach) {
   EXPECT_EQ(events("release_requested").size(), kRequests);
 }
 
+TEST_P(Releases, ReleaseAnyTakesAPreemptibleCoordinatorFirst) {
+  prepare_ = [this] {
+    for (const int number : {0, 1, 2}) machine(number).spec.preemptible = number == 0;
+  };
+  begin(3);
+  wire::Request request;
+  request.mutable_release()->set_any(1);
+  client().ask(request);
+  run_until_event("released");
+  require(events("released") == Names{machine(0).name}, "a stable node was given back");
+}
+
 }  // namespace
 }  // namespace bellows::sim

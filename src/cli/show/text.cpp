@@ -190,7 +190,8 @@ std::optional<std::string> event_line(const wire::Event& event) {
   if (kind == "set_aside")
     return event.node() + " is set aside while another node tries its kernel";
   if (kind == "lost") return event.node() + " is lost";
-  if (kind == "exposed") return "warning: some tiles have only one copy until the next save";
+  if (kind == "exposed")
+    return "warning: some tiles have only one copy until the job saves on two nodes";
   if (kind == "resize_begin") {
     return fmt::format("resize {} begins: {} to {}, moving {}", event.resize(), event.from(),
                        counted(event.to(), "node"), bytes_text(event.bytes()));

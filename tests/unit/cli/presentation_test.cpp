@@ -82,5 +82,11 @@ TEST(LayoutJson, NamesOwnersAndHasHoldersForEveryTile) {
   EXPECT_THROW(layout_json(status), Error);
 }
 
+TEST(Text, AnExposedJobIsToldThatItNeedsTwoNodes) {
+  wire::Event event;
+  event.set_event("exposed");
+  EXPECT_TRUE(event_line(event).value_or("").ends_with("until the job saves on two nodes"));
+}
+
 }  // namespace
 }  // namespace bellows::cli

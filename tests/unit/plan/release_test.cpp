@@ -99,12 +99,14 @@ TEST(Release, SlowLanesLimitANodeButNotAnUplink) {
   EXPECT_NEAR(size_job(slow, 120).save_s, 8 * size_job(kKestrel, 120).save_s, 1e-9);
 }
 
-TEST(Leavers, PreemptibleNodesGoFirstThenSparesAndTheSparedLast) {
+TEST(Leavers, PreemptibleNodesGoFirstThenSparesAndTheSparedLastOfItsKind) {
   Problem problem = settled(even_problem(cubes(4, 4, 4), 4));
   add_nodes(problem, 1);
   problem.nodes[0].leaving = true;
   problem.nodes[1].preemptible = problem.nodes[3].preemptible = true;
-  EXPECT_THAT(choose_leavers(problem, 9, 3), ::testing::ElementsAre(1, 4, 2, 3));
+  EXPECT_THAT(choose_leavers(problem, 9, 3), ::testing::ElementsAre(1, 3, 4, 2));
+  EXPECT_THAT(choose_leavers(problem, 9, 1), ::testing::ElementsAre(3, 1, 4, 2));
+  EXPECT_EQ(choose_leavers(problem, 9, 4).back(), 4);
 }
 
 TEST(Leavers, LeaveSurvivorsInEveryRack) {
