@@ -240,6 +240,7 @@ void Process::disconnect(NodeId node) {
 void Process::receive(const wire::Peer& from, wire::Message message) {
   enter([this, &from, message = std::move(message)]() mutable {
     if (message.era() < cluster_.record().era() && message.era() < gauges().era) poison(message);
+    if (machine_.garbles) machine_.garbles(message);
     cluster_.trace(from.address, machine_.name, message);
     cluster_.tell(&Watcher::on_delivery, from.id, *this, message);
     timed(nullptr, [&] { node_->receive(from, std::move(message)); });

@@ -40,6 +40,8 @@ struct Machine {
   Step steps_ahead = 0;  ///< How far into its stretch a kernel is taken to be, when it ails.
   /// Whether a kernel that runs here now gives a wrong result. To be set before a node starts.
   std::function<bool()> errs;
+  /// Edits each message that comes here, to stand for a flaw that no fault has shown yet.
+  std::function<void(wire::Message&)> garbles;
   Seconds clock_skew = 0;
   int ledger_cuts = 0;
   std::optional<Seconds> swaps_time_out;  ///< After so long, while reads are answered.

@@ -204,9 +204,11 @@ void Saver::follow(const wire::Goal& goal) {
   if (!tally->error().empty() && failed_.insert(goal.cut()).second) failed(goal, tally->error());
   // Until the switch, some holders may be outside the tally, and the plan may yet be aborted. And
   // the tally says nothing of what went with a leaver.
-  if (!goal.has_cursor() || goal.layout() > order.cursor().layout() || !tally->owners_hold() ||
+  if (!goal.has_cursor() || goal.layout() > order.cursor().layout() ||
       has_lost_a_node(office_, goal.layout()))
     return;
+  limit_waiting(goal, *tally);
+  if (!tally->owners_hold()) return;
   owners_hold(goal, *tally);
   if (failed_.contains(goal.cut())) return;
   if (&goal == &order.next()) {
@@ -217,6 +219,18 @@ void Saver::follow(const wire::Goal& goal) {
     edit(goal).set_is_met(true);
     office_.needs_review = true;
     office_.context.again();
+  }
+}
+
+/// One that has its copies may wait for other reasons, which have limits of their own.
+void Saver::limit_waiting(const wire::Goal& goal, const wire::GoalTally& tally) {
+  if (!goal.keepers_too() || is_accepting_ || failed_.contains(goal.cut()) ||
+      !is_on_two_nodes(office_, goal.layout()) ||
+      (tally.all_hold() && (!is_itemised(goal) || has_its_copies(goal, tally))))
+    return;
+  if (const auto error = standstill_.review(goal, tally)) {
+    failed_.insert(goal.cut());
+    failed(goal, *error);
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/save_schedule.hpp"
+#include "protocol/coordinator/save/standstill.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
@@ -59,6 +60,7 @@ class Saver {
 
   void note_flaw(const wire::Flaw& flaw);
   void follow(const wire::Goal& goal);
+  void limit_waiting(const wire::Goal& goal, const wire::GoalTally& tally);
   void failed(const wire::Goal& goal, const std::string& error);
   void owners_hold(const wire::Goal& goal, const wire::GoalTally& tally);
   bool is_in_catalog(const wire::Goal& goal, Cover needed) const;
@@ -72,6 +74,7 @@ class Saver {
   Office& office_;
   Checkpointer& checkpointer_;
   SaveSchedule schedule_{office_};
+  Standstill standstill_{office_};
   std::optional<Seconds> held_back_until_;
   bool is_accepting_ =
       false;  ///< The next cut's events are being made safe, so that it can be kept.
