@@ -31,7 +31,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
-- [`release --any` spares a preemptible coordinator](release-any-spares-a-preemptible-coordinator.md), and gives back a stable node.
 
 ### A release can be late, or cost a rollback
 
@@ -64,7 +63,6 @@ Nothing is lost.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
-- [After a deep shrink, new nodes can wait three minutes for work](a-regrow-with-a-crash-is-slow.md) if links are slow and a node crashes.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
 - [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
@@ -110,6 +108,10 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A lasting partition stopped the job for good](a-lasting-partition-stopped-the-job-for-good.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
+- [After a deep shrink, the first newcomers waited for the last](a-regrow-with-a-crash-is-slow.md)
+- [`release --any` spared a preemptible coordinator](release-any-spares-a-preemptible-coordinator.md)
+- [A job on one node was told to wait for its next save](one-node-was-promised-a-second-copy.md)
+- [Nothing bounded a save that had stopped getting on](nothing-bounded-a-save-that-stood-still.md)
 - [Checkpoints were late on a store that could keep up](a-rest-made-checkpoints-late.md)
 - [One lost save was waited for twice, and past a leaver's deadline](one-save-was-waited-for-twice.md)
 - [On thin links, an iteration's results blocked a recovery or a handover](an-iterations-results-block-the-job.md)

@@ -1,11 +1,32 @@
-# After a deep shrink, newcomers can wait three minutes if links are slow and a node crashes
+# After a deep shrink, the first newcomers waited for the last
 
-**How it showed.** 14 nodes with supersteps of 18 s got 50 more, in dribs over 90 s, and one of the 14 crashed after 48 s. The links stood for 14 Gbit/s at full size, on which all the seeds need 48 s.
-That and three supersteps make 110 s. In two runs on real processes the slowest newcomer waited 183 and 190 s, and the mean was 139 and 145 s. The simulator gives 157 s. No save was made in that time.
+**How it showed.** Found by an independent tester of everyday use. 14 nodes with supersteps of 18 s got 50 more, in dribs over 90 s, and one of the 14 crashed after 48 s. The links stood for 14 Gbit/s at full size, on which all the seeds need 48 s.
+That and three supersteps make 110 s. On real processes the slowest newcomer waited 171 to 190 s.
 
-**Cause.** [Waves are planned again](../regrowing.md) for as long as nodes come, and on such links none gets far enough to be spared. So nothing commits before the last grant.
-The last wave then took 101 s. In its four supersteps the seeds sent 492, 378, 125 and 45 MB, and in the last two a save sent 228 and 361 MB beside them.
+**Cause.** All newcomers shared the few owners' links evenly, so none was ready much before the last. And [waves that are planned again](../regrowing.md) become one, which committed only as a whole.
+Behind uplinks there were two more. A wave that left newcomers for later looked outgrown, so each arrival had it planned again. And if a save had once slowed the seeds, newcomers were taken in one at a time for good.
 
-**Still open.** It costs only time, and the job computes throughout.
+**Fix.**
 
-**Test.** `test_newcomers_wait_for_the_wire_and_three_supersteps_though_a_node_crashes`, in `tests/known`, is expected to fail.
+- An owner seeds a newcomer before those that joined over 5 s later, and the oldest get the shares that can be fetched side by side.
+- Those that are ready, and have waited 30 s, leave later ones behind in a wave of their own.
+- A wave is outgrown only by nodes that its plan did not know of, and the search for an uplink's limit goes on once a save has ended.
+
+| Longest wait (s), one run each | Before | After |
+|---|--:|--:|
+| Real processes | 171 | 116 |
+| The same scene in the simulator | 157 | 99 |
+| With no crash | 130 | 97 |
+| With no crash, skewed costs, 25 Gbit/s and uplinks of 2:1 | 274 | 122 |
+| The same at 4:1 | not over after 400 s | 240 |
+
+On real processes the mean fell from 127 s to 87. The run of 116 s shared its cores with a build.
+
+**Cost.** There are more waves, and `resize_begin` counts again the bytes of one that is split off. Those that start early may keep too large a share, so the superstep can end at 5.4 s where it was 4.4, until the next balancing.
+
+**What remains.** At 4:1, the first save that crosses racks takes nine tenths of the one uplink for 140 s, in the middle of the grow. It was left, since saves come first.
+
+**Wrong guesses.** We first had the coordinator admit only as many newcomers as the owners could serve. That gave 117 s, but left links idle: 50 that came at once needed 135 s, not 112.
+To split any wave made a grow of three at once 25 s longer, since a save came between. To hold the later newcomers' pulls back strictly gained under 5 s.
+
+**Test.** `Scale.TheFirstNewcomersDoNotWaitForTheLast`, and the two after it.

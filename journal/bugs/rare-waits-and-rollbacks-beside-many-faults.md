@@ -7,7 +7,8 @@ In others again, no more nodes could be retired for ten minutes, and the job, th
 
 At 15933ebc, one of the 10,000 ordinary seeds, 6135, showed such an eviction. It tells another story now, with nothing mended. A kernel began while its node was slowed, and the simulator kept that price after the node had recovered. The node was by then the only working one, and a leaver, and was retired once the call had held up a recovery for 33 s.
 
-In seed 92000178 one node is left to stay, while the disk is full for minutes. The leaver has the only other copies, and stays past its deadline.
+In seed 92000178 one node is left to stay, while the disk is full for minutes. The leaver has the only other copies, and stays past its deadline. Once the disk has room, it writes its part of the checkpoint within 4 s. The other node has seven snapshots to write too, and the checkpoint has not ended 20 s later.
+To try a failed checkpoint again sooner did not help. To put it before the snapshots was not tried: a snapshot that is unwritten holds up the drain's save, which is the leavers' quicker way out on a slow disk.
 
 **Still open.** A call that hangs everywhere cannot be told from a long one, so the job is slow to give it up. The rest have not been examined. `bellows suspend` writes the save in such a wait.
 

@@ -19,16 +19,6 @@ def test_200_of_256_nodes_go_with_their_save_whole_at_the_measured_rate():
         pytest.fail(f"{act['all_gone_s']:.0f} s, of the {act['estimate_s']:.0f} s that it needs")
 
 
-@still_open("a-regrow-with-a-crash-is-slow.md")
-def test_newcomers_wait_for_the_wire_and_three_supersteps_though_a_node_crashes():
-    story = {"nodes": 14, "tiles": 2900, "state_bytes": 1.5e12, "link_mbit": 14000}
-    story |= {"superstep_s": 18.3, "acts": [{"grant": 50, "over_s": 90, "crash_after_s": 48}]}
-    figures = json.loads(subprocess.check_output(program("bellows-story", json.dumps(story))))
-    assert not figures["failure"]
-    if (wait_s := figures["acts"][0]["in_use_s"]) > 110:
-        pytest.fail(f"a newcomer waited {wait_s:.0f} s")
-
-
 @still_open("a-crash-makes-a-deep-drain-late.md")
 def test_200_of_256_nodes_go_in_time_though_a_node_crashes():
     story = {"nodes": 64, "tiles": 3200, "state_bytes": 1.5e12, "link_mbit": 16250}

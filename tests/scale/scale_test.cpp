@@ -136,6 +136,42 @@ TEST(Scale, ARegrowInDribsTakesTheWiresTimeAndThreeSupersteps) {
   EXPECT_LT(figures["acts"][0]["rest"]["superstep_s"], 1.4 * kSuperstep * 7 / 32);
 }
 
+Story deep_regrow() {
+  return {.nodes = 14,
+          .tiles = 1000,
+          .state_bytes = 1.5e12,
+          .superstep_s = 18.3,
+          .link_mbit = 14'000,
+          .acts = {{.grant = 50, .over_s = 90}}};
+}
+
+Seconds longest_wait_in(const Story& story) {
+  const auto figures = play(story);
+  EXPECT_EQ(figures["failure"], "");
+  return figures.at("acts").at(0).at("in_use_s");
+}
+
+// All the seeds need 48 s, and three supersteps 55.
+TEST(Scale, TheFirstNewcomersDoNotWaitForTheLast) {
+  EXPECT_LT(longest_wait_in(deep_regrow()), 110);
+}
+
+// The rollback drops every seed, and the repair goes before the new ones.
+TEST(Scale, NewcomersWaitForTheWireAndThreeSuperstepsThoughANodeCrashes) {
+  Story story = deep_regrow();
+  story.tiles = 2900;
+  story.acts[0].crash_after_s = 48;
+  EXPECT_LT(longest_wait_in(story), 110);
+}
+
+TEST(Scale, ARegrowBehindUplinksIsNotPlannedAgainForEachNewcomer) {
+  Story story = deep_regrow();
+  story.link_mbit = 25'000;
+  story.oversubscription = 2;
+  story.skew = true;
+  EXPECT_LT(longest_wait_in(story), 170);
+}
+
 // At first its busiest node takes over a minute.
 TEST(Scale, AJobWithVeryLongSuperstepsIsBalanced) {
   const auto figures =

@@ -19,8 +19,15 @@ void Sender::receive(const wire::Peer& from, const wire::Pull& pull) {
   if (context_.view().member(from.id) == nullptr || pull.tile() >= context_.tile_count()) {
     return context_.send(from, wire::Lane::kBulk, missing(pull.transfer()));
   }
-  const auto less_urgent = std::ranges::find_if(
-      waiting_, [&](const auto& other) { return other.second.purpose() > pull.purpose(); });
+  // Newcomers that shared this link evenly would all be ready only when the last was.
+  const Seconds joined_at = context_.view().member(from.id)->joined_at();
+  const auto less_urgent = std::ranges::find_if(waiting_, [&](const auto& other) {
+    if (pull.purpose() != wire::GROW || other.second.purpose() != wire::GROW)
+      return other.second.purpose() > pull.purpose();
+    const auto* receiver = context_.view().member(other.first);
+    return receiver != nullptr && !receiver->working() &&
+           receiver->joined_at() > joined_at + tuning::kSeniority;
+  });
   waiting_.emplace(less_urgent, from.id, pull);
 }
 

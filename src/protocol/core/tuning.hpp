@@ -150,6 +150,13 @@ inline constexpr Seconds kReportLife = 1;
 /// that.
 inline constexpr Seconds kQuiet = 0.15;
 inline constexpr Seconds kLongestBurst = 1.5;
+/// An owner seeds a newcomer before those that joined so much later. Nodes of one grant are served
+/// alike, which keeps all their links busy.
+inline constexpr Seconds kSeniority = 5;
+/// Once a newcomer has waited so long, it starts without those of its wave that are still seeding.
+/// Each such commit makes a layout, so they are the second time apart.
+inline constexpr Seconds kWaitForWave = 30;
+inline constexpr Seconds kBetweenSplits = 2;
 /// The next wave gathers its newcomers this much longer for each that is under way.
 inline constexpr Seconds kGatheringForEach = 0.2;
 /// For a wave to begin, and for its newcomers to say what rate they get across an uplink.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -290,6 +291,33 @@ void Draft::begin_resize(wire::Resize resize) {
   event.set_to(resize.to_count());
   event.set_bytes(resize.bytes());
   *record_.add_resizes() = std::move(resize);
+}
+
+void Draft::split_wave(std::uint64_t id, const std::set<NodeId>& nodes) {
+  const auto wave = std::ranges::find(*edit().mutable_resizes(), id, &wire::Resize::id);
+  BELLOWS_CHECK(wave != record_.resizes().end() && wave->wave());
+  const auto part = [whole = *wave, &nodes](bool is_named) {
+    wire::Resize some = whole;
+    some.clear_nodes();
+    some.clear_tiles();
+    some.clear_to();
+    std::map<NodeId, std::uint32_t> receivers;
+    for_each_move(whole, [&](TileId tile, NodeId to) {
+      if (nodes.contains(to) != is_named) return;
+      const auto [receiver, is_new] = receivers.try_emplace(to, some.nodes_size());
+      if (is_new) some.add_nodes(to);
+      some.add_tiles(tile);
+      some.add_to(receiver->second);
+    });
+    const double share = static_cast<double>(some.tiles_size()) / whole.tiles_size();
+    some.set_bytes(static_cast<std::uint64_t>(share * static_cast<double>(whole.bytes())));
+    return some;
+  };
+  *wave = part(false);
+  wire::Resize ahead = part(true);
+  ahead.set_from_count(record_.layout().nodes_size() - record_.layout().idle_keepers());
+  ahead.set_to_count(ahead.from_count() + ahead.nodes_size());
+  begin_resize(std::move(ahead));
 }
 
 void Draft::commit_resize(const wire::Resize& resize, wire::Layout layout, Step step) {

@@ -71,6 +71,8 @@ class Draft {
   // ---- Resizes.
 
   void begin_resize(wire::Resize resize);
+  /// Some of its newcomers, but not all, go on with their shadows in a new wave.
+  void split_wave(std::uint64_t id, const std::set<NodeId>& nodes);
   /// A layout that has no number is given the next. `step` is the one under way.
   void commit_resize(const wire::Resize& resize, wire::Layout layout, Step step);
   void abort_resizes(const std::string& why);

@@ -142,20 +142,28 @@ std::set<NodeId> Laggards::find_hindrances(const wire::Resize& resize, const Rul
 /// What a newcomer should have received by now. Links differ, so once half are ready the rest are
 /// given twice as long again as those took, and more if they have more to receive.
 double Laggards::bytes_due(const wire::Resize& resize, const Ruling& ruling) {
-  double ready = 0;
-  double bytes = 0;
+  const auto split_off = static_cast<double>(races_[resize.id()].split_off);
+  double ready = split_off;
+  double bytes = races_[resize.id()].split_off_bytes;
   for (int i = 0; i < resize.nodes_size(); ++i) {
     if (ruling.followers[i].verdict != Verdict::kReady) continue;
     ++ready;
     bytes += static_cast<double>(office_.seeding_of(resize, resize.nodes(i)).bytes_done());
   }
-  if (2 * ready < resize.nodes_size()) return 0;
+  if (2 * ready < resize.nodes_size() + split_off) return 0;
   const Seconds age = office_.context.job_time() - resize.began_at();
   auto& half_ready_after = races_[resize.id()].half_ready_after;
   if (!half_ready_after) seeding_s_ = std::max(seeding_s_, half_ready_after.emplace(age));
   const Seconds a_step = office_.order().step_s() + stall_budget(office_.context.settings());
   const Seconds allowed = *half_ready_after + 2 * seeding_s_ + a_step;
   return age > allowed ? bytes / ready * age / allowed : 0;
+}
+
+void Laggards::split_off(const wire::Resize& wave, const std::set<NodeId>& ready) {
+  auto& race = races_[wave.id()];
+  race.split_off += ready.size();
+  for (const NodeId node : ready)
+    race.split_off_bytes += static_cast<double>(office_.seeding_of(wave, node).bytes_done());
 }
 
 // ---- Dealing with them.

@@ -19,6 +19,9 @@ class Laggards {
   /// Gives the reason, if the resize should be planned again.
   std::optional<std::string> review(const wire::Resize& resize, const Ruling& ruling);
 
+  /// These are ready, and leave the wave. The rest are still measured against them.
+  void split_off(const wire::Resize& wave, const std::set<NodeId>& ready);
+
   /// If the node has been found slow, sets it aside with a clean slate, as it may yet recover.
   bool try_again_later(NodeId node);
 
@@ -45,6 +48,8 @@ class Laggards {
     std::map<NodeId, Doubt> doubts;
     std::map<NodeId, Seconds> heard_at;
     std::optional<Seconds> half_ready_after;
+    std::size_t split_off = 0;
+    double split_off_bytes = 0;
     Seconds longest_step_s = 0;  ///< So far, since phases differ.
   };
   struct Aside {

@@ -67,10 +67,13 @@ bool Planning::is_outgrown(const wire::Resize& wave) const {
   const auto& record = office_.draft();
   const double seeded = static_cast<double>(office_.bytes_done(wave)) / wave.bytes();
   if (has_target(record) || seeded > tuning::kNearlySeeded) return false;
-  const auto planned = record.resizes().rbegin()->to_count();
+  const auto planned =
+      std::ranges::max_element(record.resizes(), {}, &wire::Resize::to_count)->to_count();
   const double present =
       std::min<double>(planned + waiting_newcomers().size(), office_.context.tile_count());
-  return present >= tuning::kGrowthThatOutdatesAWave * wave.to_count();
+  const auto left_out = left_out_.find(wave.id());
+  return present >= tuning::kGrowthThatOutdatesAWave *
+                        (wave.to_count() + (left_out != left_out_.end() ? left_out->second : 0));
 }
 
 /// Balancing gives way to them. A drain takes them on, if it is short of receivers and has far to
@@ -206,9 +209,10 @@ void Planning::plan(Aim aim) {
   if (aim == Aim::kBalance) balancing_.planning();
   auto situation = situation_for(aim);
   auto ration = aim == Aim::kWave ? uplinks_.ration(situation) : std::nullopt;
+  auto turns = aim == Aim::kWave ? turns_in(office_, situation) : Turns();
   const auto work = [situation = std::move(situation), aim, ration = std::move(ration),
-                     budget = stall_budget(office_.context.settings())] {
-    return propose(situation, aim, ration, budget);
+                     turns = std::move(turns), budget = stall_budget(office_.context.settings())] {
+    return propose(situation, aim, ration, budget, turns);
   };
   const auto done = [this, aim, made_for = standing(), newcomers = waiting_newcomers()](auto made) {
     busy_ = false;
@@ -267,6 +271,8 @@ void Planning::planned(Aim aim, std::optional<Proposal> proposal) {
   if (survey_.censuses() > 0)
     proposal->resize.set_step_s(std::max(proposal->step_before, proposal->step_after));
   office_.changes.begin_resize(std::move(proposal->resize));
+  left_out_.erase(left_out_.begin(), left_out_.lower_bound(office_.draft().resizes(0).id()));
+  left_out_[office_.draft().last_resize()] = proposal->left_out;
 }
 
 }  // namespace bellows::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -89,8 +90,9 @@ class Planning {
   Seconds not_before_ = 0;
   bool has_tried_to_suspend_ = false;
   Seconds no_drain_before_ = 0;
-  std::uint64_t judged_ = 0;  ///< The last such drain that was looked at.
-  std::set<NodeId> spares_;   ///< Newcomers for whom there were no tiles, as things stood.
+  std::uint64_t judged_ = 0;                         ///< The last such drain that was looked at.
+  std::map<std::uint64_t, std::uint32_t> left_out_;  ///< By wave: see Proposal.
+  std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
   std::optional<Standing> spares_standing_;
 };
 

@@ -152,10 +152,12 @@ void allow_for_later_arrivals(plan::Problem& problem,
 }
 
 std::optional<Proposal> propose(const Situation& situation, Aim aim,
-                                const std::optional<plan::Ration>& ration, Seconds stall_budget_s) {
+                                const std::optional<plan::Ration>& ration, Seconds stall_budget_s,
+                                const Turns& turns) {
   const auto& problem = situation.problem;
-  const auto target = choose_owners(problem, aim, stall_budget_s);
+  auto target = choose_owners(problem, aim, stall_budget_s);
   if (!target) return std::nullopt;
+  deal_shares_by_age(problem, turns, *target);
   const auto owners = ration ? plan::next_wave(problem, *target, *ration) : *target;
   Proposal proposal{{}, plan::step_time(problem, problem.owners), plan::step_time(problem, owners)};
   auto& resize = proposal.resize;
@@ -172,6 +174,7 @@ std::optional<Proposal> propose(const Situation& situation, Aim aim,
   }
   resize.set_from_count(owner_count(problem.owners));
   resize.set_to_count(owner_count(owners));
+  proposal.left_out = std::max(owner_count(*target), resize.to_count()) - resize.to_count();
   resize.set_leaves_time_to_spare(resize.to_count() > resize.from_count() &&
                                   time_of_receivers(problem, owners) <
                                       tuning::kSpareBelow * proposal.step_before);

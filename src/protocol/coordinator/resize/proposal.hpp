@@ -6,6 +6,7 @@
 
 #include "plan/uplinks.hpp"
 #include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/resize/turns.hpp"
 #include "wire/promises.hpp"
 
 // The pure part of planning a resize, which runs off the protocol's thread.
@@ -24,7 +25,8 @@ struct Proposal {
   wire::Resize resize;  ///< Without its numbers. It may have no moves.
   Seconds step_before = 0;
   Seconds step_after = 0;
-  Moves put_off;  ///< For later waves, as the uplinks have no room for them yet.
+  Moves put_off;               ///< For later waves, as the uplinks have no room for them yet.
+  std::uint32_t left_out = 0;  ///< The newcomers that have a share in the plan, but no moves yet.
 };
 
 /// Sets a situation up for a plan that replaces these resizes, and keeps their shadows if it can.
@@ -44,7 +46,8 @@ void allow_for_later_arrivals(plan::Problem& problem,
 /// Gives nothing if the tiles do not fit.
 std::optional<Proposal> propose(const Situation& situation, Aim aim,
                                 const std::optional<plan::Ration>& ration,
-                                Seconds stall_budget_s = wire::kStallBudget);
+                                Seconds stall_budget_s = wire::kStallBudget,
+                                const Turns& turns = {});
 
 /// The situation's layout after a wave.
 wire::Layout layout_after(const Situation& situation, const wire::Resize& wave);

@@ -38,6 +38,8 @@ void Resizer::review() {
   if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
   if (!planning_.is_replacing()) commit_if_ready();
   if (is_busy() || !office_.scribe.is_settled()) return;
+  if (!planning_.is_replacing()) split_off_the_ready();
+  if (!office_.scribe.is_settled()) return;
 
   if (const auto aim = planning_.choose_aim()) planning_.plan(*aim);
 }
@@ -172,6 +174,39 @@ void Resizer::commit_if_ready() {
                  prepared_ = {resize, made_for, std::move(layout.value.value())};
                  office_.needs_review = true;
                });
+    return;
+  }
+}
+
+/// Waves that are planned again become one, in which the first to come would wait for the last.
+void Resizer::split_off_the_ready() {
+  const auto& context = office_.context;
+  if (has_target(context.record()) || !context.has_passed(split_at_ + tuning::kBetweenSplits))
+    return;
+  // One at a time, so that their number has a bound.
+  if (std::ranges::count(context.record().resizes(), split_off_, &wire::Resize::id) > 0) return;
+  for (const auto& wave : context.record().resizes()) {
+    const auto& followers = pace_.ruling_on(wave).followers;
+    std::set<NodeId> ready;
+    Seconds first_ready_at = kNever;  // When each of these two joined.
+    Seconds last_seeding_at = -kNever;
+    for (int i = 0; i < wave.nodes_size(); ++i) {
+      const NodeId node = wave.nodes(i);
+      const Seconds joined_at = context.view().member(node)->joined_at();
+      if (followers[i].verdict == Verdict::kSeeding)
+        last_seeding_at = std::max(last_seeding_at, joined_at);
+      if (followers[i].verdict != Verdict::kReady || office_.suspects.contains(node)) continue;
+      ready.insert(node);
+      first_ready_at = std::min(first_ready_at, joined_at);
+    }
+    // Those that came together are ready at nearly the same time, and a save would come between.
+    if (last_seeding_at <= first_ready_at + tuning::kSeniority ||
+        context.job_time() < first_ready_at + tuning::kWaitForWave)
+      continue;
+    laggards_.split_off(wave, ready);
+    office_.changes.split_wave(wave.id(), ready);
+    split_at_ = context.now();
+    split_off_ = office_.draft().last_resize();
     return;
   }
 }

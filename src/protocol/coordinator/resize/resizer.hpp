@@ -45,6 +45,7 @@ class Resizer {
   bool is_ready(const wire::Resize& resize) const;
   bool awaits_its_save(const wire::Resize& drain) const;
   void commit_if_ready();
+  void split_off_the_ready();
   void commit_prepared_wave();
   void commit(const wire::Resize& resize, wire::Layout layout);
 
@@ -55,6 +56,8 @@ class Resizer {
   Uplinks uplinks_{office_};
   Planning planning_{office_, survey_, laggards_, uplinks_};
   Tasks tasks_;
+  std::uint64_t split_off_ = 0;  ///< The last wave that was, and when.
+  Seconds split_at_ = -kNever;
   bool busy_ = false;  ///< A layout to commit is being made.
   std::optional<Prepared> prepared_;
   Seconds lacks_memory_since_ = kNever;

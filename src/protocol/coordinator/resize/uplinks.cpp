@@ -10,6 +10,9 @@ namespace bellows::protocol {
 
 void Uplinks::review() {
   if (put_off_.empty()) return void(search_ = {});
+  // What an uplink had left beside a save says nothing of what it has without one.
+  const bool is_saving = has_open_goal(office_.order());
+  if (std::exchange(search_.has_met_a_save, is_saving) && !is_saving) search_.has_overshot = false;
   if (search_.next_look == 0) search_.next_look = office_.context.after(tuning::kUplinkLook);
   const double rate = office_.context.due(search_.next_look) ? mean_rate() : 0;
   if (rate == 0) return;

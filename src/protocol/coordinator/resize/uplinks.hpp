@@ -38,6 +38,7 @@ class Uplinks {
     double best_rate = 0;
     Seconds next_look = 0;
     bool has_overshot = false;
+    bool has_met_a_save = false;
   };
 
   double mean_rate() const;
