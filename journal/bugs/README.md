@@ -37,9 +37,8 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
 
 - [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md), unless the shared disk can take the save in that time.
-- [A crash of the larger rack holds the job for longer than promised](a-lost-rack-holds-the-job.md).
+- [A crash of the larger rack holds the job for up to 3 s longer than promised](a-lost-rack-holds-the-job.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md).
-- [Among a thousand nodes, resizes stall for 5 s, and leavers can wait until their deadline](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
 - [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md).
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
@@ -112,6 +111,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [`release --any` spared a preemptible coordinator](release-any-spares-a-preemptible-coordinator.md)
 - [A job on one node was told to wait for its next save](one-node-was-promised-a-second-copy.md)
 - [Nothing bounded a save that had stopped getting on](nothing-bounded-a-save-that-stood-still.md)
+- [Among a thousand nodes, resizes stalled and a drain's save did not end](a-thousand-nodes-stall-and-miss-a-save.md)
 - [Checkpoints were late on a store that could keep up](a-rest-made-checkpoints-late.md)
 - [One lost save was waited for twice, and past a leaver's deadline](one-save-was-waited-for-twice.md)
 - [On thin links, an iteration's results blocked a recovery or a handover](an-iterations-results-block-the-job.md)

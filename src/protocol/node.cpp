@@ -261,7 +261,8 @@ void Node::Parts::hold_copies() {
 
 /// A recovery hears only of the copies of working members that it can reach.
 bool Node::Parts::is_out_of_touch() const {
-  if (election_ || exit_.is_holding() || !context_.has_view() || broadcast_.is_adrift())
+  if (election_ || exit_.is_holding() || !context_.has_view() || broadcast_.is_adrift() ||
+      watch_.misses_parent())
     return true;
   return is_taking_stock(context_.record()) && !context_.view().is_working(context_.self());
 }

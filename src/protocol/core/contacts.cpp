@@ -14,7 +14,14 @@ void Contacts::heard_pong(NodeId node, const wire::Pong& pong) {
   contact.answered_at = context_.now();
   if (pong.has_asked_at()) contact.asked_at = std::max(contact.asked_at, pong.asked_at());
   contact.refused_at = -kNever;
+  contact.refusing_since = kNever;
   if (pong.coordinating()) contact.coordinated_at = context_.now();
+}
+
+void Contacts::found_gone(NodeId node) {
+  auto& contact = contacts_[node];
+  contact.refused_at = context_.now();
+  contact.refusing_since = std::min(contact.refusing_since, context_.now());
 }
 
 void Contacts::ping(const wire::Peer& peer) {

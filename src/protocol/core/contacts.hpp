@@ -22,7 +22,7 @@ class Contacts {
 
   void heard(NodeId node) { contacts_[node].heard_at = context_.now(); }
   void heard_pong(NodeId node, const wire::Pong& pong);
-  void found_gone(NodeId node) { contacts_[node].refused_at = context_.now(); }
+  void found_gone(NodeId node);
 
   Seconds heard_at(NodeId node) const { return find(node).heard_at; }
   /// When it last answered a ping: this shows that the way there works, and not only the way back.
@@ -37,6 +37,8 @@ class Contacts {
   bool has_refused_since(NodeId node, Seconds since) const {
     return find(node).refused_at >= since;
   }
+  /// Its first refusal since it last answered.
+  Seconds refusing_since(NodeId node) const { return find(node).refusing_since; }
   /// Beyond doubt.
   bool is_dead(const wire::Member& member) const {
     return context_.world().has_died(member.info());
@@ -77,6 +79,7 @@ class Contacts {
     Seconds asked_at = -kNever;
     Seconds coordinated_at = -kNever;
     Seconds refused_at = -kNever;  ///< Unless it has answered since.
+    Seconds refusing_since = kNever;
   };
 
   Contact find(NodeId node) const;

@@ -22,9 +22,12 @@ std::optional<wire::Beacon> Beacon::next_for(Place& place, bool is_wanted, Secon
     });
     for (auto& save : *inventory.mutable_saves()) save.clear_cursor();
   }
-  const bool has_copies = !beacon.inventory().saves().empty();
-  if (!std::exchange(place.is_lit, has_copies) && !has_copies) return std::nullopt;
-  if (has_copies) beacon.set_beat(context_.unique_number() + 1);
+  // A working member shows that it lives even if it has no copies that count.
+  const bool burns =
+      !beacon.inventory().saves().empty() ||
+      (is_wanted && context_.has_view() && context_.view().is_working(context_.self()));
+  if (!std::exchange(place.is_lit, burns) && !burns) return std::nullopt;
+  if (burns) beacon.set_beat(context_.unique_number() + 1);
   place.busy_since = context_.now();
   return beacon;
 }

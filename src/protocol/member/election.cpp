@@ -229,7 +229,11 @@ bool Election::may_depose() {
   if (!sample_) return false;
 
   const bool have_all_had_time = context_.has_passed(asked_at_ + tuning::kProbePatience);
-  if (is_gone && !is_joining()) return is_sure() || have_all_had_time;
+  const auto has_replied = [&](NodeId node) {
+    return contacts_.has_refused_since(node, asked_at_) || contacts_.has_answered(node, asked_at_);
+  };
+  if (is_gone && !is_joining())
+    return is_sure() || have_all_had_time || std::ranges::all_of(sample_->nodes, has_replied);
   const auto refuses = [&](NodeId node) { return contacts_.is_gone(node); };
   // A ledger that has gone back may not list the members that there are.
   const bool knows_members = hearsay_.record().term() >= hearsay_.highest_term();

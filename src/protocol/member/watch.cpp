@@ -26,6 +26,12 @@ bool Watch::misses_coordinator() const {
   return since != neighbours_since_.end() && heard >= since->second && contacts_.is_overdue(heard);
 }
 
+bool Watch::misses_parent() const {
+  const auto since = neighbours_since_.find(context_.view().parent(context_.self()));
+  return since != neighbours_since_.end() &&
+         contacts_.is_overdue(std::max(since->second, contacts_.heard_at(since->first)));
+}
+
 Watch::Suspects Watch::find_suspects() {
   Suspects suspects;
   for (const auto& [node, since] : neighbours_since_) {

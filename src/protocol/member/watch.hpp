@@ -26,6 +26,8 @@ class Watch {
   /// The coordinator is this node's parent, and its heartbeats are late. If this node's own link is
   /// the cause, it must find that out now: when the timeout is up, the link may be well again.
   bool misses_coordinator() const;
+  /// Three heartbeats have failed to come from there.
+  bool misses_parent() const;
 
  private:
   using Suspects = std::map<NodeId, wire::Suspicion::Sign>;

@@ -149,6 +149,7 @@ void Detector::review() {
       if (to_ping.contains(member.info().id())) contacts_.ping(peer_of(member));
     }
   }
+  review_refusals();
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
@@ -184,6 +185,24 @@ void Detector::bypass_the_unanswering() {
         office_.context.has_passed(open_case.opened_at + tuning::kProbePatience))
       office_.changes.bypass(node);
   }
+}
+
+/// They go together, since an eviction voids the inventories that show the save to be safe.
+void Detector::review_refusals() {
+  std::set<NodeId> refusing;
+  for (const auto& [node, open_case] : cases_) {
+    if (is_refused(node)) refusing.insert(node);
+  }
+  if (!refusals_.review(refusing)) return;
+  const Seconds of_late = office_.context.now() - tuning::kProbePatience;
+  last_copy_.ask_everyone(of_late + tuning::kProbeInterval);
+  const auto still_refuses = [&](NodeId node) {
+    return contacts_.has_refused_since(node, of_late);
+  };
+  if (!std::ranges::all_of(refusing, still_refuses) ||
+      !last_copy_.is_safe_with(those_heard(of_late)))
+    return;
+  for (const NodeId node : refusing) evict(node, sign_of_loss(node), wire::Departure::LOST);
 }
 
 void Detector::note_the_silent() {

@@ -7,6 +7,7 @@
 #include "protocol/coordinator/failure/last_copy.hpp"
 #include "protocol/coordinator/failure/links.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
+#include "protocol/coordinator/failure/refusals.hpp"
 #include "protocol/coordinator/failure/roll_call.hpp"
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/core/contacts.hpp"
@@ -53,6 +54,7 @@ class Detector {
   void open(NodeId node, Seconds patience);
   /// Returns whether the case is closed.
   bool review(NodeId node, Case& open_case);
+  void review_refusals();
   void note_the_silent();
   void bypass_the_unanswering();
   void probe_those_awaited();
@@ -84,6 +86,7 @@ class Detector {
   Recovery& recovery_;
   LastCopy& last_copy_;
   RollCall roll_call_{office_, contacts_};
+  Refusals refusals_{office_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Seconds next_probing_ = kNever;

@@ -50,6 +50,20 @@ bool Vigil::has_looked() const {
          office_.context.has_passed(watching_since_ + tuning::kDiskPatience);
 }
 
+std::optional<std::vector<NodeId>> Vigil::lit_since(Seconds since) const {
+  std::vector<NodeId> lit;
+  for (const Place* place : {&folder_, &ledger_}) {
+    if (place->read_at < since) return std::nullopt;
+    const Seconds longest_gap =
+        std::max(3 * tuning::kBeaconInterval, office_.context.failure_timeout() / 2);
+    for (const auto& [name, seen] : place->seen) {
+      if (place->read_at < seen.changed_at + longest_gap)
+        lit.push_back(seen.beacon.inventory().node());
+    }
+  }
+  return lit;
+}
+
 std::vector<Vigil::Holder> Vigil::needed() const {
   std::vector<const wire::Inventory*> stock;
   for (const auto& member : office_.draft().members()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ class Vigil {
   };
   /// The living that would make the save whole. None if they would not.
   std::vector<Holder> needed() const;
+  /// Whose beacons are burning. Nothing, unless both places have been read since then.
+  std::optional<std::vector<NodeId>> lit_since(Seconds since) const;
 
  private:
   struct Seen {

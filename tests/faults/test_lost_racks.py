@@ -3,7 +3,6 @@
 import time
 
 import pytest
-from harness.known import still_open
 from rig.job import Job
 from rig.network import why_no_namespaces
 
@@ -40,12 +39,11 @@ def start(job, racks):
 
 
 def expect_recovery(job, seconds):
-    time.sleep(seconds)
-    if not job.client.events("rollback"):
-        pytest.fail(f"the job still stands after {seconds} s")
+    began = time.time()
+    rollback = job.client.wait("rollback")
+    assert rollback["t"] - began < seconds and rollback["source"] == "memory"
 
 
-@still_open("a-lost-rack-holds-the-job.md")
 def test_the_job_goes_on_soon_after_the_larger_rack_has_crashed(job):
     job.faults.kill(*start(job, "lllss"))
     expect_recovery(job, 10)
