@@ -1,10 +1,21 @@
-# Among a thousand nodes, resizes stall and a drain's save may not end
+# Among a thousand nodes, resizes stalled and a drain's save did not end
 
-**Still open.** The answers were exact, and nothing that was saved was lost.
+Found by the benchmark of a thousand processes. The answers were exact, and nothing that was saved was lost.
 
-**How it shows.** In `./run bench thousand`, 500 processes grow to 1,000, one crashes, and 400 are taken back. In two runs on a quiet machine, both resizes stalled for 4.2 to 5.3 s. At `491a858` they stalled for 0.35 s at most.
-In the one run that was long enough, the drain committed after 22 s, but no save ended in the next 150 s. The leavers went at their deadline, with the save on disk and the job `exposed`.
+**How it showed.** In `./run bench thousand`, 500 processes on links of 4.5 Mbit/s grow to 1,000, one crashes, and 400 are taken back. Both resizes stalled for 4.2 to 5.3 s. The drain committed after 22 s, but no save ended in the next 150 s. The leavers went at their deadline, with the save on disk and the job `exposed`.
 
-**Cause.** Not known, nor is the commit that brought it: `7a1920bd` was not run. In a third run the save did end, and the leavers went after 40 s, but supersteps took up to 12 s. With 700 processes on 15 cores, the release took 35 s and left two copies, but stalled for 3 s.
+**Causes.** They were found by counting every node's bytes, by kind of message and by second, in a run of 400 processes.
 
-**Test.** `tests/known/test_thousand.py`, which is expected to fail.
+- *Ten keepers had half of all copies.* A tile counts as costly if it is a fifth of a node's work, and its copy then goes to a node that has cheap tiles to pass on. With four tiles to a node nearly all are costly, and nothing bounded what the few nodes with a cheap one were given. Their links were full for minutes while all others were idle.
+- *Newcomers filled the coordinator's link.* Each tested the MTU with 20 kB both ways, and asked up to four times for the status of every node, 90 kB among 500, only to learn that the job runs.
+- *So did reports.* Each future owner sent five a second, in batches so small that their headers weighed as much. A long order was repeated whole with every heartbeat.
+
+**Fix.** For costly tiles a keeper takes a quarter more than its share, and no more. The test of the MTU fills one packet, and tells a full link from a fault before it asks for a status. Reports of mere progress come less often in a job of over 250 nodes, down to one in a heartbeat. An order of over 2 KiB is not repeated with each heartbeat.
+
+In one run on 32 idle cores, the stalls were then 1.55 and 1.36 s, and the 400 went after 37 s, leaving two copies. The fixes were not measured one by one.
+
+**Cost.** Among 1,000 nodes a report waits up to 40 ms at each level of the tree. After a loss in a job with very few tiles to a node, the work may be less even until the next balancing.
+
+**Wrong guesses.** The catalog, lost inventories and the releaser's quadratic loops were all suspected. In the slowest supersteps no turn of the protocol took over 20 ms of processor time. The simulator's tiles cost exactly the same, so it could not show the keepers.
+
+**Tests.** `Keepers.AreEvenThoughNearlyEveryTileIsALargePartOfItsNodesWork`, where one keeper had 13 shares, and `tests/known/test_thousand.py`, which needs 32 cores.
