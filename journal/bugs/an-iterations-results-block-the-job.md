@@ -9,7 +9,7 @@ Found by an independent tester of frames, multigrid and particles.
 **Fix.**
 
 - `Post` sends any control message of over 64 KiB in fragments, with 256 KiB on their way. Each is a sign of life, and pings pass between them.
-- An order, tally or report of over 16 KiB is repeated once in a failure timeout, and the heartbeats between are bare. Reports do not queue behind a long message: the newest waits in the relay.
+- An order, tally or report of over 2 KiB is repeated once in a failure timeout, and the heartbeats between are bare. Reports do not queue behind a long message: the newest waits in the relay.
 - Reports only name the results. A coordinator that lacks those of the save fetches them, once, from one holder.
 - A coordinator sends the results ahead to its successor while the job steps, and names it when few are left.
 - The same mistake elsewhere: a keeper asked for the results again after each failure timeout, and was sent them again.

@@ -1,5 +1,10 @@
 #include "net/mtu.hpp"
 
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <asio/ip/udp.hpp>
 #include <chrono>
 #include <cstddef>
 #include <future>
@@ -13,8 +18,8 @@
 namespace bellows::net {
 namespace {
 
-constexpr std::size_t kEchoBytes = 20'000;  // Over two jumbo frames.
-constexpr int kSmallSegmentBytes = 536;     // Every network carries these.
+constexpr std::size_t kMostEchoBytes = 20'000;  // Over two jumbo frames.
+constexpr int kSmallSegmentBytes = 536;         // Every network carries these.
 constexpr Seconds kGlance = 1;
 // Longer than the kernel's own search for the MTU takes, where a site has turned that on.
 constexpr Seconds kTrial = 5;
@@ -22,15 +27,32 @@ constexpr std::chrono::milliseconds kControlGap{200};
 constexpr int kLeastControls = 3;
 constexpr std::size_t kWitnesses = 2;
 
+std::optional<std::size_t> mtu_towards(const asio::ip::address& peer) {
+  asio::io_context io;
+  asio::ip::udp::socket socket(io);
+  asio::error_code error;
+  socket.connect({peer, 1}, error);
+  int mtu = 0;
+  socklen_t size = sizeof mtu;
+  if (error || getsockopt(socket.native_handle(), peer.is_v4() ? IPPROTO_IP : IPPROTO_IPV6,
+                          peer.is_v4() ? IP_MTU : IPV6_MTU, &mtu, &size) != 0)
+    return std::nullopt;
+  return mtu;
+}
+
 class Paths {
  public:
   Paths(const Credentials& credentials, const wire::Settings& settings)
       : full_(credentials, settings), small_(credentials, settings, kSmallSegmentBytes) {}
 
-  /// A refusal comes at once, and a lost packet as silence.
+  /// A refusal comes at once, and a lost packet as silence. So does a full link, but that is as
+  /// slow for small packets. Hundreds may join at once, and must not then add to what fills it.
   bool is_suspect(const Endpoint& to) {
-    const Seconds began = steady_seconds();
-    return !echoes(full_, to, kGlance) && steady_seconds() > began + kGlance / 2;
+    const auto is_lost = [&] {
+      const Seconds began = steady_seconds();
+      return !echoes(full_, to, kGlance) && steady_seconds() > began + kGlance / 2;
+    };
+    return is_lost() && echoes(small_, to, kGlance) && is_lost() && echoes(small_, to, kGlance);
   }
 
   /// Small packets must pass all the while, or it may be a pause, a partition or a busy link.
@@ -56,7 +78,9 @@ class Paths {
   static bool echoes(Client& client, const Endpoint& to, Seconds timeout) {
     wire::Request request;
     request.set_id(1);
-    request.set_echo(std::string(kEchoBytes, 'e'));
+    // Enough to fill one packet.
+    const auto bytes = std::min(mtu_towards(to.address()).value_or(kMostEchoBytes), kMostEchoBytes);
+    request.set_echo(std::string(bytes, 'e'));
     return client.ask({.address = format_endpoint(to)}, request, timeout).has_value();
   }
 

@@ -140,6 +140,8 @@ inline constexpr double kStepsWithoutGain = 8;
 inline constexpr Seconds kCalmSample = 1;
 /// Between a future owner's reports of mere progress.
 inline constexpr Seconds kProgressInterval = 0.25;
+/// In a large job it is this for each member, up to a heartbeat, since one link carries them all.
+inline constexpr Seconds kProgressIntervalForEach = 1e-3;
 /// The least between any two of its reports, and more for each member and for each of its tiles:
 /// the coordinator reads and reviews them all, and each is made from all the tiles.
 inline constexpr Seconds kReportGap = 0.004;
@@ -209,7 +211,7 @@ static_assert(kFragmentWindowBytes > kAskAfterBytes, "or no ack would come to en
 /// No node sends a longer message in fragments.
 inline constexpr std::size_t kLongestMessageBytes = 1 << 30;
 /// A longer order, tally or report is repeated once in a failure timeout, not with each heartbeat.
-inline constexpr std::size_t kLongestHeartbeatBytes = 16 << 10;
+inline constexpr std::size_t kLongestHeartbeatBytes = 2 << 10;
 /// The memory that keeping a message takes, beyond its contents.
 inline constexpr std::size_t kMessageOverheadBytes = 512;
 /// Failed resends after which a link is bad, though it passes probes: large packets are lost, say.
@@ -220,6 +222,8 @@ inline constexpr std::size_t kNewsWindowBytes = 16 << 10;
 inline constexpr std::size_t kPacketBytes = 1400;
 /// Reports that arrive within this time go up together.
 inline constexpr Seconds kReportBatch = 0.005;
+/// Or this for each member, since a message's headers weigh as much as a report.
+inline constexpr Seconds kReportBatchForEach = 4e-5;
 /// Between one node's inventories, for each member, so that the catalog hears 5,000 a second at
 /// most.
 inline constexpr Seconds kInventoryGapForEach = 2e-4;

@@ -60,7 +60,9 @@ void Relay::send(NodeId parent) {
   for (auto& [node, inventory] : take_inventories())
     *message.mutable_reports()->add_inventories() = std::move(inventory);
   context_.send(parent, wire::Lane::kControl, std::move(message));
-  next_batch_ = context_.now() + tuning::kReportBatch;
+  next_batch_ =
+      context_.now() + std::max(tuning::kReportBatch,
+                                tuning::kReportBatchForEach * context_.record().members_size());
 }
 
 std::map<NodeId, wire::Report> Relay::take_reports() {

@@ -44,7 +44,10 @@ void Progress::advance(std::uint64_t resize, bool has_all_shadows) {
   }
   const auto size = replicas_.size() + context_.record().members().size();
   const Seconds gap = tuning::kReportGap + tuning::kReportGapForEach * static_cast<double>(size);
-  const bool is_time = context_.due(reported_at_ + tuning::kProgressInterval);
+  const Seconds for_size =
+      std::min(context_.heartbeat_interval(),
+               tuning::kProgressIntervalForEach * context_.record().members_size());
+  const bool is_time = context_.due(reported_at_ + std::max(tuning::kProgressInterval, for_size));
   if (!is_time && !(has_changed_ && context_.due(looked_at_ + gap))) return;
   has_changed_ = false;
   looked_at_ = context_.now();
