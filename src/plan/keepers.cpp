@@ -15,6 +15,8 @@ namespace {
 /// Each owner's tiles are cut into this many pieces, for as many keepers. Evening out adds a few.
 constexpr int kPieces = 5;
 constexpr std::size_t kMostKeepers = 8;
+/// For the sake of costly tiles a keeper may hold this many times its quota, and one tile more.
+constexpr double kCostlyOverload = 1.25;
 
 /// First decides how many of each owner's tiles go to which keeper, and only then which they are.
 class KeeperPlan {
@@ -284,23 +286,29 @@ class KeeperPlan {
   }
 
   /// A keeper that takes over a tile makes room by passing on its own cheap ones. So where it has
-  /// too few of those for a costly tile, that goes to a node which has more.
+  /// too few of those for a costly tile, that goes to a node which has more. But a save lasts as
+  /// long as its busiest link, and where nodes have few tiles each, nearly all tiles are costly.
   void part_costly_tiles() {
     const std::vector<double> costly = work_of_costly_tiles(problem_);
     std::vector<double> cheap(owners_.size());
     for (TileId tile = 0; tile < costly.size(); ++tile)
       cheap[owner_of_[tile]] += problem_.work[tile] - costly[tile];
     std::vector<double> room = cheap;
+    std::vector<double> held(owners_.size());
+    for (TileId tile = 0; tile < keepers_.size(); ++tile) held[keepers_[tile]] += bytes_[tile];
     for (TileId tile = 0; tile < costly.size(); ++tile) {
       NodeIndex& keeper = keepers_[tile];
       if (cheap[keeper] >= costly[tile]) continue;
       NodeIndex best = kNobody;
       for (const NodeIndex node : rules_.ring()) {
         if (cheap[node] <= cheap[keeper] + costly[tile] / 2) continue;
+        if (held[node] >= kCostlyOverload * quotas_[node]) continue;
         if (rules_.allows(owner_of_[tile], node) && (best == kNobody || room[node] > room[best]))
           best = node;
       }
       if (best == kNobody) continue;
+      held[keeper] -= bytes_[tile];
+      held[best] += bytes_[tile];
       keeper = best;
       room[best] -= costly[tile];
     }

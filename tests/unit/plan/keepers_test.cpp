@@ -48,6 +48,16 @@ TEST(Keepers, StayEvenAndFewThroughResizes) {
   }
 }
 
+TEST(Keepers, AreEvenThoughNearlyEveryTileIsALargePartOfItsNodesWork) {
+  for (const int nodes : {300, 500, 600, 1000}) {
+    std::mt19937 random(1);
+    Problem problem = even_problem(cubes(16, 16, 8), nodes);
+    for (double& work : problem.work) work *= random() % 50 == 0 ? 0.7 : 1;
+    problem = settled(problem);
+    EXPECT_LE(peak_bytes(problem, problem.keepers), 2.5) << nodes << " nodes";
+  }
+}
+
 TEST(Keepers, AreEvenWithManyNodesOnFewHosts) {
   for (const int hosts : {2, 3, 5}) {
     const Problem problem = placed(30, [&](Node& node, int index) { node.host = index % hosts; });
