@@ -10,7 +10,7 @@ Found by the benchmark of a thousand processes. The answers were exact, and noth
 - *Newcomers filled the coordinator's link.* Each tested the MTU with 20 kB both ways, and asked up to four times for the status of every node, 90 kB among 500, only to learn that the job runs.
 - *So did reports.* Each future owner sent five a second, in batches so small that their headers weighed as much. A long order was repeated whole with every heartbeat.
 
-**Fix.** For costly tiles a keeper takes a quarter more than its share, and no more. The test of the MTU fills one packet, and tells a full link from a fault before it asks for a status. Reports of mere progress come less often in a job of over 250 nodes, down to one in a heartbeat. An order of over 2 KiB is not repeated with each heartbeat.
+**Fix.** For costly tiles a keeper takes a quarter more than its share, and no more. The test of the MTU fills one packet, and tells a full link from a fault before it asks for a status. A node that starts asks for a status without the list of nodes. Reports of mere progress come less often in a job of over 250 nodes, down to one in a heartbeat. An order of over 2 KiB is not repeated with each heartbeat.
 
 In one run on 32 idle cores, the stalls were then 1.55 and 1.36 s, and the 400 went after 37 s, leaving two copies. The fixes were not measured one by one.
 

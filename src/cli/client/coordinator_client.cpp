@@ -63,7 +63,7 @@ bool CoordinatorClient::do_nodes_work_elsewhere(const node::Lookout& lookout, bo
   const std::optional<std::size_t> files = lookout.count_unlocked(is_urgent);
   const std::uint64_t term = job_.last_term();
   if (!files || term == 0) return false;
-  if (*files > 0 && glance()) return true;
+  if (*files > 0 && glance(/*with_nodes=*/false)) return true;
   const auto record = read_record();
   return record && (*files > 0 || record->term() > term) && any_member_answers(*record);
 } catch (const Error&) {
@@ -141,9 +141,11 @@ std::optional<wire::JobStatus> CoordinatorClient::status(Seconds patience, bool 
   }
 }
 
-std::optional<wire::JobStatus> CoordinatorClient::glance() {
+std::optional<wire::JobStatus> CoordinatorClient::glance(bool with_nodes) {
   follow_history();
-  const auto reply = ask_once(status_request(false), kAskTimeout);
+  wire::Request request = status_request(false);
+  request.mutable_status()->set_without_nodes(!with_nodes);
+  const auto reply = ask_once(request, kAskTimeout);
   return reply ? std::optional(reply->status()) : std::nullopt;
 }
 

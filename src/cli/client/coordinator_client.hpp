@@ -40,7 +40,7 @@ class CoordinatorClient {
   std::optional<wire::JobStatus> status(Seconds patience, bool with_layout = false);
 
   /// One try, from a live coordinator only, and never delayed by the ledger.
-  std::optional<wire::JobStatus> glance();
+  std::optional<wire::JobStatus> glance(bool with_nodes = true);
 
   /// What the ledger holds now: an empty record before any node has joined, and nothing if it
   /// does not answer.

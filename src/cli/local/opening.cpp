@@ -29,7 +29,7 @@ std::optional<std::string> find_mixture_to_resume(const Job& job) try {
 /// A lock in `runners` would not do: a node that was lost can outlive the job's end.
 bool does_coordinator_answer(const Job& job) try {
   if (job.is_copy || job.final_status()) return false;
-  const auto status = CoordinatorClient(job).glance();
+  const auto status = CoordinatorClient(job).glance(/*with_nodes=*/false);
   return status && !has_ended(*status);
 } catch (const Error&) {
   return false;

@@ -153,6 +153,7 @@ void Desk::answer_status(const wire::Peer& from, const wire::Request& request) {
     return ask_to_retry(office_.context, from, request);
   wire::Reply answer;
   *answer.mutable_status() = describe_job(office_, parts_.survey, view, with_layout);
+  if (request.status().without_nodes() && !with_layout) answer.mutable_status()->clear_nodes();
   // Where the copies are after a release is known once the release has been published.
   const auto is_released = [&](std::uint32_t at) {
     return office_.scribe.is_released(answer.status().nodes(static_cast<int>(at)).info().id());
