@@ -33,6 +33,7 @@ They are kept as the tests `sim_fresh_*`.
 
 - 711007274 and 705001935 had fixes aimed at their causes. A successor measures the wait for a holder by its own clock, and inherits the kernels' usual time.
 - 700038038, 704002073 and 706000977 had none. They passed after changes that moved the protocol's timing, so **their bugs do not count as mended**, and need new seeds. The first comes from the simulator's oversized chunks. In the others, a successor begins the wait for a save again, past a leaver's deadline.
+- 700052654 passed after such a change too, and does not count as mended either. It also comes from the oversized chunks.
 
 ## 20,000 more, with beacons and keepers that are kept apart
 
