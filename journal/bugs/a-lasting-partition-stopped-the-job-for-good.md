@@ -12,4 +12,4 @@ The coordinator publishes it, and the job goes on from the step that it had repo
 **Cost.** The whole save is written and read again. Holders that reach only the ledger are still awaited without end, and so are any while nodes dispute a result.
 
 **Test.** `LongPartition.TheirSaveGoesByWayOfTheFolder`, `SoDoesThatOfAnEvenSplit` and `AWriterThatDiesMeanwhileIsReplaced`, and `test_the_save_of_holders_that_stay_cut_off_goes_by_way_of_the_folder`.
-The older tests of `LongPartition` required that no rollback came during the cut. They now require that none goes behind the save, whenever it comes.
+Older tests of `LongPartition`, `Exits` and `Everyday` require the save to come from memory after a long cut. They keep their checks, on a disk that refuses the summons. Those of `LongPartition` also run without that.

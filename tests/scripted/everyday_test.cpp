@@ -15,6 +15,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Everyday, ::testing::Range(1, 4));
 TEST_P(Everyday, InAnEvenSplitTheCoordinatorKeepsItsRole) {
   checks_last_copy_ = true;
   begin(8);
+  prevent_rescue();
   cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
   run_for(140);
   EXPECT_THAT(events("coordinator"), SizeIs(1));
@@ -26,6 +27,7 @@ TEST_P(Everyday, InAnEvenSplitTheCoordinatorKeepsItsRole) {
 
 TEST_P(Everyday, InAnEvenSplitANewlyElectedCoordinatorKeepsItsRole) {
   begin(8);
+  prevent_rescue();
   cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
   // So the far side can take the role, and the near side is then back in full.
   for (const int number : {0, 1, 2, 3}) node(number).pause(2 * kTimeout);
@@ -58,6 +60,7 @@ TEST_P(Everyday, InAnEvenSplitTheSideThatHasTheWholeSaveGoesOn) {
   ASSERT_TRUE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {4, 5, 6, 7}); }));
   ASSERT_FALSE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {0, 1, 2, 3}); }));
   const Seconds cut_at = cluster().now();
+  prevent_rescue();
   cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
   run_until_event("rollback");
   EXPECT_EQ(restored_from(), wire::Restore::MEMORY);

@@ -124,6 +124,9 @@ TEST_P(LongPartition, SoDoesThatOfAnEvenSplit) {
   run_for(160);
   EXPECT_EQ(events("rollback").size(), 1);
   EXPECT_GE(restored_step(), saved);
+  run_for(130);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_EQ(events("coordinator").size(), 1);
 }
 
 TEST_P(LongPartition, AWriterThatDiesMeanwhileIsReplaced) {
