@@ -636,3 +636,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [`BACKSPACE` garbled a log](backspace-garbled-a-log.md)
 - [A replay cut a file back to its last command](a-replay-cut-a-file-back.md)
 - [A resume doubled a collection's footer](a-resume-doubled-a-footer.md)
+- [A replay found the names that it was yet to make](a-replay-found-its-later-names.md)

@@ -162,6 +162,7 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   if (asked.has_cursor())
     engine->take_over(cursor.step(), cursor.globals(), cursor.trail(),
                       grid::chapters_in(cursor.chapters()));
+  Turns::remove_folders_of_repeat();
   if (take_variable(kJudgeVariable)) {
     wire::Computation found;
     found.set_agrees_with_deposits(

@@ -114,6 +114,11 @@ def before_superstep(n: int) -> None:
         os.mkdir("dump.tmp")
         Path("dump.tmp/step").write_text(str(n))
         os.rename("dump.tmp", f"dump{n}")
+    if HABIT == "careful":
+        assert not os.path.exists(f"dump{n}")
+        os.mkdir(f"dump{n}")
+        Path("step").write_text(str(n))
+        shutil.move("step", f"dump{n}")
     if HABIT == "subprocess":
         subprocess.run(["mkdir", f"dump{n}"], check=True)
     if HABIT.startswith("finishing"):

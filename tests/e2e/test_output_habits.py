@@ -150,7 +150,7 @@ def test_a_loop_may_prune_its_folders_again_after_a_rollback(
     assert os.listdir() == [f"dump{last}"]
 
 
-@pytest.mark.parametrize("name, each", [("staging", 1), ("batches", 10)])
+@pytest.mark.parametrize("name, each", [("staging", 1), ("careful", 1), ("batches", 10)])
 def test_a_loop_may_stage_its_folders_again_after_a_rollback(
     job: Job, name: str, each: int
 ) -> None:
@@ -161,7 +161,13 @@ def test_a_loop_may_stage_its_folders_again_after_a_rollback(
 
 @pytest.mark.parametrize(
     "name, made",
-    [("link", "latest"), ("staging", "dump{}"), ("system", "dump{}.tar"), ("subprocess", "dump{}")],
+    [
+        ("link", "latest"),
+        ("careful", "dump{}"),
+        ("staging", "dump{}"),
+        ("system", "dump{}.tar"),
+        ("subprocess", "dump{}"),
+    ],
 )
 def test_a_loop_that_stages_its_dumps_can_be_handed_over(job: Job, name: str, made: str) -> None:
     job.run(3, habit(name, 10**6), tile=16)

@@ -707,7 +707,7 @@ void Inputs::leave_drafts() {
 
 void Inputs::begin_iteration(Step first_step) {
   const Reporting reporting;
-  Retries::end_call();  // A replay would begin here.
+  retries_.begin_iteration(first_step);
   Placing::end_iteration();
   left_open_.begin_iteration();
   logs_.begin_iteration(first_step);

@@ -182,6 +182,9 @@ const char* asking(int folder, const char* path) {
     const std::string name = name_of(folder, path);
     if (is_loop) revive(inputs->retries(), name, repeat);
     if (repeat != nullptr) place = repeat->place_to_ask(name);
+    if (is_loop && place == nullptr && !is_the_machines(name) && !is_installed(name) &&
+        exists(name) && inputs->retries().is_yet_to_come(name, repeat != nullptr))
+      place = FirstMain::kNoFile;
   });
   return place;
 }
@@ -194,6 +197,7 @@ Outcome making(int folder, const char* path, const char* target) {
     const fs::path around = fs::path(name).parent_path();
     revive(retries, around, repeat);
     const bool is_there = exists(name);
+    retries.introducing(name, !is_there);
     if (repeat != nullptr) {
       if (!makes_folder || (is_there ? repeat->has_removed(name)
                                      : !exists(around.native()) && repeat->has_room_in(around)))
@@ -242,6 +246,7 @@ Outcome renaming(int source, const char* from, int folder, const char* to) {
     const std::string old = name_of(source, from);
     const std::string name = name_of(folder, to);
     revive(retries, fs::path(name).parent_path(), repeat);
+    retries.introducing(name, !exists(name));
     if (repeat == nullptr) {
       outcome = rename_in_earnest(retries, old, name);
     } else {

@@ -56,14 +56,15 @@ class Outputs {
     kRemoved,
     kRemovedFolder,
     kReceived,
-    kDump,     ///< A kernel leaves it open, but begins it each time.
-    kAnswer,   ///< Of a command: see repeated_commands.hpp.
-    kFilled,   ///< Kernels write into it without beginning it.
-    kStale,    ///< It holds only what a Fortran unit's first record is to replace.
-    kClosing,  ///< The code after run() adds to it in every process.
-    kAhead,    ///< For Turns.
-    kRemade,   ///< For Remakes.
-    kListed,   ///< For listed().
+    kDump,        ///< A kernel leaves it open, but begins it each time.
+    kAnswer,      ///< Of a command: see repeated_commands.hpp.
+    kFilled,      ///< Kernels write into it without beginning it.
+    kStale,       ///< It holds only what a Fortran unit's first record is to replace.
+    kClosing,     ///< The code after run() adds to it in every process.
+    kAhead,       ///< For Turns.
+    kRemade,      ///< For Remakes.
+    kListed,      ///< For listed().
+    kIntroduced,  ///< For Retries.
   };
   static constexpr const char* kLastingFolder = "logs";
   /// Gives the marks of all that lay in the folder `from` to its new names too. May throw.

@@ -373,6 +373,11 @@ void Repeat::made_folder(const std::string& name) {
   folders_.insert({name, target_of(name)});
 }
 
+void Repeat::remove_empty_folders() {
+  const Inside inside;
+  for (auto folder = folders_.rbegin(); folder != folders_.rend(); ++folder) rmdir(folder->c_str());
+}
+
 void Repeat::listing(const std::string& name) {
   for (const std::string& folder : folders_) {
     std::error_code absent;

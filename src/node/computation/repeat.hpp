@@ -76,6 +76,7 @@ class Repeat {
   bool must_finish(const std::string& command) const;
   /// It was missing, and is made for real. So it can be listed, and is removed for real.
   void made_folder(const std::string& name);
+  void remove_empty_folders();
   void listing(const std::string& name);
 
   /// What to open or ask about in place of `name`, or null. `is_resumed` is Logs' word.

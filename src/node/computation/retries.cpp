@@ -4,6 +4,7 @@
 #include <map>
 
 #include "grid/call.hpp"
+#include "grid/user_code.hpp"
 
 namespace bellows::node {
 namespace {
@@ -25,6 +26,31 @@ void Retries::begin_run() {
   end_call();
   const std::lock_guard lock(mutex_);
   deeds_of_loop_.clear();
+}
+
+void Retries::begin_iteration(Step first_step) {
+  end_call();  // A replay would begin here.
+  iterations_first_step_ = first_step;
+  const std::lock_guard lock(mutex_);
+  introduced_.clear();
+}
+
+void Retries::introducing(const std::string& name, bool is_new) {
+  if (own_call().tile) return;
+  // The trial of an amendment does not know its iteration.
+  if (is_new && grid::call_watch != nullptr && !outputs_.is_marked(name, kIntroduced))
+    outputs_.mark(name, kIntroduced, iterations_first_step_);
+  const std::lock_guard lock(mutex_);
+  if (introduced_.size() < kMaxNames) introduced_.insert(name);
+}
+
+bool Retries::is_yet_to_come(const std::string& name, bool is_repeat) {
+  if (const std::lock_guard lock(mutex_);
+      introduced_.contains(name) || introduced_.size() >= kMaxNames)
+    return false;
+  return outputs_.number_of(name, kIntroduced) >= iterations_first_step_.load() &&
+         last_deed(name) == Deed::kNone &&
+         (is_repeat || was_tried(name, kMade) || was_tried(name, kReceived));
 }
 
 void Retries::end_call() {

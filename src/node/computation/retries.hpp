@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/types.hpp"
@@ -20,6 +21,7 @@ class Retries {
 
   void begin_run();
   void begin_turn(Step step) { loops_step_ = step; }
+  void begin_iteration(Step first_step);
   static void end_call();
 
   /// The call makes the file. It `is_whole` if nothing that was there could have stayed.
@@ -45,6 +47,11 @@ class Retries {
   /// nothing could make it again.
   bool was_received_by_first_try(const std::string& name);
 
+  /// The loop is about to make a folder or link of that name, or to rename a file to it.
+  void introducing(const std::string& name, bool is_new);
+  /// Whether the loop's first try has done so only later, and so found nothing there by now.
+  bool is_yet_to_come(const std::string& name, bool is_repeat);
+
  private:
   enum class Deed : std::uint8_t { kNone, kBegun, kMadeFolder, kStoodIn, kRemoved };
 
@@ -55,7 +62,9 @@ class Retries {
 
   Outputs& outputs_;
   std::atomic<Step> loops_step_ = 0;
+  std::atomic<Step> iterations_first_step_ = 0;
   std::mutex mutex_;
+  std::set<std::string> introduced_;           ///< In this iteration.
   std::map<std::string, Deed> deeds_of_loop_;  ///< In this run of it.
 };
 

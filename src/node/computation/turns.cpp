@@ -122,6 +122,10 @@ void Turns::end_repeat() {
   repeat->end(call && !call->tile ? Repeat::End::kDrop : Repeat::End::kKeepOpen);
 }
 
+void Turns::remove_folders_of_repeat() {
+  if (threads != nullptr) threads->remove_empty_folders();
+}
+
 void Turns::drop_repeat() {
   threads->set_reach(Repeat::Reach::kAllCode);
   file_buffers::flush_touched();

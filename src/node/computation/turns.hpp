@@ -47,6 +47,8 @@ class Turns final : public grid::RepeatWatch {
   void end_repeat() override;
   /// Ends one so that not even what it has left open reaches a file.
   void drop_repeat();
+  /// For one that never ends.
+  static void remove_folders_of_repeat();
   /// Whether the loop goes on in earnest from there.
   bool is_the_loops(const Repeat& repeat) const { return &repeat == &loops_; }
   /// Null unless this thread is in a turn that is no mere check.
