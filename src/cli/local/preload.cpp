@@ -8,13 +8,15 @@
 #include <vector>
 
 #include "base/check.hpp"
-#include "node/computation/closing_work.hpp"
+#include "base/environment.hpp"
+#include "cli/client/home.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
 #include "node/computation/outputs.hpp"
 #include "node/computation/wrapper.hpp"
 #include "node/computation/wrapper_marks.hpp"
+#include "store/settings.hpp"
 
 __asm__(".pushsection .rodata\nkGuardBegin: .incbin \"" BELLOWS_GUARD_FILE
         "\"\nkGuardEnd:\n.popsection");
@@ -85,6 +87,15 @@ std::string module_folder(const wire::Computation& computation) {
   return "";
 }
 
+/// After an upgrade, the module that the program imports brings another.
+bool has_usable_runtime(const wire::Settings& job) {
+  const std::filesystem::path folder = module_folder(job.computation());
+  std::error_code gone;
+  return folder.empty() ||
+         (job.format() == store::kFormat &&
+          std::filesystem::exists(folder / "bellows" / node::kSharedRuntime, gone));
+}
+
 /// The runtime needs libseccomp. A program that is taken for a wrapper comes to no harm.
 bool has_runtime(const std::filesystem::path& program) try {
   const auto is_a_sign = [](const std::string& name) {
@@ -100,23 +111,48 @@ bool has_runtime(const std::filesystem::path& program) try {
 }  // namespace
 
 void guard_wrapper(Launch& launch, const std::filesystem::path& program,
-                   const std::filesystem::path& folder,
-                   const std::filesystem::path& programs_folder) {
-  // That makes a later main() of the wrapper itself.
+                   const wire::Computation& computation, const std::filesystem::path& folder,
+                   node::WrapperRole role) {
+  // This command may itself be part of another job's wrapper.
+  std::erase_if(launch.environment,
+                [](const std::string& entry) { return entry.starts_with(node::kGuardVariable); });
   const auto preloads_runtime = [](const std::string& entry) {
     return entry.starts_with("LD_PRELOAD=") &&
            entry.find(node::kSharedRuntime) != std::string::npos;
   };
-  if (std::ranges::any_of(launch.environment, preloads_runtime) || has_runtime(program)) return;
+  if (has_runtime(program)) return;
+  if (std::ranges::any_of(launch.environment, preloads_runtime)) {
+    // The runtime makes a later main() of any wrapper that it cannot tell from the program.
+    if (module_folder(computation).empty() || std::ifstream(program).get() != '#' ||
+        !python_of(program).empty())
+      return;
+    launch.set(node::kGuardForPythonVariable, "1");
+  }
   const Heirloom guard = Heirloom::in_memory({kGuardBegin, kGuardEnd}, node::kGuardDescriptor);
   append(launch, "LD_PRELOAD", launch.heirlooms.emplace_back(guard).way());
   append(launch, "ASAN_OPTIONS", "verify_asan_link_order=0");
-  launch.set(node::kGuardVariable, programs_folder / node::Outputs::kLastingFolder);
+  recast_wrapper(launch, role);
+  launch.set(node::kGuardMarksVariable, folder / node::Outputs::kLastingFolder);
+  launch.set(node::kGuardRunVariable, unique_name());
   std::error_code absent;
   launch.set(node::kGuardHomeVariable, std::filesystem::canonical(launch.directory, absent));
-  const bool has_ended = std::filesystem::exists(node::ClosingWork(folder).end_note(), absent);
-  launch.set(node::kGuardUntilVariable,
-             has_ended ? "" : node::ClosingWork(programs_folder).end_note());
+}
+
+void recast_wrapper(Launch& launch, node::WrapperRole role) {
+  if (std::ranges::count(launch.heirlooms, node::kGuardDescriptor, &Heirloom::number) > 0)
+    launch.set(node::kGuardVariable, std::string(1, static_cast<char>(role)));
+}
+
+PassingMarks::PassingMarks() {
+  std::error_code none;
+  const std::filesystem::path temporary = std::filesystem::temp_directory_path(none);
+  if (!none) folder_ = std::filesystem::absolute(temporary) / "bellows-XXXXXX";
+  if (mkdtemp(folder_.data()) == nullptr) folder_.clear();
+}
+
+PassingMarks::~PassingMarks() {
+  std::error_code ignored;
+  if (!folder_.empty()) std::filesystem::remove_all(folder_, ignored);
 }
 
 // python/bellows/launch.py does the same for the first run.
@@ -138,10 +174,15 @@ void preload_runtime(Launch& launch, const wire::Computation& computation) {
   launch.set("NUMBA_NUM_THREADS", "1");
 }
 
-void preload_runtime_at_first(Launch& launch, const wire::Computation& earlier) {
+void preload_runtime_at_first(Launch& launch, const wire::Settings& job) {
+  const wire::Computation& earlier = job.computation();
   std::vector<std::string> starter = python_of(launch.program());
   if (starter.empty()) {
-    if (starts_the_same(launch.command, earlier)) preload_runtime(launch, earlier);
+    if (const std::string asked = variable(node::kPreloadVariable); !asked.empty()) {
+      launch.set("LD_PRELOAD", asked);
+    } else if (starts_the_same(launch.command, earlier) && has_usable_runtime(job)) {
+      preload_runtime(launch, earlier);
+    }
     launch.set(node::kWrapperVariable, "0");  // It may now become the program.
     return;
   }

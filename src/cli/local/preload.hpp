@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/os/process.hpp"
+#include "node/computation/wrapper_marks.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::cli {
@@ -11,13 +12,30 @@ namespace bellows::cli {
 void preload_runtime(Launch& launch, const wire::Computation& computation);
 
 /// The same for a program that has yet to be described, so that a script is watched from its first
-/// line. `earlier` is the job's computation so far, or empty.
-void preload_runtime_at_first(Launch& launch, const wire::Computation& earlier);
+/// line. `job` has its computation so far, if any.
+void preload_runtime_at_first(Launch& launch, const wire::Settings& job);
 
 /// Keeps `program`, if it is only a wrapper, from undoing the job's work: see guard/main.cpp.
-/// `folder` is the computation's, as this process and as the program find it. After the above.
+/// `folder` is the computation's, as the program finds it. After the above.
 void guard_wrapper(Launch& launch, const std::filesystem::path& program,
-                   const std::filesystem::path& folder,
-                   const std::filesystem::path& programs_folder);
+                   const wire::Computation& computation, const std::filesystem::path& folder,
+                   node::WrapperRole role);
+/// For a launch that may have been guarded.
+void recast_wrapper(Launch& launch, node::WrapperRole role);
+
+/// A temporary folder for the guard's marks, while there is no JOB.
+class PassingMarks {
+ public:
+  PassingMarks();
+  ~PassingMarks();
+  PassingMarks(const PassingMarks&) = delete;
+  PassingMarks& operator=(const PassingMarks&) = delete;
+
+  /// Empty if none could be made.
+  const std::string& folder() const { return folder_; }
+
+ private:
+  std::string folder_;
+};
 
 }  // namespace bellows::cli

@@ -1,0 +1,115 @@
+"""Every node runs the job's launch script, but the files come out as if only one had."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import BIN, program, wait_until
+from test_files import home  # noqa: F401
+from test_old_formats import ARCHIVES, LATER_SEQUELS, unpack
+from test_own_files import launch_script, model  # noqa: F401
+
+STATION = [BIN / "idioms_c", "5", "station"]
+
+
+def saying(word):
+    return program("steward", "then-system", f"echo {word}")
+
+
+def words(name):
+    return Path(name).read_text().split()
+
+
+@pytest.mark.parametrize("shell", ["bash", "sh"])
+def test_only_the_script_that_finishes_the_job_moves_its_results(job, shell):
+    script = Path(
+        launch_script(
+            """mkdir -p out; cd out; "$@"; cd ..
+            gzip -k out/station.log; rm -rf results; mv out results; echo once >> done
+            test -s results/station.log.gz"""
+        )
+    )
+    script.write_text(script.read_text().replace("bash", shell))
+    job.command("run", "--", script.absolute(), *STATION, nodes=3, threads=1)
+    assert len(words("results/station.log")) == 10 and words("done") == ["once"]
+
+
+def test_a_script_leaves_the_other_nodes_working_folder(job):
+    job.create(
+        1, [launch_script('rm -rf run; mkdir run; cd run; exec "$@"'), *program("heat", 16, 5)]
+    )
+    held = os.open("run", os.O_RDONLY)
+    job.command("run", nodes=1, threads=1)
+    assert os.path.samestat(os.fstat(held), os.stat("run"))
+    os.close(held)
+
+
+def test_each_script_clears_its_own_scratch_folder_away(job):
+    script = launch_script('d=$(mktemp -dp .); trap "rm -r $d" EXIT; echo >$d/deck; "$@"')
+    job.command("run", "--", script, *STATION, nodes=3, threads=1)
+    wait_until(lambda: not list(Path().glob("tmp.*")), "the end of the scripts")
+
+
+@pytest.mark.parametrize(
+    "text, heading",
+    [
+        ('exec "$@" > run.log', []),
+        ('"$@" 2>&1 | tee run.log', []),
+        ('rm -f run.log; "$@" | cat >> run.log', []),
+        ('echo heading > run.log; exec "$@" >> run.log', ["heading"]),
+    ],
+)
+def test_every_node_adds_to_the_programs_redirected_output(job, text, heading):
+    script = launch_script(text)
+    job.command("run", "--", script, *saying("first"), nodes=2, threads=1)
+    job.command("amend", "--", script, *saying("second"))
+    job.command("run", nodes=2, threads=1)
+    said = [word for word in words("run.log") if word in ("heading", "first", "second")]
+    assert said == [*heading, "first", "second"]
+
+
+def test_an_amended_script_makes_its_deck_anew(job):
+    script = launch_script('echo $2 > raw; echo end >> raw; cp raw .$$; mv .$$ deck; exec "$@"')
+    job.command("run", "--", script, *STATION, nodes=2, threads=1)
+    job.command("amend", "--", script, BIN / "idioms_c", "10", "station")
+    job.command("run", nodes=2, threads=1)
+    assert words("raw") == words("deck") == ["10", "end"] and not list(Path().glob(".*"))
+
+
+def test_a_python_jobs_script_has_its_last_word_too(job, model):  # noqa: F811
+    script = launch_script('rm -f heat.log; "$@"; mv heat.log final.log; echo once >> done')
+    job.command("run", "--", script, *model(), "4", nodes=2, threads=1)
+    assert words("done") == ["once"] and not Path("heat.log").exists()
+    assert words("final.log") == list("01234")
+
+
+def test_a_python_job_follows_its_script_to_another_installation(job, model):  # noqa: F811
+    def with_module(folder):
+        shutil.copytree(BIN.parent / "python/bellows", f"{folder}/bellows")
+        return [launch_script(f'PYTHONPATH={Path(folder).absolute()} exec "$@"'), *model()]
+
+    job.command("run", "--", *with_module("old"), "4", nodes=1, threads=1)
+    shutil.rmtree("old")
+    job.command("amend", "--", *with_module("new"), "9")
+    job.command("run", nodes=1, threads=1)
+    shutil.rmtree("new")
+    assert set(words("heat.log")) == set("0123456789")
+
+
+def test_an_upgrade_spares_a_log_that_the_older_bellows_did_not_mark(job, new_job):
+    unpack(ARCHIVES[3], "heat-c-suspended", job, new_job())
+    Path("run.log").write_text("earlier\n")
+    command = LATER_SEQUELS["heat-c"](job.status()["step"])
+    job.command("amend", "--", launch_script('exec "$@" > run.log'), *command)
+    job.command("run", nodes=1, threads=1)
+    assert words("run.log")[:1] == ["earlier"]
+
+
+def test_create_hands_a_preloaded_runtime_on(job, model, monkeypatch):  # noqa: F811
+    runtime = os.fspath(BIN.parent / "python/bellows/libbellows.so")
+    script = launch_script('test -e seen || echo $LD_PRELOAD > seen; LD_PRELOAD= exec "$@"')
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", runtime)
+        job.create(1, [script, *model(), "4"])
+    assert words("seen") == [runtime]
