@@ -639,3 +639,4 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A replay found the names that it was yet to make](a-replay-found-its-later-names.md)
 - [A second node's launch script deleted the results](a-second-nodes-script-deleted-the-results.md)
 - [`create` and `amend` preloaded no runtime, or an old one](the-wrong-runtime-was-preloaded.md)
+- [The C interface crashed on some mistakes](the-c-interface-crashed-on-mistakes.md)

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.hpp"
 #include "bellows/bellows.h"
 #include "bellows/detail/definition.hpp"
 #include "bindings/foreign_call.hpp"
@@ -93,6 +94,12 @@ bellows_box to_c(const Box& box);
 /// Throws Error unless the program has that element, and of that type.
 void check_reduction(const grid::Definition& definition, bellows_reduction reduction,
                      std::int64_t element, bool is_integer);
+
+template <class T>
+T* not_null(T* pointer, const char* meaning) {
+  if (pointer == nullptr) throw Error("it gave a null pointer for {}", meaning);
+  return pointer;
+}
 
 }  // namespace bellows::bindings
 

@@ -88,6 +88,15 @@ grid::PhaseSpec* find(bellows_program* program, bellows_phase phase) {
              : nullptr;
 }
 
+void add_handover(bellows_program* program, bellows_phase phase, bellows_field field,
+                  bool is_of_items, const bellows_halo& reach) {
+  grid::PhaseSpec* const spec = find(program, phase);
+  if (spec != nullptr &&
+      require(program, field.id < program->definition.fields.size(),
+              "a phase sends or accumulates a field that this program did not declare"))
+    program->definition.add_handover(*spec, field.id, is_of_items, from_c(reach));
+}
+
 void add_edge(bellows_program* program, bellows_field field, int edges, grid::EdgeSpec rule) {
   rule.field = field.id;
   rule.edges = static_cast<Edges>(edges);
@@ -238,7 +247,9 @@ void bellows_load_as(bellows_program* program, bellows_field field, const char* 
   const std::vector<grid::FieldSpec>& fields = program->definition.fields;
   const bool is_plain = field.id < fields.size() && !fields[field.id].per_tile &&
                         !fields[field.id].frames && fields[field.id].width == 1;
-  if (!require(program, is_plain, "only a field with one number in each cell can be loaded"))
+  if (!require(program, is_plain, "only a field with one number in each cell can be loaded") ||
+      !require(program, hdf5_file != nullptr && dataset != nullptr,
+               "the name of a file or dataset to load is null"))
     return;
   hdf5::load(program->definition, field.id,
              {hdf5_file, dataset, units != nullptr ? units : "",
@@ -289,14 +300,12 @@ void bellows_appends(bellows_program* program, bellows_phase phase, bellows_fiel
 
 void bellows_sends(bellows_program* program, bellows_phase phase, bellows_field list,
                    bellows_halo reach) {
-  if (auto* spec = find(program, phase))
-    program->definition.add_handover(*spec, list.id, true, from_c(reach));
+  add_handover(program, phase, list, /*is_of_items=*/true, reach);
 }
 
 void bellows_accumulates(bellows_program* program, bellows_phase phase, bellows_field field,
                          bellows_halo reach) {
-  if (auto* spec = find(program, phase))
-    program->definition.add_handover(*spec, field.id, false, from_c(reach));
+  add_handover(program, phase, field, /*is_of_items=*/false, reach);
 }
 
 void bellows_expect_steps(bellows_program* program, int64_t steps) {

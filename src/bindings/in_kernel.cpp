@@ -161,7 +161,8 @@ void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reductio
 }
 
 void bellows_tile_emit(const bellows_tile* tile, const char* line) {
-  call_of(tile).foreign.serve([&] { call_of(tile).context.emit(line); });
+  call_of(tile).foreign.serve(
+      [&] { call_of(tile).context.emit(not_null(line, "a line to emit")); });
 }
 
 /// For the Python module alone, in an edge function that has read `field`.

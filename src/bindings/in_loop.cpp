@@ -82,8 +82,9 @@ extern "C" int64_t bellows_cell_integer(bellows_loop* loop, bellows_field field,
 }
 
 void* bellows_gather(bellows_loop* loop, bellows_field field, int64_t* count) {
-  *count = 0;
+  if (count != nullptr) *count = 0;
   return loop->foreign.serve([&] {
+    not_null(count, "the count of a gather");
     std::span<const std::byte> bytes;
     in_superstep(loop, [&] { bytes = loop->context.gather(field.id); });
     const grid::FieldSpec& spec = loop->definition.fields[field.id];
@@ -100,6 +101,7 @@ void bellows_scatter(bellows_loop* loop, bellows_field field, bellows_type type,
     const std::vector<grid::FieldSpec>& fields = loop->definition.fields;
     if (field.id >= fields.size() || fields[field.id].type != name_of(type) || count < 0)
       throw grid::breach("it scattered values of another type than the field's, or to no field");
+    if (count > 0) not_null(values, "the values to scatter");
     const std::span bytes(static_cast<const std::byte*>(values),
                           count * fields[field.id].value_bytes());
     in_superstep(loop, [&] { loop->context.scatter(field.id, bytes); });
@@ -117,6 +119,7 @@ void bellows_snapshot(bellows_loop* loop, int count, const bellows_field* fields
       snapshot.box = {std::to_array(chosen.box->lower), std::to_array(chosen.box->upper)};
     if (chosen.time != nullptr) snapshot.time = *chosen.time;
     for (int d = 0; d < 3; ++d) snapshot.every[d] = chosen.every[d] == 0 ? 1 : chosen.every[d];
+    if (count > 0) not_null(fields, "the fields of a snapshot");
     std::vector<std::uint32_t> ids(std::max(count, 0));
     std::transform(fields, fields + ids.size(), ids.begin(),
                    [](bellows_field field) { return field.id; });
@@ -138,7 +141,7 @@ int64_t bellows_iteration(const bellows_loop* loop) {
 }
 
 void bellows_emit(bellows_loop* loop, const char* line) {
-  loop->foreign.serve([&] { loop->context.emit(line); });
+  loop->foreign.serve([&] { loop->context.emit(not_null(line, "a line to emit")); });
 }
 
 void bellows_allow_export(bellows_loop* loop) {

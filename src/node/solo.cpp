@@ -13,6 +13,7 @@
 #include "grid/check/check_mode.hpp"
 #include "grid/program.hpp"
 #include "grid/serial_run.hpp"
+#include "grid/validate.hpp"
 #include "hdf5/skeleton.hpp"
 #include "node/bystander.hpp"
 #include "node/computation/probe.hpp"
@@ -60,6 +61,7 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 }
 
 void run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
+  grid::validate(*definition);
   const auto guard = std::make_shared<StateGuard>(definition, frame);
   if (variable("BELLOWS_UNCHECKED") == kUncheckedStatics) guard->let_variables_change();
   // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile

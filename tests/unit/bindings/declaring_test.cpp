@@ -27,6 +27,27 @@ TEST(Declaring, RefusesAnOutsideValueThatMayHaveLostItsDigits) {
   EXPECT_EQ(mistake_with(BELLOWS_DOUBLE, kGreatest), "");
 }
 
+TEST(Declaring, RefusesUndeclaredFieldsAndNullNames) {
+  const auto mistake_of = [](const auto& declare) {
+    const std::array<std::int64_t, 1> extent{8};
+    const std::unique_ptr<bellows_program> program(bellows_create(1, extent.data(), nullptr));
+    bellows_add_field(program.get(), "u", BELLOWS_DOUBLE, nullptr);
+    bellows_add_phase(program.get(), "idle", [](const bellows_tile*, void*) {}, nullptr);
+    declare(program.get());
+    return program->mistake;
+  };
+  for (const auto hand_over : {bellows_sends, bellows_accumulates}) {
+    EXPECT_THAT(mistake_of([&](bellows_program* program) { hand_over(program, {0}, {77}, {}); }),
+                testing::HasSubstr("did not declare"));
+  }
+  EXPECT_THAT(
+      mistake_of([](bellows_program* program) { bellows_load(program, {0}, nullptr, "u"); }),
+      testing::HasSubstr("is null"));
+  EXPECT_THAT(
+      mistake_of([](bellows_program* program) { bellows_load(program, {0}, "u.h5", nullptr); }),
+      testing::HasSubstr("is null"));
+}
+
 struct Particle {
   int id;
   double x;
