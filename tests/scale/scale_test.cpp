@@ -172,6 +172,18 @@ TEST(Scale, ARegrowBehindUplinksIsNotPlannedAgainForEachNewcomer) {
   EXPECT_LT(longest_wait_in(story), 170);
 }
 
+// The last newcomer comes after 120 s, when a save is overdue.
+TEST(Scale, ASaveDoesNotStarveTheEndOfARegrow) {
+  Story story = deep_regrow();
+  story.nodes = 7;
+  story.tiles = 343;
+  story.state_bytes /= 2;
+  story.acts = {{.grant = 25, .over_s = 120, .crash_after_s = 48}};
+  const auto figures = play(story);
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["acts"][0]["took_s"], 120 + 4 * story.superstep_s);
+}
+
 // At first its busiest node takes over a minute.
 TEST(Scale, AJobWithVeryLongSuperstepsIsBalanced) {
   const auto figures =

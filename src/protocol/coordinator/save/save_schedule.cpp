@@ -4,6 +4,21 @@
 #include <utility>
 
 namespace bellows::protocol {
+namespace {
+
+/// The job has doubled since its save, most members are at work, and all the rest are seeding.
+bool is_regrow_nearly_over(const Office& office) {
+  const auto& record = office.context.record();
+  const auto saved = office.context.layout(office.order().kept().layout());
+  const int nodes = record.layout().nodes_size();
+  if (!saved || nodes < tuning::kGrowthThatOutrunsASave * saved->nodes_size() || has_target(record))
+    return false;
+  int seeding = 0;
+  for (const auto& wave : record.resizes()) seeding += wave.nodes_size();
+  return seeding < nodes && nodes + seeding >= record.members_size();
+}
+
+}  // namespace
 
 void SaveSchedule::watch() {
   budget_.watch();
@@ -76,9 +91,13 @@ bool SaveSchedule::is_time_for_one() const {
 
 /// Seeds have the links for as long as a save takes, which is enough to send all of the state once.
 /// Otherwise slow saves, of which one is always overdue, would stop the grow that makes them quick.
+/// A save near the end of a regrow would be as slow as the owners that the last seeds come from, so
+/// it is sooner done after those.
 bool SaveSchedule::have_seeds_had_their_turn() const {
-  return !office_.order().has_kept() ||
-         office_.context.has_passed(resizing_since_ + budget_.last_took());
+  Seconds turn = budget_.last_took();
+  if (is_regrow_nearly_over(office_))
+    turn = std::max(turn, std::min(2 * turn, tuning::kMostAtRisk - tuning::kGivesWay));
+  return !office_.order().has_kept() || office_.context.has_passed(resizing_since_ + turn);
 }
 
 bool SaveSchedule::would_a_loss_undo_a_grow() const {
