@@ -592,6 +592,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [The loop's witness stopped correct loops, and overlooked a repeated phase](the-witness-misjudged-loops.md)
 - [Negative sums were rounded the wrong way](negative-sums-rounded-the-wrong-way.md)
 - [A handover forgot a stream's format](a-handover-forgot-a-streams-format.md)
+- [A replay kept a stream's passing format for good](a-replay-kept-a-passing-format.md)
 - [A NaN kept its sign in a cell whose class has a constructor](a-nan-in-a-class-keeps-its-sign.md)
 - [On NFS, snapshots were published with zeros in them](zeros-in-snapshots-on-nfs.md)
 - [A snapshot of many small writes was taken for a hung disk](small-writes-were-taken-for-a-hung-disk.md)

@@ -27,3 +27,6 @@ target_link_options(bellows_program INTERFACE $<INSTALL_INTERFACE:LINKER:--compr
 # See computation/file_buffers.cpp.
 target_link_options(bellows_program INTERFACE LINKER:--wrap=_ZNSt12__basic_fileIcED1Ev
                     LINKER:--wrap=_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei)
+# See state/stream_formats.cpp.
+target_link_options(bellows_program INTERFACE LINKER:--wrap=_ZNSt8ios_baseC2Ev
+                    LINKER:--wrap=_ZNSt8ios_base7_M_initEv LINKER:--wrap=_ZNSt8ios_baseD2Ev)

@@ -34,6 +34,7 @@
 #include "node/process.hpp"
 #include "node/solo.hpp"
 #include "node/state/guard.hpp"
+#include "node/state/stream_formats.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
@@ -147,6 +148,10 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   wire::Candidacy asked;
   if (!asked.ParseFromFileDescriptor(kDescriptionDescriptor)) throw Error("no job was described");
   const wire::Settings& job = asked.settings();
+  if (take_variable(kPremiseVariable)) {
+    write_premise(*store::posix_disk(folder), job.computation().folder(), definition->premise);
+    return EXIT_SUCCESS;
+  }
   if (asked.wants_repeat()) return repeat_self(*definition, asked, folder);
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
@@ -193,6 +198,7 @@ void replay_last_iteration(const grid::Definition& definition, const wire::Setti
   own->takeover = grid::takeover_of(job.computation());
   const auto engine = grid::make_engine(std::move(own), job.schema());
   const wire::Cursor& end = last->cursor();
+  stream_formats::keep();
   inputs->turns().watch([](const std::string&) { return false; });
   inputs->turns().begin_repeat(/*is_unwinding=*/false);
   engine->take_over(end.step(), end.globals(), end.trail(), grid::chapters_in(end.chapters()));

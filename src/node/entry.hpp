@@ -21,6 +21,8 @@ inline constexpr const char* kVerifyVariable = "BELLOWS_VERIFY";
 /// Beside it: the program also judges the job's deposited specimens, and answers whether it agrees
 /// with them all. A difference is no failure. An older program gives no answer, and deletes them.
 inline constexpr const char* kJudgeVariable = "BELLOWS_JUDGE";
+/// Or else: the program only notes its premise, though its arguments are not the job's.
+inline constexpr const char* kPremiseVariable = "BELLOWS_PREMISE";
 /// Or else: an amended program deposits a specimen in place of the earlier program's at this path.
 inline constexpr const char* kHandOnVariable = "BELLOWS_HAND_ON";
 /// It may try that very superstep, since its phases seem to be the same.

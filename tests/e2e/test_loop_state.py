@@ -77,8 +77,9 @@ def test_a_python_loop_is_stopped_whatever_else_it_does(job, monkeypatch, habit,
     assert VERDICT in (job.events.wait("failed")["why"] if is_job else alone(command).stderr)
 
 
-def test_a_streams_format_moves_with_the_loop(job):
-    job.start("abc", program("squirrel", "precise-log", 10**9), tile=TILE)
+@pytest.mark.parametrize("way", "log again class clog static opening".split())
+def test_a_streams_format_moves_with_the_loop(job, way):
+    job.start("abc", program("squirrel", f"precise-{way}", 10**9), tile=TILE)
     for _ in range(2):
         job.events.wait("step", after=job.events.mark())
         job.release(job.status()["coordinator"])
@@ -87,6 +88,35 @@ def test_a_streams_format_moves_with_the_loop(job):
     job.run(1)
     job.events.wait("step", step=step + 100)
     job.command("suspend")
+    assert set(Path("log").read_text().split()) == {"0.333333333333"}
+
+
+def test_a_passing_format_does_not_outlast_a_rollback(job):
+    job.start("abc", program("squirrel", "precise-again", 10**9), tile=TILE)
+    job.events.wait("saved")
+    job.nodes[min(set("abc") - {job.status()["coordinator"]})].kill()
+    job.events.wait("rollback")
+    reached = job.events.wait("step", after=job.events.mark())["step"]
+    job.events.wait("step", step=reached + 100)
+    job.command("suspend")
+    assert set(Path("log").read_text().split()) == {"0.333333333333"}
+
+
+@pytest.mark.parametrize("way", ["log", "static", "opening"])
+def test_a_format_that_was_set_once_outlasts_a_return_to_the_start(job, way):
+    job.start("abc", program("squirrel", f"precise-{way}", 10**9), tile=TILE, save_every=10**8)
+    job.events.wait("step", step=10)
+    job.nodes[min(set("abc") - {job.status()["coordinator"]})].kill()
+    assert job.events.wait("rollback")["step"] <= 1
+    reached = job.events.wait("step", after=job.events.mark())["step"]
+    job.events.wait("step", after=job.events.mark())
+    job.command("suspend")
+    lines = Path("log").read_text().split()
+    assert set(lines) == {"0.333333333333"} and len(lines) >= reached
+
+
+def test_a_passing_format_does_not_reach_the_other_run_in_check_mode():
+    assert digest_alone(program("squirrel", "precise-again", 10), BELLOWS_CHECK="1")
     assert set(Path("log").read_text().split()) == {"0.333333333333"}
 
 

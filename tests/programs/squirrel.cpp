@@ -14,6 +14,7 @@
 #include <fstream>
 #include <functional>
 #include <future>
+#include <iostream>
 #include <map>
 #include <memory>
 #include <string>
@@ -165,12 +166,43 @@ void add_correct_ways(Ways& ways) {
   };
 }
 
-void add_correct_ways_with_files(Ways& ways, std::ofstream& log) {
-  ways["precise-log"] = [&log](Loop& loop, const auto& run) {
-    if (loop.step() == 0) log.precision(12);
-    run();
+struct OwnLog : std::ofstream {};
+
+/// Each logs a third with twelve digits in every iteration.
+void add_precise_ways(Ways& ways, std::ofstream& log, OwnLog& own) {
+  ways["precise-again"] = [&log](Loop&, const auto& run) {
+    const auto before = log.precision(2);
+    for (int sweep = 0; sweep < 5; ++sweep) run();
+    log.precision(before);
     log << 1.0 / 3 << '\n';
   };
+  ways["precise-opening"] = [&log](Loop&, const auto& run) {
+    if (!log.is_open()) {
+      log.open("log");
+      log.precision(12);
+    }
+    for (int sweep = 0; sweep < 3; ++sweep) {
+      log << 1.0 / 3 << '\n';
+      run();
+    }
+  };
+  const auto from_the_first = [](const std::function<std::ostream&()>& stream) {
+    return [=](Loop& loop, const auto& run) {
+      if (loop.step() == 0) stream().precision(12);
+      run();
+      stream() << 1.0 / 3 << '\n';
+    };
+  };
+  ways["precise-log"] = from_the_first([&log]() -> auto& { return log; });
+  ways["precise-class"] = from_the_first([&own]() -> auto& { return own; });
+  ways["precise-clog"] = from_the_first([]() -> auto& { return std::clog; });
+  ways["precise-static"] = from_the_first([]() -> auto& {
+    static std::ofstream at_first_use("log");
+    return at_first_use;
+  });
+}
+
+void add_correct_ways_with_files(Ways& ways) {
   ways["scratch-file"] = [](Loop& loop, const auto& run) {
     for (const std::uint64_t number : {loop.iteration(), loop.iteration() + 5}) {
       std::ofstream("scratch") << number;
@@ -232,11 +264,17 @@ void add_correct_ways_with_files(Ways& ways, std::ofstream& log) {
 int main(int argc, char** argv) {
   if (argc != 3) return EXIT_FAILURE;
   std::ofstream log;
-  if (argv[1] == std::string("precise-log")) log.open("log");
+  OwnLog own;
+  const std::string name = argv[1];
+  if (name == "precise-log" || name == "precise-again") log.open("log");
+  if (name == "precise-again") log.precision(12);
+  if (name == "precise-class") own.open("log");
+  if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   Ways ways;
   add_wrong_ways(ways);
   add_correct_ways(ways);
-  add_correct_ways_with_files(ways, log);
+  add_precise_ways(ways, log, own);
+  add_correct_ways_with_files(ways);
   const Way way = ways.at(argv[1]);
   const std::uint64_t iterations = std::strtoull(argv[2], nullptr, 10);
 

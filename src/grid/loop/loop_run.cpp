@@ -8,6 +8,7 @@
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/frames.hpp"
+#include "grid/loop/format_keeper.hpp"
 #include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
 #include "grid/repeat_watch.hpp"
@@ -59,6 +60,7 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
   step = trail_.first_step();
   iteration = trail_.iteration();
   globals = trail_.globals();
+  stream_formats_ = trail_.stream_formats();
 }
 
 // ---- Outside the fiber.
@@ -67,10 +69,24 @@ bool LoopRun::replay(Step last) {
   if (RepeatWatch* const watch = repeat_watch.load(std::memory_order_acquire)) watch->begin_run();
   replay_until_ = last;
   differences_.in_phases = last < step;
-  if (!has_strayed()) fiber_.resume();
+  if (FormatKeeper* const keeper = format_keeper) keeper->forget_run();
+  if (!has_strayed()) resume(last);
   if (has_strayed()) return false;
   conclude();
   return true;
+}
+
+void LoopRun::resume(Step reach) {
+  FormatKeeper* const keeper = format_keeper;
+  if (keeper == nullptr) return fiber_.resume();
+  keeper->enter(this, stream_formats_, reach);
+  try {
+    fiber_.resume();
+  } catch (...) {
+    keeper->leave();
+    throw;
+  }
+  stream_formats_ = keeper->leave();
 }
 
 void LoopRun::take_over(const wire::Trail::Place& place, Step jobs_step) {
@@ -102,7 +118,7 @@ void LoopRun::advance(const Partial& total) {
   std::vector<std::string> output(trail_.opening().begin(), trail_.opening().end());
   trail_.clear_opening();
   std::ranges::move(total.lines(), std::back_inserter(output));
-  fiber_.resume();
+  resume(step + 1);
   conclude();
   decision_.output.insert(decision_.output.begin(), std::make_move_iterator(output.begin()),
                           std::make_move_iterator(output.end()));
@@ -222,6 +238,7 @@ void LoopRun::begin_iteration() {
   next.set_iteration(++iteration);
   next.set_first_step(step);
   next.set_globals(globals);
+  if (FormatKeeper* const keeper = format_keeper) next.set_stream_formats(keeper->at_top());
   next.mutable_opening()->Swap(trail_.mutable_opening());
   next.mutable_phases_run()->Swap(trail_.mutable_phases_run());
   trail_ = std::move(next);

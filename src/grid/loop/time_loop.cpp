@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/loop/format_keeper.hpp"
 #include "grid/loop/loop_run.hpp"
 #include "grid/loop/results.hpp"
 #include "grid/loop/takeover.hpp"
@@ -40,7 +41,15 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
 /// The body is unwound, which one process would never have done.
 void abandon(std::unique_ptr<LoopRun> run) {
   const InRepeat repeat(run != nullptr, /*is_unwinding=*/true);
+  if (FormatKeeper* const keeper = format_keeper; keeper != nullptr && run) keeper->forget_run();
   run.reset();
+}
+
+/// Two runs in one process see each other's streams.
+Bytes without_formats(std::string_view trail) {
+  wire::Trail parsed = parse(trail);
+  parsed.clear_stream_formats();
+  return parsed.SerializeAsString();
 }
 
 }  // namespace
@@ -50,8 +59,8 @@ void let_loops_run_by(Host host) {
 }
 
 bool is_same_course(const Decision& one, const Decision& other) {
-  return std::tie(one.phase, one.globals, one.trail) ==
-         std::tie(other.phase, other.globals, other.trail);
+  return std::tie(one.phase, one.globals) == std::tie(other.phase, other.globals) &&
+         (one.trail == other.trail || without_formats(one.trail) == without_formats(other.trail));
 }
 
 TimeLoop::~TimeLoop() {

@@ -162,20 +162,6 @@ void forget(BasicFile* basic) {
 
 }  // namespace
 
-std::map<int, std::filebuf*> file_buffers::all() {
-  const std::lock_guard lock(known().mutex);
-  std::map<int, std::filebuf*> buffers;
-  for (const auto& [basic, file] : known().files) {
-    if (basic->is_open()) buffers[basic->fd()] = &View::around(basic);
-  }
-  return buffers;
-}
-
-bool file_buffers::exists(std::filebuf* buffer) {
-  const std::lock_guard lock(known().mutex);
-  return known().files.contains(View::inside(buffer));
-}
-
 off_t file_buffers::unread(FILE* file) {
   const std::lock_guard lock(known().mutex);
   BasicFile* const basic = known().find(file);

@@ -3,18 +3,11 @@
 #include <sys/types.h>
 
 #include <cstdio>
-#include <iosfwd>
-#include <map>
 #include <memory>
 
 // The buffers of the program's C++ file streams. Each lies on top of a FILE, which knows nothing of
 // it. Thread-safe.
 namespace bellows::node::file_buffers {
-
-/// Those that are open, by their descriptors. No other thread may be opening or closing one.
-std::map<int, std::filebuf*> all();
-/// Whether it has not been destroyed.
-bool exists(std::filebuf* buffer);
 
 /// How many bytes have been read from `file`, and not yet by the program.
 off_t unread(FILE* file);

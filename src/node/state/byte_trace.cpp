@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "node/state/local_statics.hpp"
+#include "node/state/stream_formats.hpp"
 
 namespace bellows::node {
 namespace {
@@ -58,7 +59,8 @@ bool is_in(const Piece& byte) {
 }
 
 Content content_of(const Piece& byte) {
-  if (is_in<std::ofstream>(byte) || is_in<std::fstream>(byte) || is_in<std::ostringstream>(byte))
+  if (is_in<std::ofstream>(byte) || is_in<std::fstream>(byte) || is_in<std::ostringstream>(byte) ||
+      is_in<std::filebuf>(byte) || stream_formats::holds(byte.address()))
     return Content::kStream;
   if (is_in_address(byte)) return Content::kAddress;
   return is_in_text(byte) || is_string(*byte.variable) ? Content::kText : Content::kPlain;

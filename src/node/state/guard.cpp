@@ -61,7 +61,6 @@ void StateGuard::hear_of(std::string_view setters) {
   setters_.hear_of(heard);
   marks_.hear_of(heard);
   landmarks_.hear_of(heard);
-  stream_formats_.hear_of(heard);
 }
 
 Bytes StateGuard::new_marks() {
@@ -78,7 +77,6 @@ grid::MarkVerdict StateGuard::heed(const grid::MarkTally& tally) {
 
 void StateGuard::begin_decision() {
   own_marks_.begin_decision();
-  stream_formats_.begin_decision();
   const std::lock_guard lock(witness_mutex_);
   witness_.begin_decision();
   witness_with_past_.begin_decision();
@@ -144,7 +142,6 @@ void StateGuard::warn_of_values_of_main() {
 
 void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
                                 bool has_drawn) {
-  stream_formats_.end_decision();
   marks_.check(input, Reference::results_of(decision),
                [&] { compare_decision(input, decision, has_drawn); });
   own_marks_.end_decision(input.step);

@@ -40,7 +40,7 @@ namespace bellows::node {
 /// - While this process lacks what another has set, or has it too soon, every kernel call is
 ///   repeated too: see Disparities.
 ///
-/// It looks, and may stop the job. Its checks write to the program's memory only in copies.
+/// It looks, and may stop the job. It writes to the program's memory only in copies.
 ///
 /// A process has one guard. See journal/hidden-state.md. Thread-safe.
 class StateGuard {
@@ -64,9 +64,7 @@ class StateGuard {
   void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn);
 
   /// What a cursor must carry, and what one has carried.
-  Bytes setters() {
-    return setters_.encode() + marks_.encode() + landmarks_.encode() + stream_formats_.encode();
-  }
+  Bytes setters() { return setters_.encode() + marks_.encode() + landmarks_.encode(); }
   void hear_of(std::string_view setters);
   /// Likewise for a tally. The second throws a slip.
   Bytes new_marks();
@@ -164,8 +162,7 @@ class StateGuard {
   bool kernel_differs_for_good(const Call& call, const Results& theirs, bool with_setters) const;
   bool loop_differs_for_good(const Call& call, const Results& theirs, bool with_setters) const;
 
-  StreamFormats
-      stream_formats_;  ///< It goes first, since a stream notes its fill when first asked.
+  const bool keeps_formats_ = stream_formats::keep();  ///< Before any copy is made.
   Changes changes_;
   const Reference reference_;
   SetOnce set_once_{reference_};
