@@ -129,6 +129,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Axes named x1, x2 and x3 were read in the file's order](numbered-axes-kept-the-files-order.md)
 - [An item that Fortran sent carried the stack in its padding](a-sent-item-carries-padding.md)
 - [Kestrel, amended with another synthetic survey, inverted the old one](kestrel-misses-another-synthetic-survey.md)
+- [A stored Kestrel job took another survey when it was carried over](a-stored-kestrel-took-another-survey.md)
 - [A leaver's part went to a node whose mount hung](a-part-went-to-a-node-that-hung.md)
 - [A suspension gave up work for the sake of a long kernel](a-suspension-gave-up-work-for-a-long-kernel.md)
 - [Holders in a long kernel showed no life](holders-in-a-long-kernel-showed-no-life.md)

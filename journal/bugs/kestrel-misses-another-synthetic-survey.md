@@ -8,6 +8,6 @@
 
 **Not taken.** A fingerprint in the globals, as for recorded surveys, would change the digest of every synthetic run. A stored job would then no longer end with the digest of a fresh one.
 
-**Cost.** One more call in the API. A job of format 3 or before has no premise, so its first amendment is not checked, and sets one.
+**Cost.** One more call in the API. A job of format 3 or before has no premise, so [one is inferred](a-stored-kestrel-took-another-survey.md).
 
 **Test.** `test_nor_with_another_synthetic_survey`, in `tests/e2e/test_kestrel_inputs.py`.

@@ -156,3 +156,19 @@ def test_a_port_from_between_must_run_the_phase_that_was_chosen(job, new_job):
     unpack(ARCHIVES[2], "reef-suspended", job, new_job())
     command = program("reef", "--edge", 7, "--steps", job.status()["step"] + 1)
     assert "was to run phase 'grow' next" in job.refused("amend", "--", *command)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES[2:], ids=lambda path: path.name.split(".")[0])
+def test_a_stored_kestrel_keeps_its_survey(job, new_job, archive):
+    unpack(archive, "kestrel-stopped", job, new_job())
+    line = job.refused("amend", "--", *program(*KESTREL, "--frequency", 17))
+    assert "hz=17 " in line and "where the job has a synthetic survey" in line
+
+
+def test_a_premise_that_cannot_be_told_takes_the_users_word(job, new_job):
+    unpack(ARCHIVES[3], "kestrel-stopped", job, new_job())
+    path = job.path / "settings.json"
+    path.write_text(path.read_text().replace("--duration", "--renamed-since"))
+    assert "--unchecked premise" in job.refused("amend", "--", *program(*KESTREL))
+    job.command("amend", "--", *program(*KESTREL), unchecked="premise")
+    assert job.run(1).wait() == 0

@@ -49,12 +49,21 @@ constexpr const char* kReductions = "reductions";
 /// Lets a new program end an iteration that the old one began. Off for the same reason: give it if
 /// the phases that have run in that iteration, and the constants that they used, are the same.
 constexpr const char* kIteration = "iteration";
+/// Lets the first program that names a premise set it, though it cannot say what the job's was. Off
+/// for the same reason: give it if the job's state was made from that premise.
+constexpr const char* kPremise = "premise";
 constexpr const char* kNothingNew = "nothing is new";
-constexpr std::array<std::string_view, 8> kWords{kOutputs, kIteration,  kAudits,     kCheckpoint,
-                                                 kHistory, kOldGlobals, kNewGlobals, kReductions};
+constexpr std::array<std::string_view, 9> kWords{kPremise,    kOutputs,    kIteration,
+                                                 kAudits,     kCheckpoint, kHistory,
+                                                 kOldGlobals, kNewGlobals, kReductions};
 
 bool has_word(const JobOptions& options, const char* word) {
   return std::ranges::count(options.settings.unchecked(), word) > 0;
+}
+
+bool have_same_arguments(const wire::Settings& before, const wire::Settings& after) {
+  return std::ranges::equal(before.command() | std::views::drop(1),
+                            after.command() | std::views::drop(1));
 }
 
 std::string field_text(const wire::FieldSchema& field) {
@@ -101,12 +110,32 @@ void check_state_fits(const wire::Settings& before, const wire::Settings& after)
   }
 }
 
-/// The first program that names a premise sets the job's, and one that names none hands it on.
-void check_premise(const Job& job, const wire::Computation& amended) {
-  const std::string jobs = node::read_premise(*job.disk, job.settings.computation().folder());
-  const std::string programs = node::read_premise(*job.disk, amended.folder());
-  if (programs.empty()) return node::write_premise(*job.disk, amended.folder(), jobs);
-  if (jobs.empty() || jobs == programs) return;
+/// For a job that has none: the one that the new program names when given the job's arguments.
+std::string infer_premise(const Job& job, const wire::Settings& amended) try {
+  const std::string& folder = amended.computation().folder();
+  job.disk->remove(folder + node::kPremiseFile);
+  note_earlier_premise(job.folder, amended, job.settings);
+  std::string premise = node::read_premise(*job.disk, folder);
+  if (premise.empty()) throw Error("it names none");
+  return premise;
+} catch (const Error& error) {
+  throw Error(
+      "the job's premise cannot be told by giving this program the job's arguments ({}); if the "
+      "job's is the same as this program's, pass `--unchecked {}`",
+      error.what(), kPremise);
+}
+
+/// A program that names no premise hands the job's on.
+void check_premise(const Job& job, const wire::Settings& amended, const JobOptions& options) {
+  const std::string& folder = amended.computation().folder();
+  std::string jobs = node::read_premise(*job.disk, job.settings.computation().folder());
+  const std::string programs = node::read_premise(*job.disk, folder);
+  if (programs.empty()) return node::write_premise(*job.disk, folder, jobs);
+  if (jobs.empty()) {
+    if (have_same_arguments(job.settings, amended) || has_word(options, kPremise)) return;
+    jobs = infer_premise(job, amended);
+  }
+  if (jobs == programs) return;
   throw Error("this program has {} where the job has {}; export the job, and start a new one",
               programs, jobs);
 }
@@ -191,10 +220,7 @@ std::string changes(const Job& job, const wire::Settings& after) {
   const node::Contents contents(job.disk, after.computation());
   std::vector<std::string> changed;
   if (before.binary_hash() != after.binary_hash()) changed.emplace_back("the binary");
-  if (!std::ranges::equal(before.command() | std::views::drop(1),
-                          after.command() | std::views::drop(1))) {
-    changed.emplace_back("the arguments");
-  }
+  if (!have_same_arguments(before, after)) changed.emplace_back("the arguments");
   for (const Ingredient& now : after.computation().ingredients()) {
     const auto is_same = [&](const Ingredient& then) {
       return then.name() == now.name() && then.hash() == now.hash() &&
@@ -367,7 +393,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, 
   refuse_to_go_back(job, amended.settings.amended_step(), options);
   note_takeover(options, *amended.settings.mutable_computation());
   if (checkpoint) check_program(job.folder, amended.settings, &checkpoint->cursor());
-  if (checkpoint) check_premise(job, amended.settings.computation());
+  if (checkpoint) check_premise(job, amended.settings, options);
   protocol::drop_later_deposits(*job.disk, job.settings.amendments());
   if (checkpoint && specimen) hand_on(job, amended.settings, *specimen, *checkpoint);
   amended.settings.set_bygone_term(term_to_go_on_from(job));

@@ -485,6 +485,17 @@ void check_program(const store::Folder& job, const wire::Settings& settings,
   verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
 }
 
+void note_earlier_premise(const store::Folder& job, const wire::Settings& settings,
+                          const wire::Settings& earlier) {
+  wire::Candidacy asked;
+  wire::Settings& mixed = *asked.mutable_settings() = settings;
+  *mixed.mutable_command() = earlier.command();
+  mixed.set_command(0, settings.command(0));
+  Launch launch = program_launch(job, mixed, node::kVerifyVariable, job.way());
+  launch.set(node::kPremiseVariable, "1");
+  verify_program(launch, asked);
+}
+
 bool judge_deposits(const store::Folder& job, const wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;

@@ -34,6 +34,10 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
 void check_program(const store::Folder& job, const wire::Settings& settings,
                    const wire::Cursor* cursor = nullptr);
 
+/// Has the job's program note the premise that it has with the arguments of an `earlier` one.
+void note_earlier_premise(const store::Folder& job, const wire::Settings& settings,
+                          const wire::Settings& earlier);
+
 /// Has the job's program judge the deposited specimens on this machine. False if one differs.
 bool judge_deposits(const store::Folder& job, const wire::Settings& settings);
 
