@@ -498,6 +498,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Under Slurm, a failed prolog stopped a core of one allocation for good](a-held-core-of-one-allocation-was-not-replaced.md)
 - [A core of one node hung, and the job was suspended for good](a-hung-core-of-one-suspended-the-job.md)
 - [Waiting extras were started on a sick machine, one after another](slurm-gave-waiting-extras-the-sick-machine.md)
+- [Under Slurm, a new job blamed machines for an earlier job at its path](slurm-blamed-machines-for-an-earlier-job.md)
 - [`submit --quiet` failed, and the job ran](quiet-submit-failed-but-ran.md)
 - [A second member that failed to start took the ledger down](a-failed-second-member-took-the-ledger-down.md)
 - [A copy, or an amended job, took another run's end for its own](a-terms-number-was-used-twice.md)

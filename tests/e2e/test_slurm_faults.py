@@ -96,6 +96,21 @@ def test_a_machine_on_which_no_script_starts_is_not_asked_for_again(job, site):
     assert {node["host"] for node in job.wait_steady(2)["nodes"]} == {"n2", "n3"}
 
 
+def test_a_new_job_blames_no_machine_for_an_earlier_one_at_its_path(job, site):
+    slurm = site(1)
+    submit(job, "--hold", nodes=1, extras=0)
+    (core,) = slurm.queue()
+    where = f"--chdir={slurm.show(core)['WorkDir']}"
+    slurm.run("scancel", core)
+    for _ in range(2):
+        slurm.sbatch("exit 1", where)  # As the script of a cancelled job does.
+    wait_for_empty_queue(slurm)
+    shutil.rmtree(job.path)
+    submit(job, nodes=1, extras=0)
+    job.wait_steady(1)
+    assert not list(job.path.glob("slurm/sick/*"))
+
+
 def test_an_extra_that_waited_already_does_not_join_on_a_sick_machine(job, site):
     slurm = site(3)
     others = [slurm.sbatch("sleep 3600", f"--nodelist={name}") for name in ("n2", "n3")]

@@ -80,7 +80,8 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
   *job.settings.mutable_home() = home_of(job.path);
   lock.write_settings(job);
   submission.resumed_from = store::summarise(*job.disk).checkpoint;
-  if (resuming) submission.earlier_failures = slurm::failed_allocations(job);
+  // Slurm may also remember those of a job that was at this path before.
+  submission.earlier_failures = slurm::failed_allocations(job);
   slurm::write_submission(job, slurm::for_later_requests(submission));
   slurm::keep_command(job);
   slurm::close_gate(job);
