@@ -2,15 +2,20 @@
 
 Found by an independent tester of frames, multigrid and particles.
 
-**How it showed.** Four nodes shrank to two, whose scratch disks needed 11 s for a share. Each superstep stored 484 bytes a tile. The drain's first superstep took 7 to 11 s in place of 2.2, with no warning.
+**How it showed.** Four nodes shrank to two, whose scratch disks needed 11 s for a share. Each superstep stored under 1 KB a tile. One superstep of the drain took 7 to 17 s in place of 2.2.
 
-**Cause.** A survivor sets aside memory for all the coming tiles at once. The next frame then spilled, on its kernel's thread, until the whole shelf was within its budget.
+**Causes.** There were five, and the nodes' traces showed one after another.
+1. A survivor sets aside memory for all the coming tiles at once. The next frame then spilled, on its kernel's thread, until the whole shelf was within its budget.
+2. Each blob that was shelved spilled two more ahead of need. A copy with 16 tiny frames thus spilled 34 large blobs, and each pin spilled three where one would do.
+3. A pin with no room, which its superstep waits for, shared a thread with those copies.
+4. Kernels queued for the disk, with their frames, behind a thread that was spilling anyway.
+5. If the coordinator was a leaver, its successor counted the save's wait for room from the clock's zero, and so ended it at once.
 
-**Fix.** Frames spill only in proportion to what they add. A large copy that goes pays for many small frames.
+**Fix.** Frames and copies spill in proportion to the bytes that they add, and pins only what they need, on the pins' threads. What another thread spills pays for frames, up to 1/256 of the memory. A successor waits for room from when it takes over.
+The longest superstep now takes 2.6 to 2.8 s.
 
-**Cost.** None is known.
+**Cost.** That release took 85 s on crowded cores, where it had taken 55 to 70 s. The job still warns that supersteps may stall.
 
-**Test.** `Shelf.SmallFramesDoNotWaitForTheRoomThatComingTilesNeed`.
+**Wrong guesses.** The first cause was taken for the only one. The fifth showed in one run of three, and was first put down to a tally that is missing while the tree forms.
 
-**Still open.** That was taken for the whole cause, and is not. Such a shrink still stalled for 7.6 and 10.8 s in two runs, and kept its budget without frames. In a third run the long superstep came later in the drain than before, and after a warning. Its cause has not been traced.
-`test_a_small_frame_does_not_wait_for_a_shrinks_spill`, in `tests/known/test_holdups.py`, is expected to fail.
+**Tests.** `Shelf.SmallFramesDoNotWaitForTheRoomThatComingTilesNeed` and the two after it. On real processes, `test_a_small_frame_does_not_wait_for_a_shrinks_spill`, in `tests/known/test_holdups.py`, which takes over a minute.

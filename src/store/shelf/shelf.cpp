@@ -109,7 +109,7 @@ class Shelf::Store {
     expected_bytes_ = pin_bytes_;
     lock.unlock();
     for (std::uint64_t made = 0, more = 1; made < kSomeBytes && more > 0; made += more) {
-      more = spill_oldest(true);
+      more = spare_kernels(spill_oldest(true));
       if (more == 0 && buffer_pool().spare_bytes() < room_for_spares())
         more = buffer_pool().add_spare(copies);
     }
@@ -136,7 +136,7 @@ class Shelf::Store {
   void make_room() {
     do {
       buffer_pool().free_beyond(room_for_spares());
-    } while (spill_oldest(false) > 0);
+    } while (spare_kernels(spill_oldest(false)) > 0);
   }
 
   /// A kernel waits for this. So it spills only as much as has been added, and leaves any other
@@ -168,19 +168,8 @@ class Shelf::Store {
     }
   }
 
-  /// If the disk will not take them, the pins find that out in their turn.
-  void spill_ahead(std::size_t most) try {
-    for (; most > 0 && spill_oldest(true) > 0; --most) buffer_pool().free_beyond(room_for_spares());
-  } catch (const Error&) {
-    return;
-  }
-
-  void spill_ahead_for_live(std::uint64_t bytes) try {
-    for (unpaid_ahead_bytes_ += static_cast<std::int64_t>(bytes); unpaid_ahead_bytes_ > 0;)
-      pay(unpaid_ahead_bytes_, true);
-  } catch (const Error&) {
-    unpaid_ahead_bytes_ = 0;
-  }
+  void spill_ahead_for_copy(std::uint64_t bytes) { spill_ahead(ahead_for_copies_bytes_, bytes); }
+  void spill_ahead_for_live(std::uint64_t bytes) { spill_ahead(ahead_for_live_bytes_, bytes); }
 
   void sweep(std::size_t most) {
     std::unique_lock lock(mutex_);
@@ -261,8 +250,10 @@ class Shelf::Store {
     const std::lock_guard lock(mutex_);
     const std::uint64_t used =
         std::max(memory_bytes_ + live_bytes_, buffer_pool().used_bytes() + live_bytes_ / 5);
-    return std::max(excess(budget_bytes_, used), budget_bytes_ / 256);
+    return std::max(excess(budget_bytes_, used), leeway_bytes());
   }
+
+  std::uint64_t leeway_bytes() const { return budget_bytes_ / 256; }
 
   /// Gives the bytes, counting an empty blob as one; or zero if all that nobody else is spilling
   /// fits in the budget.
@@ -283,11 +274,31 @@ class Shelf::Store {
     return std::max<std::uint64_t>(bytes.size(), 1);
   }
 
+  /// What another thread has just spilled pays for as many bytes of frames, so that kernels do not
+  /// queue behind it for the disk. That credit is small, and does not add up. Gives the bytes.
+  std::uint64_t spare_kernels(std::uint64_t spilled_bytes) {
+    const auto credit = static_cast<std::int64_t>(std::min(spilled_bytes, leeway_bytes()));
+    for (auto* unpaid_bytes : {&unpaid_bytes_, &ahead_for_live_bytes_})
+      *unpaid_bytes -= std::clamp<std::int64_t>(*unpaid_bytes + credit, 0, credit);
+    return spilled_bytes;
+  }
+
   void pay(std::atomic<std::int64_t>& unpaid_bytes, bool is_ahead) {
-    const auto spilled = static_cast<std::int64_t>(spill_oldest(is_ahead));
-    unpaid_bytes -= spilled;
+    const std::uint64_t spilled = spill_oldest(is_ahead);
+    if (&unpaid_bytes == &ahead_for_copies_bytes_) spare_kernels(spilled);
+    unpaid_bytes -= static_cast<std::int64_t>(spilled);
     if (spilled == 0) unpaid_bytes = 0;
     buffer_pool().free_beyond(room_for_spares());
+  }
+
+  /// More goes than comes, so that the pins keep their room. That counts bytes, not blobs: a copy
+  /// may have many small frames, and a pin that a superstep waits for may be next on this thread.
+  /// If the disk will not take them, the pins find that out in their turn.
+  void spill_ahead(std::atomic<std::int64_t>& unpaid_bytes, std::uint64_t added_bytes) try {
+    for (unpaid_bytes += static_cast<std::int64_t>(2 * added_bytes); unpaid_bytes > 0;)
+      pay(unpaid_bytes, true);
+  } catch (const Error&) {
+    unpaid_bytes = 0;
   }
 
   bool remove(const File& file) const try {
@@ -352,8 +363,9 @@ class Shelf::Store {
   std::atomic<int> waiting_ = 0;  ///< Threads, for room.
   /// Of live frames, less what has been spilled for them.
   std::atomic<std::int64_t> unpaid_bytes_ = 0;
-  std::atomic<std::int64_t> unpaid_ahead_bytes_ = 0;
-  std::atomic<bool> is_hopeless_ = false;  ///< One has waited in vain.
+  std::atomic<std::int64_t> ahead_for_live_bytes_ = 0;
+  std::atomic<std::int64_t> ahead_for_copies_bytes_ = 0;  ///< Apart, so that no kernel pays them.
+  std::atomic<bool> is_hopeless_ = false;                 ///< One has waited in vain.
 
   mutable std::mutex mutex_;
   Key next_key_ = 0;
@@ -401,10 +413,15 @@ Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller c
     : store_(std::make_shared<Store>(std::move(scratch), budget_bytes, std::move(caller))) {}
 
 std::shared_ptr<const Blob> Shelf::put(Buffer bytes, std::uint64_t hash) {
+  auto blob = put_pinned(std::move(bytes), hash);
+  store_->spill_ahead_for_copy(blob->size());
+  return blob;
+}
+
+std::shared_ptr<const Blob> Shelf::put_pinned(Buffer bytes, std::uint64_t hash) {
   if (store_->is_room_awaited()) throw NoRoom("the stored frames need all the room in scratch");
   auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
   store_->make_room();
-  store_->spill_ahead(2);  // More goes than comes, so copies from others leave the pins their room.
   return blob;
 }
 
@@ -421,7 +438,7 @@ std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) 
 std::shared_ptr<const Blob> Shelf::put_live(Buffer bytes, std::uint64_t hash) {
   auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
   store_->await_room(blob->size());
-  store_->spill_ahead_for_live(2 * blob->size());
+  store_->spill_ahead_for_live(blob->size());
   return blob;
 }
 

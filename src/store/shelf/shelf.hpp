@@ -51,6 +51,10 @@ class Shelf {
   /// The same, but if the disk will not have them they stay in memory, beyond the budget.
   std::shared_ptr<const Blob> put_anyway(Buffer bytes, std::uint64_t hash);
 
+  /// As put(), but it makes no room for later pins: a superstep may be waiting for those, and they
+  /// spill for themselves just what they need.
+  std::shared_ptr<const Blob> put_pinned(Buffer bytes, std::uint64_t hash);
+
   /// As put(), for what a superstep cannot do without. A save that is under way may have taken the
   /// last room, and gives as much back when it succeeds or fails. So this waits for that.
   std::shared_ptr<const Blob> put_live(Buffer bytes, std::uint64_t hash);

@@ -58,6 +58,32 @@ TEST(Shelf, SmallFramesDoNotWaitForTheRoomThatComingTilesNeed) {
   EXPECT_LE(shelf.bytes_in_memory(), 1000);
 }
 
+TEST(Shelf, RoomIsMadeAheadByTheBytesThatComeFromOthers) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 6000);
+  std::vector<std::shared_ptr<const Blob>> blobs(50);
+  for (auto& copy : blobs) copy = put(shelf, 'a');
+  shelf.expect({}, 5000);
+  shelf.keep_room(true);
+  const Bytes cells(100, 'p');
+  blobs.push_back(shelf.put_pinned(Buffer::copy_of(cells), hash_bytes(cells)));
+  EXPECT_EQ(shelf.bytes_on_disk(), 0);
+  for (int frames = 0; frames < 40; ++frames)
+    blobs.push_back(shelf.put(Buffer::copy_of("f"), hash_bytes("f")));
+  EXPECT_EQ(shelf.bytes_on_disk(), 100);
+  shelf.keep_room(false);
+}
+
+TEST(Shelf, SmallFramesLeaveTheDiskToAThreadThatIsSpilling) {
+  Shelf shelf(std::make_shared<FakeDisk>(), 30000);
+  std::vector<std::shared_ptr<const Blob>> blobs(310);
+  for (auto& copy : blobs) copy = put(shelf, 'a');
+  for (int frames = 1; frames <= 1000; ++frames) {
+    blobs.push_back(shelf.put_live(Buffer::copy_of("f"), hash_bytes("f")));
+    EXPECT_LE(shelf.bytes_in_memory(), 30100);
+    EXPECT_TRUE(frames > 50 || shelf.bytes_on_disk() == 1000);
+  }
+}
+
 TEST(Shelf, ALiveFrameWaitsForTheRoomThatASaveHasTaken) {
   Shelf shelf(std::make_shared<FakeDisk>(), 0);
   shelf.limit_disk(100, "it is full");

@@ -32,7 +32,7 @@ Replicas::Visit Pinning::whole(TileId tile, How how, Done done) {
     if (!has_room || !error.empty()) return done({std::move(*copy), error});
     tasks_.run(Pool::kPin, "pin", tile, to_shelf, done);
   };
-  return {"pin", std::move(work), std::move(visited), has_room};
+  return {"pin", std::move(work), std::move(visited), has_room, Pool::kPin};
 }
 
 Replicas::Visit Pinning::selected(TileId tile, const wire::Snapshot& snapshot,

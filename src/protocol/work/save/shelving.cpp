@@ -72,7 +72,7 @@ store::Copy shelve(Snapshot snapshot, store::Shelf& shelf) {
   for (auto& [field, pinned] : snapshot.changed) {
     Buffer bytes = std::exchange(pinned.copy, nullptr)->get();
     const auto hash = hash_bytes(bytes.text());
-    snapshot.copy.fields[field].blob = shelf.put(std::move(bytes), hash);
+    snapshot.copy.fields[field].blob = shelf.put_pinned(std::move(bytes), hash);
   }
   return std::move(snapshot.copy);
 }

@@ -133,7 +133,7 @@ bool Replicas::start_visit(Slot& slot) {
   slot.lent = slot.visiting = visit.has_value();
   if (!visit) return false;
   tasks_.run(
-      Pool::kCopy, visit->name, slot.replica.id,
+      visit->pool, visit->name, slot.replica.id,
       [tile = slot.tile, work = std::move(visit->work)] { work(*tile); },
       [this, id = slot.replica.id, tile = slot.tile, done = std::move(visit->done)](auto result) {
         done(result.error);

@@ -49,6 +49,7 @@ class Replicas {
     std::function<void(const grid::Tile&)> work;
     std::function<void(const std::string& error)> done;
     bool is_brief = false;  ///< It only pins fields, so it is made at once and needs no thread.
+    Pool pool = Pool::kCopy;
   };
   /// Called when the tile is at rest, or with null if it has gone.
   using Visitor = std::function<std::optional<Visit>(const Replica*)>;
