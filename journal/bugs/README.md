@@ -41,6 +41,9 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md).
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md).
+- [On thin links, an iteration's results block a recovery or a handover](an-iterations-results-block-the-job.md).
+- [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
+- [Among a thousand nodes, resizes stall for 5 s, and leavers can wait until their deadline](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
 - [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md).
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
@@ -80,7 +83,6 @@ Each departs from promise 5, and costs only time.
 - [A grow can stall for over 2 s on links that halos already fill](a-grow-on-full-links-stalls.md).
 - [A shrink can stall for over 2 s if no core is idle](costly-seeds-stall-a-shrink.md).
 - [A deep shrink slows to its new speed before the nodes have gone](a-deep-shrink-slows-before-its-commit.md), by design, and has stalled for 2.2 s beyond that.
-- [A shrink can stall if frames are stored while copies spill](storing-a-frame-waits-for-a-spill.md).
 - [A deadline can force several stalls](a-deadline-can-force-stalls.md), by design, after a warning.
 - [Releasing the coordinator stalls a job whose time loop itself computes for seconds in one iteration](a-successor-replays-the-loop-in-one-stall.md).
 - [A `--stall-budget` of a second or less can be exceeded if no core is idle](a-small-stall-budget-is-overshot.md).
@@ -313,6 +315,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A Fortran file that the loop rewound kept its first line](a-rewound-file-was-appended-to.md)
 - [A save that was long gone hid the one that the nodes kept](a-save-long-gone-hid-the-kept-one.md)
 - [In a shrink, a save that spilled stalled a superstep for as long as the disk took](a-save-that-spills-stalls-a-shrink.md)
+- [In a shrink, storing a small frame waited for a whole spill](storing-a-frame-waits-for-a-spill.md)
 - [A save was reported after one of its holders had left](a-save-was-reported-after-its-holder-had-left.md)
 - [`status` showed a save that the history never mentioned](a-save-was-shown-but-never-logged.md)
 - [Leavers stayed for ever, because one owner of the save had gone](a-save-whose-owner-had-gone-was-not-written.md)

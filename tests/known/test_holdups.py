@@ -46,9 +46,12 @@ def test_a_handover_does_not_wait_for_an_iterations_results(late_in_a_shot):
         pytest.fail(f"no superstep ended for {stood_s:.1f} s")
 
 
-@still_open("a-skewed-stretch-holds-the-job.md")
-def test_a_leaver_goes_in_a_skewed_stretch_that_has_grown_long(job):
-    command = program("shooter", "--nx", 8192, "--ny", 4096, "--pace", 60, "--paced-after", 96)
+@pytest.mark.parametrize(
+    "from_x", [0, pytest.param(512, marks=still_open("a-skewed-stretch-holds-the-job.md"))]
+)
+def test_a_leaver_goes_in_a_skewed_stretch_that_has_grown_long(job, from_x):
+    slowing = ["--pace", 60, "--paced-after", 96, "--paced-from", from_x]
+    command = program("shooter", "--nx", 8192, "--ny", 4096, *slowing)
     job.start("abc", command)
     job.events.wait("step", step=94)
     time.sleep(10)
@@ -74,14 +77,16 @@ def test_a_stretch_that_is_cut_does_not_run_the_loop_again_in_one_stall(job):
         judge(job, max(step["took"] for step in supersteps(job) if step["t"] > began) - calm_s)
 
 
-@still_open("storing-a-frame-waits-for-a-spill.md")
-def test_a_small_frame_does_not_wait_for_a_shrinks_spill(job):
+@pytest.mark.parametrize("names", ["abcd", "dcba"])
+def test_a_small_frame_does_not_wait_for_a_shrinks_spill(job, names):
+    """The first node coordinates."""
     pace = 4
     command = program("toil", "--size", 5632, "--pace", pace, "--frames", 100)
     job.create(4, command, tile="352,352", checkpoint_every=0)
     job.ledger()
-    for name in "abcd":
+    for name in names:
         job.node(name, memory="280M", scratch=job.folder, env={"TOIL_DISK_MB_S": "11"})
+        job.events.wait("coordinator")
     job.events.wait("saved")
     job.events.wait("step", step=5)
     judge(job, max(step["took"] for step in shrink(job, "cd")) - 1.1 * pace / 2)

@@ -18,6 +18,8 @@ struct Options {
   double preparing_s = 0;
   double pace = 0;
   std::uint64_t paced_after = 0;
+  double first_pace = 0;
+  Index paced_from = 0;
 };
 
 void sleep_for(double seconds) {
@@ -35,7 +37,9 @@ int main(int argc, char** argv) {
   app.add_option("--shot", options.shot, "Supersteps in an iteration");
   app.add_option("--preparing", options.preparing_s, "Seconds that the loop needs before a shot");
   app.add_option("--pace", options.pace, "Node-seconds in a superstep");
-  app.add_option("--paced-after", options.paced_after, "Supersteps that go at full speed first");
+  app.add_option("--paced-after", options.paced_after, "Supersteps that go at the first pace");
+  app.add_option("--first-pace", options.first_pace, "Node-seconds in each of those");
+  app.add_option("--paced-from", options.paced_from, "Boxes that begin at a lower x keep that");
   CLI11_PARSE(app, argc, argv);
 
   bellows::Program program({.extent = {options.nx, options.ny}});
@@ -61,8 +65,8 @@ int main(int argc, char** argv) {
         p(i, j) = 2 * u(i, j) - p(i, j) + 0.1F * (around - 4 * u(i, j));
       }
     }
-    if (tile.step() <= options.paced_after) return;
-    sleep_for(options.pace * static_cast<double>(box.cells()) /
+    const bool is_paced = tile.step() > options.paced_after && box.lower[0] >= options.paced_from;
+    sleep_for((is_paced ? options.pace : options.first_pace) * static_cast<double>(box.cells()) /
               static_cast<double>(options.nx * options.ny));
   };
   const auto advance_and_listen = [=](auto& tile) {

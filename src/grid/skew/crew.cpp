@@ -49,15 +49,16 @@ bool Crew::may_advance(std::uint32_t lane) const {
 bool Crew::try_to_advance(std::uint32_t lane, const Advance& advance) {
   Lane& own = lanes_[lane];
   if (!may_advance(lane) || own.is_busy.exchange(true, std::memory_order_acquire)) return false;
-  const bool may = may_advance(lane);  // Another thread may have just been there.
-  if (may) {
-    const Index front = own.done.load(std::memory_order_relaxed);
-    if (!advance(lane, front)) return !(has_failed_ = true);  // The lane stays busy for good.
+  const Index front = own.done.load(std::memory_order_relaxed);
+  // Another thread may have just been there.
+  const Outcome outcome = may_advance(lane) ? advance(lane, front) : Outcome::kHeldUp;
+  if (outcome == Outcome::kFailed) return !(has_failed_ = true);  // The lane stays busy for good.
+  if (outcome == Outcome::kDone) {
     own.done.store(front + 1, std::memory_order_release);
     if (is_stalled_.load(std::memory_order_relaxed)) is_stalled_ = false;
   }
   own.is_busy.store(false, std::memory_order_release);
-  return may;
+  return outcome == Outcome::kDone;
 }
 
 bool Crew::try_to_help(const Advance& advance) {

@@ -17,8 +17,10 @@ namespace bellows::grid {
 /// lanes that have no thread, and leaves if there is nothing to do for long.
 class Crew {
  public:
-  /// Computes one front of one lane. False if it has failed, which ends the task.
-  using Advance = std::function<bool(std::uint32_t lane, Index front)>;
+  /// A failure ends the task. A front that is held up is asked for again.
+  enum class Outcome : std::uint8_t { kDone, kHeldUp, kFailed };
+  /// Computes one front of one lane, or the rest of it.
+  using Advance = std::function<Outcome(std::uint32_t lane, Index front)>;
 
   Crew(std::uint32_t lanes, Index fronts, Index lead, bool is_ring)
       : lanes_(lanes), fronts_(fronts), lead_(lead), is_ring_(is_ring) {}

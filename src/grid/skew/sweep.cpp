@@ -27,13 +27,17 @@ bool attempt(Sweep::Job& job, std::uint32_t tile, Step step, const Work& work) {
 Sweep::Shared::Shared(std::size_t number, const Schedule& schedule)
     : task(number),
       crew(schedule.pattern().lanes, schedule.pattern().fronts, schedule.lead(),
-           schedule.are_lanes_a_ring()) {}
+           schedule.are_lanes_a_ring()),
+      held_at(schedule.pattern().lanes) {}
 
 Sweep::Sweep(const Skewing& skewing, std::shared_ptr<const Schedule> schedule,
-             std::span<const std::shared_ptr<Tile>> tiles, std::vector<Level> levels)
+             std::span<const std::shared_ptr<Tile>> tiles, std::vector<Level> levels,
+             Frontier::Limit limit)
     : schedule_(std::move(schedule)),
       levels_(std::move(levels)),
       end_(levels_.size()),
+      frontier_(levels_.size(), std::move(limit)),
+      telling_width_(skewing.blueprint->tiling.thinnest(0) / 2),
       states_(tiles.size()),
       ended_at_(levels_.size()),
       unopened_(tiles.size()) {
@@ -66,15 +70,16 @@ void Sweep::supply(std::uint32_t tile) {
 }
 
 Step Sweep::brake() {
-  is_braking_ = true;
+  reach_ = std::max(reach_, frontier_.hold());
   return levels_[reach_ - 1].step;
 }
 
 void Sweep::go_on_to(Step last) {
   const std::size_t end = last - levels_.front().step + 1;
   BELLOWS_CHECK(reach_ <= end && end <= end_);
-  is_braking_ = false;
-  if (end_.exchange(end) == end) return;
+  const bool is_cut = end_.exchange(end) != end;
+  frontier_.let_go();  // Only now, or a thread could pass the end.
+  if (!is_cut) return;
   for (auto* ready : {&seams_, &waves_})
     std::ranges::copy(std::exchange(*ready, {}), std::back_inserter(released_));
   for (TileState& state : states_) {
@@ -155,8 +160,9 @@ void Sweep::settle() {
 std::size_t Sweep::ready() const {
   if (has_failed_) return 0;
   std::size_t ready = to_open_.size() + to_close_.size();
+  if (frontier_.holds()) return ready;
   for (const Shared& shared : shared_) ready += shared.crew.vacancies();
-  return ready + (is_braking_ ? 0 : seams_.size() + waves_.size() * schedule_->pattern().lanes);
+  return ready + seams_.size() + waves_.size() * schedule_->pattern().lanes;
 }
 
 bool Sweep::take(Job& job) {
@@ -168,15 +174,16 @@ bool Sweep::take(Job& job) {
     tiles->pop_back();
     return true;
   }
+  if (frontier_.holds()) return false;
   if (!take_lane(job)) {
-    if (is_braking_ || seams_.empty()) return false;
+    if (seams_.empty() || !frontier_.enter(levels_of(*seams_.begin()).first)) return false;
     job.kind = Job::Kind::kSeam;
     job.task = seams_.extract(seams_.begin()).value();
     job.tile = *task_of(job.task).seam_of;
     states_[job.tile].awaits_faces = states_[job.tile].has_remote_sides;
     ++running_seams_;
   }
-  reach_ = std::max(reach_, levels_of(job.task).second);
+  reach_ = std::max(reach_, levels_of(job.task).first + 1);
   return true;
 }
 
@@ -188,10 +195,10 @@ bool Sweep::take_lane(Job& job) {
   const auto has_vacancy = [](const Shared& shared) { return shared.crew.vacancies() > 0; };
   auto shared = may_go_on ? std::ranges::find(shared_, next, &Shared::task) : shared_.end();
   if (shared == shared_.end() || !has_vacancy(*shared)) {
-    auto chosen = may_go_on && !is_braking_ ? waves_.find(next) : waves_.end();
+    auto chosen = may_go_on ? waves_.find(next) : waves_.end();
     shared = chosen == waves_.end() ? std::ranges::find_if(shared_, has_vacancy) : shared_.end();
     if (shared == shared_.end()) {
-      if (chosen == waves_.end() && !is_braking_ && seams_.empty()) chosen = waves_.begin();
+      if (chosen == waves_.end() && seams_.empty()) chosen = waves_.begin();
       if (chosen == waves_.end()) return false;
       shared = shared_.emplace(shared_.end(), waves_.extract(chosen).value(), *schedule_);
     }
@@ -218,7 +225,12 @@ bool Sweep::compute(Job& job, const Schedule::Piece& piece, const Box& box) {
   return attempt(job, piece.tile, level.step, [&] {
     BoxResults results;
     Partial seams;
+    const bool is_timed =
+        frontier_.wants_time_of(nth) && box.upper[0] - box.lower[0] >= telling_width_;
+    const Seconds began_at = is_timed ? frontier_.now() : 0;
     tiles_[piece.tile].compute(level, box, results, seams);
+    if (is_timed)
+      frontier_.timed(nth, static_cast<double>(box.cells()), frontier_.now() - began_at);
     if (!results.empty()) job.results[{piece.tile, nth}].merge(std::move(results));
     if (!seams.is_identity()) job.partials[level.step].merge(seams);
   });
@@ -237,13 +249,27 @@ void Sweep::run_seam(Job& job, std::span<const Face> faces) {
 }
 
 void Sweep::run_lane(Job& job) {
+  job.shared->crew.work(
+      job.lane, [&](std::uint32_t lane, Index front) { return run_front(job, lane, front); });
+}
+
+Crew::Outcome Sweep::run_front(Job& job, std::uint32_t lane, Index front) {
   const Schedule::Task& task = task_of(job.task);
-  job.shared->crew.work(job.lane, [&](std::uint32_t lane, Index front) {
-    return std::ranges::all_of(task.lanes[lane], [&](const Schedule::Piece& piece) {
-      const Box box = schedule_->part_of(task, piece, front);
-      return is_empty(box) || compute(job, piece, box);
-    });
-  });
+  const std::ptrdiff_t first_level = first_level_of(job.task);
+  std::size_t& held_at = job.shared->held_at[lane];
+  for (std::size_t nth = held_at; nth < task.lanes[lane].size(); ++nth) {
+    const Schedule::Piece& piece = task.lanes[lane][nth];
+    const Box box = schedule_->part_of(task, piece, front);
+    const auto level = static_cast<std::size_t>(first_level + piece.level);
+    if (is_empty(box) || level >= end_) continue;
+    if (!frontier_.enter(level)) {
+      held_at = nth;
+      return Crew::Outcome::kHeldUp;
+    }
+    if (!compute(job, piece, box)) return Crew::Outcome::kFailed;
+  }
+  if (held_at != 0) held_at = 0;  // Other lanes share its cache line.
+  return Crew::Outcome::kDone;
 }
 
 void Sweep::run(Job& job) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "grid/skew/crew.hpp"
+#include "grid/skew/frontier.hpp"
 #include "grid/skew/schedule.hpp"
 #include "grid/skew/swept_tile.hpp"
 #include "grid/slip.hpp"
@@ -54,7 +55,8 @@ class Sweep {
 
   /// `tiles` are the schedule's. Of `levels`, only the steps, phases and globals need be set.
   Sweep(const Skewing& skewing, std::shared_ptr<const Schedule> schedule,
-        std::span<const std::shared_ptr<Tile>> tiles, std::vector<Level> levels);
+        std::span<const std::shared_ptr<Tile>> tiles, std::vector<Level> levels,
+        Frontier::Limit limit);
 
   /// Both are neighbours on this node.
   void link(std::uint32_t tile, Side side, std::uint32_t neighbour);
@@ -63,7 +65,8 @@ class Sweep {
   /// It has all its faces from other nodes, for its next seam.
   void supply(std::uint32_t tile);
 
-  /// Gives out no more jobs for now. Returns the superstep that it is bound to reach.
+  /// Gives out no more jobs for now. Returns the superstep that it is bound to reach. A sweep that
+  /// has met its limit gives out none either, and waits for this.
   Step brake();
   /// Ends the braking, and the sweep with that superstep.
   void go_on_to(Step last);
@@ -88,7 +91,8 @@ class Sweep {
 
     std::size_t task = 0;
     Crew crew;
-    bool is_counted = false;  ///< As done. Some of its threads may have yet to leave.
+    std::vector<std::size_t> held_at;  ///< By lane: pieces done of a front that was held up.
+    bool is_counted = false;           ///< As done. Some of its threads may have yet to leave.
     Seconds cost = 0;
   };
 
@@ -115,6 +119,7 @@ class Sweep {
   bool compute(Job& job, const Schedule::Piece& piece, const Box& box);
   void run_seam(Job& job, std::span<const Face> faces);
   void run_lane(Job& job);
+  Crew::Outcome run_front(Job& job, std::uint32_t lane, Index front);
   void leave_lane(Job& job, Seconds took);
 
   const std::shared_ptr<const Schedule> schedule_;
@@ -123,7 +128,9 @@ class Sweep {
   /// Of the levels, those that are to be run. Threads read it, but never at a level that a cut
   /// could leave out.
   std::atomic<std::size_t> end_;
-  std::size_t reach_ = 1;  ///< The same, for those that some job has set out for.
+  std::size_t reach_ = 1;  ///< The same, for those at which some job has begun.
+  Frontier frontier_;
+  const Index telling_width_;  ///< Shorter rows cost more for each cell, so they are not timed.
 
   std::vector<TileState> states_;
   std::vector<Seconds> ended_at_;  ///< By level.
@@ -137,7 +144,6 @@ class Sweep {
   std::set<std::size_t> waves_;
   std::size_t running_seams_ = 0;
   std::list<Shared> shared_;
-  bool is_braking_ = false;
   bool has_failed_ = false;
 };
 

@@ -6,31 +6,13 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "grid/skew/holding.hpp"
 #include "grid/skew/regions.hpp"
 #include "grid/tile/edges.hpp"
 #include "grid/tile/normal_form.hpp"
 #include "grid/tile/seams.hpp"
 
 namespace bellows::grid {
-namespace {
-
-class Holding {
- public:
-  explicit Holding(std::atomic_flag& flag) : flag_(flag) {
-    while (flag.test_and_set(std::memory_order_acquire)) flag.wait(true);
-  }
-  ~Holding() {
-    flag_.clear(std::memory_order_release);
-    flag_.notify_one();
-  }
-  Holding(const Holding&) = delete;
-  Holding& operator=(const Holding&) = delete;
-
- private:
-  std::atomic_flag& flag_;
-};
-
-}  // namespace
 
 SweptTile::SweptTile(const Skewing& skewing, Tile& tile)
     : skewing_(skewing),

@@ -539,6 +539,9 @@ inline constexpr std::uint64_t kMostSkewPlanningAtOnce = 1 << 23;
 inline constexpr std::uint64_t kMostSkewPlanning = 1 << 29;
 /// Of the stall budget. Supersteps end a band at a time.
 inline constexpr double kLongestBand = 0.5;
+/// A sweep enters no further superstep once those so far look like taking this long. That is far
+/// beyond any plan, since it goes by single boxes, and to stop for nothing idles the node.
+inline constexpr Seconds kLongestSweep = 10;
 /// Stretches between two trials of what was slower, at most, and supersteps in a plain trial.
 inline constexpr std::uint64_t kLongestGapInTrials = 64;
 inline constexpr std::size_t kStepsInTrial = 2;

@@ -75,8 +75,8 @@ class Sweeps : public ::testing::TestWithParam<int> {
     for (Node& node : nodes_) {
       std::vector<Dataflow::Member> members;
       for (const TileId id : node.ids) members.push_back({{.id = id}, tiles_[id]});
-      node.dataflow =
-          std::make_unique<Dataflow>(*engine_, std::move(members), kThreads, [] { return 0.0; });
+      node.dataflow = std::make_unique<Dataflow>(*engine_, std::move(members), kThreads,
+                                                 [this] { return now_ += tick_s_(); });
     }
     for (const auto& tile : tiles_) deliver(tile->faces());
   }
@@ -89,7 +89,7 @@ class Sweeps : public ::testing::TestWithParam<int> {
     }
   }
 
-  void allow(Step from, Step to) {
+  void allow(Step from, Step to, int band = 0) {
     std::vector<SharedCursor> cursors;
     for (Step step = from; step < to; ++step) {
       auto cursor = std::make_shared<wire::Cursor>();
@@ -98,10 +98,10 @@ class Sweeps : public ::testing::TestWithParam<int> {
       cursors.push_back(cursor);
     }
     for (Node& node : nodes_) {
-      const grid::Pattern pattern{up_to(4), up_to(4), up_to(3), up_to(8),
+      const grid::Pattern pattern{band > 0 ? band : up_to(4), up_to(4), up_to(3), up_to(8),
                                   static_cast<std::uint32_t>(up_to(3))};
       SkewTuner::Choice skew{.from = std::min(to - 1, from + up_to(3) - 1)};
-      if (up_to(6) > 1)
+      if (up_to(6) > 1 || band > 0)
         skew.schedule = grid::Schedule::plan(*engine_->skewing(), node.ids, pattern, UINT64_MAX);
       node.dataflow->allow(cursors, {}, skew, 0);
       node.arrived = 0;
@@ -154,6 +154,31 @@ class Sweeps : public ::testing::TestWithParam<int> {
     return std::ranges::all_of(nodes_, [](auto& node) { return node.arrived == node.ids.size(); });
   }
 
+  void expect_the_bits_of_a_serial_run() const {
+    EXPECT_EQ(counted_, kSteps * tiles_.size());
+    const grid::SerialRun expected = grid::run_to_end(engine_);
+    for (TileId id = 0; id < tiles_.size(); ++id)
+      ASSERT_EQ(tiles_[id]->hash(), expected.tile(id).hash()) << "tile " << id;
+  }
+
+  /// Each stretch is cut after so many turns. Gives the most supersteps that one had.
+  Step cut_tall_stretches(const std::function<int()>& turns_before) {
+    Step most = 0;
+    for (Step step = 0; step < kSteps;) {
+      allow(step, kSteps, 12);
+      for (int turns = turns_before(); turns > 0; --turns) act();
+      const Step horizon = have_all_arrived() ? kSteps : cut_short(step);
+      for (int turns = 0; !have_all_arrived(); ++turns) {
+        if (turns == 10'000'000) throw Error("it is stuck");
+        act();
+      }
+      most = std::max(most, horizon - std::exchange(step, horizon));
+    }
+    return most;
+  }
+
+  Seconds now_ = 0;
+  std::function<Seconds()> tick_s_ = [] { return 0.0; };  ///< Between two looks at the clock.
   std::mt19937 random_{static_cast<std::mt19937::result_type>(GetParam())};
   std::shared_ptr<const grid::Engine> engine_;
   std::vector<std::shared_ptr<grid::Tile>> tiles_;
@@ -175,10 +200,28 @@ TEST_P(Sweeps, GiveTheBitsOfASerialRunThoughTheyAreCutShort) {
     }
     step = horizon;
   }
-  EXPECT_EQ(counted_, kSteps * tiles_.size());
-  const grid::SerialRun expected = grid::run_to_end(engine_);
-  for (TileId id = 0; id < tiles_.size(); ++id)
-    ASSERT_EQ(tiles_[id]->hash(), expected.tile(id).hash()) << "tile " << id;
+  expect_the_bits_of_a_serial_run();
+}
+
+TEST_P(Sweeps, WhoseSuperstepsHaveGrownLongCanBeEndedSoon) {
+  tick_s_ = [] { return 1e5; };
+  EXPECT_LE(cut_tall_stretches([] { return 20'000; }), 8);
+  expect_the_bits_of_a_serial_run();
+}
+
+TEST_P(Sweeps, GiveTheSameBitsWhereverTheyAreHeldUp) {
+  tick_s_ = [this] { return up_to(200) == 1 ? 0 : 1e5; };
+  cut_tall_stretches([this] { return up_to(40 * static_cast<int>(tiles_.size())); });
+  expect_the_bits_of_a_serial_run();
+}
+
+TEST(Frontier, BoxesThatHaveOnlyLostTheirCoreHoldNothing) {
+  grid::Frontier frontier(48, {.cells_per_thread = 1e8, .longest_s = 10});
+  for (std::size_t level = 0; level < 48; ++level) {
+    ASSERT_TRUE(frontier.enter(level));
+    frontier.timed(level, 1e3, 4e-3);
+    if (level > 0) frontier.timed(level - 1, 1e3, 1e-6);
+  }
 }
 
 }  // namespace

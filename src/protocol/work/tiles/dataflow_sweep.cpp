@@ -20,7 +20,13 @@ void Dataflow::begin_sweep(const SkewTuner::Choice& skew) {
     const wire::Cursor& cursor = *stage_at(step).cursor;
     levels.push_back({.step = step + 1, .phase = cursor.phase(), .globals = cursor.globals()});
   }
-  sweep_ = std::make_unique<grid::Sweep>(*skewing_, skew.schedule, cells_, std::move(levels));
+  grid::Frontier::Limit limit{.clock = clock_, .longest_s = tuning::kLongestSweep};
+  const grid::Tiling& tiling = skewing_->blueprint->tiling;
+  for (const TileId id : ids_)
+    limit.cells_per_thread += static_cast<double>(Box{tiling.lower(id), tiling.upper(id)}.cells());
+  limit.cells_per_thread /= static_cast<double>(turns_.size());
+  sweep_ = std::make_unique<grid::Sweep>(*skewing_, skew.schedule, cells_, std::move(levels),
+                                         std::move(limit));
   for (Index index = 0; index < tiles_.size(); ++index) {
     for (grid::SideSet left = tiles_[index].local; left != 0; left &= left - 1)
       sweep_->link(index, std::countr_zero(left), neighbour(index, std::countr_zero(left)));
