@@ -63,6 +63,17 @@ def test_a_leaver_goes_in_a_skewed_stretch_that_has_grown_long(job, from_x):
         pytest.fail("the release cost a rollback")
 
 
+def test_a_batch_that_slows_down_is_cut_at_the_stall_budget(job, monkeypatch):
+    monkeypatch.setenv("BELLOWS_SKEW", "on")
+    slowing = ["--first-pace", 0.025, "--pace", 0.1, "--paced-after", 200]
+    job.start("a", program("shooter", "--nx", 64, "--ny", 128, *slowing), tile="64,64")
+    job.events.wait("step", step=198)
+    began = time.time()
+    job.events.wait("step", step=201)
+    if (took := time.time() - began) > 3.2:
+        pytest.fail(f"the history heard of no superstep for {took:.1f} s")
+
+
 def test_a_stretch_that_is_cut_does_not_run_the_loop_again_in_one_stall(job):
     job.start(["first"], program("shooter", "--nx", 8192, "--ny", 8192, "--preparing", 5))
     began = job.events.wait("step", step=200)["t"]

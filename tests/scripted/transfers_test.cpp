@@ -33,6 +33,18 @@ class Transfers : public TimedScript {
     run_for(20);
   }
 
+  void begin_with_eight_nodes_that_must_spill() {
+    const auto more = [](Scenario& scenario) {
+      const grid::Engine& engine = scenario.workload.engine();
+      const auto share = static_cast<double>(32 * engine.packed_bytes(0));
+      scenario.memory_bytes = scenario.shelf_bytes =
+          48 * engine.live_bytes(0) + static_cast<std::uint64_t>(0.5 * share);
+      scenario.scratch_s_per_byte = 24 / share;
+      scenario.settings.set_save_every(40);
+    };
+    begin_at({.kernel_s = 0.125, .crossing_s = 0.005, .more = more}, 8, 0);
+  }
+
   Seconds longest_step_since(std::string_view name) {
     Seconds longest = 0;
     Seconds last = protocol::kNever;
@@ -152,17 +164,17 @@ TEST_P(Transfers, ADeadlineThatLeavesNoTimeToSpareTheKernelsIsKeptAndSaysSoFirst
 
 // Each survivor has memory for 2.2 times its new share, and a disk that takes 24 s for one.
 TEST_P(Transfers, NoSuperstepWaitsForADrainsSaveToSpill) {
-  const auto more = [](Scenario& scenario) {
-    const grid::Engine& engine = scenario.workload.engine();
-    const auto share = static_cast<double>(32 * engine.packed_bytes(0));
-    scenario.memory_bytes = scenario.shelf_bytes =
-        48 * engine.live_bytes(0) + static_cast<std::uint64_t>(0.5 * share);
-    scenario.scratch_s_per_byte = 24 / share;
-    scenario.settings.set_save_every(40);
-  };
-  begin_at({.kernel_s = 0.125, .crossing_s = 0.005, .more = more}, 8, 0);
+  begin_with_eight_nodes_that_must_spill();
   reclaim(2, 8);
   EXPECT_LT(time_until_gone(2, 8), 80);
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_P(Transfers, ASuccessorGoesOnWaitingForTheRoomOfADrainsSave) {
+  begin_with_eight_nodes_that_must_spill();
+  run_for(70);
+  reclaim(0, 6);
+  EXPECT_LT(time_until_gone(0, 6), 80);
   EXPECT_THAT(warnings(), IsEmpty());
 }
 

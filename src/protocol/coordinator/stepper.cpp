@@ -334,8 +334,10 @@ bool Stepper::cut_short(bool needs_every_boundary) {
   if (!order.is_braking()) {
     const bool is_wanted = needs_every_boundary || !is_at_rest() || order.release_by() > 0 ||
                            office_.context.record().suspending();
-    const Seconds patience =
-        tuning::kPromptBoundary + (is_wanted ? 0 : tuning::kOverlongStretch * expected_s_);
+    const Seconds overlong_s =
+        std::min(tuning::kOverlongStretch * expected_s_,
+                 std::max(expected_s_, stall_budget(office_.context.settings())));
+    const Seconds patience = tuning::kPromptBoundary + (is_wanted ? 0 : overlong_s);
     const Seconds age = office_.context.job_time() - order.cursor().issued_at();
     if (has_braked_ || !office_.context.due(office_.context.now() + patience - age)) return false;
     has_braked_ = true;

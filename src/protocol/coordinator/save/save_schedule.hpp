@@ -48,7 +48,8 @@ class SaveSchedule {
   SaveBudget budget_{office_};
   FrameRoom frame_room_{office_};
   bool lacks_room_ = false;
-  Seconds near_since_ = 0;
+  /// A successor may find a save waiting for room already.
+  Seconds near_since_ = office_.context.now();
   Seconds resizing_since_ = kNever;   ///< The first resize since the last save.
   Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
   int given_up_for_drains_ = 0;
