@@ -42,6 +42,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md).
 - [On thin links, an iteration's results block a recovery or a handover](an-iterations-results-block-the-job.md).
+- [A crash of the larger rack holds the job for longer than promised](a-lost-rack-holds-the-job.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
 - [Among a thousand nodes, resizes stall for 5 s, and leavers can wait until their deadline](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
