@@ -40,11 +40,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A crash of the larger rack holds the job for up to 3 s longer than promised](a-lost-rack-holds-the-job.md).
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md).
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
-- [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md).
-- [On thin links, an iteration's results block a recovery or a handover](an-iterations-results-block-the-job.md).
-- [A crash of the larger rack holds the job for longer than promised](a-lost-rack-holds-the-job.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
-- [Among a thousand nodes, resizes stall for 5 s, and leavers can wait until their deadline](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
 - [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md).
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
@@ -61,6 +57,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 Nothing is lost.
 
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
+- [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
@@ -84,6 +81,8 @@ Each departs from promise 5, and costs only time.
 - [A grow can stall for over 2 s on links that halos already fill](a-grow-on-full-links-stalls.md).
 - [A shrink can stall for over 2 s if no core is idle](costly-seeds-stall-a-shrink.md).
 - [A deep shrink slows to its new speed before the nodes have gone](a-deep-shrink-slows-before-its-commit.md), by design, and has stalled for 2.2 s beyond that.
+- [A save can stall a superstep if no core is idle or memory is short](a-save-can-stall-a-superstep.md), also in a resize.
+- [A drain onto a very slow newcomer goes at its speed](a-slow-newcomer-sets-a-drains-pace.md), if no other node can take the tiles.
 - [A deadline can force several stalls](a-deadline-can-force-stalls.md), by design, after a warning.
 - [Releasing the coordinator stalls a job whose time loop itself computes for seconds in one iteration](a-successor-replays-the-loop-in-one-stall.md).
 - [A `--stall-budget` of a second or less can be exceeded if no core is idle](a-small-stall-budget-is-overshot.md).

@@ -6,6 +6,7 @@
 
 **Still open.** It takes a body whose own code, without its kernels, needs over 2 s in one iteration. So let the body return more often, or move that work into a kernel.
 The successor could be named early and catch up in the background. But the second run cannot go on beside the first, since a body may use its process's variables within an iteration, and it guards against a wrong answer, which comes first.
+Nor is catching up sure to end: if the body's own code takes most of each superstep, a replay gains on the job too slowly for the deadline. A paused body is a stack and a heap of the program's own, which cannot be sent.
 No fix was tried.
 
 **Test.** `tests/e2e/test_long_iterations.py` is expected to fail.

@@ -5,6 +5,7 @@ A superstep in which the seeds arrive stalls for 2.0 to 2.7 s, with no warning. 
 
 **Cause.** Probably this: early in the superstep a survivor has time to spare, and spends it on receiving. The tiles that arrive must then be computed too.
 
-**Still open.** Counting what a node owes against its transfers, in every superstep, was tried. It left the stall as it was, and made releases longer. The cost is time alone.
+**Still open.** Counting what a node owes against its transfers, in every superstep, was tried. It left the stall as it was, and made releases longer.
+Counting the tiles that have yet to come against its time to spare was tried too. Three seeds of four stalled as before, by 2.0 to 2.3 s, so the cause above is at most a part. The cost is time alone.
 
 **Test.** `Transfers.SeedsThatCostMuchToMoveStallNoShrink`, in `tests/scripted/transfers_test.cpp`, which is expected to fail.

@@ -140,6 +140,15 @@ def test_a_correct_program_goes_back_once_at_most_and_is_slowed_only_if_nodes_di
     assert logs(job) and (SLOW in logs(job)) == (goes_back or way == "loops-log")
 
 
+@still_open("an-allowed-variable-can-cost-a-rollback.md")
+def test_a_flag_against_repeated_warnings_costs_no_rollback_and_no_speed(job):
+    command = program("relay", "warns-once", 900, 1000)
+    job.run(3, command, threads=2, tile=TILE)
+    assert_is_right(job, command)
+    if rollbacks(job) or SLOW in logs(job):
+        pytest.fail("the job went back, or repeats every kernel call")
+
+
 def test_a_cache_whose_entries_differ_between_nodes_is_slowed_and_told_so(job):
     command = program("relay", "plans", LATE, 1000)
     job.run(3, command, tile=TILE)

@@ -260,5 +260,30 @@ TEST_P(Transfers, ADeepShrinkKeepsItsSpeedUntilTheCommit) {
           fmt::format("a superstep of 4 s took {:.1f} s before the switch", longest_s));
 }
 
+TEST_P(Transfers, AnOverdueSaveStallsNoGrow) {
+  expect_to_fail("a-save-can-stall-a-superstep.md", "stalled for");
+  const auto more = [](Scenario& scenario) {
+    with_full_cores(0.055)(scenario);
+    scenario.settings.clear_save_every();
+  };
+  begin_at({.kernel_s = 0.22, .crossing_s = 0.02, .tiles = 216, .more = more, .is_timed = false}, 2,
+           2);
+  run_for(30);
+  for (const int number : {2, 3}) start(number);
+  const Seconds stall_s = longest_step_until([&] { return works(2) && works(3); }) - 108 * 0.22;
+  require(stall_s < 2, fmt::format("a superstep stalled for {:.1f} s", stall_s));
+}
+
+TEST_P(Transfers, ADrainOntoAVerySlowNewcomerKeepsTheJobsSpeed) {
+  expect_to_fail("a-slow-newcomer-sets-a-drains-pace.md", "stalled for");
+  const auto more = [](Scenario& scenario) { scenario.machines[2].speed = 0.2; };
+  begin_at({.kernel_s = 0.02, .more = more, .is_timed = false}, 2, 1);
+  join(2);
+  reclaim(0, 2);
+  const Seconds stall_s =
+      longest_step_until([&] { return cluster().alive().size() == 1; }) - 64 * 0.02;
+  require(stall_s < 2, fmt::format("a superstep stalled for {:.1f} s", stall_s));
+}
+
 }  // namespace
 }  // namespace bellows::sim
