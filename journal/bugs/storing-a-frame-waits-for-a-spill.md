@@ -18,4 +18,4 @@ The longest superstep now takes 2.6 to 2.8 s.
 
 **Wrong guesses.** The first cause was taken for the only one. The fifth showed in one run of three, and was first put down to a tally that is missing while the tree forms.
 
-**Tests.** `Shelf.SmallFramesDoNotWaitForTheRoomThatComingTilesNeed` and the two after it, and `Transfers.ASuccessorGoesOnWaitingForTheRoomOfADrainsSave`. On real processes, `test_a_small_frame_does_not_wait_for_a_shrinks_spill`, in `tests/known/test_holdups.py`, which takes over a minute.
+**Tests.** `Shelf.SmallFramesDoNotWaitForTheRoomThatComingTilesNeed` and the two after it. On real processes, `test_a_small_frame_does_not_wait_for_a_shrinks_spill`, in `tests/known/test_holdups.py`, which takes over a minute. Only that covers the third and fifth causes: a script for the fifth passed without the fix.

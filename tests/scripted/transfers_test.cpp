@@ -170,14 +170,6 @@ TEST_P(Transfers, NoSuperstepWaitsForADrainsSaveToSpill) {
   EXPECT_THAT(warnings(), IsEmpty());
 }
 
-TEST_P(Transfers, ASuccessorGoesOnWaitingForTheRoomOfADrainsSave) {
-  begin_with_eight_nodes_that_must_spill();
-  run_for(70);
-  reclaim(0, 6);
-  EXPECT_LT(time_until_gone(0, 6), 80);
-  EXPECT_THAT(warnings(), IsEmpty());
-}
-
 // No node has memory for copies, so the new owners would rather fetch theirs. But the leaver has
 // none.
 TEST_P(Transfers, NoSaveWaitsForCopiesThatALeaverWithAFullDiskCannotHold) {
