@@ -50,4 +50,4 @@ From 800,000,000 and from 800,100,000, all with `--last-copy`: 4,000 mixed, 3,00
 Of 800 storms with frames, snapshots or long iterations, from 900,000,000, one failed. In 900100061 the coordinator died just after it had published a checkpoint, and the job then suspended.
 `suspended` names that checkpoint's step, but no `checkpoint` event does, so the judge calls the save unwritten. That is open.
 
-Seed 702004464 of the mix `newcomers` passes now only because the order of a grow's seeds has changed. Seeds 700052654 and 710000817 still show its cause.
+Seed 702004464 of the mix `newcomers` passes now only because the order of a grow's seeds has changed. Seed 710000817 still shows its cause.
