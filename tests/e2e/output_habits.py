@@ -167,10 +167,6 @@ def after_superstep(n: int) -> None:
     if HABIT == "collection":
         os.lseek(collection, -2, os.SEEK_END)
         os.write(collection, b"%d\n0\n" % n)
-    if HABIT == "echo-system":
-        os.system(f"echo {n} >> run.log")
-    if HABIT == "echo-subprocess":
-        subprocess.run(f"echo {n} >> run.log", shell=True, check=True)
     if HABIT == "latest":
         Path("latest").write_text(str(n))
     if HABIT == "thread":
