@@ -108,6 +108,7 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 
 - [Holders that had saved on, unreported, were not waited for](holders-of-a-later-save-were-ignored.md)
 - [Many preemptible nodes kept each other's copies, though the others had room](many-preemptible-nodes-kept-each-others-copies.md)
+- [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
 - [A lasting partition stopped the job for good](a-lasting-partition-stopped-the-job-for-good.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)

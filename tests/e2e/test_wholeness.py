@@ -1,11 +1,12 @@
 """No command takes a part of a job for the whole, or says what it has not seen to be so."""
 
+import json
 import os
 import shutil
 import subprocess
 
 import pytest
-from harness import HEAT, KESTREL, Job, program
+from harness import HEAT, KESTREL, Job, program, wait_until
 
 
 def finish_twice(job):
@@ -165,3 +166,15 @@ def test_two_programs_share_an_iteration_only_on_request(job):
     other = "--", *program("marcher", "one-iteration", 2e12)
     assert "--unchecked iteration" in job.refused("amend", *other)
     job.command("amend", *other, unchecked="iteration")
+
+
+def test_a_history_that_is_deleted_under_its_writer_is_put_back(job):
+    job.run(2, program("marcher", "one-iteration", 1e12))
+    job.events.wait("step")
+    shutil.rmtree(job.path / "events", ignore_errors=True)
+    wait_until(lambda: len(list(job.path.glob("events/*.jsonl"))) > 1, "the next segment")
+    job.command("suspend")
+    job.command("verify")
+    events = map(json.loads, job.command("events").splitlines())
+    steps = {event["step"] for event in events if event["event"] == "step"}
+    assert steps >= set(range(1, job.status()["step"]))

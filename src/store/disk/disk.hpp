@@ -34,6 +34,8 @@ class Disk {
     virtual void rewind(std::uint64_t offset) = 0;
     /// For a file that is not synced: a network file system may refuse the bytes only now.
     virtual void close() {}
+    /// Reads the file even if it has lost its name. Gives nothing if that cannot be done.
+    virtual Bytes salvage(std::uint64_t /*offset*/, std::uint64_t /*size*/) const { return {}; }
     /// Whether the bytes may have to cross this machine's network link.
     virtual bool is_remote() const { return false; }
   };

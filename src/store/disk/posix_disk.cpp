@@ -89,6 +89,13 @@ class File final : public Disk::Writer, public Disk::Patcher {
     if (::close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("write", path_);
   }
 
+  Bytes salvage(std::uint64_t offset, std::uint64_t size) const override try {
+    const std::string own = fmt::format("/proc/self/fd/{}", descriptor_);
+    return File(::open(own.c_str(), O_RDONLY | O_CLOEXEC), path_).read(offset, size);
+  } catch (const Error&) {
+    return {};
+  }
+
   bool is_remote() const override {
     constexpr std::uint32_t kZfs = 0x2fc12fc1;
     constexpr std::array<std::uint32_t, 7> kLocal{EXT4_SUPER_MAGIC,

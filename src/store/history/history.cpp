@@ -37,12 +37,24 @@ std::vector<std::uint64_t> surplus_layouts(std::vector<std::uint64_t> kept) {
 /// A writer syncs before it adds a batch to more than this.
 constexpr std::uint64_t kMostUnsyncedBytes = 1 << 20;
 
+/// Durably. Gives its length.
+std::uint64_t write_header(Disk& job, const Segment& segment, Disk::Writer& file, Header header,
+                           const Summary& summary) {
+  header.identity = job.identity().value_or("");
+  const Bytes bytes = close_batch(header_line(header), summary);
+  file.append(bytes);
+  file.sync();
+  sync_path(job, segment.path());
+  return bytes.size();
+}
+
 class SegmentWriter final : public HistoryWriter {
  public:
-  SegmentWriter(std::shared_ptr<Disk> job, const Segment& segment,
+  SegmentWriter(std::shared_ptr<Disk> job, const Segment& segment, std::string address,
                 std::unique_ptr<Disk::Writer> file, std::uint64_t length, const Summary& inherited)
       : job_(std::move(job)),
         segment_(segment),
+        address_(std::move(address)),
         file_(std::move(file)),
         synced_(length),
         inherited_(inherited),
@@ -59,6 +71,7 @@ class SegmentWriter final : public HistoryWriter {
     const auto repeated =
         static_cast<std::size_t>(std::ranges::mismatch(lines, unacknowledged_).in1 - lines.begin());
     if (repeated < lines.size() && !is_deposed()) {
+      move_on_if_gone();
       Write write{.summary = summary_};
       std::string text;
       for (std::size_t i = repeated; i < lines.size(); ++i) {
@@ -76,10 +89,13 @@ class SegmentWriter final : public HistoryWriter {
   }
 
   bool is_deposed() override {
-    deposed_ = deposed_ || std::ranges::any_of(list_segments(*job_), [&](const Segment& other) {
-                 return other.term > segment_.term ||
-                        (other.coordinator == segment_.coordinator && other > segment_);
-               });
+    if (deposed_) return true;
+    const std::vector<Segment> segments = list_segments(*job_);
+    seems_gone_ = std::ranges::count(segments, segment_) == 0;
+    deposed_ = std::ranges::any_of(segments, [&](const Segment& other) {
+      return other.term > segment_.term ||
+             (other.coordinator == segment_.coordinator && other > segment_);
+    });
     return deposed_;
   }
 
@@ -97,6 +113,7 @@ class SegmentWriter final : public HistoryWriter {
     recover();
     make_durable();
     if (is_deposed()) return;
+    move_on_if_gone();
     write_whole(final_status_path(segment_.term), with_identity(*job_, status));
   }
 
@@ -118,8 +135,9 @@ class SegmentWriter final : public HistoryWriter {
   /// Readers give a batch only once something follows it.
   void vouch() {
     secure_for_readers();
-    if (!is_deposed())
-      perform({.bytes = Bytes(kVoucher), .lines = unacknowledged_, .summary = summary_});
+    if (is_deposed()) return;
+    move_on_if_gone();
+    perform({.bytes = Bytes(kVoucher), .lines = unacknowledged_, .summary = summary_});
   }
 
   std::uint64_t length() const { return synced_ + unsynced_.size(); }
@@ -143,7 +161,8 @@ class SegmentWriter final : public HistoryWriter {
   /// After a write or a sync has failed, the system may have given up all that was not synced. So
   /// that is written again, in the same place, as readers and successors may have seen it there.
   /// Not after a batch that was only spoilt: this node might then spoil the others too.
-  void recover() {
+  void recover() try {
+    if (left_) return begin_next_segment();
     // A write that failed may have left nothing, a torn batch that readers skip, or a whole one.
     if (in_doubt_) settle(whole(*job_, segment_.path()).length);
     if (!has_failed_) return;
@@ -156,6 +175,50 @@ class SegmentWriter final : public HistoryWriter {
     if (!std::ranges::equal(unsynced_, read, will_do))
       throw Error("{} does not read back as it was written", segment_.path());
     has_failed_ = false;
+  } catch (const Error&) {
+    // A file server refuses every write to a file that another machine has deleted.
+    if (left_ || is_deposed() || !move_on_if_gone()) throw;
+  }
+
+  /// A segment that has been deleted is put back, if it can still be read, and sealed by a new one.
+  /// If it cannot, that seal shows readers what is missing.
+  bool move_on_if_gone() {
+    if (!std::exchange(seems_gone_, false) || job_->size(segment_.path())) return false;
+    Span sealed{segment_.path(), length()};
+    if (file_->salvage(synced_ - 1, 1).empty()) {
+      unacknowledged_.clear();
+    } else {
+      put_back();
+      if (const auto last = last_batch(*job_, sealed)) sealed.length = last->end;
+    }
+    left_ = sealed;
+    ++segment_.attempt;
+    begin_next_segment();
+    return true;
+  }
+
+  void put_back() const {
+    replace_file(*job_, segment_.path(), "back", [&](Disk::Writer& copy) {
+      for (std::uint64_t at = 0; at < synced_;) {
+        const Bytes bytes = file_->salvage(at, std::min(kMostUnsyncedBytes, synced_ - at));
+        if (bytes.empty()) throw Error("{} has been deleted", segment_.path());
+        copy.append(bytes);
+        at += bytes.size();
+      }
+      copy.append(unsynced_);
+    });
+  }
+
+  void begin_next_segment() {
+    job_->remove(segment_.path());  // An earlier try may have left it.
+    auto file = job_->create(segment_.path());
+    if (!file) throw Error("{} has another writer", segment_.path());
+    synced_ = write_header(*job_, segment_, *file, {address_, left_.value()}, summary_);
+    file_ = std::move(file);
+    unsynced_.clear();
+    in_doubt_.reset();
+    has_failed_ = false;
+    left_.reset();
   }
 
   /// Returns whether the write counts. If not, blanks stand for what it left.
@@ -195,6 +258,7 @@ class SegmentWriter final : public HistoryWriter {
 
   std::shared_ptr<Disk> job_;
   Segment segment_;
+  std::string address_;
   std::unique_ptr<Disk::Writer> file_;
   std::uint64_t synced_;     ///< The file is durable up to here.
   Bytes unsynced_;           ///< The rest of it.
@@ -204,6 +268,8 @@ class SegmentWriter final : public HistoryWriter {
   std::optional<Write> in_doubt_;
   std::vector<std::string> unacknowledged_;  ///< In the file, though their append() threw.
   bool deposed_ = false;
+  bool seems_gone_ = false;
+  std::optional<Span> left_;  ///< A segment that was deleted, until the next one has its header.
 };
 
 bool is_overtaken(const Head& head, const std::vector<Segment>& segments) {
@@ -328,13 +394,9 @@ std::unique_ptr<HistoryWriter> open_history(std::shared_ptr<Disk> job, const Hea
   // vouches for all of it.
   if (!sealed.path.empty())
     job->sync_anew(sealed.path, last.begin - std::min(last.begin, kMostUnsyncedBytes));
-  const Bytes header = close_batch(
-      header_line({head.coordinator.address, sealed, job->identity().value_or("")}), summary);
-  file->append(header);
-  file->sync();
-  sync_path(*job, own.path());
-  return std::make_unique<SegmentWriter>(std::move(job), own, std::move(file), header.size(),
-                                         summary);
+  const auto length = write_header(*job, own, *file, {head.coordinator.address, sealed}, summary);
+  return std::make_unique<SegmentWriter>(std::move(job), own, head.coordinator.address,
+                                         std::move(file), length, summary);
 }
 
 std::optional<Head> read_head(Disk& job) {

@@ -13,6 +13,8 @@ namespace bellows::store {
 namespace {
 
 constexpr std::string_view kEventStart = R"({"t":)";
+/// In place of the path of a segment that nothing names any more.
+constexpr std::string_view kBeginning = "events/";
 
 struct Tip {
   Span span;
@@ -92,6 +94,19 @@ std::optional<std::uint64_t> find_damaged_batch(Disk& job, const Span& file, boo
   return was_vouched_for(rest) && !was_cut_off ? std::optional(end) : std::nullopt;
 }
 
+/// Of a segment that follows none. Its writer may have found the earlier ones deleted.
+bool begins_in_mid_run(Disk& job, const Span& file) {
+  std::optional<Step> first;
+  scan_batches(job, file, 0, [&](const Batch& batch) {
+    give_events(batch.lines, [&](std::string_view line) {
+      const auto event = first ? std::nullopt : parse_event(line);
+      if (event && event->event() == "step") first = event->step();
+    });
+    return !batch.summary.last_step;
+  });
+  return first.value_or(0) > 1;
+}
+
 /// From the newest layout that can be read.
 std::vector<std::string> last_known_workers(Disk& job) {
   const auto layouts = list_layouts(job);
@@ -151,6 +166,7 @@ Summary summarise(Disk& job, Extent extent) {
 }
 
 std::string HistoryDamage::sentence() const {
+  if (path == kBeginning) return "the first part of the history is missing from events/";
   return fmt::format("{} is damaged or cut short after byte {}", path, offset);
 }
 
@@ -163,6 +179,9 @@ std::vector<HistoryDamage> find_damage(Disk& job) {
     if (const auto at = find_damaged_batch(job, file, segment == segments.back()))
       damaged_at.emplace(file.path, *at);
     const auto header = read_header(job, file);
+    if (header && header->sealed.path.empty() && segment.term > 1 &&
+        !damaged_at.contains(file.path) && begins_in_mid_run(job, file))
+      damaged_at.emplace(kBeginning, 0);
     if (!header || !header->sealed.path.starts_with("events/")) continue;
     const auto& [path, length] = header->sealed;
     const auto last = last_batch(job, {path, std::min(length, whole(job, path).length)});

@@ -100,6 +100,27 @@ TEST(History, CarriesTheSummaryAcrossGapsInTerms) {
             std::tuple(11, 99, "host:1"));
 }
 
+TEST(History, GoesOnAfterASegmentThatIsGoneForGoodAndMissesIt) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  writer->append(supersteps({1, 2}), true);
+  const std::string path = list_segments(*disk).back().path();
+  disk->remove(path);
+  writer->append(supersteps({3}), true);
+  take_over(disk, 2);
+  EXPECT_THAT(read(disk), ElementsAre(3, 4));
+  EXPECT_THAT(find_damage(*disk), ElementsAre(::testing::Field(&HistoryDamage::path, path)));
+}
+
+TEST(History, MissesABeginningThatWentWithItsWriter) {
+  const auto disk = std::make_shared<FakeDisk>();
+  take_over(disk, 2);
+  EXPECT_TRUE(find_damage(*disk).empty());
+  disk->remove(list_segments(*disk).back().path());
+  open(disk, 3)->append(supersteps({2}), true);
+  EXPECT_EQ(find_damage(*disk).size(), 1);
+}
+
 TEST(History, LosesNothingToASuccessorThatReadsBadly) {
   for (const std::size_t every : {64, 100'000}) {
     const auto disk = std::make_shared<FakeDisk>();
