@@ -65,6 +65,8 @@ constexpr Seconds kLedgerGapAtStart = 0.05;
 
 const char* const kInterrupted = "interrupted again, so this node left without being released";
 const char* const kHangsWhenFenced = "fenced off, and a kernel or a disk hangs; restart the node";
+const char* const kBlindWhenFenced =
+    "fenced off, and unable to read the job's folder, so this node cannot rejoin; check its mount";
 
 int exit_code_of(const Outcome& outcome) {
   return outcome.kind == Outcome::Kind::kDone ? EXIT_SUCCESS : EXIT_FAILURE;
@@ -293,6 +295,7 @@ class Process {
   /// Gives the reason not to, if there is one. It keeps `fenced` up to date.
   std::optional<std::string> wait_to_rejoin(ProcessWorld& world, ledger::Etcd& etcd, NodeId id,
                                             Outcome& fenced) const {
+    std::optional<Seconds> blind_since;
     while (!world.wait_for_tasks(kLedgerGapToRejoin)) {
       if (caught_crash()) return "fenced off after a crash";
       if (interrupted_twice()) return kInterrupted;
@@ -307,6 +310,12 @@ class Process {
       if (retirement != nullptr && !retirement->has_on_trial())
         return "this node was retired: " + retirement->evidence();
       if (has_job_ended()) return kHangsWhenFenced;
+      blind_since =
+          can_read_job() ? std::nullopt : std::optional(blind_since.value_or(world.now()));
+      // It gives up as any joiner does, but only once the job is known to do without its copies.
+      if (blind_since && world.now() > *blind_since + wire::joiners_patience(settings_) && record &&
+          !protocol::is_taking_stock(*record))
+        return kBlindWhenFenced;
       // One that is on trial gets its verdict from the coordinator.
       const auto call = world.watch_calls();
       if (call && record && retirement == nullptr && hangs_only_here(*call)) return confess(*call);
@@ -349,6 +358,14 @@ class Process {
   }
 
   bool has_job_ended() const try { return final_status().has_value(); } catch (const Error&) {
+    return false;
+  }
+
+  /// By reading a file, since a listing may come from a cache.
+  bool can_read_job() const try {
+    job_calls_([disk = folder_.disk()] { store::read_head(*disk); });
+    return true;
+  } catch (const Error&) {
     return false;
   }
 

@@ -89,6 +89,23 @@ def test_a_node_whose_disk_hangs_is_handed_the_role_before_it_has_needed_the_led
     assert [event["node"] for event in job.client.events("sick")] == [heir]
 
 
+def test_a_node_that_is_fenced_off_while_its_mount_hangs_gives_its_machine_back(new_job):
+    job = new_job("reef", pace=0.1, mbit=200, failure_timeout=4, can_sicken=True)
+    job.start(4, "--save-every", 4, "--checkpoint-every", 0, "--release-within", 40)
+    job.client.wait("saved")
+    name = job.followers()[0]
+    sickness = job.faults.sicken(name, "hung_mount")
+    heal = job.faults.partition([name])
+    job.client.wait("lost", node=name)
+    job.client.wait("repaired")
+    job.steps(20)
+    heal()
+    job.client.wait_until(lambda: name not in job.alive(), "the node to exit")
+    assert "check its mount" in (job.folder / f"{name}.log").read_text()
+    sickness.heal()
+    job.settle()
+
+
 @pytest.mark.parametrize("ailment", ["odd_library", "odd_rounding", "odd_kernels", "hung_kernels"])
 def test_a_newcomer_is_sick(new_job, ailment):
     job, dealt = start(new_job), []
