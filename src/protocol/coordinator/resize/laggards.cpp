@@ -73,6 +73,10 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   if (order.cursor().issued_at() - order.step_s() > resize.began_at())
     race.longest_step_s = std::max(race.longest_step_s, order.step_s());
   auto& best = race.best;
+  // Nobody can catch up while the job waits for a silent worker, so that time does not count.
+  const Seconds passed = now - std::exchange(race.reviewed_at, now);
+  const auto works = [&](NodeId node) { return office_.context.view().is_working(node); };
+  if (best.at > 0 && std::ranges::any_of(office_.suspects, works)) best.at += passed;
   const auto& all = ruling.followers;
   if (std::ranges::count(all, Verdict::kSeeding, &Ruling::Each::verdict) > 0) best = {kNever, now};
   const auto worst = std::ranges::max_element(all, {}, [](const Ruling::Each& it) {

@@ -45,6 +45,7 @@ class Laggards {
   };
   struct Race {
     Best best;
+    Seconds reviewed_at = 0;
     std::map<NodeId, Doubt> doubts;
     std::map<NodeId, Seconds> heard_at;
     std::optional<Seconds> half_ready_after;
