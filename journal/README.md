@@ -4,7 +4,7 @@ Each entry is about one decision or one investigation. It opens with the problem
 whether it still stands. The options, the failures and the wrong guesses follow, in the words of their day. Figures are of the commit
 and the machine that the entry names; the current ones are on [the page of benchmarks](../docs/benchmarks.md).
 
-Each bug has [a page of its own](bugs/README.md). Together [their fixes cost](cost-of-the-fixes.md) nothing that could be measured at rest.
+Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-80b94e9f.md) says what became of those that were known at 80b94e9f. Together [their fixes cost](cost-of-the-fixes.md) nothing that could be measured at rest.
 
 ## Start with these ten
 

@@ -4,7 +4,7 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 ## Open, wholly or in part
 
-The most harmful come first. Each has a test that is expected to fail.
+The most harmful come first. Each has a test that is expected to fail, unless its line says otherwise.
 
 ### A wrong answer can go unnoticed
 
@@ -31,6 +31,8 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
+- [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
+- [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
 ### A release can be late, or cost a rollback
 
@@ -51,6 +53,8 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A release costs a rollback if one tile needs over 90 s to cross a link](one-huge-seed-is-waited-for-too-late.md).
 - [A running job's estimate for one leaver can be 30% too short](a-running-jobs-estimate-can-be-too-short.md) if costs are skewed.
 - [The estimate of a release can be a third too long](an-estimate-can-be-a-third-too-long.md).
+- [A notice of 20 s or less can cost a rollback, or be missed after a fault](a-short-notice-does-not-survive-a-fault.md).
+- [Nothing is released while the ledger is away](nothing-is-released-without-the-ledger.md). Leavers exit at their deadline.
 
 ### A job can stop, or wait for you
 
@@ -73,6 +77,9 @@ Nothing is lost.
 - [Strangers can read the metrics, and crowd out new connections](strangers-reach-the-metrics.md)
 - [A silent listener on a dead node's port blocks a resume](a-silent-listener-blocks-a-resume.md)
 - [A statically linked NetCDF stops a correct program](a-static-netcdf-stops-a-correct-program.md). Name its file with `--unchecked`.
+- [On NFS 4, snapshots can wait 90 s for a dead machine's lease](snapshots-wait-for-an-nfs-lease.md).
+- [A resume may ask for too much memory if a checkpoint outlived its coordinator and a writer](a-checkpoint-notes-old-sizes-of-lists.md). It has no test.
+- [A simulated job can stand still because the simulator's chunks are too large](the-simulators-chunks-can-be-too-large.md).
 
 ### A resize can stall a superstep beyond its budget
 
@@ -86,6 +93,8 @@ Each departs from promise 5, and costs only time.
 - [A deadline can force several stalls](a-deadline-can-force-stalls.md), by design, after a warning.
 - [Releasing the coordinator stalls a job whose time loop itself computes for seconds in one iteration](a-successor-replays-the-loop-in-one-stall.md).
 - [A `--stall-budget` of a second or less can be exceeded if no core is idle](a-small-stall-budget-is-overshot.md).
+- [Beside faulty newcomers, a drain's commit can stall for 2.7 s](a-drain-beside-faulty-newcomers-stalls.md).
+- [Some stalls and slow recoveries were measured, and never traced](delays-that-no-test-shows.md). They have no test.
 
 ### A report can mislead
 
@@ -95,14 +104,9 @@ Each departs from promise 5, and costs only time.
 - [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.
 - [A faulty node exits with 0 if it is also released, and a leaver exits with 1 if it could not be released](exit-codes-where-promises-collide.md).
 - [SIGTERM in a node's first 10 ms kills it](a-signal-before-a-node-has-begun.md), where it should exit with 0.
-
-## Closed as limits
-
-What remains of these falls under [the contract](../../docs/limits.md#the-contract). [Its entry](../contract.md) says why.
-
-- [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
-- [`cancel` in a snapshot of the volume cancelled the original](a-volumes-snapshot-was-the-original.md)
-- [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
+- [`status` in a snapshot of JOB's volume can show the original](a-volumes-snapshot-was-the-original.md), and `release` can reach it.
+- [A sick node can be named late, or only as lost](a-sick-node-can-go-unnamed.md).
+- [A coordinator that is paused, or whose mount hangs, reports late](a-stuck-coordinator-reports-late.md).
 
 ## Fixed
 
@@ -440,7 +444,6 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [A library called libcurl3d was neither kept nor compared](library-named-like-the-runtimes.md)
 - [A link in the `--metrics` folder made a node overwrite any file of its owner's](links-in-shared-folders-overwrote-files.md)
 - [Tile lists counted for nothing when a job was fitted onto fewer nodes](lists-counted-for-nothing.md)
-- [A resume asked for too much memory if tile lists were emptied just before the checkpoint](a-checkpoint-notes-old-sizes-of-lists.md)
 - [A library's sum over a tile list gave other bits in every run](lists-were-not-aligned-alike.md)
 - [Commands took a live job for a stopped one](live-job-taken-for-a-stopped-one.md)
 - [`bellows::load` put the field's largest number in place of any that was larger](load-clamped-numbers.md)
@@ -608,6 +611,9 @@ What remains of these falls under [the contract](../../docs/limits.md#the-contra
 - [Both copies of a tile lay on one host, in one rack, or on preemptible nodes](both-copies-lay-in-one-place.md)
 - [Spares that keep copies brought five faults of their own](spare-keepers-had-holes.md)
 - [A save was given up though its holders lived](living-holders-were-given-up.md)
+- [A short partition cost the save, though no node died](a-majority-gave-up-the-save.md)
+- [A node that was fenced off while its mount hung kept its machine](a-fenced-node-with-a-hung-mount-stayed.md)
+- [While the job waited for silent nodes, a healthy one was said not to keep up](a-wait-for-silent-nodes-blamed-a-receiver.md)
 - [`release --names` answered for an earlier node of that name](a-release-answered-for-an-earlier-node.md)
 - [Leavers went before a repair had ended](leavers-went-in-mid-repair.md)
 - [Saves stopped while coordinators were released in turn](handovers-stopped-saves.md)

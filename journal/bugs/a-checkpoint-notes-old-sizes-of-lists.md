@@ -8,3 +8,5 @@ By a reading of the code, lists that had just grown were missed in the same way,
 **Fix.** Each writer reports the sizes of the lists in its part. A coordinator that takes over a checkpoint still goes by the last measurement for a part whose writer has gone by then.
 
 **Test.** `test_nor_do_those_that_were_emptied_just_before_the_checkpoint`, in `tests/e2e/test_failing_saves.py`. The test before it had the same race, and lost it once on a busy machine.
+
+**Still open** for a part whose writer and coordinator have both gone before the checkpoint is published. That was found by reading `Parts::list_units`. It has never been seen, and has no test. If a resume says that it does not fit, give it more nodes.

@@ -20,4 +20,4 @@ Those of `LongPartition` require the bounded wait, the fall back and the exact a
 **Cost.** When both holders of a tile really die, the job stands idle for that long before it goes back to its checkpoint. It is two failure timeouts if their machines refuse connections,
 and nothing if they are restarted, or ran on the coordinator's machine. A longer partition still counts as two losses. `Departure` has a new field.
 
-**Closed as a limit,** under [line 3 of the contract](../../docs/limits.md#3-nodes-that-stay-out-of-reach-are-lost-and-two-losses-go-back-to-the-checkpoint). Nodes that come back later could still offer their copies, and the job could jump forward to that save. That would shorten the replay, but not prevent the rollback, and was not built.
+**The rest of the fix.** Holders that can write to JOB or the ledger [are waited for without a bound](living-holders-were-given-up.md). One that reaches neither, or stays paused, cannot be told from a dead one, and [counts as lost](../../docs/limits.md#3-nodes-that-stay-out-of-reach-are-lost-and-two-losses-go-back-to-the-checkpoint).

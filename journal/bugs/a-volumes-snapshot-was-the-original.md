@@ -22,4 +22,4 @@ Use `cp -a` to take a job out of a snapshot before you give it commands.
 **Test.** `test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not`, `test_cancelling_a_snapshot_of_the_volume_spares_the_original` and the three after it,
 in `tests/e2e/test_job_folder.py`. The first's case `copied out` tests the advice to use `cp -a`.
 
-**Closed as a limit,** under [line 6 of the contract](../../docs/limits.md#6-a-snapshot-of-jobs-volume-is-that-job). Two copies of an ext4 volume were compared. The file system's id, and the folder's inode, generation and time of birth, were all equal. Only the device's number differed, as it may between two mounts of the original.
+**Still open** for what remains: `test_status_in_a_snapshot_does_not_show_an_original_that_is_out_of_sight` is expected to fail. Two copies of an ext4 volume were compared. The file system's id, and the folder's inode, generation and time of birth, were all equal. Only the device's number differed, as it may between two mounts of the original.

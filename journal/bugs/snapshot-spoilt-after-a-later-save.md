@@ -16,4 +16,4 @@ The snapshot has been reported to nobody by then, and such a disk could as well 
 
 **Cost.** The cells are held for longer, within the same bound, so a job whose snapshots are large waits for the file and not only for the parts. A save that follows a snapshot counts up to 45 s later. So that no more than three minutes of work are at risk even then, a job that has taken a snapshot begins a save at least every 135 s. `Writing`, `PartReport` and `Order` have new fields.
 
-**Closed as a limit,** under [line 5 of the contract](../../docs/limits.md#5-your-inputs-are-what-you-meant-and-the-disk-keeps-what-it-has-synced). A second copy of each pending snapshot in another node's memory would survive this scene. It costs up to a save's traffic for every snapshot, to guard against two faults at once, and was not built.
+**Still open** for that scene: `SnapshotsExpectedToFail.OneWhosePartsAreRemovedAfterALaterSaveOutlivesAnOwner`. A second copy of each pending snapshot in another node's memory would survive this scene. It costs up to a save's traffic for every snapshot, to guard against two faults at once, and was not built.

@@ -165,3 +165,19 @@ def test_a_kernel_writes_each_line_once_when_it_runs_alone():
     subprocess.run(command("c", 5, ["station"]), check=True, capture_output=True)
     if len(Path("station.log").read_text().split()) != 10:
         pytest.fail("lines are repeated")
+
+
+@still_open("a-rollback-repeats-a-programs-own-lines.md")
+def test_a_log_has_each_line_once_after_a_rollback(job):
+    job.run(2, command("c", 10**6, ["text", "sums", "slow"]), tile=8, save_every=10**6)
+    go_on(job, 5)
+    job.command("checkpoint")
+    go_on(job, 20)
+    status = job.status()
+    os.kill(next(n["pid"] for n in status["nodes"] if n["name"] != status["coordinator"]), 9)
+    job.events.wait("rollback")
+    go_on(job, 30)
+    suspend(job)
+    log = Path("text.log").read_bytes()
+    if log != without_repeats(log):
+        pytest.fail("the log has lines twice")

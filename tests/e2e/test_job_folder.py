@@ -12,6 +12,7 @@ import sys
 
 import pytest
 from harness import GAUNTLET, HEAT, KESTREL, Job, program, wait_until
+from harness.known import still_open
 
 NOBODY = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -310,6 +311,15 @@ def test_all_that_holds_where_there_are_no_locks(snapshot, verb, code):
     assert result.returncode == code and (code == 0 or b"is a copy" in result.stderr)
     job.command("checkpoint")
     assert job.status()["state"] == "running" and len(job.status()["nodes"]) == 1
+
+
+@still_open("a-volumes-snapshot-was-the-original.md")
+def test_status_in_a_snapshot_does_not_show_an_original_that_is_out_of_sight(snapshot):
+    job, copy = snapshot
+    assert b"a copy" in command_on_snapshot("status", job, copy, "beside").stdout
+    shown = command_on_snapshot("status", job, copy, "in its place").stdout
+    if b"running" in shown and b"a copy" not in shown:
+        pytest.fail("the snapshot is said to be running")
 
 
 def test_a_job_whose_nodes_have_no_room_for_their_files_is_no_snapshot(running):

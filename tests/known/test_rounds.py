@@ -51,6 +51,13 @@ def test_a_release_takes_as_long_as_its_estimate(tmp_path):
         pytest.fail(breaches[0])
 
 
+@open_at_times("a-short-notice-does-not-survive-a-fault.md")
+def test_a_notice_of_five_seconds_costs_no_rollback(tmp_path):
+    record = play("promise_check.py --scenes aftermath --seed 1700015", tmp_path)
+    if breaches := [text for promise, text in strict.judge(record) if promise == "B7"]:
+        pytest.fail(breaches[0])
+
+
 def test_a_resume_waits_for_no_node_that_has_exited(tmp_path):
     record = play("promise_check.py --scenes amends --seed 982043", tmp_path)
     if waits := [entry for entry in record.of["gave_up"] if entry["what"] == "a superstep"]:

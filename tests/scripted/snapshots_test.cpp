@@ -367,6 +367,32 @@ TEST_P(Snapshots, ButItStopsIfTheTriesGoOnFailing) {
   start(0);
 }
 
+using SnapshotsExpectedToFail = Snapshots;
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
+
+TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAfterALaterSaveOutlivesAnOwner) {
+  expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
+  hold_one_up_until_a_later_save();
+  cluster().job_disk().remove("snapshots/" + unfinished().at(0));
+  node(2).crash();
+  set_mounts({});
+  run_for(20);
+}
+
+/// A server of NFS 4 holds up changes to a file that a dead machine has read, until its lease ends.
+TEST_P(SnapshotsExpectedToFail, TheyGoOnWhileTheMovieWaitsForALease) {
+  expect_to_fail("snapshots-wait-for-an-nfs-lease.md", "three snapshots took");
+  adjust_ = [](Scenario& scenario) { scenario.workload.snapshot_every(10); };
+  begin(3);
+  run_until_event("snapshot");
+  run_for(1);
+  const Seconds began = cluster().now();
+  set_mounts({.kind = MountHealth::kHangs, .paths = "movie", .hangs_until = began + 90});
+  for (int more = 0; more < 3; ++more) run_until_event("snapshot");
+  const Seconds took = cluster().now() - began;
+  require(took < 30, fmt::format("three snapshots took {:.0f} s", took));
+}
+
 /// The usual check at the end allows no snapshot to be given up, so the test makes its own.
 struct DestroyedSnapshot : Snapshots {
   void TearDown() override { EXPECT_EQ(cluster().failure(), ""); }
