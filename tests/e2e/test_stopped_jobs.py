@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from harness import program, wait_until
+from harness import HEAT, program, wait_until
 
 MINUTES = program("minutes", 16, "log")
 LOG = Path("log")
@@ -119,3 +119,12 @@ def test_so_does_one_made_before_the_first_write(job, new_job, tmp_path, monkeyp
     copy.command("run", nodes=1, threads=1)
     assert log.read_text() == "the original's\n"
     assert not LOG.exists() if late == "removes" else LOG.read_text() == "the original's\nsigned\n"
+
+
+def test_suspend_does_not_vouch_for_a_checkpoint_that_is_gone(job):
+    job.run(1, HEAT.command(10**9))
+    job.events.wait("step", step=2)
+    job.command("suspend")
+    job.runner.wait()
+    (job.path / "checkpoints").rename(job.folder / "purged")
+    assert "damaged or missing" in job.refused("suspend")

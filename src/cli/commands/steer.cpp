@@ -295,6 +295,7 @@ void suspend_job(const Job& job) {
   wire::JobStatus last = suspend_and_wait(job);
   while (!has_heard(last) && job.is_of_this_format() && !hold(job, last))
     last = suspend_and_wait(job);
+  if (before) require_checkpoint(job, last.checkpoint_step());
   print_line(job.explain_end(last));
 }
 
