@@ -62,6 +62,10 @@ class InputArray {
   /// The unit that the file states, or nothing.
   const std::string& stated_units() const;
 
+  /// Throws if it is part of an export, and has been damaged since. It reads every cell, so call it
+  /// in a preflight.
+  void verify() const;
+
   /// The cells of `box`, with x varying fastest.
   std::vector<double> read(const Box& box) const;
 

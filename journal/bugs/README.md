@@ -20,7 +20,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 - [A SEG-Y model that has lost whole lines can pass for a smaller one](a-segy-model-can-lose-whole-lines.md). Give `--grid`.
-- [Damage to an export goes unnoticed](an-export-has-no-checksum.md).
 
 ### Work or records can be lost
 
@@ -112,6 +111,8 @@ Each departs from promise 5, and costs only time.
 
 - [Holders that had saved on, unreported, were not waited for](holders-of-a-later-save-were-ignored.md)
 - [Many preemptible nodes kept each other's copies, though the others had room](many-preemptible-nodes-kept-each-others-copies.md)
+- [`suspend` vouched for a checkpoint that was gone](suspend-vouched-for-a-checkpoint-that-was-gone.md)
+- [Damage to an export went unnoticed](an-export-has-no-checksum.md)
 - [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
 - [A lasting partition stopped the job for good](a-lasting-partition-stopped-the-job-for-good.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)

@@ -1,14 +1,13 @@
-# Damage to an export goes unnoticed
+# Damage to an export went unnoticed
 
-**How it shows.** Found by a review of the documented limits. `export` reads its file back before it succeeds. If a bit of a cell flips afterwards, every reader takes the new value, and so does `load`.
+**How it showed.** Found by a review of the documented limits. If a bit of an export's cell flipped, `load` and Kestrel took the new value.
 
 **Cause.** The cells lie in contiguous datasets, for which HDF5 keeps no checksum.
 
-**Still open.** Two ways were weighed:
+**Fix.** Those who read the export back also take each array's CRC-32. These follow the end of the HDF5 file (`store/snapshot/seal.hpp`), and `load` and Kestrel check them when a job is created. HDF5 cuts that tail off whenever it has had the file open for writing, so a model that was edited on purpose still loads.
 
-- HDF5's Fletcher-32 filter would have every reader check. But many nodes write an export at once, into holes that the library has left in a sparse file. It was tried with h5py: with a filter the library leaves no holes, even if told never to fill. Laying out 128 MiB wrote 128 MiB, so one process would write all 6 TB first. Bellows would have to write the index of chunks itself.
-- A checksum in an attribute is heeded by no other reader, and `load` could not tell damage from a model that its owner has edited on purpose.
+**Not taken.** HDF5's Fletcher-32 filter would have every reader check. But with a filter the library leaves no holes for the nodes to fill, so one process would write all 6 TB first. A checksum in an attribute would outlive an edit.
 
-**What to do.** Keep JOB, whose checkpoints `bellows verify` checks, or keep a `sha256sum` of the export.
+**Cost.** `create` reads such a dataset once in full. Other readers, such as h5py, check nothing. Nor does `load` for a snapshot, which `bellows verify` covers.
 
-**Test.** `test_an_export_that_has_been_damaged_is_refused` is expected to fail.
+**Tests.** `test_an_export_that_has_been_damaged_is_refused` and the next, in `tests/e2e/test_followed_labels.py`.

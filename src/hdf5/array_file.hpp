@@ -64,6 +64,9 @@ class ArrayFile {
   /// Throws unless all of its cells are there.
   virtual void check_whole(const std::string& name) const = 0;
 
+  /// Throws if it has a checksum that its cells do not fit. That may read them all.
+  virtual void verify(const std::string& /*name*/) const {}
+
   /// A block, with the last dimension varying fastest.
   virtual std::vector<Number> read(const std::string& name, const std::vector<Index>& first,
                                    const std::vector<Index>& size) const = 0;

@@ -21,6 +21,7 @@
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/snapshot/export_folder.hpp"
+#include "store/snapshot/seal.hpp"
 #include "store/snapshot/xdmf.hpp"
 
 namespace bellows::hdf5 {
@@ -68,6 +69,8 @@ class Leader {
     return 1 - static_cast<double>(own_.size()) / folder_.plan().shares();
   }
 
+  const store::ArrayCrcs& crcs() const { return crcs_; }
+
  private:
   bool write_free_share() {
     throw_if_interrupted();
@@ -111,7 +114,10 @@ class Leader {
       throw_if_interrupted();
       const std::uint32_t share = next++;
       if (share >= folder_.plan().shares()) return false;
-      if (!checked.contains(share)) folder_.check(checkpoint_, share);
+      auto crcs = checked.contains(share) ? folder_.crcs_of(share) : std::nullopt;
+      if (!crcs) crcs = folder_.check(checkpoint_, share);
+      const std::lock_guard lock(mutex_);
+      for (const auto& [offset, crc] : *crcs) crcs_[offset] ^= crc;
       return true;
     });
   }
@@ -125,6 +131,7 @@ class Leader {
   const ExportOptions& options_;
   std::mutex mutex_;
   std::set<std::uint32_t> own_;
+  store::ArrayCrcs crcs_;
   Seconds longest_s_ = 0;
 };
 
@@ -144,9 +151,12 @@ std::optional<double> write_draft(store::CheckpointReader& checkpoint,
                                                   options.share_bytes);
   const bool needs_others = options.invite && folder.plan().shares() > 1;
   const std::shared_ptr<void> writers = needs_others ? options.invite(path) : nullptr;
-  const auto by_others = Leader(checkpoint, folder, options).fill();
-  if (by_others)
-    store::check_skeleton(*store::posix_disk(path), store::ExportFolder::kDraft, skeleton);
+  Leader leader(checkpoint, folder, options);
+  const auto by_others = leader.fill();
+  if (!by_others) return std::nullopt;
+  store::check_skeleton(*store::posix_disk(path), store::ExportFolder::kDraft, skeleton);
+  store::write_seal(*store::posix_disk(draft), store::ExportFolder::kDraft, skeleton,
+                    leader.crcs());
   return by_others;
 }
 

@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <fstream>
 
 #include "base/check.hpp"
 #include "bellows/hdf5.hpp"
@@ -7,6 +8,7 @@
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
 #include "hdf5/scales.hpp"
+#include "store/snapshot/seal.hpp"
 
 namespace bellows::hdf5 {
 namespace {
@@ -111,6 +113,15 @@ class Hdf5File : public ArrayFile {
     check_filters(*data);
     check_sources(*data);
     check_records(*data);
+  }
+
+  void verify(const std::string& name) const override {
+    const auto lock = lock_library();
+    const Handle data = open(name);
+    const haddr_t offset = H5Dget_offset(*data);
+    if (offset == HADDR_UNDEF) return;
+    std::ifstream file(file_of(*data), std::ios::binary);
+    store::check_seal(file, offset);
   }
 
   std::vector<Number> read(const std::string& name, const std::vector<Index>& first,

@@ -155,6 +155,10 @@ const std::string& InputArray::stated_units() const {
   return array_->stated_units();
 }
 
+void InputArray::verify() const {
+  hdf5::about(array_->dataset(), [&] { array_->verify(); });
+}
+
 std::vector<double> InputArray::read(const Box& box) const {
   const auto values = hdf5::about(array_->dataset(), [&] { return array_->read(box); });
   return {values.begin(), values.end()};

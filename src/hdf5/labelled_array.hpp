@@ -36,6 +36,7 @@ class LabelledArray {
 
   /// Throws unless all of its cells are there. Reads them only if its labels leave a doubt.
   void check_whole() const;
+  void verify() const { file_->verify(place_.name); }
 
   /// With x varying fastest. Throws for a missing cell that nothing is to replace.
   std::vector<Number> read(const Box& box) const;

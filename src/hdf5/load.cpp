@@ -45,6 +45,7 @@ class Loader {
     about(dataset_, [&] {
       const LabelledArray array = open();
       array.check_whole();
+      array.verify();
       if (array.is_plainly(type_)) return;
       Box whole;
       std::ranges::copy(extent_, whole.upper.begin());

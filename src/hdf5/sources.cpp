@@ -141,6 +141,28 @@ bool is_written(hid_t dataset, hid_t selection) {
          H5Dget_storage_size(dataset) > 0;
 }
 
+/// HDF5 sets a flag in the superblock for as long as a file is open for writing, but heeds it only
+/// in its newest format. Version 1.6 left the next bit set as well, in every file.
+void check_closed(hid_t dataset) {
+  const Handle file(H5Iget_file_id(dataset));
+  unsigned intent = 0;
+  checked(H5Fget_intent(*file, &intent));
+  if ((intent & H5F_ACC_RDWR) != 0) return;  // The caller is that writer.
+  hsize_t start = 0;
+  checked(H5Pget_userblock(*Handle(H5Fget_create_plist(*file)), &start));
+  std::ifstream stream(
+      text_from([&](char* to, std::size_t size) { return H5Fget_name(dataset, to, size); }),
+      std::ios::binary);
+  constexpr std::size_t kVersion = 8, kFlags = 11, kOldFlags = 20;
+  std::array<char, kOldFlags + 1> block{};
+  if (!stream.seekg(static_cast<std::streamoff>(start)).read(block.data(), block.size()) ||
+      block[block[kVersion] < 2 ? kOldFlags : kFlags] != 1)
+    return;
+  throw Error(
+      "its writer has not closed the file, so cells may be missing; write it again, or if it is "
+      "whole, open it for writing and close it");
+}
+
 void check_written(hid_t dataset, hid_t wanted) {
   const Handle space(H5Dget_space(dataset));
   const bool is_all = wanted == H5S_ALL || H5Sget_select_type(wanted) == H5S_SEL_ALL;
@@ -214,7 +236,10 @@ void check(hid_t dataset, hid_t wanted, int depth) {
       if (!has_cells(*Handle(H5Dget_space(*source)), *taken, cells))
         throw Error("it is smaller than it should be, or has another shape");
       // Only once, and not for each part that is read.
-      if (wanted == H5S_ALL) check_written(*source, *taken);
+      if (wanted == H5S_ALL) {
+        check_closed(*source);
+        check_written(*source, *taken);
+      }
       check(*source, H5S_ALL, depth + 1);
     } catch (const Error& error) {
       throw Error("its source '{}' in {}: {}", name, path, error.what());
@@ -231,6 +256,7 @@ void check(hid_t dataset, hid_t wanted, int depth) {
 }  // namespace
 
 void check_sources(hid_t dataset, hid_t wanted) {
+  if (wanted == H5S_ALL) check_closed(dataset);
   check_written(dataset, wanted);
   check(dataset, wanted, 0);
 }

@@ -422,6 +422,25 @@ def test_numbered_axes_with_x1_slower_than_x2_are_refused(path, names):
     assert "leaves open which is x, y and z" in refusal(path, "u")
 
 
+@pytest.mark.parametrize("library", ["h5py", "netCDF4"])
+def test_a_file_whose_writer_died_is_refused(path, library):
+    draft = path.with_name("draft.nc")
+    if library == "h5py":
+        file = h5py.File(draft, "w", userblock_size=512)
+        file.create_dataset("u", (12,), "f8")[:6] = 1
+        file.flush()
+    else:
+        file = netCDF4.Dataset(draft, "w")
+        file.createDimension("x", 12)
+        file.createVariable("u", "f8", "x", fill_value=False)[:6] = 1
+        file.sync()
+    path.write_bytes(draft.read_bytes())
+    file.close()
+    assert "has not closed the file" in refusal(path, "u")
+    h5py.File(path, "r+").close()
+    output_of("loader", path, "u", "f64")
+
+
 @still_open("cells-that-were-never-written.md")
 def test_a_chunk_that_is_half_written_is_refused(path):
     with h5py.File(path, "w") as file:
@@ -430,7 +449,6 @@ def test_a_chunk_that_is_half_written_is_refused(path):
         pytest.fail("the other half is loaded as zeros")
 
 
-@still_open("an-export-has-no-checksum.md")
 def test_an_export_that_has_been_damaged_is_refused(job, path):
     by_h5py(MAP)(path)
     assert job.run(1, program("loader", path, "velocity", "f64")).wait() == 0
@@ -443,5 +461,25 @@ def test_an_export_that_has_been_damaged_is_refused(job, path):
     contents = bytearray(export.read_bytes())
     contents[offset + 5] ^= 1
     export.write_bytes(contents)
-    if run_alone("loader", export, name, "f64").returncode == 0:
-        pytest.fail("a cell is loaded with a bit flipped")
+    assert "do not fit the checksum" in refusal(export, name)
+    with h5py.File(export, "r+") as file:
+        file[name][...] = MAP + 1
+    assert_holds(export, name, MAP + 1)
+
+
+def test_every_array_of_an_export_in_several_shares_has_its_checksum(job, path):
+    assert job.run(1, program("kestrel", "--state-mib", 70, "--steps", 1)).wait() == 0
+    job.command("export", path)
+    contents = memoryview(path.read_bytes())
+    with h5py.File(path) as file:
+        arrays = [file[name].id for name in file if name != "per_tile"]
+        places = {(one.get_offset(), one.get_offset() + one.get_storage_size()) for one in arrays}
+        last = file["velocity"].id.get_offset() + file["velocity"].nbytes - 4
+    entries = np.frombuffer(contents[-40 * (len(places) + 1) :], "u8").reshape(-1, 5)
+    assert places <= {(begin, end) for begin, end, *_ in entries.tolist()}
+    command = "kestrel", "--model", path, "--spacing", 10, "--steps", 1
+    output_of(*command)
+    with open(path, "r+b") as file:
+        file.seek(last)
+        file.write(bytes([contents[last] ^ 1]))
+    assert "do not fit the checksum" in refusal_of(*command)

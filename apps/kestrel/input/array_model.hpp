@@ -13,6 +13,7 @@ class ArrayModel : public ModelFile {
 
   Triple extent() const override;
   std::array<Coordinates, 3> coordinates() const override;
+  void verify() const override { array_.verify(); }
   void read(const Box& box, bellows::View<float> velocity) const override;
 
  private:

@@ -84,6 +84,7 @@ void place_grid(const ModelFile& file, Options& options) {
 }
 
 void check_velocities(const ModelFile& file, const Scheme& scheme) {
+  file.verify();
   const auto [nx, ny, nz] = file.extent();
   std::vector<float> section(nx * nz);
   for (Index y = 0; y < ny; ++y) {

@@ -26,6 +26,9 @@ class ModelFile {
   /// Along x, y and depth. Throws if they are uneven or no lengths, or if the user has to say.
   virtual std::array<Coordinates, 3> coordinates() const = 0;
 
+  /// Throws if it has a checksum that its cells do not fit.
+  virtual void verify() const {}
+
   /// Reads the cells of `box`, and no others, in m/s.
   virtual void read(const Box& box, bellows::View<float> velocity) const = 0;
 };

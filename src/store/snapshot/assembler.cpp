@@ -63,6 +63,21 @@ Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selecti
       next_(first_tile(selection_.tiling(), share.index, share.count)),
       end_(first_tile(selection_.tiling(), share.index + 1, share.count)) {
   BELLOWS_CHECK(offsets_.size() == count_offsets(selection_));
+  for (int nth = 0; nth < selection_.field_count(); ++nth) crcs_.try_emplace(offsets_[nth]);
+  crcs_.try_emplace(0);  // Where an empty array lies.
+}
+
+std::uint32_t Assembler::crc() const {
+  std::uint32_t all = 0;
+  for (const auto& [offset, crc] : crcs_) all ^= crc.partial();
+  return all;
+}
+
+ArrayCrcs Assembler::array_crcs() const {
+  ArrayCrcs crcs;
+  for (const auto& [offset, crc] : crcs_) crcs[offset] = crc.partial();
+  crcs.erase(0);
+  return crcs;
 }
 
 void Assembler::write(const Cells& cells) {
@@ -181,8 +196,10 @@ void Assembler::cut_run(int nth, const Box& run) {
 }
 
 void Assembler::put(const Pieces& pieces) {
-  for (const auto& [offset, bytes] : pieces)
-    only_compares_ ? crc_.add(offset, bytes) : file_->write_at(offset, bytes);
+  for (const auto& [offset, bytes] : pieces) {
+    FileCrc& crc = std::prev(crcs_.upper_bound(offset))->second;
+    only_compares_ ? crc.add(offset, bytes) : file_->write_at(offset, bytes);
+  }
   read_back(*disk_, path_, pieces);
 }
 

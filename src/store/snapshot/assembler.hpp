@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <utility>
@@ -32,6 +33,9 @@ struct Skeleton {
   std::uint64_t size = 0;        ///< Of the whole file.
   std::uint64_t list_bytes = 0;  ///< Of all lists' items.
 };
+
+/// FileCrc::partial() of some of each array, by the array's offset.
+using ArrayCrcs = std::map<std::uint64_t, std::uint32_t>;
 
 /// How many of Skeleton::offsets there are.
 std::size_t count_offsets(const grid::Selection& selection);
@@ -63,7 +67,8 @@ class Assembler {
   void write(const Cells& cells);
   bool is_done() const { return done_; }
   /// FileCrc::partial() of what it has compared. Zero for a share that it writes.
-  std::uint32_t crc() const { return crc_.partial(); }
+  std::uint32_t crc() const;
+  ArrayCrcs array_crcs() const;
 
  private:
   bool has_cells_to_write() const { return next_ < end_ || !unwritten_.empty(); }
@@ -88,7 +93,7 @@ class Assembler {
   int next_field_ = 0;
   Bytes run_;
   std::deque<std::pair<std::uint64_t, std::string_view>> unwritten_;  ///< Pieces of `run_`.
-  FileCrc crc_;
+  std::map<std::uint64_t, FileCrc> crcs_;                             ///< By the array's offset.
   bool done_ = false;
 };
 

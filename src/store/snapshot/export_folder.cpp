@@ -17,6 +17,7 @@ constexpr std::string_view kTaken = ".taken";
 constexpr std::string_view kDone = ".done";
 constexpr std::string_view kChecking = ".checking";
 constexpr std::string_view kChecked = ".checked";
+constexpr std::string_view kCrcs = ".crcs";
 
 /// Each writer lists the folder once for each share that it takes.
 constexpr std::uint64_t kMostShares = 4096;
@@ -65,7 +66,10 @@ ExportFolder ExportFolder::create(std::shared_ptr<Disk> disk, const wire::Manife
   plan.mutable_table_offsets()->Assign(tables, skeleton.offsets.end());
   plan.set_shares(count_shares({manifest.schema(), manifest.snapshot()}, skeleton, share_bytes));
   write_skeleton(*disk, kDraft, skeleton);
-  for (std::uint32_t share = 0; share < plan.shares(); ++share) disk->create(mark_of(share, kFree));
+  for (std::uint32_t share = 0; share < plan.shares(); ++share) {
+    disk->create(mark_of(share, kFree));
+    disk->create(mark_of(share, kCrcs));
+  }
   write_verified(*disk, kPlan, "new", with_checksum(plan.SerializeAsString(), kPlan));
   return {std::move(disk), std::move(plan)};
 }
@@ -107,18 +111,36 @@ bool ExportFolder::check_any(CheckpointReader& checkpoint, std::uint64_t random)
   for (std::size_t tried = 0; tried < unchecked.size(); ++tried) {
     const std::uint32_t share = unchecked[(random + tried) % unchecked.size()];
     if (!try_mark(share, kDone, kChecking)) continue;
-    check(checkpoint, share);
+    std::string note = std::to_string(share);
+    for (const auto& [offset, crc] : check(checkpoint, share))
+      note += fmt::format("-{}-{}", offset, crc);
+    const std::string path = mark_of(share, kCrcs);
+    // Not by create(), which would bring back the folder of an export that is over.
+    const auto file = disk_->patch(path);
+    file->write_at(0, with_checksum(note, path));
+    file->sync();
     try_mark(share, kChecking, kChecked);
     return true;
   }
   return false;
 }
 
-void ExportFolder::check(CheckpointReader& checkpoint, std::uint32_t share) const {
-  assemble(checkpoint, {share, plan_.shares(), true});
+ArrayCrcs ExportFolder::check(CheckpointReader& checkpoint, std::uint32_t share) const {
+  return assemble(checkpoint, {share, plan_.shares(), true});
 }
 
-void ExportFolder::assemble(CheckpointReader& checkpoint, Assembler::Share share) const {
+std::optional<ArrayCrcs> ExportFolder::crcs_of(std::uint32_t share) const try {
+  const std::string path = mark_of(share, kCrcs);
+  const auto numbers = numbers_in(without_checksum(read_file(*disk_, path).value_or(""), path));
+  ArrayCrcs crcs;
+  for (std::size_t nth = 2; nth < numbers.size(); nth += 2)
+    crcs[numbers[nth - 1]] = static_cast<std::uint32_t>(numbers[nth]);
+  return crcs;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+ArrayCrcs ExportFolder::assemble(CheckpointReader& checkpoint, Assembler::Share share) const {
   const wire::Manifest& manifest = checkpoint.manifest();
   if (manifest.job_id() != plan_.job_id()) throw Error("the export is of another job");
   const grid::Selection selection(manifest.schema(), plan_.snapshot());
@@ -128,6 +150,7 @@ void ExportFolder::assemble(CheckpointReader& checkpoint, Assembler::Share share
   const Cells cells = cells_of(checkpoint, plan_.snapshot());
   Assembler assembler(disk_, kDraft, selection, std::move(offsets), share);
   while (!assembler.is_done()) assembler.write(cells);
+  return assembler.array_crcs();
 }
 
 std::set<std::uint32_t> ExportFolder::done() const {

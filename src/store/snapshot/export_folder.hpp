@@ -39,7 +39,9 @@ class ExportFolder {
   /// The same, for a share that is yet to be checked. There is none until all are written.
   bool check_any(CheckpointReader& checkpoint, std::uint64_t random) const;
   /// Throws Error if the draft differs from the checkpoint in that share.
-  void check(CheckpointReader& checkpoint, std::uint32_t share) const;
+  ArrayCrcs check(CheckpointReader& checkpoint, std::uint32_t share) const;
+  /// What that gave, for a share that is checked. Nothing if its note cannot be read.
+  std::optional<ArrayCrcs> crcs_of(std::uint32_t share) const;
 
   std::set<std::uint32_t> done() const;
   std::set<std::uint32_t> checked() const;
@@ -49,7 +51,7 @@ class ExportFolder {
   ExportFolder(std::shared_ptr<Disk> disk, wire::ExportPlan plan)
       : disk_(std::move(disk)), plan_(std::move(plan)) {}
 
-  void assemble(CheckpointReader& checkpoint, Assembler::Share share) const;
+  ArrayCrcs assemble(CheckpointReader& checkpoint, Assembler::Share share) const;
   std::set<std::uint32_t> marked(std::initializer_list<std::string_view> marks) const;
   bool try_mark(std::uint32_t share, std::string_view from, std::string_view to) const;
 

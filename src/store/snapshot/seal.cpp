@@ -1,0 +1,74 @@
+#include "store/snapshot/seal.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <istream>
+#include <set>
+
+#include "base/check.hpp"
+
+namespace bellows::store {
+namespace {
+
+constexpr std::uint64_t kMagic = 0x314c'4145'5357'4c42;  // "BLWSEAL1"
+constexpr std::uint64_t kBlockBytes = 4 << 20;
+
+/// A seal is one of these for each array.
+struct Entry {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  std::uint64_t crc = 0;
+  std::uint64_t own_offset = 0;  ///< So that no cells pass for an entry.
+  std::uint64_t magic = kMagic;
+};
+
+Bytes read_at(std::istream& file, std::uint64_t offset, std::uint64_t size) {
+  Bytes bytes(size, '\0');
+  if (!file.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes)))
+    throw Error("its bytes from {} on cannot be read", offset);
+  return bytes;
+}
+
+void check(std::istream& file, const Entry& entry) {
+  FileCrc crc;
+  for (std::uint64_t at = entry.begin; at < entry.end; at += kBlockBytes)
+    crc.add(at, read_at(file, at, std::min(kBlockBytes, entry.end - at)));
+  if (crc.partial() == entry.crc) return;
+  throw Error(
+      "it is damaged: its cells do not fit the checksum that `export` gave them; restore it, or if "
+      "you changed its bytes on purpose, open it once for writing with HDF5");
+}
+
+}  // namespace
+
+void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
+                const ArrayCrcs& crcs) {
+  std::set<std::uint64_t> borders(skeleton.offsets.begin(), skeleton.offsets.end());
+  borders.insert(skeleton.size);
+  for (const auto& piece : skeleton.pieces) borders.insert(piece.first);
+  Bytes seal;
+  for (const auto& [begin, crc] : crcs) {
+    if (begin >= skeleton.size) throw Error("a checksum is of no array");
+    const Entry entry{begin, *borders.upper_bound(begin), crc, skeleton.size + seal.size()};
+    seal.append(reinterpret_cast<const char*>(&entry), sizeof entry);
+  }
+  const auto file = disk.patch(path);
+  file->write_at(skeleton.size, seal);
+  file->sync();
+  if (disk.read(path, skeleton.size, seal.size()) != seal)
+    throw Error("{} does not read back as it was written", path);
+}
+
+void check_seal(std::istream& file, std::uint64_t offset) {
+  const std::streamoff size = file.seekg(0, std::ios::end).tellg();
+  if (size < 0) throw Error("it cannot be read");
+  for (auto at = static_cast<std::uint64_t>(size); at >= sizeof(Entry);) {
+    Entry entry;
+    at -= sizeof entry;
+    std::memcpy(&entry, read_at(file, at, sizeof entry).data(), sizeof entry);
+    if (entry.magic != kMagic || entry.own_offset != at) return;
+    if (entry.begin == offset) return check(file, entry);
+  }
+}
+
+}  // namespace bellows::store

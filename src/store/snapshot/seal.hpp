@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <iosfwd>
+#include <map>
+
+#include "store/snapshot/assembler.hpp"
+
+// The checksums of an export's arrays. They follow the end of the HDF5 file, where readers do not
+// look. The library cuts that off whenever it has had the file open for writing, so a file that was
+// edited on purpose has no seal, and one that was damaged has a seal that does not fit.
+namespace bellows::store {
+
+/// Adds it to a file that is whole, durably. Throws Error.
+void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
+                const ArrayCrcs& crcs);
+
+/// Reads all of the array that begins at `offset`, if the file has a seal. Throws Error if it has
+/// changed.
+void check_seal(std::istream& file, std::uint64_t offset);
+
+}  // namespace bellows::store
