@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import h5py
 
-from . import clocks, oracles
+from . import clocks, hosts, oracles
 from .chart import Chart
 from .disk import Disk
 from .faults import Faults
@@ -133,6 +133,7 @@ class Job:
 
         node.scratch.mkdir(parents=True, exist_ok=True)
         line = [*node.place.launcher, *(clocks.launcher(node.skew_s) if node.skew_s else ())]
+        line += () if self._machine else hosts.launcher(node.host, self.folder)
         line += node.chart.launcher(self.path, node.scratch) if node.chart else []
         line += [BIN / "bellows", "node", self.path, "--name", node.name]
         line += ["--listen", node.place.address, "--host-id", node.host]
