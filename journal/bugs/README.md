@@ -84,6 +84,7 @@ Nothing is lost.
 
 Each departs from promise 5, and costs only time.
 
+- [A grow to a thousand nodes can stall for just over 2 s](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A grow can stall for over 2 s on links that halos already fill](a-grow-on-full-links-stalls.md).
 - [A shrink can stall for over 2 s if no core is idle](costly-seeds-stall-a-shrink.md).
 - [A deep shrink slows to its new speed before the nodes have gone](a-deep-shrink-slows-before-its-commit.md), by design, and has stalled for 2.2 s beyond that.
@@ -121,7 +122,6 @@ Each departs from promise 5, and costs only time.
 - [`release --any` spared a preemptible coordinator](release-any-spares-a-preemptible-coordinator.md)
 - [A job on one node was told to wait for its next save](one-node-was-promised-a-second-copy.md)
 - [Nothing bounded a save that had stopped getting on](nothing-bounded-a-save-that-stood-still.md)
-- [Among a thousand nodes, resizes stalled and a drain's save did not end](a-thousand-nodes-stall-and-miss-a-save.md)
 - [Checkpoints were late on a store that could keep up](a-rest-made-checkpoints-late.md)
 - [One lost save was waited for twice, and past a leaver's deadline](one-save-was-waited-for-twice.md)
 - [On thin links, an iteration's results blocked a recovery or a handover](an-iterations-results-block-the-job.md)

@@ -12,7 +12,9 @@ Found by the benchmark of a thousand processes. The answers were exact, and noth
 
 **Fix.** For costly tiles a keeper takes a quarter more than its share, and no more. The test of the MTU fills one packet, and tells a full link from a fault before it asks for a status. A node that starts asks for a status without the list of nodes. Reports of mere progress come less often in a job of over 250 nodes, down to one in a heartbeat. An order of over 2 KiB is not repeated with each heartbeat.
 
-In one run on 32 idle cores, the stalls were then 1.55 and 1.36 s, and the 400 went after 37 s, leaving two copies. The fixes were not measured one by one.
+In two runs on 32 idle cores, the release then stalled for 1.4 s, and the 400 went after 36 and 37 s, leaving two copies. The fixes were not measured one by one.
+
+**Still open: the grow has no margin.** It stalled for 1.55 s in one run and 2.02 s in the other, so the test fails now and then. The runs' own jitter was 1.7 and 1.85 s.
 
 **Cost.** Among 1,000 nodes a report waits up to 40 ms at each level of the tree. After a loss in a job with very few tiles to a node, the work may be less even until the next balancing.
 
