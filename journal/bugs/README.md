@@ -110,6 +110,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [A Python record with a member of no length failed its snapshot](a-member-of-no-length-failed-a-snapshot.md)
 - [Holders that had saved on, unreported, were not waited for](holders-of-a-later-save-were-ignored.md)
 - [Many preemptible nodes kept each other's copies, though the others had room](many-preemptible-nodes-kept-each-others-copies.md)
 - [`suspend` vouched for a checkpoint that was gone](suspend-vouched-for-a-checkpoint-that-was-gone.md)

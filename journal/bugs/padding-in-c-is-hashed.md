@@ -4,7 +4,7 @@
 
 **Cause.** Such a copy brings whatever the stack held in the struct's padding. Bellows clears that in C++, and [in Fortran that has debugging information](a-sent-item-carries-padding.md). From C it hears only a size.
 
-**Still open.** A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. Debugging information does not help, since no call names the type. For the same reason such a list is exported as bytes.
+**Still open.** A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. No call names the type, so such a list is also exported as bytes. A macro could pass the text of the `sizeof`, to be looked up in the debugging information; that has not been tried.
 
 `-ftrivial-auto-var-init=zero` was tried, as a flag to hand to every program. With gcc 12 and clang 19 it clears padding that comes from the stack, but not from the heap, and clang 14 refuses it. It would also zero every kernel's local arrays.
 

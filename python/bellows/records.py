@@ -12,7 +12,9 @@ def _members(kind: np.dtype[Any]) -> list[tuple[str, np.dtype[Any], int]]:
     if kind.kind == "c" and kind.isnative:  # With the names that h5py takes for a complex number.
         kind = np.dtype([(part, f"f{kind.itemsize // 2}") for part in "ri"])
     fields: Any = kind.fields or {}
-    return [(name, fields[name][0], fields[name][1]) for name in kind.names or ()]
+    # HDF5 has no type of no size.
+    names = [name for name in kind.names or () if fields[name][0].itemsize > 0]
+    return [(name, fields[name][0], fields[name][1]) for name in names]
 
 
 def _number(kind: np.dtype[Any]) -> str:

@@ -131,6 +131,20 @@ def test_a_snapshot_has_the_members_of_records_and_a_width_of_one(run, tmp_path)
     assert values.dtype == members and values.tobytes() == np.array(8 * [item], members).tobytes()
 
 
+def test_a_record_may_have_a_member_of_no_length(run, tmp_path):
+    script = """
+        ions = program.tile_list("ions", [("id", "i8"), ("tracers", "f8", (0,))])
+        program.start(lambda tile: tile.replace(ions, [(7, [])]))
+        idle = program.phase("idle")(lambda tile: None)
+        def iterate(loop):
+            loop.run(idle).snapshot(ions)
+            return False
+        """
+    first_line(run(script))
+    with h5py.File(next(tmp_path.glob("*.h5"))) as file:
+        assert file["per_tile/ions/values"]["id"].tolist() == [7] * 8
+
+
 def test_a_job_that_knows_no_members_and_no_width_of_one_is_amended(job, tmp_path, monkeypatch):
     """It is declared as the module did up to format 3."""
     monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
