@@ -512,6 +512,7 @@ Each departs from promise 5, and costs only time.
 - [A second member that failed to start took the ledger down](a-failed-second-member-took-the-ledger-down.md)
 - [A copy, or an amended job, took another run's end for its own](a-terms-number-was-used-twice.md)
 - [`verify`, `events` and `bellows node` passed a job that `run` refused](verify-passed-what-run-refused.md)
+- [`verify` passed damaged credentials and layouts](verify-passed-damaged-credentials.md)
 - [With no inodes left, a resumed job passed for suspended](a-resumed-job-passed-for-suspended.md)
 - [`amend` dropped an input, and said that nothing was new](amend-dropped-an-input.md)
 - [`amend` inside an iteration could give a wrong clock](amend-split-an-iteration.md)

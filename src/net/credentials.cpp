@@ -145,6 +145,29 @@ Identity read_authority(const fs::path& job) {
   return authority;
 }
 
+void require_sound(bool is_sound, const fs::path& path) {
+  if (is_sound) return;
+  take_openssl_error();
+  throw Error("{} is damaged or missing, or is another job's", path.string());
+}
+
+/// `issuer` is null for an authority.
+Identity read_sound_identity(const fs::path& certificate, const fs::path& key, X509* issuer) {
+  Identity read;
+  if (const File file{BIO_new_file(certificate.c_str(), "r")})
+    read.certificate.reset(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr));
+  X509* const own = read.certificate.get();
+  require_sound(
+      own != nullptr && X509_verify(own, X509_get0_pubkey(issuer != nullptr ? issuer : own)) == 1,
+      certificate);
+  if (const File file{BIO_new_file(key.c_str(), "r")})
+    read.key.reset(PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr));
+  require_sound(read.key && X509_check_private_key(own, read.key.get()) == 1, key);
+  const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> pair(EVP_PKEY_CTX_new(read.key.get(), nullptr));
+  require_sound(pair && EVP_PKEY_pairwise_check(pair.get()) == 1, key);
+  return read;
+}
+
 bool is_ip_address(const std::string& host) {
   in6_addr parsed{};
   return inet_pton(AF_INET, host.c_str(), &parsed) == 1 ||
@@ -169,6 +192,12 @@ Credentials load_credentials(const fs::path& job) {
     }
   }
   return files;
+}
+
+void check_credentials(const fs::path& job) {
+  const Credentials files = load_credentials(job);
+  const Identity authority = read_sound_identity(files.authority, authority_key_of(job), nullptr);
+  read_sound_identity(files.certificate, files.key, authority.certificate.get());
 }
 
 Secret derive_secret(const Credentials& credentials, std::string_view purpose) {

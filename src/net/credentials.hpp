@@ -21,6 +21,9 @@ Credentials create_credentials(const std::filesystem::path& job);
 /// Throws Error if the files are missing, or the caller may not read them.
 Credentials load_credentials(const std::filesystem::path& job);
 
+/// The same, and throws Error, naming the file, unless they are whole and belong together.
+void check_credentials(const std::filesystem::path& job);
+
 using Secret = std::array<unsigned char, 32>;
 
 /// All of a job's nodes and commands hold the same private key, so they can derive the same secrets

@@ -178,3 +178,22 @@ def test_a_history_that_is_deleted_under_its_writer_is_put_back(job):
     events = map(json.loads, job.command("events").splitlines())
     steps = {event["step"] for event in events if event["event"] == "step"}
     assert steps >= set(range(1, job.status()["step"]))
+
+
+@pytest.mark.parametrize("name", ["key", "certificate", "authority", "authority-key"])
+def test_verify_finds_damaged_credentials(job, name):
+    job.create(1, HEAT.command(5))
+    job.command("verify")
+    path = job.path / f"credentials/{name}.pem"
+    sound = path.read_text()
+    for damaged in ("", sound[:100] + "AB"[sound[100] == "A"] + sound[101:]):
+        path.write_text(damaged)
+        assert "found 1 problem" in job.refused("verify")
+
+
+def test_verify_finds_a_damaged_layout(job):
+    assert job.run(1, HEAT.command(5)).wait() == 0
+    job.command("verify")
+    path = min((job.path / "layouts").iterdir())
+    path.write_bytes(path.read_bytes()[:-1])
+    assert "found 1 problem" in job.refused("verify")

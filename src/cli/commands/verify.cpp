@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/check.hpp"
 #include "cli/client/foreign_parts.hpp"
 #include "cli/client/home.hpp"
@@ -28,13 +30,21 @@ class Verifier {
   void verify_history() {
     for (const auto& damage : store::find_damage(*job_.disk)) report(damage.sentence());
     if (const auto mixture = find_mixture(job_)) report(*mixture);
+    for (const std::uint64_t number : store::list_layouts(*job_.disk)) {
+      try {
+        store::read_layout(*job_.disk, number);
+      } catch (const Error& error) {
+        // A running job thins them out.
+        if (std::ranges::count(store::list_layouts(*job_.disk), number) > 0) report(error.what());
+      }
+    }
   }
 
   /// What a node needs to start. A copy of the job will get credentials of its own.
   void verify_program() {
     for (const std::string& problem : check_inventory(*job_.disk, job_.settings)) report(problem);
     try {
-      if (!job_.is_copy) net::load_credentials(job_.folder.way());
+      if (!job_.is_copy) net::check_credentials(job_.folder.way());
     } catch (const Error& error) {
       report(error.what());
     }
