@@ -519,6 +519,7 @@ Each departs from promise 5, and costs only time.
 - [Under Slurm, machines were held with no node at work](slurm-kept-machines-without-a-node.md)
 - [Under Slurm, lines were missing from the output file, and `run` ignored the queue](slurm-lost-lines-and-gave-false-warnings.md)
 - [Under Slurm, a job that was suspended or cancelled ran on](slurm-undid-suspend-and-cancel.md)
+- [`suspend` failed for a new job that still waited in Slurm's queue](suspend-failed-for-a-queued-new-job.md)
 - [The snapshot at the step of an amendment could vanish without a word](snapshot-lost-at-the-step-of-an-amendment.md)
 - [A snapshot was written, but never reported](snapshot-was-never-reported.md)
 - [Snapshots were given up for a leaver, some without a word](snapshots-given-up-for-a-leaver.md)

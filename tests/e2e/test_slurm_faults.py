@@ -111,6 +111,15 @@ def test_a_new_job_blames_no_machine_for_an_earlier_one_at_its_path(job, site):
     assert not list(job.path.glob("slurm/sick/*"))
 
 
+def test_a_new_job_is_suspended_in_the_queue(job, site):
+    slurm = site(1)
+    submit(job, "--hold", nodes=1, extras=0)
+    assert "had not started" in job.command("suspend")
+    assert not slurm.queue()
+    job.command("submit", nodes=1)
+    job.wait_steady(1)
+
+
 def test_an_extra_that_waited_already_does_not_join_on_a_sick_machine(job, site):
     slurm = site(3)
     others = [slurm.sbatch("sleep 3600", f"--nodelist={name}") for name in ("n2", "n3")]

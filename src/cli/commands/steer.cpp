@@ -138,6 +138,14 @@ wire::JobStatus suspend_and_wait(const Job& job) {
   return last;
 }
 
+/// No coordinator will ever come to write its status.
+bool has_left_queue_unstarted(const Job& job) try {
+  return job.was_submitted() && job.last_term() == 0 && slurm::list_requests(job).empty() &&
+         !find_runner(job);
+} catch (const Error&) {
+  return false;
+}
+
 /// For a job that had stopped before it heard the request, and that a node which is joining would
 /// resume. Returns false if one has been quicker.
 bool hold(const Job& job, wire::JobStatus last) try {
@@ -289,6 +297,11 @@ void suspend_job(const Job& job) {
   if (!job.is_of_this_format() && job.final_status()) job.check_format();
   slurm::withdraw(job);
   const std::optional<wire::JobStatus> before = job.final_status();
+  if (!before && has_left_queue_unstarted(job)) {
+    return print_line(
+        fmt::format("the job had not started, and has left Slurm's queue; start it with {}",
+                    job.resume_command()));
+  }
   const auto has_heard = [&](const wire::JobStatus& last) {
     return wire::awaits_user(last) && !(before && before->term() == last.term());
   };
