@@ -525,6 +525,7 @@ Each departs from promise 5, and costs only time.
 - [Snapshots were given up for a leaver, some without a word](snapshots-given-up-for-a-leaver.md)
 - [Snapshots starved the checkpoint](snapshots-starved-the-checkpoint.md)
 - [A full /dev/shm, or moving the snapshots away, stopped the job](snapshots-stopped-the-job.md)
+- [A series of snapshots on another disk stopped the job](a-series-on-another-disk-stopped-the-job.md)
 - [Without saves, or without the ledger, a release could be late](some-releases-have-no-last-resort.md)
 - [Copies that a file server had refused counted as saved](spill-refused-at-close.md)
 - [Two tiles differed on a staggered point between two comparisons](staggered-points-differed-between-two-checks.md)

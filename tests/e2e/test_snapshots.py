@@ -5,6 +5,8 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
+from pathlib import Path
 from xml.etree import ElementTree
 
 import h5py
@@ -132,6 +134,28 @@ def test_a_job_that_is_amended_to_start_afresh_has_only_the_new_programs(job, tm
     kept = contents((job.path / "snapshots/before-amendment.1").rename(tmp_path / "kept"))
     assert contents(job.path / "snapshots") == contents(solo(album(2).command(4), tmp_path / "a"))
     assert all(kept[path] == older[path] for path in older if path.suffix == ".h5")
+
+
+def test_a_series_may_be_linked_to_another_disk(job, tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        disk = Path(name)
+        if disk.stat().st_dev == job.folder.stat().st_dev:
+            pytest.skip("it needs two file systems")
+        job.create(1, album(1).command(3))
+        (job.path / "snapshots").mkdir(exist_ok=True)
+        (job.path / "snapshots/slice").symlink_to(disk)
+        assert job.run(1).wait() == 0
+        older = contents(disk)
+        assert older == contents(solo(album(1).command(3), tmp_path / "a") / "slice")
+        job.command("verify")
+        shutil.rmtree(job.path / "checkpoints")
+        said = job.command("amend", "--", *album(2).command(4), unchecked="checkpoint")
+        assert "moved 10 of the earlier" in said
+        assert job.run(1).wait() == 0
+        kept = contents(shutil.move(disk / "before-amendment.1", tmp_path / "kept"))
+        assert kept == {path: older[path] for path in older if path.suffix == ".h5"}
+        assert contents(disk) == contents(solo(album(2).command(4), tmp_path / "b") / "slice")
+        assert not list(disk.glob(".*"))
 
 
 def test_a_series_that_is_added_at_the_step_of_an_amendment_is_written(job):

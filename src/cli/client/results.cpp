@@ -202,8 +202,7 @@ std::map<std::string, std::string> find_revived_snapshots(const Job& job) {
 void set_aside_revived_snapshots(const Job& job) {
   for (const auto& [file, place] : find_revived_snapshots(job)) {
     job.disk->create(place);  // For the folders above it.
-    job.disk->rename(file, place);
-    store::sync_path(*job.disk, place);
+    store::sync_path(*job.disk, store::Snapshots(job.disk).move_aside(file, place));
     job.disk->remove(file);  // A rename leaves both names if they are links to one file.
   }
 }

@@ -18,6 +18,12 @@ class NoRoom : public Error {
   using Error::Error;
 };
 
+/// A rename would have to cross to another file system.
+class OtherDisk : public Error {
+ public:
+  using Error::Error;
+};
+
 /// A folder, real or simulated. Paths are relative to it. Every call may block, is thread-safe, and
 /// throws Error, naming the file, when it fails. The folder itself is "". An absent folder lists as
 /// empty, and a rename replaces its target.
@@ -71,6 +77,9 @@ class Disk {
   virtual std::vector<std::string> list(const std::string& folder) = 0;    ///< Sorted names.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& path) = 0;  ///< With all that is in it, if it exists.
+
+  /// Of the names without a dot, those that are links, or have another file system mounted there.
+  virtual std::vector<std::string> list_elsewhere(const std::string& /*folder*/) { return {}; }
 
   /// Makes a file's bytes durable, whoever wrote them.
   virtual void sync_file(const std::string& path) = 0;

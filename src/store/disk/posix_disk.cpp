@@ -215,9 +215,23 @@ class PosixDisk final : public Disk {
     return names;
   }
 
+  std::vector<std::string> list_elsewhere(const std::string& folder) override {
+    std::vector<std::string> names = list(folder);
+    struct stat own{};
+    ::stat(reach(folder).c_str(), &own);
+    std::erase_if(names, [&, way = fs::path(reach(folder))](const std::string& name) {
+      struct stat entry{};
+      return name.find('.') != name.npos || ::lstat((way / name).c_str(), &entry) != 0 ||
+             (!S_ISLNK(entry.st_mode) && entry.st_dev == own.st_dev);
+    });
+    return names;
+  }
+
   void rename(const std::string& from, const std::string& to) override {
     std::error_code why;
     fs::rename(reach(from), reach(to), why);
+    if (why == std::errc::cross_device_link)
+      throw OtherDisk("cannot rename {}: {}", (root_ / from).string(), why.message());
     if (why) fail("rename", root_ / from, why);
   }
 

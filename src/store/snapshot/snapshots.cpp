@@ -61,9 +61,17 @@ PartSet Snapshots::parts(const std::string& name) const {
   return {disk_, fmt::format("{}/.{}", folder_, name), name};
 }
 
-std::string Snapshots::draft(const std::string& name, std::uint64_t term,
-                             std::uint64_t number) const {
-  return fmt::format("{}/{}{}-{}", parts(name).folder(), kDraft, term, number);
+std::string Snapshots::drafts_folder(const wire::Snapshot& snapshot,
+                                     const std::string& name) const {
+  const bool is_elsewhere =
+      !snapshot.series().empty() &&
+      std::ranges::count(disk_->list_elsewhere(folder_), snapshot.series()) > 0;
+  return fmt::format("{}/.{}", is_elsewhere ? folder_of(snapshot) : folder_, name);
+}
+
+std::string Snapshots::draft(const wire::Snapshot& snapshot, const std::string& name,
+                             std::uint64_t term, std::uint64_t number) const {
+  return fmt::format("{}/{}{}-{}", drafts_folder(snapshot, name), kDraft, term, number);
 }
 
 std::string Snapshots::folder_of(const wire::Snapshot& snapshot) const {
@@ -78,14 +86,15 @@ Snapshots::LaidOut Snapshots::lay_out(const std::string& name, const Format& for
                                       std::uint64_t term, std::uint64_t number) const {
   const PartSet parts = this->parts(name);
   if (!disk_->size(parts.manifest_path())) throw Damage("{} is missing", parts.manifest_path());
-  for (const std::string& entry : disk_->list(parts.folder())) {
+  const std::shared_ptr reader = parts.open();
+  const std::string drafts = drafts_folder(reader->manifest().snapshot(), name);
+  for (const std::string& entry : disk_->list(drafts)) {
     if (entry.starts_with(kDraft) &&
         numbers_in(entry.substr(kDraft.size())) < std::vector{term, number})
-      try_remove(*disk_, fmt::format("{}/{}", parts.folder(), entry));
+      try_remove(*disk_, fmt::format("{}/{}", drafts, entry));
   }
-  const std::shared_ptr reader = parts.open();
   const Skeleton skeleton = format(reader->manifest(), cells_in(reader));
-  const std::string file = draft(name, term, number);
+  const std::string file = draft(reader->manifest().snapshot(), name, term, number);
   write_skeleton(*disk_, file, skeleton);
   const grid::Selection selection(reader->manifest().schema(), reader->manifest().snapshot());
   FileCrc crc;
@@ -112,6 +121,13 @@ bool Snapshots::publish(const wire::Manifest& manifest, const std::string& draft
     return xdmf_with_frame(movie, manifest, file_name(step));
   });
   return true;
+}
+
+// The parts go last, since they are how it is found.
+void Snapshots::clean_up(const std::string& name) const {
+  for (const std::string& entry : disk_->list_elsewhere(folder_))
+    try_remove(*disk_, fmt::format("{}/{}/.{}", folder_, entry, name));
+  disk_->remove(parts(name).folder());
 }
 
 std::vector<std::string> Snapshots::begun_before(const std::string& next) const {
@@ -159,6 +175,18 @@ int Snapshots::set_aside_superseded(std::uint32_t amendments) const {
   return moved;
 }
 
+std::string Snapshots::move_aside(const std::string& file, const std::string& place) const try {
+  disk_->rename(file, place);
+  return place;
+} catch (const OtherDisk&) {
+  const std::size_t aside = folder_.size();
+  std::string near = file;
+  near.insert(file.rfind('/'), place, aside, place.find('/', aside + 1) - aside);
+  disk_->create(near);  // For the folder above it.
+  disk_->rename(file, near);
+  return near;
+}
+
 int Snapshots::set_aside(const std::string& folder, Step first, const std::string& to) const {
   auto files = list_if_folder(*disk_, folder);
   std::erase_if(files, [&](const std::string& entry) {
@@ -168,10 +196,13 @@ int Snapshots::set_aside(const std::string& folder, Step first, const std::strin
   if (files.empty()) return 0;
   edit_movie(*disk_, folder, 0, [&](std::string_view movie) { return xdmf_before(movie, first); });
   const std::string about = to + "/README";
-  replace_file(*disk_, about, "new", "Snapshots by the job's program before it was amended.\n");
+  replace_file(*disk_, about, "new",
+               "Snapshots by the job's program before it was amended. Those of a series on another "
+               "disk stay there, in a folder of this name.\n");
+  std::string moved;
   for (const std::string& file : files)
-    disk_->rename(fmt::format("{}/{}", folder, file), fmt::format("{}/{}", to, file));
-  disk_->sync_folder(to);
+    moved = move_aside(fmt::format("{}/{}", folder, file), fmt::format("{}/{}", to, file));
+  disk_->sync_folder(moved.substr(0, moved.rfind('/')));
   disk_->sync_folder(folder);
   return static_cast<int>(files.size());
 }
@@ -188,7 +219,7 @@ std::string Snapshots::set_aside_damaged(const std::string& file, Step step) con
 
 void Snapshots::write(const wire::Manifest& manifest, const Format& format,
                       const Cells& cells) const {
-  const std::string file = draft(manifest.name(), 0, 0);
+  const std::string file = draft(manifest.snapshot(), manifest.name(), 0, 0);
   try {
     const Skeleton skeleton = format(manifest, cells);
     write_skeleton(*disk_, file, skeleton);
@@ -204,10 +235,10 @@ void Snapshots::write(const wire::Manifest& manifest, const Format& format,
     });
     if (!publish(manifest, file, 0)) throw Error("{} has vanished", file);
   } catch (const Error&) {
-    try_remove(*disk_, parts(manifest.name()).folder());
+    try_remove(*disk_, drafts_folder(manifest.snapshot(), manifest.name()));
     throw;
   }
-  clean_up(manifest.name());
+  disk_->remove(drafts_folder(manifest.snapshot(), manifest.name()));
 }
 
 Cells cells_in(const std::shared_ptr<CheckpointReader>& parts) {

@@ -10,8 +10,9 @@
 namespace bellows::store {
 
 /// A folder of snapshots. One in the making has a hidden folder of its own there, named as a
-/// checkpoint is, with its parts and the draft of its file. Calls that use the disk may block, and
-/// throw Error when it fails.
+/// checkpoint is, with its parts and the draft of its file. A series that may be on another disk
+/// has such a folder for the draft. Calls that use the disk may block, and throw Error when it
+/// fails.
 class Snapshots {
  public:
   explicit Snapshots(std::shared_ptr<Disk> disk, std::string folder = "snapshots")
@@ -40,7 +41,7 @@ class Snapshots {
   /// again after a failure, and by one who has been deposed. Says whether the file is there: if
   /// not, the draft has vanished.
   bool publish(const wire::Manifest& manifest, const std::string& draft, NodeId publisher) const;
-  void clean_up(const std::string& name) const { disk_->remove(parts(name).folder()); }
+  void clean_up(const std::string& name) const;
 
   /// The names of those in the making that were begun before one named `next`.
   std::vector<std::string> begun_before(const std::string& next) const;
@@ -54,6 +55,9 @@ class Snapshots {
   /// movies. It can be called again. Gives how many it has moved.
   int set_aside_superseded(std::uint32_t amendments) const;
   std::string superseded_folder(std::uint32_t amendments) const;
+  /// Moves one file to its place in such a folder. A series on a disk of its own gets a folder of
+  /// that name for itself. Gives the new path, which is not yet durable.
+  std::string move_aside(const std::string& file, const std::string& place) const;
 
   /// Takes a snapshot out of its movie, and adds ".damaged" to its name. Gives the new path.
   std::string set_aside_damaged(const std::string& file, Step step) const;
@@ -63,9 +67,11 @@ class Snapshots {
 
  private:
   std::string folder_of(const wire::Snapshot& snapshot) const;
+  std::string drafts_folder(const wire::Snapshot& snapshot, const std::string& name) const;
   std::string note_path() const { return folder_ + "/.superseded"; }
   int set_aside(const std::string& folder, Step first, const std::string& to) const;
-  std::string draft(const std::string& name, std::uint64_t term, std::uint64_t number) const;
+  std::string draft(const wire::Snapshot& snapshot, const std::string& name, std::uint64_t term,
+                    std::uint64_t number) const;
 
   std::shared_ptr<Disk> disk_;
   std::string folder_;
