@@ -30,7 +30,7 @@ Where the state is "See its page", that page has the last word. [The list of bug
 | K23 | Kestrel, amended after a small edit, inverted the old shots | Mended | [page](bugs/kestrel-misses-an-edit-to-a-few-traces.md) |
 | K24 | A SEG-Y model that has lost whole lines passes for a smaller one | **Open** | [page](bugs/a-segy-model-can-lose-whole-lines.md) |
 | K25 | A dump that is left open is added to, not replaced | Mended for the loop, **open** for kernels | [page](bugs/a-kernels-unclosed-dump-counts-as-a-log.md) |
-| K26 | Damage to an export goes unnoticed | **Open** | [page](bugs/an-export-has-no-checksum.md) |
+| K26 | Damage to an export goes unnoticed | Mended | [page](bugs/an-export-has-no-checksum.md) |
 | K27 | A kernel rarely writes to a field that it should only read | **Open** | [page](bugs/a-kernel-wrote-a-field-that-it-only-reads.md) |
 | K28 | A kernel rarely reads beyond its halo | **Open** | [page](bugs/a-rare-read-beyond-the-halo.md) |
 | K29 | A struct's padding changes the digest | **Open** | [page](bugs/padding-in-c-is-hashed.md) |
