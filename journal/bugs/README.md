@@ -25,6 +25,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
+- [A launch script runs many times](a-launch-script-runs-many-times.md), and so can destroy its own backup or log.
 - [A leaver's own buffer is lost](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
@@ -657,6 +658,5 @@ Each departs from promise 5, and costs only time.
 - [A replay cut a file back to its last command](a-replay-cut-a-file-back.md)
 - [A resume doubled a collection's footer](a-resume-doubled-a-footer.md)
 - [A replay found the names that it was yet to make](a-replay-found-its-later-names.md)
-- [A second node's launch script deleted the results](a-second-nodes-script-deleted-the-results.md)
 - [`create` and `amend` preloaded no runtime, or an old one](the-wrong-runtime-was-preloaded.md)
 - [The C interface crashed on some mistakes](the-c-interface-crashed-on-mistakes.md)

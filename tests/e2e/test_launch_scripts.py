@@ -1,4 +1,4 @@
-"""Every node runs the job's launch script, but the files come out as if only one had."""
+"""Every node runs the job's launch script, but the files should come out as if only one had."""
 
 import os
 import shutil
@@ -6,11 +6,13 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program, wait_until
+from harness.known import still_open
 from test_files import home  # noqa: F401
 from test_old_formats import ARCHIVES, LATER_SEQUELS, unpack
 from test_own_files import launch_script, model  # noqa: F401
 
 STATION = [BIN / "idioms_c", "5", "station"]
+RUNS_MANY_TIMES = "a-launch-script-runs-many-times.md"
 
 
 def saying(word):
@@ -21,6 +23,18 @@ def words(name):
     return Path(name).read_text().split()
 
 
+def expect_words(name, expected):
+    if words(name) != expected:
+        pytest.fail(f"{name} holds {words(name)}")
+
+
+def expect_to_run(job, command, nodes):
+    result = job.attempt("run", "--", *command, nodes=nodes, threads=1)
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+
+
+@still_open(RUNS_MANY_TIMES)
 @pytest.mark.parametrize("shell", ["bash", "sh"])
 def test_only_the_script_that_finishes_the_job_moves_its_results(job, shell):
     script = Path(
@@ -31,18 +45,22 @@ def test_only_the_script_that_finishes_the_job_moves_its_results(job, shell):
         )
     )
     script.write_text(script.read_text().replace("bash", shell))
-    job.command("run", "--", script.absolute(), *STATION, nodes=3, threads=1)
-    assert len(words("results/station.log")) == 10 and words("done") == ["once"]
+    expect_to_run(job, [script.absolute(), *STATION], nodes=3)
+    assert len(words("results/station.log")) == 10
+    expect_words("done", ["once"])
 
 
+@still_open(RUNS_MANY_TIMES)
 def test_a_script_leaves_the_other_nodes_working_folder(job):
     job.create(
         1, [launch_script('rm -rf run; mkdir run; cd run; exec "$@"'), *program("heat", 16, 5)]
     )
     held = os.open("run", os.O_RDONLY)
     job.command("run", nodes=1, threads=1)
-    assert os.path.samestat(os.fstat(held), os.stat("run"))
+    is_the_same = os.path.samestat(os.fstat(held), os.stat("run"))
     os.close(held)
+    if not is_the_same:
+        pytest.fail("the folder was made anew")
 
 
 def test_each_script_clears_its_own_scratch_folder_away(job):
@@ -51,6 +69,7 @@ def test_each_script_clears_its_own_scratch_folder_away(job):
     wait_until(lambda: not list(Path().glob("tmp.*")), "the end of the scripts")
 
 
+@still_open(RUNS_MANY_TIMES)
 @pytest.mark.parametrize(
     "text, heading",
     [
@@ -66,7 +85,8 @@ def test_every_node_adds_to_the_programs_redirected_output(job, text, heading):
     job.command("amend", "--", script, *saying("second"))
     job.command("run", nodes=2, threads=1)
     said = [word for word in words("run.log") if word in ("heading", "first", "second")]
-    assert said == [*heading, "first", "second"]
+    if said != [*heading, "first", "second"]:
+        pytest.fail(f"run.log holds only {said}")
 
 
 def test_an_amended_script_makes_its_deck_anew(job):
@@ -77,10 +97,12 @@ def test_an_amended_script_makes_its_deck_anew(job):
     assert words("raw") == words("deck") == ["10", "end"] and not list(Path().glob(".*"))
 
 
+@still_open(RUNS_MANY_TIMES)
 def test_a_python_jobs_script_has_its_last_word_too(job, model):  # noqa: F811
     script = launch_script('rm -f heat.log; "$@"; mv heat.log final.log; echo once >> done')
-    job.command("run", "--", script, *model(), "4", nodes=2, threads=1)
-    assert words("done") == ["once"] and not Path("heat.log").exists()
+    expect_to_run(job, [script, *model(), "4"], nodes=2)
+    expect_words("done", ["once"])
+    assert not Path("heat.log").exists()
     assert words("final.log") == list("01234")
 
 
@@ -97,13 +119,15 @@ def test_a_python_job_follows_its_script_to_another_installation(job, model):  #
     assert set(words("heat.log")) == set("0123456789")
 
 
+@still_open(RUNS_MANY_TIMES)
 def test_an_upgrade_spares_a_log_that_the_older_bellows_did_not_mark(job, new_job):
     unpack(ARCHIVES[3], "heat-c-suspended", job, new_job())
     Path("run.log").write_text("earlier\n")
     command = LATER_SEQUELS["heat-c"](job.status()["step"])
     job.command("amend", "--", launch_script('exec "$@" > run.log'), *command)
     job.command("run", nodes=1, threads=1)
-    assert words("run.log")[:1] == ["earlier"]
+    if words("run.log")[:1] != ["earlier"]:
+        pytest.fail("run.log was emptied")
 
 
 def test_create_hands_a_preloaded_runtime_on(job, model, monkeypatch):  # noqa: F811
@@ -113,3 +137,31 @@ def test_create_hands_a_preloaded_runtime_on(job, model, monkeypatch):  # noqa: 
         patch.setenv("LD_PRELOAD", runtime)
         job.create(1, [script, *model(), "4"])
     assert words("seen") == [runtime]
+
+
+def test_a_script_puts_back_the_file_that_it_set_aside(job):
+    Path("deck").write_text("precious")
+    script = launch_script('mv deck deck.orig; echo case > deck; "$@"; mv deck.orig deck')
+    job.command("run", "--", script, *STATION, nodes=1, threads=1)
+    assert words("deck") == ["precious"]
+
+
+def test_redirected_output_holds_nothing_of_the_trial_run(job):
+    script = launch_script('exec > run.log; echo heading; "$@"')
+    job.command("run", "--", script, *STATION, nodes=1, threads=1)
+    assert words("run.log").count("heading") == 1
+
+
+def test_a_script_cleans_up_after_itself(job):
+    script = launch_script('mkdir scratch; "$@"; echo ok > status; rm -r scratch')
+    job.command("run", "--", script, *STATION, nodes=1, threads=1)
+    assert words("status") == ["ok"] and not Path("scratch").exists()
+
+
+@still_open(RUNS_MANY_TIMES)
+def test_a_script_keeps_the_last_jobs_results(job):
+    Path("out").mkdir()
+    Path("out/result").touch()
+    job.create(1, [launch_script('rm -rf old; mv out old; mkdir out; cd out; "$@"'), *STATION])
+    if not Path("old/result").exists():
+        pytest.fail("the backup is gone")

@@ -1,26 +1,29 @@
 // A library that is preloaded into a job's wrapper, such as `rm -rf out; mkdir out; exec model`,
-// and into the wrapper's commands. Every node runs those, so a change that rules.hpp does not allow
-// only seems to succeed. The runtime turns all that off in the program.
+// and into the wrapper's commands. Every node runs those, so they may remove or rename only what a
+// wrapper has written, and write over nothing that the program has. Any other such change only
+// seems to succeed. The runtime turns all that off in the program.
 //
 // A seccomp filter would miss no call, but would stay on the node that the wrapper becomes.
 
 #include <dlfcn.h>
 #include <ftw.h>
 #include <sys/mman.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 
 #include <cerrno>
 #include <cstdarg>
 
-#include "cli/guard/rules.hpp"
+#include "node/computation/wrapper_marks.hpp"
 
-namespace bellows::cli::guard {
+namespace bellows::cli {
 namespace {
 
-/// A larger file is not made again in memory.
-constexpr off_t kMaxDraftBytes = off_t{64} << 20;
-constexpr int kOpenFolders = 8;
+using Marks = node::WrapperMarks;
+using enum Marks::Kind;
+
+bool is_on() {
+  return std::getenv(node::kGuardVariable) != nullptr;
+}
 
 /// The wrapper may start its commands without the descriptor by which they would find this.
 [[gnu::constructor]] void name_first_process() {
@@ -34,178 +37,93 @@ constexpr int kOpenFolders = 8;
   setenv("LD_PRELOAD", named.data(), 1);
 }
 
-/// A rehearsal may well fail, for lack of outputs. That says nothing of the node.
-bool is_forgiven(int status) {
-  const Marks run = Marks::of_run();
-  return status != 0 && stage_now() == Stage::kRehearsing && run.has(kSucceeded) &&
-         run.process(kBegun) == getpid();
+bool is_anything_at_stake() {
+  const char* const end = std::getenv(node::kGuardUntilVariable);
+  return end == nullptr || access(end, F_OK) != 0;
 }
 
-/// First, since after a setenv() bash finds no other variable until its main() has begun.
-[[gnu::constructor(101)]] void watch_first_process() {
-  if (!is_on()) return;
-  if (!Marks::of_run().has(kBegun)) Marks::of_run().add(kBegun, getpid());
-  const auto forgive = [](int status, void*) {
-    if (!is_forgiven(status)) return;
-    std::fflush(nullptr);
-    std::_Exit(0);
-  };
-  on_exit(forgive, nullptr);
-}
-
-bool starts_with(const char* text, const char* start) {
-  return std::strncmp(text, start, std::strlen(start)) == 0;
-}
-
-/// As `tee` does in `model | tee run.log`, however late it comes to open its file.
-bool reads_from_program() {
-  struct stat input{};
-  return fstat(STDIN_FILENO, &input) == 0 && S_ISFIFO(input.st_mode) &&
-         Marks::of_pipe(input.st_ino).has(kLive);
-}
-
-/// An amendment's script may not remove an unknown file, but it may put another in its place.
-void catch_up(const Name& name, int folder, const char* path) {
-  if (name.stage == Stage::kAmending && name.has(kPretended))
-    syscall(SYS_unlinkat, folder, path, 0);
-}
-
-template <class Open>
-auto open_draft(const Name& name, const char* real, int flags, Open open) {
-  name.note_pretence();
-  flags &= ~(O_EXCL | O_NOFOLLOW);
-  if ((flags & O_WRONLY) != 0 && name.size > kMaxDraftBytes) return open("/dev/null", flags);
-  int draft = memfd_create(Marks::text("%s%s", node::kGuardsDraft, real).data(), MFD_CLOEXEC);
-  if (draft < 0) draft = memfd_create("draft", MFD_CLOEXEC);
-  if ((flags & (O_WRONLY | O_TRUNC)) == 0) {
-    const auto file = static_cast<int>(syscall(SYS_openat, AT_FDCWD, real, O_RDONLY | O_CLOEXEC));
-    while (sendfile(draft, file, nullptr, kMaxDraftBytes) > 0) {
-    }
-    close(file);
+struct Name : Marks {
+  Name(int folder, const char* path) : Marks(std::getenv(node::kGuardVariable), folder, path) {
+    struct stat status{};
+    if (fstatat(folder, path, &status, AT_SYMLINK_NOFOLLOW) == 0) type = status.st_mode & S_IFMT;
+    is_token = type == S_IFREG && status.st_size == 0 && !has(kPrograms);
+    written_at = status.st_mtim;
   }
-  const auto file = open(Marks::text("/proc/self/fd/%d", draft).data(), flags);
-  close(draft);
-  return file;
-}
 
-bool is_open(int file) {
-  return file >= 0;
-}
+  bool is_at_stake() const {
+    return (type == S_IFREG || type == S_IFDIR || type == S_IFLNK) && is_anything_at_stake();
+  }
+  bool is_output() const { return is_at_stake() && has(kPrograms); }
+  bool must_stay() const { return is_at_stake() && (has(kPrograms) || !has(kWrappers)); }
+  /// A removal that only seemed to succeed says nothing of what has been written since.
+  bool awaits_removal() const { return is_at_stake() && has_since(kCleared, written_at); }
 
-bool is_open(const FILE* file) {
-  return file != nullptr;
+  mode_t type = 0;
+  timespec written_at{};
+  bool is_token = false;  ///< It is empty, and a wrapper may take it by a renaming.
+};
+
+/// Before the wrapper writes or makes a file that is no output.
+void claim(const Name& name, int folder, const char* path) {
+  if (name.type != 0 && name.type != S_IFREG && name.type != S_IFLNK) return;
+  if (name.awaits_removal()) syscall(SYS_unlinkat, folder, path, 0);
+  name.drop(kCleared);
+  name.add(kWrappers);
 }
 
 template <class Open>
 auto open_guarded(int folder, const char* path, int flags, Open open) {
-  if (!is_on() || path == nullptr || (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == 0)
+  if (!is_on() || path == nullptr || (flags & (O_WRONLY | O_CREAT | O_TRUNC)) == 0)
     return open(path, flags);
   const Marks::Text real = Marks::real_name(folder, path);
-  const int adding = (flags & ~O_TRUNC) | O_APPEND;
-  if (starts_with(real.data(), "/proc/") || starts_with(real.data(), "/sys/"))
+  if (real[0] != '/' || !Name(AT_FDCWD, real.data()).is_output()) {
+    const Name name(folder, path);
+    if (name.type == 0 || name.has(kCleared) || (flags & O_TRUNC) != 0) claim(name, folder, path);
     return open(path, flags);
-  if (starts_with(path, "/dev/std") || starts_with(path, "/dev/fd/") || starts_with(path, "/proc/"))
-    return open(path, adding);
-  const Name name = real[0] == '/' ? Name(AT_FDCWD, real.data()) : Name(folder, path);
-  if (name.type != 0 && name.type != S_IFREG && name.type != S_IFLNK) return open(path, flags);
-
-  const bool may_be_log = (flags & (O_WRONLY | O_EXCL)) == O_WRONLY;
-  const Marks::Kind log = (flags & O_APPEND) != 0 ? kAddedTo : kStream;
-  const bool is_fed = may_be_log && reads_from_program();
-  if (is_fed) name.add(log);
-  if (name.is_rehearsed() && !is_fed) return open_draft(name, real.data(), flags, open);
-  if (is_fed || (may_be_log && name.stage != Stage::kFree && name.has(log)))
-    return open(path, adding);
-  if (real[0] == '\0' || name.may_be_written()) {
-    const bool makes = name.type == 0 || (flags & O_TRUNC) != 0 || name.has(kPretended);
-    if ((flags & O_CREAT) != 0) catch_up(name, folder, path);
-    const auto file = open(path, flags);
-    if (is_open(file) && makes) name.note_made();
-    if (is_open(file) && may_be_log && reads_from_program()) name.add(log);
-    return file;
   }
-  if (name.has(kPretended)) return open_draft(name, real.data(), flags, open);
-  const bool destroys = (flags & O_TRUNC) != 0 || (flags & (O_WRONLY | O_APPEND)) == O_WRONLY;
-  if ((flags & O_EXCL) != 0 ? name.has(kCleared) : destroys && !name.holds_nothing())
-    return open_draft(name, real.data(), flags, open);
-  return open(path, flags & ~O_TRUNC);
+  const bool adds = (flags & O_APPEND) != 0 || (flags & O_WRONLY) == 0;
+  if (adds && (flags & (O_TRUNC | O_EXCL)) == 0) return open(path, flags);
+  const int draft = memfd_create("draft", MFD_CLOEXEC);
+  const auto file =
+      open(Marks::text("/proc/self/fd/%d", draft).data(), flags & ~(O_EXCL | O_NOFOLLOW));
+  close(draft);
+  return file;
 }
 
 int flags_of(const char* mode) {
-  const int access = std::strchr(mode, '+') != nullptr ? O_RDWR : O_WRONLY;
-  if (mode[0] == 'r') return access & O_RDWR;
-  return access | O_CREAT | (mode[0] == 'a' ? O_APPEND : O_TRUNC) |
-         (std::strchr(mode, 'x') != nullptr ? O_EXCL : 0);
-}
-
-/// `mode`, as far as it can follow what the guard has made of its flags.
-Marks::Text mode_for(const char* mode, int flags) {
-  Marks::Text now = Marks::text("%s", mode);
-  if ((flags & O_APPEND) != 0) now[0] = 'a';
-  if (char* const only_new = std::strchr(now.data(), 'x');
-      only_new != nullptr && (flags & O_EXCL) == 0)
-    *only_new = 'b';
-  return now;
+  return mode[0] == 'r' ? O_RDONLY : O_WRONLY | O_CREAT | (mode[0] == 'a' ? O_APPEND : O_TRUNC);
 }
 
 template <class Make>
 int make_guarded(int folder, const char* path, Make make) {
   if (!is_on() || path == nullptr) return make();
   const Name name(folder, path);
-  const bool seems_absent = name.type == 0 || name.has(kCleared) || name.has(kPretended);
-  if (name.may_be_written()) {
-    catch_up(name, folder, path);
-  } else if (seems_absent) {
-    name.note_pretence();
-    return 0;
-  }
-  if (make() == 0) {
-    name.note_made();
-    return 0;
-  }
-  const int error = errno;
-  if (error == EEXIST && name.has(kPretended) && Name(folder, path).type == S_IFDIR) return 0;
-  errno = error;
-  return -1;
+  if (name.has(kCleared) && (name.type == S_IFDIR || name.is_output())) return 0;
+  if (name.type == 0 || name.has(kCleared)) claim(name, folder, path);
+  return make();
 }
 
 void note_scratch(const char* path) {
-  if (!is_on()) return;
-  const Name name(AT_FDCWD, path);
-  name.note_made();
-  name.add(kScratch);
+  if (is_on()) Name(AT_FDCWD, path).add(kWrappers);
 }
 
 template <class Remove>
 int remove_guarded(int folder, const char* path, Remove remove) {
   if (!is_on() || path == nullptr) return remove();
   const Name name(folder, path);
-  if (name.stage == Stage::kFree) return remove();
-  // Also if it is absent, since another node may make it first.
-  if (!name.is_rehearsed()) name.add(kPretended);
-  if (name.may_go()) {
+  if (!name.must_stay()) {
     const int outcome = remove();
-    if (outcome == 0) name.drop(kMade);
-    if (outcome == 0 || errno != ENOTEMPTY) return outcome;
+    if (outcome == 0 || errno != ENOTEMPTY || !name.is_at_stake()) return outcome;
   }
   name.add(kCleared);
   return 0;
 }
 
-int remove_if_own(int folder, const char* path, int how) {
-  return remove_guarded(folder, path,
-                        [&] { return static_cast<int>(syscall(SYS_unlinkat, folder, path, how)); });
-}
-
-template <class Change>
-int mode_guarded(int folder, const char* path, Change change) {
-  return is_on() && path != nullptr && Name(folder, path).is_rehearsed() ? 0 : change();
-}
-
 bool holds_what_must_stay(int folder, const char* path) {
   const auto must_stay = [](const char* inside, const struct stat*, int, FTW*) {
-    return Name(AT_FDCWD, inside).may_go() ? 0 : 1;
+    return Name(AT_FDCWD, inside).must_stay() ? 1 : 0;
   };
+  constexpr int kOpenFolders = 8;
   return nftw(Marks::real_name(folder, path).data(), must_stay, kOpenFolders, FTW_PHYS) != 0;
 }
 
@@ -214,29 +132,19 @@ int rename_guarded(int source, const char* from, int folder, const char* to, Ren
   if (!is_on() || from == nullptr || to == nullptr) return rename();
   const Name old(source, from);
   const Name name(folder, to);
-  if (old.type == 0) return rename();
-  if (name.may_be_written() && (old.may_go() || old.holds_nothing()) &&
-      (old.type != S_IFDIR || old.stage == Stage::kFree || !holds_what_must_stay(source, from))) {
-    if (rename() != 0) return -1;
-    old.drop(kMade);
-    name.note_made();
+  // `mv` tries this first, to learn whether it is to move a file into a folder.
+  if (old.type == 0 || name.type == S_IFDIR) {
+    errno = EEXIST;
+    return old.type != 0 && name.is_at_stake() && holds_what_must_stay(source, from) ? -1
+                                                                                     : rename();
+  }
+  if ((old.must_stay() && !old.is_token) || name.is_output() ||
+      (old.type == S_IFDIR && holds_what_must_stay(source, from))) {
+    old.add(kCleared);
     return 0;
   }
-  // `mv` tries this first, to learn whether it is to move a file into a folder.
-  if (name.type == S_IFDIR && (old.type != S_IFDIR || !name.has(kPretended))) {
-    errno = EEXIST;
-    return -1;
-  }
-  name.note_pretence();
-  if (old.stage <= Stage::kPreparing || old.has(kScratch)) {
-    if (old.type != S_IFDIR) return remove_if_own(source, from, 0);
-    const auto clear = [](const char* inside, const struct stat*, int kind, FTW*) {
-      return remove_if_own(AT_FDCWD, inside, kind == FTW_DP ? AT_REMOVEDIR : 0);
-    };
-    return nftw(Marks::real_name(source, from).data(), clear, kOpenFolders, FTW_PHYS | FTW_DEPTH);
-  }
-  old.add(kCleared);
-  return 0;
+  claim(name, folder, to);
+  return rename();
 }
 
 }  // namespace
@@ -249,7 +157,7 @@ int rename_guarded(int source, const char* from, int folder, const char* to, Ren
   using Call_##name = Result(__VA_ARGS__);                                                    \
   [[gnu::visibility("default")]] Result guarded_##name(__VA_ARGS__) __asm__(#name);           \
   static void* const found_##name = dlsym(RTLD_NEXT, #name);                                  \
-  [[maybe_unused]] static Call_##name* next_##name() {                                        \
+  static Call_##name* next_##name() {                                                         \
     return reinterpret_cast<Call_##name*>(found_##name != nullptr ? found_##name              \
                                                                   : dlsym(RTLD_NEXT, #name)); \
   }                                                                                           \
@@ -270,20 +178,20 @@ int rename_guarded(int source, const char* from, int folder, const char* to, Ren
   BELLOWS_OPENS(open##suffix, AT_FDCWD, (at, how, mode), const char* path)                       \
   BELLOWS_OPENS(openat##suffix, folder, (folder, at, how, mode), int folder, const char* path)   \
   BELLOWS_GUARDS(creat##suffix, int, const char* path, mode_t mode) {                            \
-    return guarded_open##suffix(path, flags_of("w"), mode);                                      \
+    return open_guarded(AT_FDCWD, path, flags_of("w"),                                           \
+                        [&](const char* at, int) { return next_creat##suffix()(at, mode); });    \
   }                                                                                              \
   BELLOWS_GUARDS(truncate##suffix, int, const char* path, off_t size) {                          \
     return open_guarded(AT_FDCWD, path, O_WRONLY,                                                \
                         [&](const char* at, int) { return next_truncate##suffix()(at, size); }); \
   }                                                                                              \
   BELLOWS_GUARDS(fopen##suffix, FILE*, const char* path, const char* mode) {                     \
-    return open_guarded(AT_FDCWD, path, flags_of(mode), [&](const char* at, int how) {           \
-      return next_fopen##suffix()(at, mode_for(mode, how).data());                               \
-    });                                                                                          \
+    return open_guarded(AT_FDCWD, path, flags_of(mode),                                          \
+                        [&](const char* at, int) { return next_fopen##suffix()(at, mode); });    \
   }                                                                                              \
   BELLOWS_GUARDS(freopen##suffix, FILE*, const char* path, const char* mode, FILE* file) {       \
-    return open_guarded(AT_FDCWD, path, flags_of(mode), [&](const char* at, int how) {           \
-      return next_freopen##suffix()(at, mode_for(mode, how).data(), file);                       \
+    return open_guarded(AT_FDCWD, path, flags_of(mode), [&](const char* at, int) {               \
+      return next_freopen##suffix()(at, mode, file);                                             \
     });                                                                                          \
   }                                                                                              \
   BELLOWS_GUARDS(mkstemp##suffix, int, char* pattern) {                                          \
@@ -299,16 +207,6 @@ int rename_guarded(int source, const char* from, int folder, const char* to, Ren
 BELLOWS_WRITES()
 BELLOWS_WRITES(64)
 
-BELLOWS_GUARDS(mkdtemp, char*, char* pattern) {
-  char* const made = next_mkdtemp()(pattern);
-  if (made != nullptr) note_scratch(made);
-  return made;
-}
-
-BELLOWS_GUARDS(_exit, void, int status) {
-  next__exit()(is_forgiven(status) ? 0 : status);
-}
-
 #define BELLOWS_UNPACK(...) __VA_ARGS__
 #define BELLOWS_CHANGES(name, guard, names, call, ...)                      \
   BELLOWS_GUARDS(name, int, __VA_ARGS__) {                                  \
@@ -319,10 +217,6 @@ BELLOWS_CHANGES(mkdir, make_guarded, (AT_FDCWD, path), (path, mode), Path path, 
 BELLOWS_CHANGES(mkdirat, make_guarded, (at, path), (at, path, mode), int at, Path path, mode_t mode)
 BELLOWS_CHANGES(symlink, make_guarded, (AT_FDCWD, to), (from, to), Path from, Path to)
 BELLOWS_CHANGES(symlinkat, make_guarded, (at, to), (from, at, to), Path from, int at, Path to)
-BELLOWS_CHANGES(chmod, mode_guarded, (AT_FDCWD, path), (path, mode), Path path, mode_t mode)
-BELLOWS_CHANGES(fchmodat, mode_guarded, (at, path), (at, path, mode, how), int at, Path path,
-                mode_t mode, int how)
-BELLOWS_CHANGES(link, make_guarded, (AT_FDCWD, to), (from, to), Path from, Path to)
 BELLOWS_CHANGES(linkat, make_guarded, (at, to), (in, from, at, to, how), int in, Path from, int at,
                 Path to, int how)
 BELLOWS_CHANGES(unlink, remove_guarded, (AT_FDCWD, path), (path), Path path)
@@ -338,4 +232,4 @@ BELLOWS_CHANGES(renameat2, rename_guarded, (in, from, at, to), (in, from, at, to
 // NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp,
 // readability-identifier-naming)
 
-}  // namespace bellows::cli::guard
+}  // namespace bellows::cli

@@ -9,7 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
-#include "cli/client/home.hpp"
+#include "node/computation/closing_work.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
@@ -111,48 +111,23 @@ bool has_runtime(const std::filesystem::path& program) try {
 }  // namespace
 
 void guard_wrapper(Launch& launch, const std::filesystem::path& program,
-                   const wire::Computation& computation, const std::filesystem::path& folder,
-                   node::WrapperRole role) {
-  // This command may itself be part of another job's wrapper.
-  std::erase_if(launch.environment,
-                [](const std::string& entry) { return entry.starts_with(node::kGuardVariable); });
+                   const std::filesystem::path& folder,
+                   const std::filesystem::path& programs_folder) {
+  // That makes a later main() of the wrapper itself.
   const auto preloads_runtime = [](const std::string& entry) {
     return entry.starts_with("LD_PRELOAD=") &&
            entry.find(node::kSharedRuntime) != std::string::npos;
   };
-  if (has_runtime(program)) return;
-  if (std::ranges::any_of(launch.environment, preloads_runtime)) {
-    // The runtime makes a later main() of any wrapper that it cannot tell from the program.
-    if (module_folder(computation).empty() || std::ifstream(program).get() != '#' ||
-        !python_of(program).empty())
-      return;
-    launch.set(node::kGuardForPythonVariable, "1");
-  }
+  if (std::ranges::any_of(launch.environment, preloads_runtime) || has_runtime(program)) return;
   const Heirloom guard = Heirloom::in_memory({kGuardBegin, kGuardEnd}, node::kGuardDescriptor);
   append(launch, "LD_PRELOAD", launch.heirlooms.emplace_back(guard).way());
   append(launch, "ASAN_OPTIONS", "verify_asan_link_order=0");
-  recast_wrapper(launch, role);
-  launch.set(node::kGuardMarksVariable, folder / node::Outputs::kLastingFolder);
-  launch.set(node::kGuardRunVariable, unique_name());
+  launch.set(node::kGuardVariable, programs_folder / node::Outputs::kLastingFolder);
   std::error_code absent;
   launch.set(node::kGuardHomeVariable, std::filesystem::canonical(launch.directory, absent));
-}
-
-void recast_wrapper(Launch& launch, node::WrapperRole role) {
-  if (std::ranges::count(launch.heirlooms, node::kGuardDescriptor, &Heirloom::number) > 0)
-    launch.set(node::kGuardVariable, std::string(1, static_cast<char>(role)));
-}
-
-PassingMarks::PassingMarks() {
-  std::error_code none;
-  const std::filesystem::path temporary = std::filesystem::temp_directory_path(none);
-  if (!none) folder_ = std::filesystem::absolute(temporary) / "bellows-XXXXXX";
-  if (mkdtemp(folder_.data()) == nullptr) folder_.clear();
-}
-
-PassingMarks::~PassingMarks() {
-  std::error_code ignored;
-  if (!folder_.empty()) std::filesystem::remove_all(folder_, ignored);
+  const bool has_ended = std::filesystem::exists(node::ClosingWork(folder).end_note(), absent);
+  launch.set(node::kGuardUntilVariable,
+             has_ended ? "" : node::ClosingWork(programs_folder).end_note());
 }
 
 // python/bellows/launch.py does the same for the first run.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "cli/os/process.hpp"
-#include "node/computation/wrapper_marks.hpp"
 #include "wire/job.pb.h"
 
 namespace bellows::cli {
@@ -16,26 +15,9 @@ void preload_runtime(Launch& launch, const wire::Computation& computation);
 void preload_runtime_at_first(Launch& launch, const wire::Settings& job);
 
 /// Keeps `program`, if it is only a wrapper, from undoing the job's work: see guard/main.cpp.
-/// `folder` is the computation's, as the program finds it. After the above.
+/// `folder` is the computation's, as this process and as the program find it. After the above.
 void guard_wrapper(Launch& launch, const std::filesystem::path& program,
-                   const wire::Computation& computation, const std::filesystem::path& folder,
-                   node::WrapperRole role);
-/// For a launch that may have been guarded.
-void recast_wrapper(Launch& launch, node::WrapperRole role);
-
-/// A temporary folder for the guard's marks, while there is no JOB.
-class PassingMarks {
- public:
-  PassingMarks();
-  ~PassingMarks();
-  PassingMarks(const PassingMarks&) = delete;
-  PassingMarks& operator=(const PassingMarks&) = delete;
-
-  /// Empty if none could be made.
-  const std::string& folder() const { return folder_; }
-
- private:
-  std::string folder_;
-};
+                   const std::filesystem::path& folder,
+                   const std::filesystem::path& programs_folder);
 
 }  // namespace bellows::cli

@@ -266,10 +266,8 @@ Launch plain_launch(const fs::path& job, const wire::Settings& settings, const s
   if (settings.portable_math())
     launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
   preload_runtime_at_first(launch, settings);
-  using enum node::WrapperRole;
   if (const std::string& folder = settings.computation().folder(); !job.empty() && !folder.empty())
-    guard_wrapper(launch, settings.command(0), settings.computation(), job / folder,
-                  settings.format() == store::kFormat ? kAmend : kUpgrade);
+    guard_wrapper(launch, settings.command(0), job / folder, job / folder);
   return launch;
 }
 
@@ -307,7 +305,7 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
   asked.set_wants_repeat(true);
   Launch launch = program_launch(job, settings, node::kVerifyVariable, job.way());
   // A new job has no work to lose, and so the guard learns which files are the wrapper's own.
-  if (settings.amendments() == 0) recast_wrapper(launch, node::WrapperRole::kCreate);
+  if (settings.amendments() == 0) launch.set(node::kGuardUntilVariable, "/");
   wire::Computation repeated = verify_program(launch, asked);
   check_node_is_like_one_process(job.path(), repeated, asked);
   repeated.mutable_probe()->clear_unlike();
@@ -332,9 +330,6 @@ void adopt_program(const fs::path& job, wire::Settings& settings,
   }
   launch.set(node::kParentVariable, std::to_string(getpid()));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
-  const PassingMarks marks;
-  if (settings.computation().folder().empty() && !marks.folder().empty())
-    guard_wrapper(launch, settings.command(0), {}, marks.folder(), node::WrapperRole::kCreate);
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
   settings.set_binary_hash(answer.binary_hash());
@@ -456,7 +451,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());
     preload_runtime(launch, computation);
-    guard_wrapper(launch, launch.program(), computation, copies, node::WrapperRole::kNode);
+    guard_wrapper(launch, launch.program(), job.way() / folder, copies);
     return launch;
   }
   check_fit_for_loader(job.path() / folder / "lib");
@@ -471,7 +466,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
     launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));
   }
   preload_runtime(launch, computation);
-  guard_wrapper(launch, job.way() / binary, computation, copies, node::WrapperRole::kNode);
+  guard_wrapper(launch, job.way() / binary, job.way() / folder, copies);
   return launch;
 }
 

@@ -95,7 +95,7 @@ Inputs* Inputs::of_process() {
   // Never destroyed: files are opened until the very end of a process.
   static Inputs* const inputs = []() -> Inputs* {
     const char* const kept_folder = std::getenv(kKeptInputsVariable);
-    if (kept_folder == nullptr || is_left_to_guard()) return nullptr;
+    if (kept_folder == nullptr) return nullptr;
     // A command that has inherited the runtime must hide nothing from main()'s judge.
     if (!is_the_program() && children::is_confined()) return nullptr;
     const std::string folder = fs::path(kept_folder).parent_path();
@@ -612,7 +612,6 @@ void Inputs::exiting() {
   if (inputs == nullptr) return;
   const Inside inside;
   inputs->closing_work_.note_end();
-  set_wrapper_free();
 }
 
 void Inputs::becoming_another_program() {
@@ -746,7 +745,6 @@ void Inputs::end_main() {
     const Inside inside;
     left_open_.end_main();
     children::end_main();
-    tell_wrapper_of_start();
     if (holds_an_output(uses_by_main())) outputs_.mark_as_writer();
   }
   call_filter::take_threads();  // main()'s own bare calls are not seen either.
@@ -758,7 +756,6 @@ void Inputs::end_main() {
 void Inputs::end_run(int exit_code, std::function<void()> wait_for_others) {
   runs_exit_code = exit_code;
   ended_process = getpid();
-  if (const Inside inside; exit_code == 0) tell_wrapper_of_success();
   std::atexit([] {
     if (Inputs* const inputs = of_process()) inputs->epilogue_.begin_exit();
   });

@@ -46,7 +46,7 @@ bool Outputs::has(const std::string& name) {
 
 void Outputs::written_by_command(const std::string& name) {
   if (home_.empty() || (add_uses(name, kOnList) & kOnList) != 0) return;
-  guard_from_wrapper(name);
+  guard_from_wrapper(folder_ + '/' + kLastingFolder, name);
   add_to_list(name);
 }
 
@@ -81,7 +81,8 @@ bool Outputs::is_marked_as_writer() const {
 
 void Outputs::note(const std::string& name, std::uint8_t use) {
   const std::uint8_t before = add_uses(name, use) & kMarked;
-  if ((use & ~before) == kWritten && !folder_.empty()) guard_from_wrapper(name);
+  if ((use & ~before) == kWritten && !folder_.empty())
+    guard_from_wrapper(folder_ + '/' + kLastingFolder, name);
   if (use == kWritten && !home_.empty() && (add_uses(name, kOnList) & kOnList) == 0)
     add_to_list(name);
   if (before != kMarked && (before | use) == kMarked) make(mark_of(name));

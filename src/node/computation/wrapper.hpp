@@ -15,18 +15,10 @@ inline constexpr const char* kWrapperVariable = "BELLOWS_WRAPPER";
 inline constexpr const char* kPreloadVariable = "BELLOWS_PRELOAD";
 
 bool is_wrapper();
-/// Whether this is a launch script, or its command, that has merely inherited Python's runtime.
-bool is_left_to_guard();
 
 /// Whether that is the library which was preloaded for a wrapper: see wrapper_marks.hpp.
 bool is_wrappers_guard(std::string_view path);
-/// The program writes the file, so no wrapper may empty it.
-void guard_from_wrapper(const std::string& name);
-/// At run(). What the wrapper's processes are then writing is a log, to which every node adds.
-void tell_wrapper_of_start();
-/// run() has given 0, so the node has not failed, whatever the rest of the wrapper makes of it.
-void tell_wrapper_of_success();
-/// This process has finished the job, so the rest of its wrapper acts in earnest.
-void set_wrapper_free();
+/// The program writes the file, so no wrapper may empty it. `marks` is their folder.
+void guard_from_wrapper(const std::string& marks, const std::string& name);
 
 }  // namespace bellows::node

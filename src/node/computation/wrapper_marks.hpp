@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -12,56 +13,28 @@
 #include <cstring>
 
 // What the runtime shares with the library that guards a job's files from its wrapper: see
-// cli/guard/rules.hpp. That may need nothing but the C library, and stands in for parts of it.
+// cli/guard/main.cpp. That may need nothing but the C library, and stands in for parts of it.
 namespace bellows::node {
 
 inline constexpr int kGuardDescriptor = 46;
-/// Why the wrapper is run: a WrapperRole. The guard does nothing without it.
+/// The folder of the marks. The guard does nothing without it.
 inline constexpr const char* kGuardVariable = "BELLOWS_GUARD";
-inline constexpr const char* kGuardMarksVariable = "BELLOWS_GUARD_MARKS";  ///< Their folder.
-/// A name for this one run of the wrapper.
-inline constexpr const char* kGuardRunVariable = "BELLOWS_GUARD_RUN";
-/// Set if the wrapper has the runtime preloaded too, for the sake of the Python that it starts.
-inline constexpr const char* kGuardForPythonVariable = "BELLOWS_GUARD_FOR_PYTHON";
+/// A file that appears when the job has finished. So does the guard's work.
+inline constexpr const char* kGuardUntilVariable = "BELLOWS_GUARD_UNTIL";
 /// The job's working folder, with whose files the marks move.
 inline constexpr const char* kGuardHomeVariable = "BELLOWS_GUARD_HOME";
-
-/// Begins the name of a file in memory that stands in for the file named by the rest.
-inline constexpr const char* kGuardsDraft = "draft of ";
-
-enum class WrapperRole : char { kCreate = 'c', kAmend = 'a', kUpgrade = 'u', kNode = 'n' };
 
 /// What JOB notes of one name. Its calls are bare.
 class WrapperMarks {
  public:
-  /// One with a capital holds only for this run of the wrapper.
   enum class Kind : char {
     kPrograms = 'p',  ///< The program has written it.
-    kWrappers = 'w',  ///< Some run has made it.
-    kCleared = 'c',   ///< Some run has seemed to remove it.
-    kStream = 's',    ///< A wrapper holds it open while the program runs, as by `> run.log`.
-    kAddedTo = 'a',   ///< Likewise, as by `>> run.log`.
-    kMade = 'M',
-    kPrivate = 'V',    ///< No earlier run has made one of that name.
-    kScratch = 'T',    ///< A command has made it for itself, by mkstemp().
-    kPretended = 'X',  ///< The run believes that it has removed it, or begun it anew.
-    kLive = 'L',       ///< A pipe that is written while the program runs.
-    // Those of the run itself.
-    kBegun = 'B',      ///< With the id of its first process.
-    kStarted = 'R',    ///< With the id of the program, which has come to run().
-    kSucceeded = 'Z',  ///< run() has given 0.
-    kFinished = 'F',   ///< The program has finished the job, and run its closing code in earnest.
+    kWrappers = 'w',
+    kCleared = 'c',  ///< The wrapper has seemed to remove it.
   };
 
-  static WrapperMarks of_run() { return {}; }
-  static WrapperMarks of_pipe(ino_t inode) {
-    WrapperMarks marks;
-    marks.hash_ = inode;
-    return marks;
-  }
-
   /// `path` is relative to the descriptor `folder`. A last link is not followed.
-  WrapperMarks(int folder, const char* path) {
+  WrapperMarks(const char* marks, int folder, const char* path) : marks_(marks) {
     Text around = text("%s", path);
     for (std::size_t end = std::strlen(around.data()); end > 1 && around[end - 1] == '/';)
       around[--end] = '\0';
@@ -74,28 +47,22 @@ class WrapperMarks {
     const char* rest = name.data();
     if (home != nullptr && std::strstr(rest, home) == rest) rest += std::strlen(home);
     hash_ += rest == name.data() ? 0 : 1;
-    hash_ = mixed(hash_, rest);
+    for (; *rest != '\0'; ++rest) hash_ = (hash_ ^ static_cast<unsigned char>(*rest)) * kFnvPrime;
   }
 
   bool has(Kind kind) const {
     return syscall(SYS_faccessat, AT_FDCWD, file(kind).data(), F_OK) == 0;
   }
-  void drop(Kind kind) const { syscall(SYS_unlinkat, AT_FDCWD, file(kind).data(), 0); }
-  void add(Kind kind, pid_t process = 0) const {
-    syscall(SYS_mkdirat, AT_FDCWD, marks_, 0755);
-    const long mark =
-        syscall(SYS_openat, AT_FDCWD, file(kind).data(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
-    const Text id = text("%d", process);
-    if (process != 0) syscall(SYS_write, mark, id.data(), std::strlen(id.data()));
-    syscall(SYS_close, mark);
+  bool has_since(Kind kind, const timespec& time) const {
+    struct stat mark{};
+    if (syscall(SYS_newfstatat, AT_FDCWD, file(kind).data(), &mark, 0) != 0) return false;
+    return mark.st_mtim.tv_sec != time.tv_sec ? mark.st_mtim.tv_sec > time.tv_sec
+                                              : mark.st_mtim.tv_nsec >= time.tv_nsec;
   }
-  /// 0 without that mark.
-  pid_t process(Kind kind) const {
-    const long mark = syscall(SYS_openat, AT_FDCWD, file(kind).data(), O_RDONLY | O_CLOEXEC);
-    Text id{};
-    syscall(SYS_read, mark, id.data(), id.size() - 1);
-    syscall(SYS_close, mark);
-    return static_cast<pid_t>(std::strtol(id.data(), nullptr, 0));
+  void drop(Kind kind) const { syscall(SYS_unlinkat, AT_FDCWD, file(kind).data(), 0); }
+  void add(Kind kind) const {
+    syscall(SYS_mkdirat, AT_FDCWD, marks_, 0755);
+    syscall(SYS_close, syscall(SYS_openat, AT_FDCWD, file(kind).data(), O_CREAT | O_CLOEXEC, 0644));
   }
 
   using Text = std::array<char, PATH_MAX>;
@@ -120,22 +87,11 @@ class WrapperMarks {
  private:
   static constexpr std::uint64_t kFnvPrime = 0x100000001b3;
 
-  WrapperMarks() = default;
-
-  static std::uint64_t mixed(std::uint64_t hash, const char* more) {
-    for (; more != nullptr && *more != '\0'; ++more)
-      hash = (hash ^ static_cast<unsigned char>(*more)) * kFnvPrime;
-    return hash;
-  }
-
   Text file(Kind kind) const {
-    if (marks_ == nullptr) return {};
-    const char letter = static_cast<char>(kind);
-    const char* const run = letter < 'a' ? std::getenv(kGuardRunVariable) : nullptr;
-    return text("%s/%016" PRIx64 ".%c", marks_, mixed(hash_, run), letter);
+    return text("%s/%016" PRIx64 ".%c", marks_, hash_, static_cast<char>(kind));
   }
 
-  const char* marks_ = std::getenv(kGuardMarksVariable);
+  const char* marks_;
   std::uint64_t hash_ = 0xcbf29ce484222325;
 };
 

@@ -1,0 +1,36 @@
+# A launch script runs many times
+
+**Still open.** Found by two independent testers of programs.
+
+| How it shows | Cause |
+|---|---|
+| `rm -rf old; mv out old; mkdir out; model` deletes the last job's results | `create` runs the script twice, and [the guard](a-launch-script-clears-outputs-on-every-node.md) holds neither run back |
+| `create` fails if the script's last line needs an output | Those lines run in earnest, after a program that has computed nothing |
+| With `model > run.log`, each newcomer, resume and amendment empties the log | Only the files that the program opens are guarded |
+| `model; echo done >> notes` adds a line for every run | Every run may add to a file |
+| With `model; rm -rf results; mv out results` on three nodes, no output is left | The guard ends in every script once the job has finished |
+| With `rm -rf run; mkdir run; cd run`, a node removes the working folder of the others | Any script may remove an empty folder that any has made |
+
+**What to do.** Put such lines around `bellows run`, not in the script.
+
+## A rewrite that failed
+
+Commit c6bd8f8c let each run of the script change only what that run had made. The lines after the program were a rehearsal, except on the node that finished the job, and later runs added to a redirected output. That mended all but the first row. But an independent tester of users' habits then found these, all but the last on one node:
+
+| Script | What the rewrite did |
+|---|---|
+| `mv f f.orig; echo case > f; model; mv f.orig f` | Destroyed the only copy of `f` |
+| `model > result.csv` | Kept the false total of `create`'s trial at the top |
+| `set -e; mkdir scratch; model; cp log final; rm -r scratch` | Failed at `create`, on its own remains |
+| `(until [ -e stop ]; ...) & model; touch stop; wait` | Hung `create` |
+| `[ -e running ] && exit 1; touch running; model; rm running` | Blocked the resume |
+| `model; cp log final`, where the program ends by `_exit` | Copied nothing |
+| `model; cp $SCRATCH/* dumps` | Brought back only one node's dumps |
+
+These were worse than what it mended, so it was undone.
+
+**Why it failed.** A script's last lines often undo its first, so the two must be equally real. And some are meant once for the job, others once for each node, which no file call reveals.
+
+**Left to try.** Let `create` run the script only once, and start the program twice from within it. That would mend the first row.
+
+**Tests.** The expected failures in `tests/e2e/test_launch_scripts.py`. The rewrite's first three regressions are plain tests there.
