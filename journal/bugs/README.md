@@ -658,5 +658,6 @@ Each departs from promise 5, and costs only time.
 - [A replay cut a file back to its last command](a-replay-cut-a-file-back.md)
 - [A resume doubled a collection's footer](a-resume-doubled-a-footer.md)
 - [A replay found the names that it was yet to make](a-replay-found-its-later-names.md)
+- [A second node's launch script deleted the results](a-second-nodes-script-deleted-the-results.md)
 - [`create` and `amend` preloaded no runtime, or an old one](the-wrong-runtime-was-preloaded.md)
 - [The C interface crashed on some mistakes](the-c-interface-crashed-on-mistakes.md)

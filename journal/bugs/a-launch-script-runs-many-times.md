@@ -7,15 +7,14 @@
 | `rm -rf old; mv out old; mkdir out; model` deletes the last job's results | `create` runs the script twice, and [the guard](a-launch-script-clears-outputs-on-every-node.md) holds neither run back |
 | `create` fails if the script's last line needs an output | Those lines run in earnest, after a program that has computed nothing |
 | With `model > run.log`, each newcomer, resume and amendment empties the log | Only the files that the program opens are guarded |
+| With `echo a > deck; echo b >> deck`, nodes that start together can mix their lines | Every run writes the script's own files anew |
 | `model; echo done >> notes` adds a line for every run | Every run may add to a file |
-| With `model; rm -rf results; mv out results` on three nodes, no output is left | The guard ends in every script once the job has finished |
-| With `rm -rf run; mkdir run; cd run`, a node removes the working folder of the others | Any script may remove an empty folder that any has made |
 
 **What to do.** Put such lines around `bellows run`, not in the script.
 
 ## A rewrite that failed
 
-Commit c6bd8f8c let each run of the script change only what that run had made. The lines after the program were a rehearsal, except on the node that finished the job, and later runs added to a redirected output. That mended all but the first row. But an independent tester of users' habits then found these, all but the last on one node:
+Commit c6bd8f8c let each run of the script change only what that run had made. The lines after the program were a rehearsal, except on the node that finished the job, and later runs added to a redirected output. That mended all but the first row, and [two bugs that have since had narrower fixes](a-second-nodes-script-deleted-the-results.md). But an independent tester of users' habits then found these, all but the last on one node:
 
 | Script | What the rewrite did |
 |---|---|

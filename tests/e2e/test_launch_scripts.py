@@ -13,6 +13,7 @@ from test_own_files import launch_script, model  # noqa: F401
 
 STATION = [BIN / "idioms_c", "5", "station"]
 RUNS_MANY_TIMES = "a-launch-script-runs-many-times.md"
+AWAIT = 'await() { until test "$@" || ((SECONDS > 50)); do sleep 0.05; done; }'
 
 
 def saying(word):
@@ -50,7 +51,47 @@ def test_only_the_script_that_finishes_the_job_moves_its_results(job, shell):
     expect_words("done", ["once"])
 
 
-@still_open(RUNS_MANY_TIMES)
+def run_with_last_lines(job, first, last):
+    """Three nodes' scripts run `last` in turn, once the job has finished. No trial run does."""
+    script = launch_script(
+        f"""{first}; (cd $out; "$@"); test -v BELLOWS_RELAY || exit 0
+        {AWAIT}; await -e "$BELLOWS_GUARD_UNTIL"
+        (flock 9; {last}) 9< go.sh || true; echo ended >> ends"""
+    )
+    job.command("run", "--", script, *STATION, nodes=3, threads=1)
+    wait_until(lambda: len(words("ends")) == 3, "the end of the scripts")
+
+
+@pytest.mark.parametrize(
+    "last, result",
+    [
+        ("rm -rf results; mv out results", "results/station.log"),
+        ("rm -f final; mv out/station.log final", "final"),
+        ("cat out/station.log > final; rm out/station.log", "final"),
+    ],
+)
+def test_a_second_nodes_script_spares_the_results(job, last, result):
+    # Whichever comes first, the others have a turn after the one that has moved the log.
+    again = f"""{last}; test -e out/station.log || exit 0
+        flock -u 9; await ! -e out/station.log; flock 9; {last}"""
+    run_with_last_lines(job, "out=out; mkdir -p out", again)
+    assert len(words(result)) == 10
+
+
+def test_each_script_brings_its_own_scratch_files_back(job):
+    last = "echo $out >> used; mkdir $$; mv $out/* $$; rm -r $out"
+    run_with_last_lines(job, "out=$(mktemp -dp .)", last)
+    assert not any(map(os.path.exists, words("used"))) and list(Path().glob("*/station.log"))
+
+
+def test_a_script_copies_its_working_folder_anew(job):
+    Path("template").mkdir()
+    Path("template/deck").write_text("deck")
+    script = launch_script('rm -rf run; cp -r template run; cd run; exec "$@"')
+    job.command("run", "--", script, *program("heat", 16, 5), nodes=1, threads=1)
+    assert os.listdir("run") == ["deck"]
+
+
 def test_a_script_leaves_the_other_nodes_working_folder(job):
     job.create(
         1, [launch_script('rm -rf run; mkdir run; cd run; exec "$@"'), *program("heat", 16, 5)]
@@ -91,10 +132,18 @@ def test_every_node_adds_to_the_programs_redirected_output(job, text, heading):
 
 def test_an_amended_script_makes_its_deck_anew(job):
     script = launch_script('echo $2 > raw; echo end >> raw; cp raw .$$; mv .$$ deck; exec "$@"')
-    job.command("run", "--", script, *STATION, nodes=2, threads=1)
+    job.command("run", "--", script, *STATION, nodes=1, threads=1)
     job.command("amend", "--", script, BIN / "idioms_c", "10", "station")
-    job.command("run", nodes=2, threads=1)
+    job.command("run", nodes=1, threads=1)
     assert words("raw") == words("deck") == ["10", "end"] and not list(Path().glob(".*"))
+
+
+@still_open(RUNS_MANY_TIMES)
+def test_two_nodes_scripts_do_not_mix_their_decks(job):
+    meet = "if test -v BELLOWS_RELAY; then mkdir one || mkdir both; await -e both; fi"
+    script = launch_script(f'{AWAIT}; echo $2 > deck; {meet}; echo end >> deck; "$@"')
+    job.command("run", "--", script, *STATION, nodes=2, threads=1)
+    expect_words("deck", ["5", "end"])
 
 
 @still_open(RUNS_MANY_TIMES)

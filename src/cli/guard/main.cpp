@@ -1,7 +1,8 @@
 // A library that is preloaded into a job's wrapper, such as `rm -rf out; mkdir out; exec model`,
 // and into the wrapper's commands. Every node runs those, so they may remove or rename only what a
 // wrapper has written, and write over nothing that the program has. Any other such change only
-// seems to succeed. The runtime turns all that off in the program.
+// seems to succeed. The runtime turns all that off in the program, and in the one wrapper whose
+// program has finished the job.
 //
 // A seccomp filter would miss no call, but would stay on the node that the wrapper becomes.
 
@@ -37,9 +38,26 @@ bool is_on() {
   setenv("LD_PRELOAD", named.data(), 1);
 }
 
-bool is_anything_at_stake() {
+enum class Stage : std::uint8_t { kCreate, kRunning, kFinishedHere, kFinishedElsewhere };
+
+Stage current_stage() {
   const char* const end = std::getenv(node::kGuardUntilVariable);
-  return end == nullptr || access(end, F_OK) != 0;
+  if (end == nullptr || access(end, F_OK) != 0) return Stage::kRunning;
+  if (std::strcmp(end, node::kGuardAtCreate) == 0) return Stage::kCreate;
+  return Marks::of_run(std::getenv(node::kGuardVariable)).has(kFinisher)
+             ? Stage::kFinishedHere
+             : Stage::kFinishedElsewhere;
+}
+
+/// As from `mktemp -d`. The finisher's wrapper cannot see to what is there.
+bool is_within_own_folder(int folder, const char* path) {
+  Marks::Text name = Marks::real_name(folder, path);
+  while (char* const slash = std::strrchr(name.data(), '/')) {
+    if (Marks(std::getenv(node::kGuardVariable), AT_FDCWD, name.data()).has(kOwnFolder))
+      return true;
+    *slash = '\0';
+  }
+  return false;
 }
 
 struct Name : Marks {
@@ -48,19 +66,34 @@ struct Name : Marks {
     if (fstatat(folder, path, &status, AT_SYMLINK_NOFOLLOW) == 0) type = status.st_mode & S_IFMT;
     is_token = type == S_IFREG && status.st_size == 0 && !has(kPrograms);
     written_at = status.st_mtim;
+    const bool is_late = stage == Stage::kFinishedElsewhere;
+    is_result = is_late && type == S_IFREG && !is_token && has(kResult);
+    is_guarded =
+        stage == Stage::kRunning || is_result || (is_late && !is_within_own_folder(folder, path));
   }
 
   bool is_at_stake() const {
-    return (type == S_IFREG || type == S_IFDIR || type == S_IFLNK) && is_anything_at_stake();
+    return (type == S_IFREG || type == S_IFDIR || type == S_IFLNK) && is_guarded;
   }
-  bool is_output() const { return is_at_stake() && has(kPrograms); }
-  bool must_stay() const { return is_at_stake() && (has(kPrograms) || !has(kWrappers)); }
+  bool is_output() const { return is_at_stake() && (has(kPrograms) || is_result); }
+  /// Only `mkdir` can seem to make it anew: `cp -r` and `mv` would put theirs inside it.
+  bool is_shared_working_folder() const {
+    return type == S_IFDIR && has(kWorkedIn) && has(kByMkdir) && !has(kOwnFolder);
+  }
+  bool must_stay() const {
+    return is_at_stake() && (is_output() || !has(kWrappers) || is_shared_working_folder());
+  }
   /// A removal that only seemed to succeed says nothing of what has been written since.
-  bool awaits_removal() const { return is_at_stake() && has_since(kCleared, written_at); }
+  bool awaits_removal() const {
+    return stage == Stage::kRunning && is_at_stake() && has_since(kCleared, written_at);
+  }
 
+  Stage stage = current_stage();
   mode_t type = 0;
   timespec written_at{};
   bool is_token = false;  ///< It is empty, and a wrapper may take it by a renaming.
+  bool is_result = false;
+  bool is_guarded = false;
 };
 
 /// Before the wrapper writes or makes a file that is no output.
@@ -69,6 +102,16 @@ void claim(const Name& name, int folder, const char* path) {
   if (name.awaits_removal()) syscall(SYS_unlinkat, folder, path, 0);
   name.drop(kCleared);
   name.add(kWrappers);
+  if (name.stage == Stage::kFinishedHere) {
+    name.add(kResult);
+  } else if (name.type == 0) {
+    name.drop(kResult);
+  }
+  if (std::strcmp(program_invocation_short_name, "mkdir") == 0) {
+    name.add(kByMkdir);
+  } else {
+    name.drop(kByMkdir);
+  }
 }
 
 template <class Open>
@@ -99,6 +142,7 @@ int make_guarded(int folder, const char* path, Make make) {
   if (!is_on() || path == nullptr) return make();
   const Name name(folder, path);
   if (name.has(kCleared) && (name.type == S_IFDIR || name.is_output())) return 0;
+  if (name.type == 0 && !name.has(kWrappers)) name.add(kOwnFolder);
   if (name.type == 0 || name.has(kCleared)) claim(name, folder, path);
   return make();
 }

@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "cli/client/home.hpp"
 #include "node/computation/closing_work.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/linkage.hpp"
@@ -113,6 +114,10 @@ bool has_runtime(const std::filesystem::path& program) try {
 void guard_wrapper(Launch& launch, const std::filesystem::path& program,
                    const std::filesystem::path& folder,
                    const std::filesystem::path& programs_folder) {
+  // This command may itself be part of another job's wrapper.
+  std::erase_if(launch.environment, [](const std::string& entry) {
+    return entry.starts_with(node::kGuardRunVariable);
+  });
   // That makes a later main() of the wrapper itself.
   const auto preloads_runtime = [](const std::string& entry) {
     return entry.starts_with("LD_PRELOAD=") &&
@@ -122,7 +127,9 @@ void guard_wrapper(Launch& launch, const std::filesystem::path& program,
   const Heirloom guard = Heirloom::in_memory({kGuardBegin, kGuardEnd}, node::kGuardDescriptor);
   append(launch, "LD_PRELOAD", launch.heirlooms.emplace_back(guard).way());
   append(launch, "ASAN_OPTIONS", "verify_asan_link_order=0");
-  launch.set(node::kGuardVariable, programs_folder / node::Outputs::kLastingFolder);
+  const std::filesystem::path marks = programs_folder / node::Outputs::kLastingFolder;
+  launch.set(node::kGuardVariable, marks);
+  launch.set(node::kGuardRunVariable, marks / unique_name());
   std::error_code absent;
   launch.set(node::kGuardHomeVariable, std::filesystem::canonical(launch.directory, absent));
   const bool has_ended = std::filesystem::exists(node::ClosingWork(folder).end_note(), absent);

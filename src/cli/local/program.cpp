@@ -305,7 +305,7 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
   asked.set_wants_repeat(true);
   Launch launch = program_launch(job, settings, node::kVerifyVariable, job.way());
   // A new job has no work to lose, and so the guard learns which files are the wrapper's own.
-  if (settings.amendments() == 0) launch.set(node::kGuardUntilVariable, "/");
+  if (settings.amendments() == 0) launch.set(node::kGuardUntilVariable, node::kGuardAtCreate);
   wire::Computation repeated = verify_program(launch, asked);
   check_node_is_like_one_process(job.path(), repeated, asked);
   repeated.mutable_probe()->clear_unlike();

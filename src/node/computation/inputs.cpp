@@ -611,6 +611,7 @@ void Inputs::exiting() {
   Inputs* const inputs = closing_thread != 0 && closing_thread == gettid() ? of_process() : nullptr;
   if (inputs == nullptr) return;
   const Inside inside;
+  set_wrapper_free();
   inputs->closing_work_.note_end();
 }
 
@@ -745,6 +746,7 @@ void Inputs::end_main() {
     const Inside inside;
     left_open_.end_main();
     children::end_main();
+    guard_working_folder();
     if (holds_an_output(uses_by_main())) outputs_.mark_as_writer();
   }
   call_filter::take_threads();  // main()'s own bare calls are not seen either.

@@ -52,6 +52,12 @@ void turn_off_guard() {
   }
 }
 
+/// Empty unless a guarded wrapper has started this process.
+std::string marks_folder() {
+  const std::string run = variable(kGuardRunVariable);
+  return run.substr(0, run.rfind('/'));
+}
+
 }  // namespace
 
 bool is_wrapper() {
@@ -67,6 +73,17 @@ void guard_from_wrapper(const std::string& marks, const std::string& name) {
   if (guarded >= kMostGuarded || std::getenv(kGuardHomeVariable) == nullptr) return;
   ++guarded;
   WrapperMarks(marks.c_str(), AT_FDCWD, target_of(name).c_str()).add(WrapperMarks::Kind::kPrograms);
+}
+
+void guard_working_folder() {
+  if (const std::string marks = marks_folder(); !marks.empty())
+    WrapperMarks(marks.c_str(), AT_FDCWD, WrapperMarks::real_name(AT_FDCWD, ".").data())
+        .add(WrapperMarks::Kind::kWorkedIn);
+}
+
+void set_wrapper_free() {
+  if (const std::string marks = marks_folder(); !marks.empty())
+    WrapperMarks::of_run(marks.c_str()).add(WrapperMarks::Kind::kFinisher);
 }
 
 }  // namespace bellows::node

@@ -20,5 +20,9 @@ bool is_wrapper();
 bool is_wrappers_guard(std::string_view path);
 /// The program writes the file, so no wrapper may empty it. `marks` is their folder.
 void guard_from_wrapper(const std::string& marks, const std::string& name);
+/// At run(): no other node's wrapper may remove this process's working folder.
+void guard_working_folder();
+/// This process has finished the job, so its wrapper alone may move or remove the outputs.
+void set_wrapper_free();
 
 }  // namespace bellows::node

@@ -19,19 +19,30 @@ namespace bellows::node {
 inline constexpr int kGuardDescriptor = 46;
 /// The folder of the marks. The guard does nothing without it.
 inline constexpr const char* kGuardVariable = "BELLOWS_GUARD";
-/// A file that appears when the job has finished. So does the guard's work.
+/// A file that appears when the job has finished. The guard then ends for the run that did it.
 inline constexpr const char* kGuardUntilVariable = "BELLOWS_GUARD_UNTIL";
+inline constexpr const char* kGuardAtCreate = "/";  ///< For that, while there is nothing to guard.
+/// A name for this one run of the wrapper, as if of a file in the folder of the marks.
+inline constexpr const char* kGuardRunVariable = "BELLOWS_GUARD_RUN";
 /// The job's working folder, with whose files the marks move.
 inline constexpr const char* kGuardHomeVariable = "BELLOWS_GUARD_HOME";
 
 /// What JOB notes of one name. Its calls are bare.
 class WrapperMarks {
  public:
+  /// One with a capital holds only for this run of the wrapper.
   enum class Kind : char {
     kPrograms = 'p',  ///< The program has written it.
     kWrappers = 'w',
-    kCleared = 'c',  ///< The wrapper has seemed to remove it.
+    kCleared = 'c',    ///< The wrapper has seemed to remove it.
+    kResult = 'r',     ///< The run that finished the job has since put it there.
+    kWorkedIn = 'i',   ///< The program has had it as its working folder.
+    kByMkdir = 'm',    ///< The command `mkdir` has made it.
+    kOwnFolder = 'O',  ///< No other run has made a folder of that name.
+    kFinisher = 'F',   ///< Of the run itself: its program has finished the job.
   };
+
+  static WrapperMarks of_run(const char* marks) { return {marks, AT_FDCWD, "/"}; }
 
   /// `path` is relative to the descriptor `folder`. A last link is not followed.
   WrapperMarks(const char* marks, int folder, const char* path) : marks_(marks) {
@@ -88,7 +99,10 @@ class WrapperMarks {
   static constexpr std::uint64_t kFnvPrime = 0x100000001b3;
 
   Text file(Kind kind) const {
-    return text("%s/%016" PRIx64 ".%c", marks_, hash_, static_cast<char>(kind));
+    const char letter = static_cast<char>(kind);
+    const char* const run = letter < 'a' ? std::getenv(kGuardRunVariable) : nullptr;
+    return run != nullptr ? text("%s-%016" PRIx64 ".%c", run, hash_, letter)
+                          : text("%s/%016" PRIx64 ".%c", marks_, hash_, letter);
   }
 
   const char* marks_;
