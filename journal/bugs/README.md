@@ -88,6 +88,7 @@ Each departs from promise 5, and costs only time.
 - [A grow to a thousand nodes can stall for just over 2 s](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A grow can stall for over 2 s on links that halos already fill](a-grow-on-full-links-stalls.md).
 - [A shrink can stall for over 2 s if no core is idle](costly-seeds-stall-a-shrink.md).
+- [A stripped program can stall a release for one kernel's time](a-stripped-program-stalls-a-release.md).
 - [A deep shrink slows to its new speed before the nodes have gone](a-deep-shrink-slows-before-its-commit.md), by design, and has stalled for 2.2 s beyond that.
 - [A save can stall a superstep if no core is idle or memory is short](a-save-can-stall-a-superstep.md), also in a resize.
 - [A drain onto a very slow newcomer goes at its speed](a-slow-newcomer-sets-a-drains-pace.md), if no other node can take the tiles.

@@ -7,6 +7,7 @@ their likes in tests/scripted.
 import itertools
 import math
 import statistics
+import subprocess
 import time
 
 import pytest
@@ -129,3 +130,19 @@ def test_no_superstep_waits_for_a_save_to_spill(job):
         job.node(name, memory="280M", scratch=job.folder, env={"TOIL_DISK_MB_S": "5.6"})
     job.events.wait("saved")
     judge(job, max(step["took"] for step in shrink(job, names[2:])) - 1.1 * pace / 2)
+
+
+@still_open("a-stripped-program-stalls-a-release.md")
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_stripped_program_repeats_no_kernel_in_a_release(job, tmp_path, threads):
+    """Each node has one tile."""
+    kernel_s = 4
+    subprocess.run(["strip", "-o", tmp_path / "toil", *program("toil")], check=True)
+    job.create(3, [tmp_path / "toil", "--size", "192", "--pace", str(3 * kernel_s)], tile="192,64")
+    job.ledger()
+    for name in "abc":
+        job.node(name, threads=threads)
+    job.events.wait("step", step=6, timeout=120)
+    leaver = max(set("abc") - {job.status()["coordinator"]})
+    longest_s = max(step["took"] for step in shrink(job, [leaver]))
+    judge(job, longest_s - kernel_s * (2 if threads == 1 else 1))
