@@ -662,3 +662,4 @@ Each departs from promise 5, and costs only time.
 - [A second node's launch script deleted the results](a-second-nodes-script-deleted-the-results.md)
 - [`create` and `amend` preloaded no runtime, or an old one](the-wrong-runtime-was-preloaded.md)
 - [The C interface crashed on some mistakes](the-c-interface-crashed-on-mistakes.md)
+- [Five ordinary habits of programs were misjudged](five-ordinary-habits-were-misjudged.md)

@@ -63,7 +63,7 @@ def import_rest_of_numpy() -> None:
     """It imports these at their first use, when they could no longer become inputs."""
     for name in ("fft", "linalg", "ma", "polynomial", "random"):
         importlib.import_module(f"numpy.{name}")
-    for name in ("bz2", "gzip", "lzma", "zipfile", "encodings.cp437", "encodings.latin_1"):
+    for name in ("bz2", "gzip", "lzma", "mmap", "zipfile", "encodings.cp437", "encodings.latin_1"):
         try:
             importlib.import_module(name)
         except ImportError:  # This Python was built without it. Now nothing looks for it again.

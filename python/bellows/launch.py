@@ -8,6 +8,7 @@ import ctypes
 import importlib
 import os
 import sys
+import threading
 
 _NAME = "libbellows.so"
 _FOLDER = os.path.dirname(os.path.abspath(__file__))
@@ -19,6 +20,13 @@ IS_FOR_JOB = "BELLOWS_KEPT_INPUTS" in _ENVIRONMENT
 
 if _IS_PRELOADED:  # The program's own commands have no use for it.
     os.environ["LD_PRELOAD"] = _ENVIRONMENT.get("LD_PRELOAD", "").replace(_NAME, "").strip(":")
+
+
+def refuse_other_thread() -> None:
+    """A node's own file calls would pass for that thread's. An exception would end only it."""
+    if IS_FOR_JOB and threading.current_thread() is not threading.main_thread():
+        print("a job must call run() on Python's main thread", file=sys.stderr, flush=True)
+        os._exit(1)
 
 
 def _compilers_libraries() -> list[str]:

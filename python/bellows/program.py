@@ -253,6 +253,7 @@ class Program:
         program, self._address = self._program, None
         for stream in (sys.stdout, sys.stderr):
             stream.flush()
+        launch.refuse_other_thread()
         calls.import_rest_of_numpy()
         # No sooner, since Numba copies the values of variables into the code.
         for compile_kernel in self._to_compile:

@@ -94,6 +94,10 @@ def dump_by_kernels(loop: bellows.Loop, n: int) -> None:
     if HABIT.startswith("late") and n <= 20:
         loop.run(dump)
         return
+    if HABIT == "late-heartbeat-parts":
+        loop.run(dump)
+        os.system("touch heartbeat")
+        return
     if HABIT == "late-bare-parts":
         loop.run(dump)
         os.system(f"mv dump.tmp dump{n}")

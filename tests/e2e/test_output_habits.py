@@ -314,6 +314,11 @@ def test_a_loop_that_has_run_ahead_of_a_dump_is_stopped(job: Job) -> None:
         assert result.returncode > 0 and "before kernels wrote" in result.stderr
 
 
+def test_but_not_for_a_command_that_takes_no_file(job: Job) -> None:
+    job.command("run", "--", *habit("late-heartbeat-parts", 30), nodes=1, threads=1)
+    assert Path("dump.tmp").read_text().endswith("cells")
+
+
 def test_a_handover_spares_what_kernels_have_put_into_an_open_dump(job: Job) -> None:
     job.run(3, habit("open-parts", 1), tile=16)
     reach(job, 5)
@@ -329,6 +334,18 @@ def test_a_resume_does_not_repeat_a_footer_that_the_loop_moves(job: Job) -> None
     assert job.runner.wait() == 0
     job.command("run", nodes=1, threads=1)
     assert numbers("run.log") == [*range(1, 151), 0]
+
+
+def test_a_log_may_be_flushed_by_endfile_and_backspace(job: Job) -> None:
+    def command(iterations: int) -> Sequence[Any]:
+        return program("idioms_fortran", iterations, "ended", "slow")
+
+    job.run(3, command(10**6), tile=8)
+    reach(job, 20)
+    job.release(job.status()["coordinator"])
+    reach(job, job.status()["step"] + 20)
+    last = finish_soon(job, command, steps=2)
+    assert numbers("ended.log") == list(range(1, last + 1))
 
 
 def test_a_backspace_in_a_log_stops_the_job(job: Job) -> None:

@@ -318,3 +318,39 @@ def test_amend_makes_all_of_a_mesh_that_two_commands_write(job, model, edited, e
         os.remove("mesh")
     job.command("amend", "--", *longer)
     assert Path("mesh").read_text() == expected
+
+
+@pytest.mark.parametrize("deed", ["chmod -R g+rX .", "cp -al . ../backup"])
+def test_amend_keeps_a_mesh_whose_sources_were_only_shared(job, model, deed):
+    longer = finish_with_mesh(job, model, "(sh mesher; date +%N) >mesh")
+    first = Path("mesh").read_text()
+    assert os.system(deed) == 0
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == first
+
+
+def test_the_closing_code_may_need_a_commands_answer(job, model):
+    command = model()
+    closing = (
+        "pathlib.Path('answer').write_bytes(subprocess.check_output(['echo', '7']).split()[0])"
+    )
+    text = Path("model.py").read_text().replace("program.run(", "try: program.run(")
+    Path("model.py").write_text(f"{text}finally: {closing}\n")
+    job.command("run", "--", *command, "4", nodes=2, threads=1)
+    assert Path("answer").read_text() == "7"
+
+
+def test_the_loop_may_map_a_new_dump(job, model):
+    command = model("import numpy")
+    dump = "numpy.memmap(f'dump{loop.iteration}', 'u1', 'w+', shape=2)[:] = loop.iteration"
+    text = Path("model.py").read_text()
+    Path("model.py").write_text(text.replace("return loop", f"{dump}; return loop"))
+    job.command("run", "--", *command, "4", nodes=2, threads=1)
+    assert all(Path(f"dump{n}").read_bytes() == bytes([n, n]) for n in range(5))
+
+
+def test_a_job_that_runs_off_pythons_main_thread_is_told_so(job, model):
+    command = model("import threading")
+    call = "t = threading.Thread(target=program.run, args=[iterate]); t.start(); t.join()"
+    Path("model.py").write_text(Path("model.py").read_text().replace("program.run(iterate)", call))
+    assert "on Python's main thread" in job.refused("run", "--", *command, "4", nodes=1)

@@ -60,6 +60,11 @@ contains
       write (28, *) n
       if (mod(n, 100) == 0) close (28)
     end if
+    if (has('ended')) then
+      write (31, *) n
+      endfile (31)
+      backspace (31)
+    end if
     if (has('back')) write (30, *) n
     if (has('back')) backspace (30)
     if (has('rewound')) rewind (19)
@@ -127,6 +132,7 @@ program main
   if (has('station')) open (14, file='station-gauge.log')
   if (has('stream')) open (16, file='stream.bin', access='stream', status='replace')
   if (has('dots')) open (17, file='dots.log')
+  if (has('ended')) open (31, file='ended.log')
   if (has('back')) open (30, file='back.log', status='replace')
   if (has('rewound')) open (19, file='rewound')
   if (has('deck')) open (23, file='notes', action='read')

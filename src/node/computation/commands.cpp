@@ -75,6 +75,7 @@ void Commands::forget(wire::MainFiles& found,
 void Commands::write(store::Disk& job, const wire::Computation& computation) {
   wire::MainFiles record;
   *record.mutable_commands() = computation.main_files().commands();
+  Remakes::note_sources(job, computation);
   store::replace_file(job, computation.folder() + kFile, "new", record.SerializeAsString());
 }
 

@@ -1,4 +1,4 @@
-// Stand-ins for gfortran's OPEN, READ, WRITE, REWIND, BACKSPACE and FSEEK, since its library often
+// Stand-ins for gfortran's OPEN, READ, WRITE, and what moves a unit, since its library often
 // serves them from a buffer: see file_calls.cpp, LeftOpen and Logs. The linker takes this file only
 // for a program that has such a statement.
 
@@ -15,7 +15,7 @@
 
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" int _gfortran_fnum_i4(const std::int32_t* unit);
-extern "C" void _gfortran_st_endfile(void* statement);
+extern "C" void _gfortran_st_flush(void* statement);
 extern "C" void _gfortran_st_close(void* statement);
 extern "C" void _gfortran_flush_i4(std::int32_t* unit);
 // NOLINTEND(readability-identifier-naming)
@@ -44,7 +44,7 @@ constexpr std::uint32_t kAsksForPlace = 1 << 11 | 1 << 13;  ///< In INQUIRE: NEX
 
 /// A static libgfortran has REWIND and FSEEK beside these. They must be linked in, to take the
 /// place of ours.
-[[gnu::used]] const auto kNeighbourOfRewind = _gfortran_st_endfile;
+[[gnu::used]] const auto kNeighbourOfRewind = _gfortran_st_flush;
 [[gnu::used]] const auto kNeighbourOfSeek = _gfortran_flush_i4;
 
 /// The parameters of OPEN, as far as POSITION. A word is set only if its flag is.
@@ -187,6 +187,12 @@ void before_backspace(const Statement& statement) {
               [](Inputs& inputs, int descriptor) { inputs.logs().unit_goes_back(descriptor); });
 }
 
+void set_past_end(const Statement& statement, bool is_so) {
+  report_unit(statement.unit, [&](Inputs& inputs, int descriptor) {
+    inputs.logs().unit_is_past_end(descriptor, is_so);
+  });
+}
+
 void before_seek(std::int32_t unit, std::int64_t offset, int whence) {
   if (whence == SEEK_SET) before_move(unit, offset == 0, Logs::Statement::kWriteAt);
   if (whence == SEEK_END) before_move(unit, false, Logs::Statement::kSeekEnd);
@@ -206,7 +212,9 @@ BELLOWS_WRAPS(_gfortran_st_write, void, (Statement * what),
               begin_write(*what, [&] { real(what); });)
 BELLOWS_WRAPS(_gfortran_st_write_done, void, (Statement * what), real(what); after_write(*what);)
 BELLOWS_PRECEDES(_gfortran_st_rewind, before_rewind(*what), (what), Statement* what)
-BELLOWS_PRECEDES(_gfortran_st_backspace, before_backspace(*what), (what), Statement* what)
+BELLOWS_PRECEDES(_gfortran_st_endfile, set_past_end(*what, true), (what), Statement* what)
+BELLOWS_WRAPS(_gfortran_st_backspace, void, (Statement * what), before_backspace(*what); real(what);
+              set_past_end(*what, false);)
 BELLOWS_PRECEDES(_gfortran_fseek_sub, before_seek(*unit, *offset, *whence),
                  (unit, offset, whence, status), std::int32_t* unit, std::int64_t* offset,
                  int* whence, int* status)

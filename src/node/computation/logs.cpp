@@ -104,6 +104,7 @@ struct Logs::Log {
   int late_writes = 0;
   bool is_unit = false;  ///< Fortran writes it in sequence.
   bool is_rewound = false;
+  bool is_past_end = false;
   std::optional<Placing> rewinding;
   bool owes_beginning = false;    ///< Its first record was swallowed.
   std::optional<off_t> shift;     ///< Of its true position, while it has gone back within a record.
@@ -403,6 +404,7 @@ void Logs::unit_does(int descriptor, Statement statement) {
   const auto [log, lock] = hold(descriptor);
   if (!log) return;
   log->has_statements = true;
+  log->is_past_end = false;
   if (statement == Statement::kWriteAt) {
     log->is_unit = false;
     if (!is_in_main_) (log->unit_placing ? *log->unit_placing : log->unit_placing.emplace()).add();
@@ -424,8 +426,13 @@ void Logs::unit_does(int descriptor, Statement statement) {
 void Logs::unit_goes_back(int descriptor) {
   const auto [log, lock] = hold(descriptor);
   if (!log || is_in_main_ || !log->is_unit || (!log->is_shared && !log->first_seen_at)) return;
+  if (log->is_past_end) return;
   if (log->rewinding) log->rewinding->has_lapsed();
   if (!log->rewinding || !log->rewinding->holds()) log->is_misplaced = needs_look_ = true;
+}
+
+void Logs::unit_is_past_end(int descriptor, bool is_so) {
+  if (const auto [log, lock] = hold(descriptor); log) log->is_past_end = is_so;
 }
 
 void Logs::unit_is_at_start(int descriptor) {

@@ -65,6 +65,8 @@ class Logs {
   enum class Statement : std::uint8_t { kWriteOn, kWriteAt, kRewind, kSeekEnd };
   void unit_does(int descriptor, Statement statement);
   void unit_goes_back(int descriptor);
+  /// After ENDFILE, a BACKSPACE goes back over no record.
+  void unit_is_past_end(int descriptor, bool is_so);
   /// Its OPEN does not append.
   void unit_is_at_start(int descriptor);
   enum class Connection : std::uint8_t {

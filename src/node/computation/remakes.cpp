@@ -5,18 +5,26 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 #include <utility>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "base/hash.hpp"
+#include "node/computation/command_words.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/version.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::node {
 namespace {
 
 constexpr Outputs::Mark kRemade = Outputs::Mark::kRemade;
 constexpr std::uint64_t kInTheMaking = 0;
+constexpr const char* kSourcesFile = "/main-sources";
+constexpr int kMostInAFolder = 1000;
+constexpr std::streamsize kSampleBytes = 16 << 10;
 
 /// Of the file or the link to it. Unlike the time of modification, it shows a renaming.
 std::int64_t placed_ns(const std::string& name) {
@@ -28,7 +36,49 @@ std::int64_t placed_ns(const std::string& name) {
   return std::max(ns(file.st_ctim), ns(link.st_ctim));
 }
 
+/// It outlasts a chmod, a new link and a copy of the folder, but not another file in its place.
+std::uint64_t fingerprint_of(const std::filesystem::path& file) {
+  std::string start(kSampleBytes, '\0');
+  start.resize(std::ifstream(file).read(start.data(), kSampleBytes).gcount());
+  const Version version = version_of(file);
+  return hash_bytes(fmt::format("{} {} {} {}", file.filename().native(), version.size,
+                                version.modified_ns, hash_bytes(start)));
+}
+
 }  // namespace
+
+// Which files a command reads is not yet known, so these are those beside any that it names.
+void Remakes::note_sources(store::Disk& job, const wire::Computation& computation) {
+  namespace fs = std::filesystem;
+  if (computation.main_files().commands().empty()) return;
+  std::set<fs::path> files;
+  std::set<fs::path> folders{fs::current_path()};
+  for (const Command& command : computation.main_files().commands()) {
+    for (const std::string& name : files_named_by(command.text()))
+      folders.insert(files.emplace(name).first->parent_path());
+  }
+  std::error_code error;
+  for (const fs::path& folder : folders) {
+    int room = kMostInAFolder;
+    for (fs::directory_iterator at(folder, error), end; !error && at != end && room > 0;
+         at.increment(error), --room)
+      files.insert(at->path());
+  }
+  std::string lines;
+  for (const fs::path& file : files) {
+    if (fs::is_regular_file(file, error)) lines += fmt::format("{}\n", fingerprint_of(file));
+  }
+  store::replace_file(job, computation.folder() + kSourcesFile, "new", lines);
+}
+
+bool Remakes::is_as_noted(const std::string& source) const {
+  const std::string now = std::to_string(fingerprint_of(source));
+  std::ifstream noted(folder_ + kSourcesFile);
+  for (std::string line; std::getline(noted, line);) {
+    if (line == now) return true;
+  }
+  return false;
+}
 
 Remakes::Remakes(std::string folder, std::int64_t recorded_ns, FirstMain& main, Outputs& outputs)
     : folder_(std::move(folder)),
@@ -43,7 +93,7 @@ bool Remakes::has_new_source(const Command& command, const std::set<std::string>
   bool has_one = false;
   for (const std::string& name : sources) {
     if (made.contains(name) || is_the_machines(name) || is_installed(name) ||
-        placed_ns(name) <= recorded_ns_)
+        placed_ns(name) <= recorded_ns_ || is_as_noted(name))
       continue;
     has_one = true;
     if (const std::int64_t at_ns = version_of(name).modified_ns; at_ns < began_ns_)

@@ -17,6 +17,9 @@ class Remakes {
  public:
   using Command = wire::MainFiles::Command;
 
+  /// Lets the next amendment tell an edit from a mere chmod. Call it in the working folder.
+  static void note_sources(store::Disk& job, const wire::Computation& computation);
+
   /// `folder` is the earlier computation's, which took its inputs at `recorded_ns`.
   Remakes(std::string folder, std::int64_t recorded_ns, FirstMain& main, Outputs& outputs);
 
@@ -36,6 +39,7 @@ class Remakes {
 
  private:
   bool is_remade(const std::string& name) const;
+  bool is_as_noted(const std::string& source) const;
   bool is_as_kept(const std::string& name) const;
 
   const std::string folder_;

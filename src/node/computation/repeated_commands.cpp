@@ -118,14 +118,22 @@ FinishedFiles* files_to_spare(Inputs& inputs) {
   return repeat != nullptr && !repeat->has_news() ? inputs.turns().finished_files() : nullptr;
 }
 
+/// Whether it is one program that is known to read, move and remove no file.
+bool takes_no_file(std::string_view command) {
+  constexpr std::array<std::string_view, 9> kPrograms{
+      "date", "echo", "hostname", "mkdir", "printf", "sleep", "sync", "touch", "true"};
+  return command.find_first_of("\n|&;<(`") == std::string_view::npos &&
+         std::ranges::count(kPrograms, command.substr(0, command.find(' '))) > 0;
+}
+
 /// A command that runs in earnest gets to see the drafts, and the work of those before it.
-void prepare() {
+void prepare(std::string_view text = "") {
   needs_only_pipes = false;
   Inputs* const inputs = calls_inputs();
   if (inputs == nullptr) return;
   inputs->turns().note_change();
   inputs->turns().note_output();
-  report([&] { inputs->turns().note_taking(""); });
+  if (!takes_no_file(text)) report([&] { inputs->turns().note_taking(""); });
   if (FinishedFiles* const files = inputs->turns().finished_files())
     report([&] { files->note_command(); });
   FinishedFiles* const spared = files_to_spare(*inputs);
@@ -162,7 +170,7 @@ int system(const char* command, const std::function<int()>& run) {
     repeat->put_off(command);
     return static_cast<int>(pass_on([&] { return outputs.number_of(name, kAnswer); }).value_or(0));
   }
-  prepare();
+  prepare(command);
   naming(command);
   const int status = run();
   note_its_outputs();
