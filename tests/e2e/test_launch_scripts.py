@@ -56,10 +56,12 @@ def run_with_last_lines(job, first, last):
     script = launch_script(
         f"""{first}; (cd $out; "$@"); test -v BELLOWS_RELAY || exit 0
         {AWAIT}; await -e "$BELLOWS_GUARD_UNTIL"
-        (flock 9; {last}) 9< go.sh || true; echo ended >> ends"""
+        (flock 9; {last}) 9< go.sh || true; echo ended >> ends
+        # `bellows run` waits only for the finisher's script, so that must wait for the others.
+        if test $(wc -l < ends) = 3; then touch all; fi; await -e all"""
     )
     job.command("run", "--", script, *STATION, nodes=3, threads=1)
-    wait_until(lambda: len(words("ends")) == 3, "the end of the scripts")
+    assert len(words("ends")) == 3
 
 
 @pytest.mark.parametrize(
