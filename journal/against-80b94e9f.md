@@ -20,3 +20,13 @@ The same method, with a longer run of Kestrel added, to tell a cost that is paid
 | `heat 64 10000` | 3.7, 3.7, 3.1 | 5.0, 4.9, 5.0 | 37% longer |
 
 The gap grows with the run, so it is not paid only at the start. Its cause is still not traced. These runs have no resize and no periodic checkpoint, so they leave out what the fixes to those cost.
+
+## At 612f0563
+
+The same jobs, on a noisier machine. The digests were not compared this time.
+
+| Job | 80b94e9f, seconds | 612f0563, seconds | Medians |
+|---|---|---|---|
+| Kestrel, 300 steps | 7.5, 7.6, 8.6 | 8.1, 8.3, 8.9 | 9% longer, within the spread |
+| Kestrel, 900 steps | 18.9, 16.9, 20.1 | 20.2, 20.1, 23.7 | 7% longer |
+| `heat 64 10000` | 5.9, 5.4, 5.4 | 8.0, 7.0, 6.9 | 30% longer |

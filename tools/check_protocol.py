@@ -16,11 +16,19 @@ EDITS = {
     "office": r"office_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
 }
 # These set the state up before a term or an era has a cursor. Its writers start only after that.
-OPENERS = {"recovery.cpp", "rescue.cpp", "fallback.cpp", "succession.cpp"}
+OPENERS = {"recovery.cpp", "fallback.cpp", "succession.cpp"}
 
 CONSTANT = re.compile(r"constexpr [\w:]+ (k\w+) = [-\d]")
 # These describe a format or the hardware, and steer nothing.
-FACTS = {"kTermShift", "kTick", "kLevelsInDoubling", "kHighestLevel", "kLeastCost", "kCacheLine"}
+FACTS = {
+    "kTermShift",
+    "kTick",
+    "kLevelsInDoubling",
+    "kHighestLevel",
+    "kLeastCost",
+    "kCacheLine",
+    "kNoRoom",
+}
 
 PREDICATE = re.compile(
     r"^ {0,2}bool (?:\w+::)?((?:is|are|has|may|can|should|knows|do)_\w+)\(", re.M

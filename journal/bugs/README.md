@@ -60,6 +60,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 Nothing is lost.
 
+- [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
 - [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
@@ -118,7 +119,6 @@ Each departs from promise 5, and costs only time.
 - [`suspend` vouched for a checkpoint that was gone](suspend-vouched-for-a-checkpoint-that-was-gone.md)
 - [Damage to an export went unnoticed](an-export-has-no-checksum.md)
 - [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
-- [A lasting partition stopped the job for good](a-lasting-partition-stopped-the-job-for-good.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
 - [After a deep shrink, the first newcomers waited for the last](a-regrow-with-a-crash-is-slow.md)

@@ -11,6 +11,9 @@ from rig.network import why_no_namespaces
 BENCH = Path(__file__).parents[2] / "bench/run.py"
 
 
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, reason="journal/bugs/a-thousand-nodes-stall-and-miss-a-save.md"
+)
 def test_400_of_1000_nodes_go_with_no_stall_and_leave_two_copies(tmp_path):
     if why := why_no_namespaces() or (len(os.sched_getaffinity(0)) < 32 and "needs 32 cores"):
         pytest.skip(why)

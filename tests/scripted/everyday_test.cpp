@@ -39,6 +39,17 @@ TEST_P(Everyday, InAnEvenSplitANewlyElectedCoordinatorKeepsItsRole) {
   EXPECT_EQ(restored_from(), wire::Restore::MEMORY);
 }
 
+TEST_P(Everyday, SoItDoesWhenTheSaveGoesByWayOfTheFolder) {
+  checks_last_copy_ = true;
+  begin(8);
+  cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
+  for (const int number : {0, 1, 2, 3}) node(number).pause(2 * kTimeout);
+  run_for(230);
+  EXPECT_THAT(events("coordinator"), SizeIs(2));
+  EXPECT_THAT(events("rollback"), SizeIs(1));
+  EXPECT_GT(restored_step(), 0);
+}
+
 // The coordinator's rack has half of the nodes and few of the tiles, so some tiles have both copies
 // on the other two.
 TEST_P(Everyday, InAnEvenSplitTheSideThatHasTheWholeSaveGoesOn) {
@@ -60,7 +71,6 @@ TEST_P(Everyday, InAnEvenSplitTheSideThatHasTheWholeSaveGoesOn) {
   ASSERT_TRUE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {4, 5, 6, 7}); }));
   ASSERT_FALSE(std::ranges::all_of(tiles, [&](TileId it) { return is_held_by(it, {0, 1, 2, 3}); }));
   const Seconds cut_at = cluster().now();
-  prevent_rescue();
   cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
   run_until_event("rollback");
   EXPECT_EQ(restored_from(), wire::Restore::MEMORY);

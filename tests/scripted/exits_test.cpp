@@ -13,6 +13,8 @@ class Exits : public Script {
  protected:
   static constexpr Seconds kWithin = 20;
 
+  bool allows_rescue_ = false;
+
   void begin_checked(int nodes) {
     checks_last_copy_ = true;
     adjust_ = [](Scenario& scenario) { scenario.settings.set_release_within_s(kWithin); };
@@ -63,7 +65,7 @@ class Exits : public Script {
       scenario.part_s = 5;
     };
     begin(5);
-    prevent_rescue();
+    if (!allows_rescue_) prevent_rescue();
     run_for(130 + 0.13 * GetParam());
     const auto pair = holders_and_others(5).first;
     cut_off_and_reclaim({pair[0]}, 5, lasts);
@@ -86,7 +88,7 @@ class Exits : public Script {
   /// to join again.
   std::vector<int> begin_and_fence_off_a_pair(Seconds lasts) {
     begin_checked(5);
-    prevent_rescue();
+    if (!allows_rescue_) prevent_rescue();
     run_for(130);
     const auto [pair, others] = holders_and_others(5);
     cut(pair, others, lasts);
@@ -408,6 +410,26 @@ TEST_P(Exits, NodesThatAreAskedForWhileFencedOffBringTheirCopiesBack) {
   if (GetParam() == 3) take_ledger_away(250);
   expect_restore_from_memory();
   run_until([&] { return is_gone(pair[0]) && is_gone(pair[1]); });
+}
+
+TEST_P(Exits, OrWriteThemToTheFolder) {
+  allows_rescue_ = true;
+  const auto pair = begin_and_fence_off_a_pair(4 * kWithin);
+  const Step saved = last_step_of("saved");
+  for (const int number : pair) node(number).demand_release(GetParam() == 2 ? 0 : kWithin);
+  if (GetParam() == 3) take_ledger_away(250);
+  run_until([&] { return !is_taking_stock(); });
+  EXPECT_GE(restored_step(), saved);
+  run_until([&] { return is_gone(pair[0]) && is_gone(pair[1]); });
+}
+
+TEST_P(Exits, SoDoesALeaverThatCannotComeBack) {
+  allows_rescue_ = true;
+  begin_with_the_last_copy_cut_off(250);
+  const Step saved = last_step_of("saved");
+  run_for(200);
+  EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
+  EXPECT_GE(restored_step(), saved);
 }
 
 TEST_P(Exits, TheyGoOnceTheJobHasGoneOnWithoutThem) {

@@ -145,6 +145,63 @@ TEST_P(LongPartition, AWriterThatDiesMeanwhileIsReplaced) {
   EXPECT_GE(restored_step(), saved);
 }
 
+TEST_P(LongPartition, SoIsOneWhoseMountFails) {
+  begin(5);
+  run_for(10);
+  const auto [pair, others] = holders_and_others(5);
+  const Step saved = node(0).copies().inventory().kept_step();
+  cut(pair, others, 280);
+  machine(GetParam() == 1 ? pair[0] : others.back()).mount = {.kind = MountHealth::kFailsWrites,
+                                                              .paths = "checkpoints"};
+  run_for(150);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_GE(restored_step(), saved);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("has yet to write its part")));
+}
+
+TEST_P(LongPartition, AnOlderCheckpointMakesRoomForThatSaveWhichIsReportedOnce) {
+  begin(5);
+  const auto make_checkpoint = [this] {
+    wire::Request request;
+    request.mutable_checkpoint();
+    client().ask(request);
+    run_for(10);
+  };
+  make_checkpoint();
+  make_checkpoint();
+  cluster().job_volume()->set_quota(cluster().job_volume()->bytes_of_checkpoints() * 5 / 4);
+  const auto [pair, others] = holders_and_others(5);
+  const Step saved = node(0).copies().inventory().kept_step();
+  cut(pair, others, 200);
+  run_for(120);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_GE(restored_step(), saved);
+  make_checkpoint();
+  EXPECT_EQ(events("checkpoint").size(), 4);
+}
+
+TEST_P(LongPartition, ANewcomerSuspendsTheJobByWayOfTheFolder) {
+  begin(3, 1);
+  give_the_role_to_a_newcomer(290);
+  wire::Request request;
+  request.mutable_suspend();
+  client().ask(request);
+  run_for(200);
+  EXPECT_EQ(events("suspended").size(), 1);
+  run_until([&] { return cluster().alive().empty(); });
+  start(3);
+}
+
+TEST_P(LongPartition, ASaveThatWasNeverReportedGoesByWayOfTheFolderToo) {
+  expect_to_fail("a-lasting-partition-stopped-the-job-for-good.md", "the job stands");
+  begin(3, 1);
+  fill_disk(50);
+  run_for(15);
+  give_the_role_to_a_newcomer(290);
+  run_for(200);
+  require(!events("rollback").empty(), "the job stands");
+}
+
 TEST_P(LongPartition, TheWaitEndsWhenTheyAreKilled) {
   begin(5);
   const auto [pair, others] = holders_and_others(5);

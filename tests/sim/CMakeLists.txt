@@ -84,6 +84,8 @@ add_test(NAME sim_fresh_706000977
          COMMAND bellows-sim --weather=storm --slow-store --nodes=6 --seed 706000977)
 add_test(NAME sim_fresh_711007274
          COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 711007274)
+add_test(NAME sim_fresh_700052654 COMMAND bellows-sim --seed 700052654)
+add_test(NAME sim_fresh_800001122 COMMAND bellows-sim --last-copy --seed 800001122)
 add_test(NAME sim_fresh_710000760 COMMAND bellows-sim --short-steps --seed 710000760)
 add_test(NAME sim_fresh_800130003
          COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 800130003)

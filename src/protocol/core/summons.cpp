@@ -34,12 +34,11 @@ std::optional<Message> read(store::Disk& job, const std::string& path) {
 
 }  // namespace
 
-PartId summoned_part(const std::string& name) {
+PartId summoned_writer(const std::string& name) {
   return hash_bytes(name);
 }
 
 void write_summons(store::Disk& job, const wire::Writing& summons) {
-  remove_summons(job);
   write(job, kSummons, summons.SerializeAsString());
 }
 

@@ -12,9 +12,12 @@
 namespace bellows::protocol {
 
 /// By name, since a holder gets a new id each time that it tries to join again.
-PartId summoned_part(const std::string& name);
+PartId summoned_writer(const std::string& name);
 
-/// Replaces any earlier one, and its answers.
+/// An answer for this part says that some writer has found the disk full.
+inline constexpr PartId kNoRoom = 0;
+
+/// Replaces any earlier one.
 void write_summons(store::Disk& job, const wire::Writing& summons);
 void remove_summons(store::Disk& job);
 /// An empty one if there is none.

@@ -50,6 +50,7 @@ class Holders {
   bool needs_rescue() const;
   /// Has them and the members write the save to the job's folder. For each review meanwhile.
   void rescue();
+  std::optional<Step> take_rescued() { return rescue_.take_published(); }
   /// A recovery that goes on without the save does not wait again what it has waited so far.
   void set_given_up(bool is_given_up);
 

@@ -173,6 +173,7 @@ void Recovery::write_save_first(NodeId node) {
 void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   const auto& record = office_.draft();
   holders_.review();
+  if (const auto step = holders_.take_rescued()) checkpointer_.report(*step, std::nullopt);
   if (record.restore().packed() && office_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
@@ -281,7 +282,8 @@ void Recovery::start_when_enough_have_joined() {
   if (staying == 0) holders_.enlist_those_who_are_back();
   const bool would_end = staying == 0 || record.suspending();
   if (would_end) holders_.put_back();
-  if (has_working_members(record) || (would_end && holders_.call_back())) return;
+  if (has_working_members(record)) return;
+  if (would_end && holders_.call_back()) return record.suspending() ? rescue_if_of_use() : void();
   if (staying == 0) return office_.end_job(wire::suspension(kAllReleased));
   if (record.suspending()) return office_.end_job(suspension_of(record));
   const auto may_work = [&](const wire::Member& member) {

@@ -93,7 +93,7 @@ class Recovery {
   Office& office_;
   Survey& survey_;
   Holders& holders_;
-  const Checkpointer& checkpointer_;
+  Checkpointer& checkpointer_;
   Fallback fallback_;
   Salvage salvage_;
   ChapterSearch chapter_search_{office_};

@@ -1,7 +1,6 @@
 #include "protocol/coordinator/failure/rescue.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 #include <utility>
 
@@ -21,23 +20,25 @@ std::map<Cut, Writers> holders_at(Step step, const Rescue::Stock& stock, TileId 
       Writers& holders = cuts.try_emplace(cut_of(save), tile_count).first->second;
       for (const TileId tile : tiles_of(save, tile_count)) {
         if (std::ranges::count(save.unreadable(), tile) == 0)
-          holders[tile].push_back(summoned_part(name));
+          holders[tile].push_back(summoned_writer(name));
       }
     }
   }
   return cuts;
 }
 
+/// Adds a part for each writer that gets any. Tiles with no writer are left out.
 void share_out(const Writers& holders, wire::Writing& summons) {
   std::map<PartId, std::vector<TileId>> shares;
   for (TileId tile = 0; tile < holders.size(); ++tile) {
-    const auto load = [&](PartId part) { return shares[part].size(); };
-    shares[std::ranges::min(holders[tile], {}, load)].push_back(tile);
+    const auto load = [&](PartId writer) { return shares[writer].size(); };
+    if (!holders[tile].empty()) shares[std::ranges::min(holders[tile], {}, load)].push_back(tile);
   }
-  for (const auto& [part, tiles] : shares) {
+  for (const auto& [writer, tiles] : shares) {
     if (tiles.empty()) continue;
     auto& extra = *summons.add_extras();
-    extra.set_part(part);
+    extra.set_node(writer);
+    extra.set_part(summons.extras_size());
     extra.mutable_tiles()->Assign(tiles.begin(), tiles.end());
   }
 }
@@ -45,19 +46,14 @@ void share_out(const Writers& holders, wire::Writing& summons) {
 }  // namespace
 
 void Rescue::review(const Stock& stock) {
-  if (attempt_ && attempt_->next_try == kNever) return;
-  if (attempt_ && (attempt_->summons.step() != office_.saved_step || has_lost_a_writer(stock)))
-    call_off();
+  if (published_ || (attempt_ && attempt_->next_try == kNever)) return;
+  if (attempt_ && attempt_->summons.step() != office_.saved_step) call_off();
   if (!attempt_) begin(stock);
   if (!attempt_ || !office_.context.due(attempt_->next_try)) return;
   attempt_->next_try = kNever;
-  if (!attempt_->is_posted) {
-    post();
-  } else if (std::cmp_less(attempt_->answers.size(), attempt_->summons.extras_size())) {
-    collect_answers();
-  } else {
-    publish();
-  }
+  if (std::ranges::count(written_tiles(), false) == 0) return publish();
+  add_extras(stock);
+  attempt_->is_posted ? collect_answers() : post();
 }
 
 void Rescue::begin(const Stock& stock) {
@@ -74,12 +70,44 @@ void Rescue::begin(const Stock& stock) {
   }
 }
 
-bool Rescue::has_lost_a_writer(const Stock& stock) const {
-  std::set<PartId> living;
-  for (const auto& name : stock | std::views::keys) living.insert(summoned_part(name));
-  return std::ranges::any_of(attempt_->summons.extras(), [&](const auto& extra) {
-    return !living.contains(extra.part()) && !attempt_->answers.contains(extra.part());
-  });
+std::vector<bool> Rescue::written_tiles() const {
+  std::vector<bool> is_written(office_.context.tile_count());
+  for (const auto& extra : attempt_->summons.extras()) {
+    if (!attempt_->answers.contains(extra.part())) continue;
+    for (const TileId tile : extra.tiles()) is_written[tile] = true;
+  }
+  return is_written;
+}
+
+/// A writer that is dead or has a bad mount cannot say so. So the tiles of any that is far behind
+/// the others also go to holders that have nothing left to write.
+void Rescue::add_extras(const Stock& stock) {
+  auto& summons = attempt_->summons;
+  const Seconds answered_at = std::max(attempt_->answered_at, summons.began_at());
+  const Seconds patience = answered_at - summons.began_at() + 2 * office_.context.failure_timeout();
+  const auto is_written = written_tiles();
+  std::set<PartId> late;
+  for (const auto& extra : summons.extras()) {
+    if (!attempt_->answers.contains(extra.part())) late.insert(extra.node());
+  }
+  const auto is_late = [&](const auto& entry) {
+    return late.contains(summoned_writer(entry.first));
+  };
+  const bool do_all_live = std::ranges::count_if(stock, is_late) == std::ssize(late);
+  if (do_all_live && office_.context.job_time() < answered_at + patience) return;
+  if (do_all_live) {
+    const std::string& name = std::ranges::find_if(stock, is_late)->first;
+    office_.chronicle.remind("late rescue",
+                             fmt::format("node {} has yet to write its part of the save to the "
+                                         "job's folder; its log may say why",
+                                         name));
+  }
+  Writers others = holders_at(summons.step(), stock, is_written.size())[cut_of(summons)];
+  for (TileId tile = 0; tile < others.size(); ++tile)
+    std::erase_if(others[tile], [&](PartId it) { return is_written[tile] || late.contains(it); });
+  const int before = summons.extras_size();
+  share_out(others, summons);
+  if (summons.extras_size() > before) attempt_->is_posted = false;
 }
 
 void Rescue::call_off() {
@@ -115,16 +143,23 @@ void Rescue::collect_answers() {
     if (!attempt_->answers.contains(extra.part())) awaited.push_back(extra.part());
   }
   const auto work = [disk = office_.context.config().job_disk, name = attempt_->summons.name(),
-                     awaited] {
+                     awaited, may_make_room = !attempt_->answers.contains(kNoRoom),
+                     checkpoints = store::Checkpoints(office_.context.config().job_disk,
+                                                      office_.context.settings())] {
     std::map<PartId, wire::Holding> answers;
     for (const PartId part : awaited) {
       if (auto answer = read_answer(*disk, name, part)) answers[part] = std::move(*answer);
+    }
+    if (may_make_room && read_answer(*disk, name, kNoRoom)) {
+      checkpoints.make_room(name);
+      answers.try_emplace(kNoRoom);
     }
     // A deposed coordinator may have replaced it.
     return std::pair(std::move(answers), read_summons(*disk).name() == name);
   };
   attempt_->tasks.run(Pool::kCleanUp, "look up", {}, work, [this](auto found) {
     if (found.value) {
+      if (!found.value->first.empty()) attempt_->answered_at = office_.context.job_time();
       attempt_->answers.merge(found.value->first);
       attempt_->is_posted = found.value->second;
     }
@@ -138,6 +173,7 @@ wire::Manifest Rescue::manifest() const {
   const auto tile_count = static_cast<int>(office_.context.tile_count());
   manifest.mutable_writer_of_tile()->Resize(tile_count, 0);
   for (const auto& extra : attempt_->summons.extras()) {
+    if (!attempt_->answers.contains(extra.part())) continue;
     const wire::Holding& answer = attempt_->answers.at(extra.part());
     if (answer.has_cursor()) *manifest.mutable_cursor() = answer.cursor();
     if (!answer.list_units().empty()) manifest.mutable_list_units()->Resize(tile_count, 0);
@@ -167,11 +203,7 @@ void Rescue::publish() {
                      self = office_.context.self()] { checkpoints.publish(manifest, self); };
   attempt_->tasks.run(Pool::kCheckpoint, "publish checkpoint", {}, work, [this, step](auto done) {
     if (!done.value) return try_later(done.error);
-    auto event = office_.chronicle.event("checkpoint");
-    event.set_step(step);
-    event.set_took_s(office_.context.job_time() - attempt_->summons.began_at());
-    office_.chronicle.log(std::move(event));
-    office_.edit_order().set_checkpoint_step(std::max(step, office_.order().checkpoint_step()));
+    published_ = step;
     office_.needs_review = true;
     call_off();
   });

@@ -3,6 +3,8 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "protocol/coordinator/office/office.hpp"
 #include "protocol/core/tasks.hpp"
@@ -23,6 +25,8 @@ class Rescue {
   void review(const Stock& stock);
   /// The job has found another way.
   void call_off();
+  /// Gives the step of the checkpoint, once.
+  std::optional<Step> take_published() { return std::exchange(published_, std::nullopt); }
 
  private:
   struct Attempt {
@@ -30,13 +34,15 @@ class Rescue {
 
     wire::Writing summons;
     std::map<PartId, wire::Holding> answers;
+    Seconds answered_at = 0;  ///< Job time, of the latest.
     bool is_posted = false;
     Seconds next_try = 0;  ///< Never, while a task runs.
     Tasks tasks;
   };
 
   void begin(const Stock& stock);
-  bool has_lost_a_writer(const Stock& stock) const;
+  std::vector<bool> written_tiles() const;
+  void add_extras(const Stock& stock);
   void post();
   void collect_answers();
   wire::Manifest manifest() const;
@@ -46,6 +52,7 @@ class Rescue {
   Office& office_;
   Tasks clean_ups_;
   std::optional<Attempt> attempt_;
+  std::optional<Step> published_;
 };
 
 }  // namespace bellows::protocol

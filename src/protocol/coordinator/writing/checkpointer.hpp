@@ -66,6 +66,8 @@ class Checkpointer {
   bool is_written_by(NodeId node) const;
 
   void review();
+  /// Announces one that has been published.
+  void report(Step step, std::optional<Seconds> took);
 
   /// The step of the last that this coordinator has seen onto the disk, or zero.
   Step last_published() const { return reported_.value_or(0); }
@@ -105,7 +107,6 @@ class Checkpointer {
   void publish();
   void could_not_publish(const std::string& error);
   void finish(const std::vector<Step>& others_kept);
-  void report(Step step, std::optional<Seconds> took);
   void clear_attempt();
 
   Office& office_;

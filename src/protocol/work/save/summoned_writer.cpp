@@ -37,13 +37,16 @@ void SummonedWriter::obey(const wire::Writing& summons) {
     tasks_.run(
         Pool::kCheckpoint, "discard part", {}, [stale] { stale->writer.discard(); }, [](auto) {});
   }
-  if (summons.name() != answered_) part_ = part_in(summons);
+  part_ = part_in(summons);
 }
 
 std::shared_ptr<SummonedWriter::Part> SummonedWriter::part_in(const wire::Writing& summons) const {
-  const PartId id = summoned_part(context_.config().info.name());
-  const auto extra = std::ranges::find(summons.extras(), id, &wire::Writing::Extra::part);
+  const auto is_next = [&, self = summoned_writer(context_.config().info.name())](const auto& it) {
+    return it.node() == self && (answered_.first != summons.name() || it.part() > answered_.second);
+  };
+  const auto extra = std::ranges::find_if(summons.extras(), is_next);
   if (extra == summons.extras().end()) return nullptr;
+  const PartId id = extra->part();
   const Cut cut = cut_of(summons);
   std::vector<store::Copy> copies;
   for (const TileId tile : extra->tiles()) {
@@ -66,17 +69,21 @@ std::shared_ptr<SummonedWriter::Part> SummonedWriter::part_in(const wire::Writin
     if (chain) *answer.mutable_cursor()->mutable_chapters() = grid::enclose(chain);
   }
   return std::make_shared<Part>(
-      Part{summons.name(),
+      Part{summons.name(), id,
            parts_of(context_, summons).part_writer(id, context_.self(), std::move(copies)),
            std::move(answer)});
 }
 
 void SummonedWriter::write_piece() {
   is_busy_ = true;
-  const auto write = [part = part_, disk = context_.config().job_disk,
-                      id = summoned_part(context_.config().info.name())] {
-    part->writer.write();
-    if (part->writer.is_done()) write_answer(*disk, part->checkpoint, id, part->answer);
+  const auto write = [part = part_, disk = context_.config().job_disk] {
+    try {
+      part->writer.write();
+    } catch (const store::NoRoom&) {
+      write_answer(*disk, part->checkpoint, kNoRoom, {});
+      throw;
+    }
+    if (part->writer.is_done()) write_answer(*disk, part->checkpoint, part->id, part->answer);
     return part->writer.is_done();
   };
   tasks_.run(Pool::kCheckpoint, "checkpoint", {}, write, [this](const auto& is_done) {
@@ -84,7 +91,7 @@ void SummonedWriter::write_piece() {
     context_.again();
     if (is_done.value == false) return;
     if (is_done.value) {
-      answered_ = part_->checkpoint;
+      answered_ = {part_->checkpoint, part_->id};
     } else if (std::exchange(failure_, is_done.error) != is_done.error) {
       context_.world().log("cannot write the saved tiles that the job waits for: " + failure_);
     }

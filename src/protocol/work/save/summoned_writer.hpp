@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
@@ -21,13 +22,14 @@ class SummonedWriter {
  private:
   struct Part {
     std::string checkpoint;
+    std::uint64_t id;
     store::PartWriter writer;
     wire::Holding answer;
   };
 
   void look();
   void obey(const wire::Writing& summons);
-  /// Null unless the summons names this node, and it has all that is asked of it.
+  /// The next that the summons asks of this node. Null if there is none, or it lacks a tile.
   std::shared_ptr<Part> part_in(const wire::Writing& summons) const;
   void write_piece();
 
@@ -37,7 +39,7 @@ class SummonedWriter {
   bool is_busy_ = false;
   Seconds next_look_ = kNever;
   std::shared_ptr<Part> part_;
-  std::string answered_;  ///< The last checkpoint.
+  std::pair<std::string, std::uint64_t> answered_;  ///< The last checkpoint and part.
   std::string failure_;
 };
 
