@@ -129,6 +129,7 @@ Each departs from promise 5, and costs only time.
 - [One lost save was waited for twice, and past a leaver's deadline](one-save-was-waited-for-twice.md)
 - [On thin links, an iteration's results blocked a recovery or a handover](an-iterations-results-block-the-job.md)
 - [A count of the cells hid a falling latitude, and depths of two dimensions were passed over](a-count-hid-a-falling-latitude.md)
+- [The depth of the sea floor turned a map over](a-sea-floor-turned-a-map-over.md)
 - [A Fortran type with an empty component kept its padding](an-empty-component-kept-a-types-padding.md)
 - [Kestrel, amended to recorded shots, inverted the synthetic ones](kestrel-took-synthetic-traces-for-recorded-ones.md)
 - [A launch script's last line deleted the finished job's log](a-launch-scripts-last-line-deleted-the-log.md)

@@ -158,6 +158,13 @@ Role role_of_map(const ArrayFile& file, const Map& map) {
   return role_of(std::filesystem::path(map.name).filename(), file.describe(map.name));
 }
 
+/// Whether a depth or a height along it can be anything but a floor's or the ground's.
+bool may_be_vertical(const Dimension& dimension, const Variable& depths) {
+  return role_of(dimension.name, {}) == Role::kZ ||
+         has_word_in(dimension.name, " k nk kz layer layers sigma ") ||
+         std::ranges::count_if(depths.shape(), [](Index size) { return size > 1; }) > 2;
+}
+
 /// The axis that coordinates of more dimensions give, if they agree on it and its name allows that.
 std::optional<InputAxis> mapped_axis(const ArrayFile& file, const Dimension& dimension,
                                      const std::vector<Map>& maps) {
@@ -177,7 +184,7 @@ std::optional<InputAxis> mapped_axis(const ArrayFile& file, const Dimension& dim
     // Along any other axis than the vertical one, a depth is that of a floor.
     if (role == Role::kZ && named != role &&
         (!course->is_main || !course->is_strict || !course->falls ||
-         std::ranges::any_of(maps, is_horizontal)))
+         !may_be_vertical(dimension, variable) || std::ranges::any_of(maps, is_horizontal)))
       continue;
     const bool is_in_place = named == role || (role == Role::kX) == (map.along > map.across);
     const int merit = (course->is_main ? 2 : 0) + (is_in_place ? 1 : 0);
@@ -241,7 +248,9 @@ bool is_counted(const InputAxis& axis) {
 std::optional<InputAxis> placed_axis(const ArrayFile& file, Auxiliaries listed,
                                      const Dimension& dimension, Role role) {
   const auto is_other = [&](const std::filesystem::path& source) {
-    const Role own = role_of(source.filename(), file.describe(source));
+    const Variable coordinates = file.describe(source);
+    const Role own = role_of(source.filename(), coordinates);
+    if (own == Role::kZ && role != own && !may_be_vertical(dimension, coordinates)) return true;
     return own > Role::kZ || (role != Role::kUnknown && role != own);
   };
   std::erase_if(listed.all, is_other);

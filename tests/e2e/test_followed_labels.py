@@ -188,6 +188,19 @@ def test_the_depth_of_a_floor_turns_no_map(path):
     assert_holds(path, "u", MAP)
 
 
+@pytest.mark.parametrize("names", ["j i", "alongshore crossshore"])
+@pytest.mark.parametrize("floor", ["depth", "height"])
+def test_nor_does_it_if_nothing_else_is_listed(path, names, floor):
+    counts = {name: (name, np.arange(12)) for name in names.split()}
+    slopes = [(names, slope) for slope in np.meshgrid(FALLING, FALLING)]
+    for more, slope in [
+        *itertools.product([{}, counts], slopes),
+        (counts, (names.split()[1], METRES)),
+    ]:
+        write(path, {**more, floor: slope, "u": (names, MAP, floor)})
+        assert_holds(path, "u", MAP)
+
+
 def write_labelled(path, **labels):
     write(path, {"a": ("a", METRES), "b": ("b", METRES), "u": ("b a", MAP)})
     with netCDF4.Dataset(path, "a") as file:
