@@ -26,7 +26,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [A launch script runs many times](a-launch-script-runs-many-times.md), and so can destroy its own backup or log.
-- [A leaver's own buffer is lost](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
+- [A leaver's own buffer lands beside its file](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).

@@ -252,6 +252,9 @@ finally:
         print("end", file=log)
     if HABIT == "buffer-one" and 3 in waiting:
         append("run.log", 3)
+    if HABIT in ("buffer-row", "buffer-ended-row"):
+        with open("run.log", "a") as row:
+            row.write("".join(f"{n}," for n in waiting) + "\n" * (HABIT == "buffer-ended-row"))
     if HABIT == "buffer-new":
         for number in waiting:
             append("run.log", number)

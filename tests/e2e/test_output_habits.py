@@ -412,6 +412,31 @@ def test_a_leaver_may_empty_its_buffer_into_any_file(job: Job, name: str) -> Non
     job.command("suspend")
     assert job.runner.wait() == 0
     assert set(numbers("run.log")) >= set(range(1, 10)) and 0 not in numbers("run.log")
+    assert os.listdir() == ["run.log"]
+
+
+def test_a_leaver_may_buffer_a_row_of_numbers(job: Job) -> None:
+    job.run(1, habit("buffer-row", 10**6), unchecked="statics")
+    reach(job, 10)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert "2,3,4," in Path("run.log").read_text()
+
+
+@pytest.mark.parametrize("name, text", [("buffer-one", "3"), ("buffer-ended-row", "2,3,4,")])
+def test_what_may_be_a_footer_is_kept_beside_the_file(job: Job, name: str, text: str) -> None:
+    job.run(1, habit(name, 10**6), unchecked="statics")
+    reach(job, 10)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert text in Path("run.log.left-out").read_text()
+    assert "run.log.left-out" in job.attempt("events").stdout
+    assert "run.log.left-out" in job.attempt("status").stderr
+    step = job.events.wait("suspended")["step"]
+    job.run(1)
+    job.events.wait("step", step=step + 1)
+    job.command("suspend")
+    assert job.runner.wait() == 0
 
 
 def test_a_leaver_writes_no_footer_though_only_a_process_that_computed_would(job: Job) -> None:
@@ -429,7 +454,7 @@ def test_a_leaver_may_empty_a_buffer_of_one_line(job: Job) -> None:
     job.command("suspend")
     assert job.runner.wait() == 0
     if not Path("run.log").exists():
-        pytest.fail("the line is only in the node's log")
+        pytest.fail("the line is only beside its file")
 
 
 def test_a_kernel_may_write_a_heading_at_its_first_use(job: Job) -> None:

@@ -145,6 +145,10 @@ void show_status(const Job& job, bool json, bool watch) {
     if (sighting.note.empty() && sighting.status.state() == wire::FINISHED &&
         job.closing_work().is_owed())
       sighting.note = job.explain_end(sighting.status);
+    if (has_ended(sighting.status)) {
+      for (const std::string& name : job.closing_work().left_out())
+        fmt::print(stderr, "bellows: warning: {}\n", node::ClosingWork::explain_left_out(name));
+    }
     json ? print_status_json(sighting) : print_status_page(sighting, watch);
     check_printed();
     if (!watch || has_ended(sighting.status)) return;

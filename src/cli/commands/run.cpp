@@ -16,6 +16,7 @@
 #include "cli/show/text.hpp"
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
+#include "grid/user_code.hpp"
 #include "node/entry.hpp"
 #include "node/machine.hpp"
 #include "store/history/history_reader.hpp"
@@ -266,6 +267,19 @@ void redo_closing_work(const Job& job) {
   if (program.gave_up()) throw Error("the code after run() failed: {}", program.last_words());
 }
 
+/// A node that has left can no longer add to the history.
+void tell_of_left_out_lines(const Job& job, Step step) {
+  for (const std::string& name : job.closing_work().left_out()) {
+    wire::Event event;
+    event.set_event("warning");
+    event.set_step(step);
+    event.set_why(grid::one_line(node::ClosingWork::explain_left_out(name)));
+    fmt::print(stderr, "bellows: warning: {}\n", event.why());
+    const JobLock lock(job);
+    if (job.final_status()) job.note_in_history(event);
+  }
+}
+
 void report_end(const Job& job, const wire::JobStatus& last) {
   if (last.state() == wire::FINISHED) {
     print_line(fmt::format("finished at step {} with digest {}", last.step(), last.outcome()));
@@ -289,6 +303,7 @@ void run_job(const std::string& folder, JobOptions options, node::Options node) 
   if (last && is_over(*last)) return report_end(job, *last);
   if (resuming) job = open_to_start(folder);
   const wire::JobStatus end = supervise(job, resuming, nodes, std::move(node));
+  or_warn([&] { tell_of_left_out_lines(job, end.step()); });
   report_end(job, end);
   if (!is_closing_work_deserted(job, end)) return;
   refuse_shared_outputs(job.folder, job.settings);

@@ -12,6 +12,7 @@ constexpr const char* kHasEffect = "closing-work";
 constexpr const char* kHasEnded = "closing-work-ended";
 constexpr const char* kOutputs = "closing-work-outputs";
 constexpr const char* kTakings = "closing-work-takings";
+constexpr const char* kLeftOut = "closing-work-left-out";
 constexpr Seconds kPatience = 0.2;  ///< With one who only looks.
 
 }  // namespace
@@ -57,6 +58,26 @@ std::map<std::string, std::uint64_t> ClosingWork::outputs_taken(bool may_be_any)
     if (may_be_any || is_taken(name)) sizes.emplace(name, bytes);
   }
   return sizes;
+}
+
+void ClosingWork::note_left_out(const std::string& name) const {
+  if (!folder_.empty()) std::ofstream(folder_ / kLeftOut, std::ios::app) << name << '\0';
+}
+
+std::set<std::string> ClosingWork::left_out() const {
+  std::set<std::string> names;
+  std::ifstream file(folder_ / kLeftOut);
+  std::error_code unknown;
+  for (std::string name; std::getline(file, name, '\0');) {
+    if (std::filesystem::exists(name, unknown)) names.insert(name);
+  }
+  return names;
+}
+
+std::string ClosingWork::explain_left_out(const std::string& name) {
+  return name +
+         " has lines that a node wrote after run() as it left, and that may be records or only a "
+         "footer; take what you need, and remove it";
 }
 
 bool ClosingWork::is_owed() const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace bellows::node {
@@ -28,6 +29,11 @@ class ClosingWork {
   static constexpr const char* kAnyFile = "";
   /// The outputs that it may have so taken, or all of them.
   std::map<std::string, std::uint64_t> outputs_taken(bool may_be_any) const;
+  /// A rehearsal has put lines into that file, for the user to judge.
+  void note_left_out(const std::string& name) const;
+  /// Those of such files that are still there.
+  std::set<std::string> left_out() const;
+  static std::string explain_left_out(const std::string& name);
   /// Whether it has any effect, and has not been run to its end in earnest.
   bool is_owed() const;
 

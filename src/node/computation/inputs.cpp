@@ -606,17 +606,28 @@ void Inputs::hand_in_late_lines() {
     if (bytes.empty()) continue;
     const auto closing_lines = outputs_.number_of(name, Outputs::Mark::kClosing);
     if (grid::call_watch == nullptr) {
-      if (!closing_lines)
-        outputs_.mark(name, Outputs::Mark::kClosing,
-                      std::count(bytes.begin(), bytes.end() - 1, '\n') + 1);
-    } else if (bytes.find('\0') != std::string::npos) {
-      if (!closing_lines && answer_of(name) >= 0) std::ofstream(name, std::ios::app) << bytes;
+      if (closing_lines) continue;
+      outputs_.mark(name, Outputs::Mark::kFooter, footer_hash(bytes));
+      outputs_.mark(name, Outputs::Mark::kClosing,
+                    std::count(bytes.begin(), bytes.end() - 1, '\n') + 1);
+      continue;
+    }
+    std::string_view records;
+    if (bytes.find('\0') == std::string::npos) {
+      records = records_among(bytes, name, closing_lines.value_or(0));
+    } else if (!closing_lines && answer_of(name) >= 0) {
+      records = bytes;
+    }
+    if (!records.empty()) std::ofstream(name, std::ios::app) << records;
+    const std::string rest = bytes.substr(records.size());
+    if (rest.empty() || outputs_.number_of(name, Outputs::Mark::kFooter) == footer_hash(rest))
+      continue;
+    const std::string aside = name + kLeftOutEnding;
+    if (std::ofstream(aside, std::ios::app) << rest << std::flush) {
+      closing_work_.note_left_out(aside);
+      fmt::print(stderr, "bellows: warning: {}\n", ClosingWork::explain_left_out(aside));
     } else {
-      const std::string_view records = records_among(bytes, name, closing_lines.value_or(0));
-      if (!records.empty()) std::ofstream(name, std::ios::app) << records;
-      if (records.size() == bytes.size() || closing_lines) continue;
-      fmt::print(stderr, "bellows: left to the node that finishes the job, as the end of {}: {}\n",
-                 name, bytes.substr(records.size()));
+      fmt::print(stderr, "bellows: warning: cannot add this to {}: {}\n", aside, rest);
     }
   }
 }

@@ -23,9 +23,9 @@ namespace {
 constexpr const char* kMarksFolder = "/outputs";
 constexpr const char* kAnyFile = "*";
 constexpr std::size_t kMaxNames = 1'000'000;
-constexpr std::array kMarkEndings{"log",     "placed",   "held",   "joined", "made",      "removed",
-                                  "gone",    "received", "dump",   "answer", "filled",    "stale",
-                                  "closing", "ahead",    "remade", "listed", "introduced"};
+constexpr std::array kMarkEndings{
+    "log",    "placed", "held",  "joined",  "made",  "removed", "gone",   "received",   "dump",
+    "answer", "filled", "stale", "closing", "ahead", "remade",  "listed", "introduced", "footer"};
 constexpr int kMostListedByOne = 5000;
 constexpr Answer kMaxListBytes = 1 << 20;
 constexpr std::size_t kMostOwed = 100'000;

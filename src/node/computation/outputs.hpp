@@ -65,6 +65,7 @@ class Outputs {
     kRemade,      ///< For Remakes.
     kListed,      ///< For listed().
     kIntroduced,  ///< For Retries.
+    kFooter,      ///< With a hash of the shape of what kClosing counts.
   };
   static constexpr const char* kLastingFolder = "logs";
   /// Gives the marks of all that lay in the folder `from` to its new names too. May throw.
