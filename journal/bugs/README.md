@@ -29,6 +29,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A leaver's own buffer lands beside its file](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
+- [A handover loses a locale that the loop gives a C++ stream](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
@@ -70,6 +71,7 @@ Nothing is lost.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
+- [A launch script's monitor ignores SIGTERM](a-scripts-monitor-ignores-sigterm.md), so a script that waits for it never ends. Use `kill -9`.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
 - [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
@@ -102,6 +104,7 @@ Each departs from promise 5, and costs only time.
 ### A report can mislead
 
 - [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md).
+- [Alone in check mode, the loop writes its own lines twice](check-mode-repeats-the-loops-lines.md).
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.
 - [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.

@@ -12,8 +12,8 @@ An independent tester of scientists' programs found it.
 
 **A wrong guess.** Going back to the trail's format is not enough. A format that hangs on `if (!log.is_open())` is not set a second time by the same process. So the loop's first change to each stream is made again when the run comes to that superstep.
 
-**Still not carried.** A locale that the loop imbues, the fill of a wide stream or of a static one that the loop makes, and what a later iteration gives a stream that the loop has put on the heap. Nor anything after an amendment that changes the streams of `main()`. A format that is set under `if (first)` can be lost if that very iteration is begun again while it has set a passing one.
+**Still open.** A handover or a resume does not carry a locale that the loop imbues, the fill of a wide stream or of a static one that the loop makes, and what a later iteration gives a stream that the loop has put on the heap. Nor anything after an amendment that changes the streams of `main()`. A format that is set under `if (first)` can be lost if that very iteration is begun again while it has set a passing one.
 
 **Cost.** Sixteen bytes in the trail for each stream that the loop formats, and a lock whenever a stream is destroyed.
 
-**Tests.** Those with `format` in their names, in `tests/e2e/test_loop_state.py`.
+**Tests.** Those with `format` in their names, in `tests/e2e/test_loop_state.py`. `test_a_streams_locale_moves_with_the_loop` is expected to fail. The other losses have no test.

@@ -120,6 +120,28 @@ def test_a_passing_format_does_not_reach_the_other_run_in_check_mode():
     assert set(Path("log").read_text().split()) == {"0.333333333333"}
 
 
+@still_open("check-mode-repeats-the-loops-lines.md")
+def test_the_loop_writes_each_line_once_in_check_mode():
+    assert digest_alone(program("squirrel", "precise-log", 10), BELLOWS_CHECK="1")
+    if len(Path("log").read_text().split()) != 10:
+        pytest.fail("lines are repeated")
+
+
+@still_open("a-replay-kept-a-passing-format.md")
+def test_a_streams_locale_moves_with_the_loop(job):
+    job.run(1, program("squirrel", "precise-locale", 10**9), tile=TILE)
+    job.events.wait("step", step=10)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert set(Path("log").read_text().split()) == {"0,333333333333"}
+    step = job.events.wait("suspended")["step"]
+    job.run(1)
+    job.events.wait("step", step=step + 100)
+    job.command("suspend")
+    if "0.333333333333" in Path("log").read_text():
+        pytest.fail("the locale is lost")
+
+
 def test_unchecked_statics_lift_the_rule():
     assert digest_alone(program("squirrel", "heap", ITERATIONS), BELLOWS_UNCHECKED="statics")
 

@@ -15,6 +15,7 @@
 #include <functional>
 #include <future>
 #include <iostream>
+#include <locale>
 #include <map>
 #include <memory>
 #include <string>
@@ -168,6 +169,11 @@ void add_correct_ways(Ways& ways) {
 
 struct OwnLog : std::ofstream {};
 
+struct Comma : std::numpunct<char> {
+ protected:
+  char do_decimal_point() const override { return ','; }
+};
+
 /// Each logs a third with twelve digits in every iteration.
 void add_precise_ways(Ways& ways, std::ofstream& log, OwnLog& own) {
   ways["precise-again"] = [&log](Loop&, const auto& run) {
@@ -185,6 +191,11 @@ void add_precise_ways(Ways& ways, std::ofstream& log, OwnLog& own) {
       log << 1.0 / 3 << '\n';
       run();
     }
+  };
+  ways["precise-locale"] = [&log](Loop& loop, const auto& run) {
+    if (loop.step() == 0) log.imbue(std::locale(std::locale::classic(), new Comma));
+    run();
+    log << 1.0 / 3 << '\n';
   };
   const auto from_the_first = [](const std::function<std::ostream&()>& stream) {
     return [=](Loop& loop, const auto& run) {
@@ -266,8 +277,8 @@ int main(int argc, char** argv) {
   std::ofstream log;
   OwnLog own;
   const std::string name = argv[1];
-  if (name == "precise-log" || name == "precise-again") log.open("log");
-  if (name == "precise-again") log.precision(12);
+  if (name == "precise-log" || name == "precise-again" || name == "precise-locale") log.open("log");
+  if (name == "precise-again" || name == "precise-locale") log.precision(12);
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   Ways ways;
