@@ -40,8 +40,8 @@ A new coordinator runs the body again from its top, so it needs every result sin
 These were weighed, and only the last was built. Chapters are enclosed in a manifest, in a succession, and in the inventory that a recovery asks for.
 The simulator's `--long-iterations` has coordinators crash and leave around all three.
 
-**It is not without a limit.** An inventory is one message, and may hold three saves, so one iteration may have 44 MiB of results: 1,400 gathers of 16³, or about two million scalars.
-To lift that, the coordinator must fetch chapters in portions during a recovery. A job that passes the limit stops at once, and no node is blamed.
+**It is not without a limit.** One message may hold the chapters of three saves, so one iteration may have 44 MiB of results: 1,400 gathers of 16³, or about two million scalars.
+That is [still open](bugs/an-iteration-can-outgrow-its-record.md). A job that passes the limit stops at once, and no node is blamed.
 
 ## Speed
 

@@ -45,7 +45,7 @@ From 800,000,000 and from 800,100,000, all with `--last-copy`: 4,000 mixed, 3,00
 | 800110954 | [The coordinator spun](bugs/a-refused-suspension-spun-the-coordinator.md) | Mended |
 | 800130003 | A late leaver: a successor begins the wait for a save again, as in 704002073 | [Mended](bugs/one-save-was-waited-for-twice.md) |
 | 800001122 | Exposed with no deadline due, after a copy was damaged | Open. The report is true, since the damage had exposed the job, and a newer checkpoint let the leaver go. The judge allows neither. The seed has since passed by a change of timing alone, and no other has been found |
-| 33178 | A stall of 2.15 s, as four nodes with the coordinator are asked back within 2 s | Open, and not traced. This old regression seed tells a new story since keepers of costly tiles are bounded |
+| 33178 | A stall of 2.15 s, as four nodes with the coordinator are asked back within 2 s | [Open](bugs/a-handover-on-full-links-stalls.md). The successor gathers the tallies again, over full links |
 | 800030305 | A healthy node evicted, after a refusal while the ledger was away | Open. The eviction lands when the ledger is back, 33 s after the refusal has ended |
 
 Of 800 storms with frames, snapshots or long iterations, from 900,000,000, one failed. In 900100061 the coordinator died just after it had published a checkpoint, and the job then suspended.

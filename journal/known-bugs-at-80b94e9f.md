@@ -49,7 +49,7 @@ Where the state is "See its page", that page has the last word. [The list of bug
 | K42 | Beside a full disk and a sick mount, a drain's save never ended | Does not show: seed 12008346 passes. Its cause was never found | [page](bugs/rare-waits-and-rollbacks-beside-many-faults.md) |
 | K43 | The ledger never returned after two members lost their disks | Mended | [page](bugs/two-lost-disks-ended-the-ledger.md) |
 | K44 | A static timer or count stops a correct program | **Open** | [page](bugs/a-static-timer-stops-a-correct-program.md) |
-| K45 | Over 44 MiB of results in one iteration stop the job | **Open** by its source, with no page or test | [source](../docs/api.md) |
+| K45 | Over 44 MiB of results in one iteration stop the job | See its page | [page](bugs/an-iteration-can-outgrow-its-record.md) |
 | K46 | A resume may be refused as not fitting, after two losses | **Open** by reading, with no test | [page](bugs/a-checkpoint-notes-old-sizes-of-lists.md) |
 | K47 | Among over 20 nodes, a crawling link may never be found | See its page | [page](bugs/a-link-that-barely-works-is-not-found.md) |
 | K48 | Nodes were refused once a link that `main()` follows had changed | Mended | [page](bugs/a-link-to-a-deck-had-changed.md) |

@@ -63,6 +63,7 @@ Nothing is lost.
 
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
+- [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
@@ -98,6 +99,7 @@ Each departs from promise 5, and costs only time.
 - [A deadline can force several stalls](a-deadline-can-force-stalls.md), by design, after a warning.
 - [Releasing the coordinator stalls a job whose time loop itself computes for seconds in one iteration](a-successor-replays-the-loop-in-one-stall.md).
 - [A `--stall-budget` of a second or less can be exceeded if no core is idle](a-small-stall-budget-is-overshot.md).
+- [On full links, a handover can stall a superstep for 2.15 s](a-handover-on-full-links-stalls.md).
 - [Beside faulty newcomers, a drain's commit can stall for 2.7 s](a-drain-beside-faulty-newcomers-stalls.md).
 - [Some stalls and slow recoveries were measured, and never traced](delays-that-no-test-shows.md). They have no test.
 

@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from harness import program
+from harness.known import still_open
 
 PUBLISHED_NORMS = {"S": 0.5307707005734e-04, "W": 0.6467329375339e-05}
 
@@ -88,3 +89,11 @@ def test_an_iteration_that_outgrows_the_limit_blames_no_node(job):
     job.start(["a", "b", "c"], program("tallier", 10, 10**6))
     assert "let the body return more often" in job.events.wait("failed")["why"]
     assert not job.events.all("sick") and not job.events.all("lost")
+
+
+@still_open("an-iteration-can-outgrow-its-record.md")
+def test_an_iteration_may_have_over_44_mib_of_results():
+    ran = subprocess.run(program("tallier", 6, 10**6), capture_output=True, text=True)
+    if "let the body return more often" in ran.stderr:
+        pytest.fail(ran.stderr)
+    assert ran.returncode == 0, ran.stderr
