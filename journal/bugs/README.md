@@ -41,7 +41,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 - [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md), unless the shared disk can take the save in that time.
 - [A crash of the larger rack holds the job for up to 3 s longer than promised](a-lost-rack-holds-the-job.md).
-- [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md).
+- [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md) for minutes.
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.

@@ -72,6 +72,16 @@ TEST_P(Crawls, AWorkingNodeIsRetired) {
   expect_retired(2);
 }
 
+// The witness's timing comes behind many timeouts' worth of orders.
+TEST_P(Crawls, OneThatCarriesLessThanItsHeartbeatsIsFound) {
+  begin_with_heavy_faces(24);
+  crawl(23, 3000);
+  const Seconds deadline = cluster().now() + 30 * kTimeout;
+  run_until([&] { return !events("lost").empty() || cluster().now() > deadline; });
+  EXPECT_THAT(events("lost"), ElementsAre("n23"));
+  crawl(23, 0);
+}
+
 TEST_P(Crawls, TheCoordinatorIsRetired) {
   begin_with_heavy_faces(2 + GetParam());
   expect_retired(0);

@@ -15,7 +15,7 @@ TEST_P(OpenLinkBugs, AFirewallThatRefusesForAMomentCostsNoNode) {
   require(events("lost").empty(), "a living node was lost");
 }
 
-TEST_P(OpenLinkBugs, ALinkThatBarelyCarriesHeartbeatsIsFound) {
+TEST_P(OpenLinkBugs, ALinkThatBarelyCarriesHeartbeatsIsFoundSoon) {
   expect_to_fail("a-link-that-barely-works-is-not-found.md", "still held the job");
   adjust_ = [](Scenario& scenario) { scenario.fabric.face_scale = 100; };
   begin(24);

@@ -30,6 +30,11 @@ void Context::hear_job_time(Seconds job_time) {
   job_time_offset_ =
       heard_job_time_ ? std::max(offset, job_time_offset_ - tuning::kClockDecay) : offset;
   heard_job_time_ = true;
+  const Seconds lateness = job_time_offset_ - offset;
+  least_lateness_ = lateness > heartbeat_interval() ? std::min(least_lateness_, lateness) : kNever;
+  const bool falls_behind = lateness > least_lateness_ + 3 * heartbeat_interval();
+  orders_trickle_until_ =
+      falls_behind ? now() + tuning::kLongestSpeedTest * failure_timeout() : -kNever;
 }
 
 bool Context::due(Seconds at) {
@@ -56,6 +61,8 @@ Seconds Context::take_alarm() {
 }
 
 void Context::set_view(std::shared_ptr<const View> view) {
+  // A coordinator hears no order that would end it.
+  if (view->record().coordinator() == self()) orders_trickle_until_ = -kNever;
   post_.view_changed(*view, view_.get());
   // An era names no older layout, and a ledger that went back may give out their numbers again.
   if (has_view() && view->record().era() != record().era()) layouts_.clear();

@@ -46,6 +46,9 @@ class Context {
   Seconds job_time() const { return now() + job_time_offset_; }
   void hear_job_time(Seconds job_time);
   bool has_heard_job_time() const { return heard_job_time_; }
+  /// Orders still come, but ever later: the link to the parent carries less than its heartbeats.
+  /// After a silence they are late too, but each is less late than the one before.
+  bool do_orders_trickle() const { return now() < orders_trickle_until_; }
 
   bool has_passed(Seconds at) const { return now() >= at; }
   /// Has advance() called by then. It holds for one turn, so whoever still waits must ask again.
@@ -139,6 +142,8 @@ class Context {
   Post post_{world_, failure_timeout()};
   Seconds job_time_offset_;
   bool heard_job_time_ = false;
+  Seconds least_lateness_ = kNever;  ///< Of the orders since the last that was on time.
+  Seconds orders_trickle_until_ = -kNever;
   Seconds alarm_ = kNever;
   std::shared_ptr<const View> view_;
   wire::Order order_;

@@ -96,8 +96,10 @@ void SpeedTest::advance() {
   const auto has_left = [&](const Witness& witness) {
     return context_.view().member(witness.id) == nullptr;
   };
+  // A timing waits behind the orders. That of the next test would wait longer still.
+  const bool awaits_timing = !test_->reference_s && context_.do_orders_trickle();
   const bool is_stuck =
-      test_->slow_since == kNever &&
+      test_->slow_since == kNever && !awaits_timing &&
       context_.due(test_->began_at + tuning::kLongestSpeedTest * context_.failure_timeout());
   const bool was_paused = contacts_.running_since() > test_->began_at;
   if (is_stuck || was_paused || std::ranges::any_of(test_->witnesses, has_left)) return end();
@@ -105,7 +107,8 @@ void SpeedTest::advance() {
   const Seconds since_last_look = context_.now() - std::exchange(test_->looked_at, context_.now());
   const NodeId first = test_->witnesses[0].id;
   const Seconds reached_at = context_.post().counted_at(first).value_or(kNever);
-  if (contacts_.is_overdue(std::min(contacts_.heard_at(first), reached_at)))
+  if (contacts_.is_overdue(std::min(contacts_.heard_at(first), reached_at)) &&
+      !context_.do_orders_trickle())
     test_->slow_since += since_last_look;
   if (context_.due(test_->slow_since + context_.failure_timeout())) confess();
   // Without waiting for the last answer, which a link that crawls may take many seconds to bring.
