@@ -44,6 +44,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md) for minutes.
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
+- [A second brake could name a superstep beyond a cut stretch's end](a-second-brake-could-name-a-step-beyond-the-end.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
 - [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md).
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.

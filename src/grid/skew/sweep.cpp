@@ -70,7 +70,8 @@ void Sweep::supply(std::uint32_t tile) {
 }
 
 Step Sweep::brake() {
-  reach_ = std::max(reach_, frontier_.hold());
+  // A thread that slept through an earlier cut may have entered a level that it then left out.
+  reach_ = std::max(reach_, std::min(frontier_.hold(), end_.load()));
   return levels_[reach_ - 1].step;
 }
 
