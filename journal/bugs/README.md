@@ -32,6 +32,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A handover loses a locale that the loop gives a C++ stream](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
+- [A save can be reported while a damaged copy is being found out](a-save-counts-a-copy-whose-damage-is-unseen.md).
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
 - [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
