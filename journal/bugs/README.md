@@ -45,7 +45,6 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md) for minutes.
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
-- [A second brake could name a superstep beyond a cut stretch's end](a-second-brake-could-name-a-step-beyond-the-end.md).
 - [A crash in a deep drain can make leavers late](a-crash-makes-a-deep-drain-late.md): by 9 s, on 256 machines.
 - [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md).
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
@@ -613,6 +612,7 @@ Each departs from promise 5, and costs only time.
 - [The trap for denormal operands crashed the runtime](the-denormal-trap-crashed-the-runtime.md)
 - [A save took the room that live frames needed](a-save-took-the-frames-room.md)
 - [A skewed kernel that failed cost five nodes, and its last lines](a-failure-in-a-skewed-stretch.md)
+- [A second brake could name a superstep beyond a cut stretch's end](a-second-brake-could-name-a-step-beyond-the-end.md).
 - [The loop's witness stopped correct loops, and overlooked a repeated phase](the-witness-misjudged-loops.md)
 - [Negative sums were rounded the wrong way](negative-sums-rounded-the-wrong-way.md)
 - [A handover forgot a stream's format](a-handover-forgot-a-streams-format.md)
