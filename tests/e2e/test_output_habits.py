@@ -431,7 +431,7 @@ def test_what_may_be_a_footer_is_kept_beside_the_file(job: Job, name: str, text:
     assert job.runner.wait() == 0
     assert text in Path("run.log.left-out").read_text()
     assert "run.log.left-out" in job.attempt("events").stdout
-    assert "run.log.left-out" in job.attempt("status").stderr
+    assert "run.log.left-out" in job.status()["note"]
     step = job.events.wait("suspended")["step"]
     job.run(1)
     job.events.wait("step", step=step + 1)

@@ -147,7 +147,8 @@ void show_status(const Job& job, bool json, bool watch) {
       sighting.note = job.explain_end(sighting.status);
     if (has_ended(sighting.status)) {
       for (const std::string& name : job.closing_work().left_out())
-        fmt::print(stderr, "bellows: warning: {}\n", node::ClosingWork::explain_left_out(name));
+        sighting.note +=
+            (sighting.note.empty() ? "" : "; ") + node::ClosingWork::explain_left_out(name);
     }
     json ? print_status_json(sighting) : print_status_page(sighting, watch);
     check_printed();
