@@ -33,20 +33,35 @@ Story story_at(const Site& site, int nodes, std::vector<Act> acts) {
 
 class Estimate : public ::testing::TestWithParam<Site> {};
 
-TEST_P(Estimate, OfARunningJobIsGoodToAQuarter) {
-  const std::pair<int, int> shrinks[] = {{4, 1},   {8, 6},   {32, 1},  {32, 8},
-                                         {32, 16}, {32, 25}, {64, 25}, {64, 50}};
-  for (const auto& [nodes, leavers] : shrinks) {
-    for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.8}) {
-      if (nodes == 32 && leavers == 1 && wait_s == 0.2) continue;  // The next test has it.
-      const auto figures =
-          play(story_at(GetParam(), nodes, {{.release = leavers, .wait_s = wait_s}}));
-      ASSERT_EQ(figures["failure"], "");
-      const Seconds took = figures["acts"][0]["release_s"];
-      EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, kTolerance * took)
-          << leavers << " of " << nodes << ", " << wait_s << " s into a superstep";
-    }
+void expect_good_estimates(const Site& site, int nodes, int leavers) {
+  for (const Seconds wait_s : {0.2, 1.6, 3.0, 3.8}) {
+    if (nodes == 32 && leavers == 1 && wait_s == 0.2) continue;  // It has a test of its own.
+    const auto figures = play(story_at(site, nodes, {{.release = leavers, .wait_s = wait_s}}));
+    ASSERT_EQ(figures["failure"], "");
+    const Seconds took = figures["acts"][0]["release_s"];
+    EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, kTolerance * took)
+        << leavers << " of " << nodes << ", " << wait_s << " s into a superstep";
   }
+}
+
+TEST_P(Estimate, OfARunningJobIsGoodToAQuarter) {
+  expect_good_estimates(GetParam(), 4, 1);
+  expect_good_estimates(GetParam(), 8, 6);
+  expect_good_estimates(GetParam(), 32, 1);
+  expect_good_estimates(GetParam(), 32, 8);
+}
+
+TEST_P(Estimate, SoItIsForHalfOf32AndMore) {
+  expect_good_estimates(GetParam(), 32, 16);
+  expect_good_estimates(GetParam(), 32, 25);
+}
+
+TEST_P(Estimate, SoItIsFor25Of64) {
+  expect_good_estimates(GetParam(), 64, 25);
+}
+
+TEST_P(Estimate, SoItIsFor50Of64) {
+  expect_good_estimates(GetParam(), 64, 50);
 }
 
 TEST_P(Estimate, IsAsGoodForOneLeaverEarlyInASuperstep) {
