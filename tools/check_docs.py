@@ -1,30 +1,34 @@
 #!/usr/bin/python3
-"""Checks that the pages' links and paths lead somewhere, and that the journal's index is whole."""
+"""Checks that the pages' links and paths lead somewhere, that the journal's indexes are whole,
+and that the open bugs are the same on their pages, in their index and in the README."""
 
 import re
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 FOLDERS = "apps bench cmake docs examples include journal packages src tests tools".split()
+BUGS = ROOT / "journal" / "bugs"
+OPEN_MARK = "**Still open"
 
 LINK = re.compile(r"\]\((?!https?:)([^)# ]*)#?([^) ]*)\)")
 PATH = re.compile(r"`([a-z_0-9]+/[a-z_0-9/.-]*)`")  # Whole, or its end, with any extension or none.
 
 
-def anchors_of(page):
+def anchors_of(page: Path) -> set[str]:
     headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-def broken_links(page):
+def broken_links(page: Path) -> Iterator[str]:
     for name, anchor in LINK.findall(page.read_text()):
         target = page.parent / (name or page.name)
         if not target.exists() or (anchor and anchor not in anchors_of(target)):
             yield f"the link to {name}{anchor and '#' + anchor} is broken"
 
 
-def stale_paths(page, tree):
+def stale_paths(page: Path, tree: list[Path]) -> Iterator[str]:
     folders = {path.name for path in tree if path.is_dir()}
     for named in map(Path, PATH.findall(page.read_text())):
         is_ours = named.parts[0] in folders
@@ -32,16 +36,41 @@ def stale_paths(page, tree):
             yield f"there is no {named}"
 
 
-def complaints():
+def linked_from(page: Path, section: str = "") -> set[Path]:
+    """What `page` links to: all of it, or only the section whose heading begins with `section`."""
+    text = page.read_text()
+    if section:
+        text = text.partition(f"\n## {section}")[2].partition("\n## ")[0]
+    return {(page.parent / name).resolve() for name, _ in LINK.findall(text)}
+
+
+def unlisted_entries(folder: Path) -> Iterator[str]:
+    index = folder / "README.md"
+    for entry in sorted(set(folder.glob("*.md")) - linked_from(index) - {index}):
+        yield f"{index.relative_to(ROOT)}: it does not list {entry.name}"
+
+
+def misplaced_bugs() -> Iterator[str]:
+    index = BUGS / "README.md"
+    pages = set(BUGS.glob("*.md")) - {index}
+    marked = {page for page in pages if OPEN_MARK in page.read_text()}
+    for lister, section in (index, "Open"), (ROOT / "README.md", "Known issues"):
+        where = f'{lister.relative_to(ROOT)}: "{section}"'
+        listed = linked_from(lister, section) & pages
+        for page in sorted(marked - listed):
+            yield f"{where} lacks {page.name}, which is marked as still open"
+        for page in sorted(listed - marked):
+            yield f"{where} has {page.name}, which is not marked as still open"
+
+
+def complaints() -> Iterator[str]:
     tree = [path for name in FOLDERS for path in (ROOT / name, *(ROOT / name).rglob("*"))]
     for page in [*ROOT.glob("*.md"), *(path for path in tree if path.suffix == ".md")]:
         for complaint in [*broken_links(page), *stale_paths(page, tree)]:
             yield f"{page.relative_to(ROOT)}: {complaint}"
-    index = ROOT / "journal" / "README.md"
-    listed = {index.name} | {name for name, _ in LINK.findall(index.read_text())}
-    for entry in index.parent.glob("*.md"):
-        if entry.name not in listed:
-            yield f"journal/README.md: it does not list {entry.name}"
+    yield from unlisted_entries(BUGS.parent)
+    yield from unlisted_entries(BUGS)
+    yield from misplaced_bugs()
 
 
 if __name__ == "__main__":

@@ -643,6 +643,9 @@ Each departs from promise 5, and costs only time.
 - [After a rollback, a Fortran unit can write into a later file](a-rollback-writes-into-a-units-later-file.md)
 - [A rollback can delete a log that the loop has rotated](a-rollback-deletes-a-rotated-log.md)
 - [Pruning trusted a checkpoint whose bytes had changed](pruning-trusted-changed-bytes.md)
+- [Pruning counted a checkpoint with a cut part as one of the two](pruning-counts-a-cut-checkpoint.md)
+- [With a static libgfortran, a correct program was stopped](a-static-libgfortran-stops-a-correct-program.md)
+- [Nodes overwrote each other's lines in a log](nodes-overwrite-each-others-log.md)
 - [On NFS, a power cut could take back lines that `events` had printed](a-power-cut-took-back-events-on-nfs.md)
 - [An early copy of a job wrote the original's files](an-early-copy-writes-the-originals-files.md)
 - [The ledger never returned after two of its three members had lost their disks](two-lost-disks-ended-the-ledger.md)
