@@ -80,11 +80,29 @@ std::string without_empty_lists_in_probe(const std::string& text) {
   return settings.dump(1) + '\n';
 }
 
+/// The checksum has the file's second line, and is of all the others.
+std::string with_checksum_line(std::string text) {
+  const std::string line = fmt::format(" \"checksum\": \"{:016x}\",\n", hash_bytes(text));
+  return text.insert(text.find('\n') + 1, line);
+}
+
+/// Older formats have none. Damage to its key leaves one that is unknown, and so is refused too.
+std::string without_checksum_line(const std::string& text) {
+  if (!nlohmann::json::parse(text, nullptr, false).contains("checksum")) return text;
+  const std::size_t begin = text.find('\n') + 1;
+  std::string rest = text.substr(0, begin) + text.substr(text.find('\n', begin) + 1);
+  if (with_checksum_line(rest) == text) return rest;
+  throw Error(
+      "the job's {} has been damaged or edited; put it back as it was, or if you are sure of every "
+      "value in it, delete its line \"checksum\"",
+      kSettingsFile);
+}
+
 }  // namespace
 
 wire::Settings parse_settings(const std::string& text) {
   check_not_newer(text);
-  return parse_strictly(text);
+  return parse_strictly(without_checksum_line(text));
 }
 
 void check_settings(const wire::Settings& settings) {
@@ -124,7 +142,7 @@ void write_settings(Disk& job, const wire::Settings& settings) {
   require(json::MessageToJsonString(settings, &text, options).ok() &&
               std::ranges::equal(parse_settings(text).command(), settings.command()),
           "the program's path and arguments must be valid UTF-8");
-  text = without_empty_lists_in_probe(text);
+  text = with_checksum_line(without_empty_lists_in_probe(text));
   // A writer that was taken for dead must not meet its successor's draft.
   write_verified(job, kSettingsFile, std::to_string(hash_bytes(text)), text);
 }

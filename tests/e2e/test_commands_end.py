@@ -124,7 +124,7 @@ def test_status_waits_for_no_more_than_two_silent_members(job):
     job.create(1, ENDLESS)
     with contextlib.ExitStack() as stack:
         silent = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
-        path = job.path / "settings.json"
+        path = job.editable_settings()
         urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in silent]
         path.write_text(json.dumps({**json.loads(path.read_text()), "etcd": urls}))
         assert job.status()["ledger_away"]

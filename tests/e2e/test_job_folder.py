@@ -79,7 +79,7 @@ def test_nor_is_anything_else_started_from_another_users_folder(job, words):
 def test_a_folder_that_keeps_taking_the_jobs_place_gets_nothing_run(job, new_job):
     job.create(1, HEAT.command())
     fake, proof = copy_of(job, new_job), job.folder / "proof"
-    settings = json.loads((fake.path / "settings.json").read_text())
+    settings = json.loads(fake.editable_settings().read_text())
     settings["command"] = ["/usr/bin/touch", str(proof)]
     settings["computation"]["runs_in_place"] = True
     (fake.path / "settings.json").write_text(json.dumps(settings))
@@ -215,6 +215,7 @@ def test_a_snapshot_of_the_volume_is_a_copy_and_a_second_mount_is_not(job, then)
     if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
         pytest.skip("needs a mount namespace")
     job.create(1, HEAT.command(5))
+    job.editable_settings()
     command = "unshare", "-rm", "sh", "-c", VOLUMES, "sh", job.folder, *program("bellows"), then
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode == 77:
@@ -396,7 +397,7 @@ def test_it_still_becomes_one_if_the_first_try_fails_half_way(job, new_job):
 def test_a_running_job_that_looks_like_a_copy_is_left_alone(running):
     """As through a mount at another path, whose inode numbers are made up."""
     job = running(1, failure_timeout=2)
-    path = job.path / "settings.json"
+    path = job.editable_settings()
     settings, key = path.read_text(), (job.path / "credentials/key.pem").read_text()
     path.write_text(json.dumps({**json.loads(settings), "home": {"path": "/there", "inode": 1}}))
     assert "is the running job" in job.refused("node")

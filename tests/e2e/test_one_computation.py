@@ -184,7 +184,7 @@ def test_a_library_that_main_has_closed_again_still_counts(job, tmp_path):
 
 def test_arguments_cannot_be_edited_by_hand(job):
     job.create(1, program("recipe", 77), failure_timeout=1)
-    settings = job.path / "settings.json"
+    settings = job.editable_settings()
     settings.write_text(settings.read_text().replace('"77"', '"78"', 1))
     assert "arguments" in job.refused("node")
 
@@ -212,7 +212,7 @@ def test_a_file_can_be_left_unchecked(job, tmp_path):
 
 
 def edit_settings(job, change):
-    path = job.path / "settings.json"
+    path = job.editable_settings()
     settings = json.loads(path.read_text())
     change(settings)
     path.write_text(json.dumps(settings))

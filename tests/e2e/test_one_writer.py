@@ -328,7 +328,7 @@ def test_a_report_that_cannot_be_written_leaves_the_older_one(job):
 
 
 def with_format(job, number):
-    path = job.path / "settings.json"
+    path = job.editable_settings()
     path.write_text(json.dumps({**json.loads(path.read_text()), "format": number}))
     return path.read_text()
 

@@ -189,6 +189,7 @@ def test_all_but_the_credentials_is_of_no_use(users):
     forged = bob.home / "forged"
     forged.mkdir()
     settings = json.loads((alice.job / "settings.json").read_text())
+    del settings["checksum"]
     settings["home"] = {"path": str(forged)}  # Or his own commands would know it for a copy.
     (forged / "settings.json").write_text(json.dumps(settings))
     shutil.copytree(alice.job / "program", forged / "program")

@@ -22,7 +22,8 @@ std::vector<Bytes> seeds() {
   schema.mutable_fields(0)->set_element_bytes(4);
   testing::FakeDisk disk;
   store::write_settings(disk, settings);
-  return {disk.contents("settings.json")};
+  const Bytes text = disk.contents("settings.json");
+  return {text, "{" + text.substr(text.find(',') + 1)};  // With and without its checksum.
 }
 
 void decode(std::string_view input) {

@@ -127,6 +127,12 @@ class Job:
     def layout(self):
         return json.loads(self.command("layout", json=True))
 
+    def editable_settings(self):
+        """Takes the checksum out of settings.json, and gives that file's path."""
+        path = self.path / "settings.json"
+        path.write_text(re.sub(r' "checksum": .*\n', "", path.read_text()))
+        return path
+
     def pid_of(self, name):
         return next(node["pid"] for node in self.status()["nodes"] if node["name"] == name)
 

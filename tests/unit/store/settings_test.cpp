@@ -67,8 +67,20 @@ TEST(Settings, NonsenseIsRefusedAndNothingIsWritten) {
 TEST(Settings, AMisspeltKeyIsNamed) {
   FakeDisk disk;
   write_settings(disk, example());
-  disk.contents("settings.json").insert(1, R"("nodse": 3,)");
+  Bytes& text = disk.contents("settings.json");
+  text.replace(1, text.find(','), R"("nodse": 3,)");  // In place of the checksum.
   EXPECT_THAT([&] { read_settings(disk); }, ThrowsMessage<Error>(HasSubstr("nodse")));
+}
+
+TEST(Settings, EveryFlippedBitIsRefused) {
+  FakeDisk disk;
+  write_settings(disk, example());
+  const Bytes whole = disk.contents("settings.json");
+  for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    Bytes text = whole;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << (bit % 8)));
+    ASSERT_THROW(parse_settings(text), Error) << text;
+  }
 }
 
 }  // namespace
