@@ -124,6 +124,7 @@ Each departs from promise 5, and costs only time.
 - [Many preemptible nodes kept each other's copies, though the others had room](many-preemptible-nodes-kept-each-others-copies.md)
 - [`suspend` vouched for a checkpoint that was gone](suspend-vouched-for-a-checkpoint-that-was-gone.md)
 - [Damage to an export went unnoticed](an-export-has-no-checksum.md)
+- [A flipped bit in the settings gave a wrong answer](the-settings-had-no-checksum.md)
 - [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
@@ -172,6 +173,7 @@ Each departs from promise 5, and costs only time.
 - [Another job's checkpoint or history was taken for the job's own](another-jobs-parts-were-taken.md)
 - [`checkpoint` confirmed one that was gone](checkpoint-confirmed-one-that-was-gone.md)
 - [A cancelled job resumed once its final status was gone](a-cancelled-job-resumed-without-its-status.md)
+- [A finished job ran its closing code again once its final status was gone](a-finished-job-finished-again.md)
 - [A node with no memory aborted as it set up libcurl](a-node-without-memory-aborted-in-libcurl.md)
 - [The password of a site's etcd crossed the network in the clear](the-etcd-password-crossed-in-the-clear.md)
 - [`suspend`, and a refused `amend`, changed a job of an older format](suspend-changed-a-job-of-an-older-format.md)

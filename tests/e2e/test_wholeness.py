@@ -197,3 +197,63 @@ def test_verify_finds_a_damaged_layout(job):
     path = min((job.path / "layouts").iterdir())
     path.write_bytes(path.read_bytes()[:-1])
     assert "found 1 problem" in job.refused("verify")
+
+
+@pytest.mark.parametrize("verb", ["run", "node", "cancel"])
+def test_a_finished_job_stays_so_without_its_final_status(job, tmp_path, monkeypatch, verb):
+    (tmp_path / "home").mkdir()
+    monkeypatch.chdir(tmp_path / "home")
+    job.run(1, program("steward", "then-system", "echo once >>done"))
+    digest = job.digest()
+    shutil.rmtree(job.path / "final-status")
+    if verb == "cancel":
+        assert "nothing to cancel" in job.refused("cancel")
+    elif verb == "run":
+        assert digest in job.command("run", nodes=1, threads=1)
+    else:
+        job.ledger()
+        job.command("node", threads=1)
+    assert (tmp_path / "home/done").read_text() == "once\n"
+    assert (job.status()["state"], job.status()["outcome"]) == ("finished", digest)
+
+
+def test_and_goes_on_once_it_is_amended(job, reference):
+    assert job.run(1, HEAT.command(5)).wait() == 0
+    shutil.rmtree(job.path / "final-status")
+    job.command("amend", "--", *HEAT.command(10))
+    shutil.rmtree(job.path / "final-status", ignore_errors=True)
+    assert reference(HEAT.command(10)) in job.command("run", nodes=1, threads=1)
+
+
+def test_the_export_of_a_job_in_doubt_says_so_without_its_final_status(job):
+    job.start("abc", program("slipper", "corner", 10**6), tile="16,16", save_every=5)
+    assert "in doubt" in job.events.wait("failed")["why"]
+    for node in job.nodes.values():
+        node.wait()
+    shutil.rmtree(job.path / "final-status")
+    assert "in doubt" in job.attempt("export", job.folder / "out.h5", anywhere=True).stderr
+    assert "in doubt" in job.refused("node")
+
+
+def test_a_flipped_bit_in_the_settings_does_not_move_an_amendment(job, tmp_path):
+    model = tmp_path / "model"
+    model.write_text("3\n")
+    assert job.run(1, program("recipe", 20, "stream", model)).wait() == 0
+    job.command("amend", "--", *program("recipe", 30, "stream", model))
+    assert job.run(1).wait() == 0
+    model.write_text("5\n")
+    job.command("amend", "--", *program("recipe", 40, "stream", model))
+    path = job.path / "settings.json"
+    path.write_text(path.read_text().replace('"amended_step": "30"', '"amended_step": "20"'))
+    assert "settings.json has been damaged" in job.refused("run", nodes=1, threads=1)
+    assert "settings.json has been damaged" in job.refused("verify")
+
+
+@pytest.mark.parametrize("part", ["program", "program/*/bin"])
+def test_a_job_whose_program_has_been_purged_says_how_to_go_on(job, part):
+    job.create(1, HEAT.command(5))
+    shutil.rmtree(*job.path.glob(part))
+    for line in job.refused("run", nodes=1), job.refused("node"):
+        assert "is missing" in line and "bellows amend" in line
+    job.command("amend", "--", *HEAT.command(5))
+    assert job.run(1).wait() == 0

@@ -58,9 +58,13 @@ std::string give_up_lost_end(const Job& job) {
 std::optional<wire::JobStatus> find_lost_verdict(const Job& job) {
   if (job.final_status()) return std::nullopt;
   auto end = store::end_in_history(*job.disk);
-  if (!end || end->state() != wire::FAILED || !is_over(*end)) return std::nullopt;
+  if (!end || !is_over(*end)) return std::nullopt;
+  // That may be an earlier program's end, and an older Bellows could not read our status.
+  if (end->state() == wire::FINISHED &&
+      (!job.is_of_this_format() || job.has_untold_amendment() || lacks_amendment(job)))
+    return std::nullopt;
   end->set_term(job.last_term());
-  return end;
+  return job.final_status() ? std::nullopt : end;  // It may have ended only now.
 }
 
 }  // namespace bellows::cli

@@ -11,7 +11,8 @@ namespace bellows::cli {
 /// that says so. For a job that is locked, and not running. Says what was given up, or nothing.
 std::string give_up_lost_end(const Job& job);
 
-/// The end of a job that was cancelled or is in doubt, if its final status has been lost.
+/// The end of a job that has finished, was cancelled or is in doubt, if its final status has been
+/// lost.
 std::optional<wire::JobStatus> find_lost_verdict(const Job& job);
 
 }  // namespace bellows::cli

@@ -82,12 +82,13 @@ std::string note_on(const Job& job, const Sighting& sighting) {
                      job.resume_command());
 }
 
-/// The history is read in full only if its last batch tells of a failure.
-std::optional<wire::JobStatus> find_purged_failure(const Job& job) {
+/// The history is read in full only if its last batch tells of an end.
+std::optional<wire::JobStatus> find_purged_end(const Job& job) {
   const auto segments = store::list_segments(*job.disk);
   if (segments.empty()) return std::nullopt;
   const auto last = store::last_batch(*job.disk, store::whole(*job.disk, segments.back().path()));
-  if (!last || last->lines.find(R"("event":"failed")") == std::string::npos) return std::nullopt;
+  const auto has = [&](const char* text) { return last->lines.find(text) != std::string::npos; };
+  if (!last || !(has(R"("event":"failed")") || has(R"("event":"finished")"))) return std::nullopt;
   return find_lost_verdict(job);
 }
 
@@ -130,8 +131,7 @@ Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
   }
   const auto record = coordinator.was_ledger_away() ? std::nullopt : coordinator.read_record();
   const bool nodes_answer = record && coordinator.any_member_answers(*record);
-  if (const auto end = nodes_answer ? std::nullopt : find_purged_failure(job))
-    return {.status = *end};
+  if (const auto end = nodes_answer ? std::nullopt : find_purged_end(job)) return {.status = *end};
   Sighting sighting{piece_together(store::summarise(*job.disk), record), "", nodes_answer};
   sighting.note = note_on(job, sighting);
   return sighting;

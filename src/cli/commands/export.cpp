@@ -11,6 +11,7 @@
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/destination.hpp"
 #include "cli/client/foreign_parts.hpp"
+#include "cli/client/lost_end.hpp"
 #include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
@@ -195,7 +196,8 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   if (const auto what = find_later_program(job)) throw Error("{}", *what);
   const std::optional<std::string> silence = checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
-  const auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.
+  auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.
+  if (!end && !seems_to_run(job)) end = find_lost_verdict(job);
   const Step told = job.reported_checkpoint();  // Before the listing, as the job may go on.
   const store::Checkpoints checkpoints(job.disk);
   auto [manifests, damage, failures] = checkpoints.list();

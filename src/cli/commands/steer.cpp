@@ -202,8 +202,7 @@ bool cancel_in_history(const Job& job, wire::JobStatus status, const wire::Recor
 wire::JobStatus cancel_and_wait(const Job& job) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
-  if (is_over(sighting.status) && !sighting.nodes_answer && find_lost_verdict(job))
-    return sighting.status;
+  if (const auto end = sighting.nodes_answer ? std::nullopt : find_lost_verdict(job)) return *end;
   // Without the ledger a coordinator would stop computing, but could let no node go.
   // And there is no way back, so nodes that may be another folder's are not asked.
   const bool can_ask = sighting.nodes_answer &&

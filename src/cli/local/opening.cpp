@@ -81,13 +81,22 @@ void refuse_to_resume_unseen(const Job& job) {
   }
 }
 
+bool may_run(const Job& job) {
+  const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
+  return does_coordinator_answer(job) || !lookout.guess().empty();
+}
+
+/// What cannot be read now shows nothing.
+bool is_over_without_status(const Job& job) try {
+  return !job.final_status() && !may_run(job) && find_lost_verdict(job);
+} catch (const Error&) {
+  return false;
+}
+
 /// Nothing for a job that runs, or may.
 std::optional<std::string> find_losses_before_resume(const Job& job) try {
   const auto last = job.final_status();
-  const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  if (last ? is_over(*last) : does_coordinator_answer(job) || !lookout.guess().empty())
-    return std::nullopt;
-  if (const auto end = find_lost_verdict(job)) return job.explain_end(*end);
+  if (last ? is_over(*last) : may_run(job)) return std::nullopt;
   return find_missing_results(job);
 } catch (const Error&) {
   return std::nullopt;
@@ -147,6 +156,7 @@ Job open_to_serve(const std::string& folder) {
 
 Job open_to_join(const std::string& folder) {
   Job seen = open_to_start(folder);
+  if (is_over_without_status(seen)) return reopen(seen, JobLock(seen));
   if (const auto losses = find_losses_before_resume(seen)) throw Error("{}", *losses);
   if (!may_be_restored(seen) || is_known_to_run(seen)) return seen;
   const JobLock lock(seen);

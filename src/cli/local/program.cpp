@@ -190,6 +190,14 @@ void check_program_is_ours(const store::Folder& job, const fs::path& folder) {
   }
 }
 
+void check_not_purged(const store::Folder& job, const fs::path& binary) {
+  if (access((job.way() / binary).c_str(), F_OK) == 0 || errno != ENOENT) return;
+  throw Error(
+      "the job's copy of its program, {0}/{1}, is missing; put {0}/{2} back from a backup, or give "
+      "it the program again with `bellows amend {0} -- PROGRAM ARGS...`",
+      job.path().string(), binary.string(), kFolder);
+}
+
 /// How a program finds the copies. Where a colleague could swap JOB, that is by no name.
 fs::path hand_down(const store::Folder& job, const fs::path& folder, Launch& launch) {
   if (!job.is_pinned()) return job.path() / folder;
@@ -456,6 +464,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   }
   check_fit_for_loader(job.path() / folder / "lib");
   const fs::path binary = binary_in(settings);
+  check_not_purged(job, binary);
   launch.file = job.path() / binary;
   launch.way = copies / binary.lexically_relative(folder);
   if (const fs::path copy = job.way() / binary; job.is_pinned() && looks_beside_itself(copy))
