@@ -119,6 +119,9 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [The coordinator aborted when a checkpoint began on a save that was being withdrawn](a-checkpoints-cut-was-dropped-as-it-began.md)
+- [A node aborted on a pull that it had put off, and no longer needed](a-copy-that-had-come-was-pulled-again.md)
+- [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)
 - [A Python record with a member of no length failed its snapshot](a-member-of-no-length-failed-a-snapshot.md)
 - [Holders that had saved on, unreported, were not waited for](holders-of-a-later-save-were-ignored.md)
 - [Many preemptible nodes kept each other's copies, though the others had room](many-preemptible-nodes-kept-each-others-copies.md)

@@ -90,3 +90,6 @@ add_test(NAME sim_fresh_710000760 COMMAND bellows-sim --short-steps --seed 71000
 add_test(NAME sim_fresh_800130003
          COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 800130003)
 add_test(NAME sim_fresh_800101673 COMMAND bellows-sim --last-copy --seed 800101673)
+add_test(NAME sim_fresh_1000621030 COMMAND bellows-sim --weather=storm --last-copy --seed 1000621030)
+add_test(NAME sim_fresh_1000720383 COMMAND bellows-sim --weather=storm --last-copy --seed 1000720383)
+add_test(NAME sim_fresh_1000701423 COMMAND bellows-sim --last-copy --seed 1000701423)

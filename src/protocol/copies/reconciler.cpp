@@ -139,8 +139,10 @@ class Reconciler {
     }
   }
 
-  /// Once its owners hold it, it is a goal only while it waits its turn to become a save.
+  /// Once its owners hold it and its checkpoint has begun, it is a goal only while it waits its
+  /// turn to become a save.
   void review_for_disk() {
+    if (for_disk_ && for_disk_->cut() == result_.checkpoints_cut) return;
     if (for_disk_ && (!is_being_written(*for_disk_) ||
                       (for_disk_->has_digest() && !is_checkpoint_worth_saving())))
       for_disk_.reset();

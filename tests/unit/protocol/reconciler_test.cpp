@@ -36,6 +36,10 @@ struct Scene {
   Goals goals{.kept = goal(kKept, 2)};
 
   void saving(std::uint64_t layout = kInForce) { goals.next = goal(kNext, 5, layout); }
+  void pin_save_of_now() {
+    goals.next->set_step(facts.horizon);
+    goals.next->set_digest(1);
+  }
   void repairing() {
     goals.kept->set_purpose(wire::REPAIR);
     goals.kept->set_is_met(false);
@@ -103,6 +107,7 @@ const Row kRows[] = {
     {"one beside a slow save", [](Scene& s) { s.saving(); s.checkpoint_is_due(true); }, "next 5@2 disk 9@2 writes 9"},
     {"one in a repair", [](Scene& s) { s.repairing(); s.checkpoint_is_due(true); }, "repair 2@2 disk 9@2 writes 9"},
     {"one in a drain", [](Scene& s) { s.draining(true); s.checkpoint_is_due(false); }, "next 9@3! disk 9@2 writes 9"},
+    {"one of a pinned save that a drain withdraws", [](Scene& s) { s.saving(); s.pin_save_of_now(); s.draining(false); s.checkpoint_is_due(false); }, "disk 9@2 writes 9 room"},
     {"its cut waits its turn", [](Scene& s) { s.saving(); s.writing_from_owners(); s.facts.checkpoint.is_worth_keepers = true; }, "next 5@2 disk 7@2"},
     {"and then has it", [](Scene& s) { s.writing_from_owners(); s.facts.checkpoint.is_worth_keepers = true; }, "next 7@2"},
     {"or is no goal once it is pinned", [](Scene& s) { s.writing_from_owners(); }, ""},
@@ -146,6 +151,7 @@ Scene random_scene(std::mt19937& random) {
   auto& facts = scene.facts;
   if (chance(4)) scene.repairing();
   if (chance(2)) scene.saving(1 + random() % 3);
+  if (scene.goals.next && chance(3)) scene.pin_save_of_now();
   if (chance(3)) chance(2) ? scene.draining(chance(2)) : scene.draining_few(chance(2));
   if (chance(3)) {
     scene.writing_from_owners();
@@ -182,7 +188,11 @@ TEST(Reconciler, LeavesItsOwnResultAloneAndNeverDropsTheKeptCut) {
     const auto cut = [](const std::optional<Goal>& it) { return it ? it->cut() : 0; };
     ASSERT_EQ(cut(second.goals.next), cut(first.goals.next))
         << round << ": " << summary(first) << ", then " << summary(second);
-    ASSERT_EQ(cut(second.goals.for_disk), cut(first.goals.for_disk)) << round;
+    // A cut that is pinned already is a goal only until its checkpoint has begun.
+    const auto& for_disk = first.goals.for_disk;
+    if (for_disk && for_disk->has_digest() && first.checkpoints_cut && !second.goals.for_disk)
+      continue;
+    ASSERT_EQ(cut(second.goals.for_disk), cut(for_disk)) << round;
   }
 }
 

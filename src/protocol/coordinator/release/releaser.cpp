@@ -129,8 +129,9 @@ void Releaser::provide_for_a_slow_repair() {
   const auto& record = office_.draft();
   const auto& order = office_.order();
   const Seconds now = office_.context.job_time();
-  const bool is_needed = is_repair(order.kept()) && order.kept().step() > order.checkpoint_step() &&
-                         office_.is_exposed();
+  // On one node, a later cut takes the repair's place, and has no second copies either.
+  const bool is_needed = (is_repair(order.kept()) || !office_.is_save_on_disk()) &&
+                         order.kept().step() > order.checkpoint_step() && office_.is_exposed();
   exposed_since_ = is_needed ? std::min(exposed_since_, now) : kNever;
   if (!is_needed) return;
   Seconds due_at = kNever;

@@ -66,7 +66,6 @@ void Duty::take_share() {
   }
   stop_getting(unwanted);
   extras_from_.clear();
-  std::erase_if(put_off_, [&](TileId tile) { return !awaits(tile); });
   if (!is_open()) return;
 
   digest_ = 0;
@@ -86,10 +85,10 @@ void Duty::take_share() {
     } else if (!goal_.is_moving() && (need == Need::kOwner || computes(tile))) {
       to_pin_.insert(tile);
     } else {
-      put_off_.push_back(tile);
+      put_off_.insert(tile);
     }
   }
-  if (!awaits_seeds()) pull_in_order(std::exchange(put_off_, {}));
+  if (!awaits_seeds()) pull_in_order();
   shared_.replicas.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
 }
 
@@ -125,6 +124,7 @@ void Duty::want(TileId tile, Need need) {
 void Duty::cross_off(TileId tile) {
   --missing_count_[missing_.extract(tile).mapped()];
   to_pin_.erase(tile);
+  put_off_.erase(tile);
   pulling_.erase(tile);
   progressed_at_ = context_.now();
 }
@@ -143,7 +143,7 @@ void Duty::end() {
 
 void Duty::advance() {
   if (!is_open() || is_snapshot()) return;
-  if (!put_off_.empty() && !awaits_seeds()) pull_in_order(std::exchange(put_off_, {}));
+  if (!put_off_.empty() && !awaits_seeds()) pull_in_order();
   if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_))
     give_up("one of its copies has turned out to be of no use");
   if (!to_pin_.empty() && source_ != target_ && context_.every(tuning::kPinReview, next_review_))
@@ -192,7 +192,9 @@ bool Duty::awaits_seeds() const {
 /// First what gives the cut two copies. Then all keepers take the leavers in the same order, so
 /// that they become free one after another, and not all at the end. The last in the tree come
 /// first, as their going moves nobody.
-void Duty::pull_in_order(std::vector<TileId> tiles) {
+void Duty::pull_in_order() {
+  std::vector<TileId> tiles(put_off_.begin(), put_off_.end());
+  put_off_.clear();
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const Need need = missing_.at(tile);
     const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);

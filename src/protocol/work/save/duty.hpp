@@ -79,7 +79,7 @@ class Duty : public std::enable_shared_from_this<Duty> {
   void cross_off(TileId tile);
   void stop_getting(const std::set<TileId>& tiles);
   bool awaits_seeds() const;
-  void pull_in_order(std::vector<TileId> tiles);
+  void pull_in_order();
   void pull_for_goal(TileId tile);
   std::vector<NodeId> holders_before(TileId tile) const;
   void pull(TileId tile, std::vector<NodeId> sources);
@@ -103,8 +103,8 @@ class Duty : public std::enable_shared_from_this<Duty> {
 
   std::map<TileId, Need> missing_;
   std::map<Need, std::size_t> missing_count_;
-  std::set<TileId> to_pin_;      ///< Expected from a replica here.
-  std::vector<TileId> put_off_;  ///< To be pulled.
+  std::set<TileId> to_pin_;   ///< Expected from a replica here.
+  std::set<TileId> put_off_;  ///< To be pulled.
   std::set<TileId> pulling_;
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
   std::map<TileId, std::vector<NodeId>>
