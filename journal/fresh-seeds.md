@@ -44,7 +44,7 @@ From 800,000,000 and from 800,100,000, all with `--last-copy`: 4,000 mixed, 3,00
 | 800101673, 800021543 | [A save in one rack](bugs/a-late-second-copy-was-reported-after-a-grow.md) | Mended |
 | 800110954 | [The coordinator spun](bugs/a-refused-suspension-spun-the-coordinator.md) | Mended |
 | 800130003 | A late leaver: a successor begins the wait for a save again, as in 704002073 | [Mended](bugs/one-save-was-waited-for-twice.md) |
-| 800001122 | Exposed with no deadline due, after a copy was damaged | Open. The report is true, since the damage had exposed the job, and a newer checkpoint let the leaver go. The judge allows neither. The seed has since passed by a change of timing alone, and no other has been found |
+| 800001122 | Exposed with no deadline due, after a copy was damaged | [Mended](bugs/damage-let-a-leaver-go-early.md) |
 | 33178 | A stall of 2.15 s, as four nodes with the coordinator are asked back within 2 s | [Open](bugs/a-handover-on-full-links-stalls.md). The successor gathers the tallies again, over full links |
 | 800030305 | A healthy node evicted, after a refusal while the ledger was away | Open. The eviction lands when the ledger is back, 33 s after the refusal has ended |
 

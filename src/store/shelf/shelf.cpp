@@ -55,6 +55,11 @@ class Shelf::Store {
     return bytes;
   }
 
+  bool is_spilled(Key key) const {
+    const std::lock_guard lock(mutex_);
+    return spilled_.contains(key);
+  }
+
   void limit_disk(std::uint64_t bytes, std::string why) {
     most_on_disk_ = bytes;
     why_limited_ = std::move(why);
@@ -401,6 +406,7 @@ class Shelf::Item final : public Blob {
     note_damage();
     throw;
   }
+  bool is_spilled() const { return store_->is_spilled(key_); }
 
  private:
   std::shared_ptr<Store> store_;
@@ -497,6 +503,11 @@ bool Shelf::is_using_disk() const {
 
 void Shelf::sweep(std::size_t most) {
   store_->sweep(most);
+}
+
+bool Shelf::is_spilled(const Blob& blob) {
+  const auto* item = dynamic_cast<const Item*>(&blob);
+  return item != nullptr && item->is_spilled();
 }
 
 std::uint64_t Shelf::bytes_in_memory() const {

@@ -91,6 +91,9 @@ class Shelf {
   /// little too.
   void sweep(std::size_t most = SIZE_MAX);
 
+  /// Whether a shelf has moved it to the disk.
+  static bool is_spilled(const Blob& blob);
+
   std::uint64_t bytes_in_memory() const;
 
   std::uint64_t bytes_on_disk() const;

@@ -331,7 +331,8 @@ bool Releaser::can_saves_spare(NodeId node) const {
       awaits_checkpoint(office_, kept.layout()))
     return false;
   // A job that ends on one node has only the disk for its second copies.
-  if (kept.is_met() && office_.is_exposed() && office_.is_save_on_disk()) return true;
+  if (kept.is_met() && !is_on_two_nodes(office_, kept.layout()) && office_.is_save_on_disk())
+    return true;
   return leaves_two_copies(node) && !office_.lacks_second_copies();
 }
 

@@ -130,6 +130,14 @@ store::Copy Copies::newest(TileId tile) const {
   return {};
 }
 
+bool Copies::shares(const store::Copy& copy, std::uint32_t field) const {
+  return std::ranges::any_of(cuts_, [&](const auto& held) {
+    const auto* other = find(held.first, copy.tile);
+    return other != nullptr && field < other->fields.size() &&
+           other->fields[field].blob == copy.fields[field].blob;
+  });
+}
+
 /// A cut that has no copies yet is distrusted too, since they may be on their way with such blobs.
 void Copies::distrust(const std::string& damage) {
   for (auto& [cut, held] : cuts_) {

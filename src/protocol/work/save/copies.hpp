@@ -45,6 +45,9 @@ class Copies {
 
   /// The newest copy of a tile, whose unchanged fields the next can share; empty if there is none.
   store::Copy newest(TileId tile) const;
+  /// Whether a copy that is about to be added has that field's blob in common with one that is
+  /// held.
+  bool shares(const store::Copy& copy, std::uint32_t field) const;
 
   /// Some blob may be damaged, so the next copies are to share nothing with these. `damage` says
   /// what is wrong, if that is known for certain.

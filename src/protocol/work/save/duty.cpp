@@ -66,7 +66,11 @@ void Duty::take_share() {
   }
   stop_getting(unwanted);
   extras_from_.clear();
-  if (!is_open()) return;
+  if (!is_open()) {
+    shared_fields_.clear();
+    unread_.clear();
+    return;
+  }
 
   digest_ = 0;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
@@ -144,8 +148,10 @@ void Duty::end() {
 void Duty::advance() {
   if (!is_open() || is_snapshot()) return;
   if (!put_off_.empty() && !awaits_seeds()) pull_in_order();
-  if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_))
+  if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_) ||
+      shares_known_damage())
     give_up("one of its copies has turned out to be of no use");
+  read_back();
   if (!to_pin_.empty() && source_ != target_ && context_.every(tuning::kPinReview, next_review_))
     pull_what_cannot_be_pinned();
   limit_waiting();
@@ -295,6 +301,49 @@ bool Duty::should_pull_instead(TileId tile) const {
   return !context_.config().shelf->has_room_for(bytes);
 }
 
+// ---- Fields that are taken over from an earlier cut.
+
+/// Frames are left to the scrubber: they can be many times the state, and no new save mends one.
+void Duty::note_shared_fields(const store::Copy& copy) {
+  if (!is_open() || !goal_.keepers_too()) return;
+  for (std::uint32_t field = 0; field < copy.fields.size(); ++field) {
+    if (context_.engine().is_frame(field) || !copies_.shares(copy, field)) continue;
+    const SharedBlob& blob = shared_fields_.emplace_back(copy.fields[field].blob);
+    if (store::Shelf::is_spilled(*blob)) unread_.emplace_back(copy.tile, blob);
+  }
+}
+
+/// Leavers are not kept waiting for the disk.
+bool Duty::has_to_read_back() const {
+  return (is_reading_back_ || !unread_.empty()) && context_.order().release_by() == 0;
+}
+
+/// One at a time, so that no transfer queues behind them all.
+void Duty::read_back() {
+  if (!has_to_read_back() || is_reading_back_ || !error_.empty()) return;
+  is_reading_back_ = true;
+  const TileId tile = unread_.back().first;
+  const auto read = [blob = unread_.back().second] { blob->fetch(); };
+  unread_.pop_back();
+  shared_.tasks.run(Pool::kCopy, "scrub", tile, read,
+                    [duty = weak_from_this(), tile](const auto& checked) {
+                      const auto alive = duty.lock();
+                      if (!alive) return;
+                      alive->is_reading_back_ = false;
+                      alive->context_.again();
+                      if (checked.value) return;
+                      if (checked.is_damage) alive->copies_.remove(alive->cut_, tile);
+                      alive->copies_.distrust(checked.error);
+                      alive->give_up(checked.error);
+                    });
+}
+
+/// Whoever finds damage removes the copy only from the cut that it was reading.
+bool Duty::shares_known_damage() const {
+  return !copies_.damage(cut_).empty() &&
+         std::ranges::any_of(shared_fields_, &Blob::is_known_damaged);
+}
+
 // ---- What comes of them.
 
 Pinning::Done Duty::holder_of(TileId tile) {
@@ -314,6 +363,7 @@ void Duty::hold(TileId tile, Result<store::Copy> copy) {
   context_.again();
   if (copy.value) {
     if (need == Need::kOwner) count_in_digest(*copy.value);
+    note_shared_fields(*copy.value);
     return copies_.add(cut_, std::move(*copy.value));
   }
   troubles_[tile] = copy.error;
@@ -362,7 +412,8 @@ std::optional<wire::GoalTally> Duty::tally() const {
   tally.set_owners_hold(!awaits_own && !lacks_own_tile_ &&
                         (!needs_cursor || copies_.has_cursor(cut_)) &&
                         !copies_.awaits_chapters(cut_));
-  tally.set_all_hold(tally.owners_hold() && error_.empty() && !awaits_copies());
+  tally.set_all_hold(tally.owners_hold() && error_.empty() && !awaits_copies() &&
+                     !has_to_read_back());
   tally.set_digest(digest_);
   tally.set_error(error_);
   return tally;

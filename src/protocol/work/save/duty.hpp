@@ -88,6 +88,10 @@ class Duty : public std::enable_shared_from_this<Duty> {
   void pull_what_cannot_be_pinned();
   Pinning::Done holder_of(TileId tile);
   void hold(TileId tile, Result<store::Copy> copy);
+  void note_shared_fields(const store::Copy& copy);
+  void read_back();
+  bool has_to_read_back() const;
+  bool shares_known_damage() const;
   void count_in_digest(const store::Copy& copy);
   void limit_waiting();
 
@@ -110,6 +114,11 @@ class Duty : public std::enable_shared_from_this<Duty> {
   std::map<TileId, std::vector<NodeId>>
       restored_from_;  ///< For a repair: the leavers that have a tile.
   std::map<TileId, std::string> troubles_;
+  /// The fields that it has in common with an earlier cut, and those of them that are on the
+  /// scratch disk and have yet to be read back, the last first. Both only while the goal is open.
+  std::vector<SharedBlob> shared_fields_;
+  std::vector<std::pair<TileId, SharedBlob>> unread_;
+  bool is_reading_back_ = false;
   bool owns_any_ = false;
   bool lacks_own_tile_ = false;  ///< For good.
   std::uint64_t digest_ = 0;
