@@ -50,5 +50,25 @@ TEST_P(OpenBugs, LeaversGoThoughTheCoordinatorAndTheLedgerAreGone) {
   for (int leaver = 1; leaver < 5; ++leaver) require(is_gone(leaver), "a leaver was late");
 }
 
+// ---- The simulator's own. A chunk is a whole tile, and all else on its lane waits behind it.
+
+class HugeChunks : public TimedScript {};
+INSTANTIATE_TEST_SUITE_P(Seeds, HugeChunks, ::testing::Values(8, 13));
+
+TEST_P(HugeChunks, ASaveOutlastsChunksThatHoldALinkForLong) {
+  expect_to_fail("the-simulators-chunks-can-be-too-large.md", "in vain for tile");
+  begin_at({.kernel_s = 0.5, .crossing_s = 22, .tiles = 8, .is_timed = false}, 4, 0);
+  run_for(280);
+  for (const auto& warning : warnings()) require(!warning.starts_with("a save failed"), warning);
+}
+
+TEST_P(HugeChunks, SoDoHealthyNodes) {
+  expect_to_fail("the-simulators-chunks-can-be-too-large.md", "a healthy node was put out");
+  begin_at({.kernel_s = 0.5, .crossing_s = 30, .tiles = 8, .is_timed = false}, 2, 6);
+  for (int number = 2; number < 8; ++number) start(number);
+  run_for(280);
+  require(events("lost").empty(), "a healthy node was put out");
+}
+
 }  // namespace
 }  // namespace bellows::sim
