@@ -54,6 +54,16 @@ The simulator holds the catalog against the nodes' real stores at each new order
 Of 24,000 fresh seeds with ordinary faults, none failed. Of 10,000 with several lasting faults at once, 37 did, 23 of them by a late leaver; before the catalog and the stricter rule for releases, 10 of 3,750 did.
 None of the 34,000 lost a save, gave a wrong answer or found the catalog wrong. The 13 planted bugs are all caught, two of them by this check alone.
 
+## One function for each word
+
+| Word | Function | What differs on purpose |
+|---|---|---|
+| whole | `whole_cuts()`, for a recovery's stock, the beacons and the unwritten events | It counts a copy that cannot be read just now, which is worth waiting for. The catalog's cover and a summons do not, since they rely on it |
+| on disk | `Office::is_on_disk(step)` | It is asked of the reported save before a copy is given up, and of the kept cut before one is written. `Recovery::can_be_read_back()` also heeds a failed read. A member has only its order to go by |
+| may wait | `Holders::may_wait()`, before an eviction and after it | |
+
+`Office::lacks_second_copies()` asks the catalog before it believes a goal that is met.
+
 ## What still guesses
 
 - Whether a silent node may hold a last copy, if this coordinator has never heard from it. Only the layout can say.

@@ -32,7 +32,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A handover loses a locale that the loop gives a C++ stream](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
-- [A save can be reported while a damaged copy is being found out](a-save-counts-a-copy-whose-damage-is-unseen.md).
+- [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
 - [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
@@ -122,6 +122,8 @@ Each departs from promise 5, and costs only time.
 - [The coordinator aborted when a checkpoint began on a save that was being withdrawn](a-checkpoints-cut-was-dropped-as-it-began.md)
 - [A node aborted on a pull that it had put off, and no longer needed](a-copy-that-had-come-was-pulled-again.md)
 - [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)
+- [After an even split, the save went to JOB too late for a leaver](a-rescue-began-too-late-for-a-leaver.md)
+- [A damaged copy let a leaver go early](damage-let-a-leaver-go-early.md)
 - [A Python record with a member of no length failed its snapshot](a-member-of-no-length-failed-a-snapshot.md)
 - [Holders that had saved on, unreported, were not waited for](holders-of-a-later-save-were-ignored.md)
 - [Many preemptible nodes kept each other's copies, though the others had room](many-preemptible-nodes-kept-each-others-copies.md)

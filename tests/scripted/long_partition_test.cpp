@@ -32,6 +32,19 @@ class LongPartition : public TimedScript {
     run_for(40);
   }
 
+  /// Neither side has the whole save. Returns once the cut has lasted for a little while.
+  void split_evenly_over_a_slow_disk() {
+    adjust_ = [](Scenario& scenario) {
+      scenario.settings.set_saves_within_rack(true);
+      scenario.part_s = 5;
+    };
+    checks_last_copy_ = true;
+    begin(8, 0, 4);
+    run_for(10);
+    cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
+    run_for(GetParam() == 1 ? 1 : 15);
+  }
+
   void expect_the_save_to_last_for(Seconds cut_s) {
     const Step saved = node(0).copies().inventory().kept_step();
     if (GetParam() == 1) {
@@ -127,6 +140,24 @@ TEST_P(LongPartition, SoDoesThatOfAnEvenSplit) {
   run_for(130);
   EXPECT_EQ(events("rollback").size(), 1);
   EXPECT_EQ(events("coordinator").size(), 1);
+}
+
+TEST_P(LongPartition, AnEvenSplitLeavesTimeForASlowDiskBeforeADeadline) {
+  split_evenly_over_a_slow_disk();
+  const Step saved = node(0).copies().inventory().kept_step();
+  reclaim(1, 2);
+  EXPECT_LT(time_until_gone(1, 2), 120);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_GE(restored_step(), saved);
+}
+
+TEST_P(LongPartition, SoItDoesIfAllOfTheCoordinatorsSideAreAskedBack) {
+  split_evenly_over_a_slow_disk();
+  const Step saved = node(0).copies().inventory().kept_step();
+  reclaim(0, 4);
+  EXPECT_LT(time_until_gone(0, 4), 120);
+  run_until_event("rollback");
+  EXPECT_GE(restored_step(), saved);
 }
 
 TEST_P(LongPartition, AWriterThatDiesMeanwhileIsReplaced) {

@@ -392,10 +392,9 @@ void Coordinator::review_disk_work() {
 /// The wait may be long, with one copy of some tiles. And leavers go by their own clocks meanwhile,
 /// which they can do only if the disk has every save that they hold.
 void Coordinator::write_save_while_stranded() {
-  const auto& order = office_.order();
   saver_.withdraw_new_cuts();
   checkpointer_.review();
-  if (order.kept().step() > order.checkpoint_step()) checkpointer_.write_kept(tuning::kExitMargin);
+  if (!office_.is_kept_on_disk()) checkpointer_.write_kept(tuning::kExitMargin);
 }
 
 bool Coordinator::has_business() const {

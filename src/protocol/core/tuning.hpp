@@ -61,6 +61,8 @@ inline constexpr double kLeastFromKernels = 0.15;
 
 /// Kept in hand for a last attempt, or for a loss.
 inline constexpr double kTimeInHand = 1.0 / 3;
+/// For a save to go from holders that are cut off to the disk and back, and for the drain after it.
+inline constexpr double kTimeForRescue = 0.5;
 /// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
 /// that differ by less, and with less left a deadline comes before all else.
 inline constexpr double kTimeToTell = 1.0 / 8;

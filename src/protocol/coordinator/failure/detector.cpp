@@ -301,7 +301,8 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
   unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
   const Seconds patience = has_majority ? worth_of_save() : tuning::kWaitForLastCopy;
   // A majority that has only just formed finds its shorter wait over before it has begun.
-  if (context.due(unheard_since_ + patience) || !recovery_.holders().may_wait(unheard_since_))
+  if (context.due(unheard_since_ + patience) || !recovery_.holders().may_wait(unheard_since_) ||
+      recovery_.holders().should_summon(member.info().id(), unheard_since_))
     return has_majority && !context.due(outnumbered_at_ + context.failure_timeout());
   if (!has_majority) outnumbered_at_ = context.now();
   if (context.has_passed(unheard_since_ + tuning::kProbePatience)) {

@@ -52,11 +52,16 @@ void Holders::hear_offer(const wire::Join& join) {
 void Holders::recovery_begins() {
   waiting_since_ = office_.context.now();
   if (!office_.is_running()) return;
-  // The detector may have waited already, while the superstep stood still.
+  stopped_at_ = stopped_at();
+  waited_in_vain_.reset();
+}
+
+/// The detector may wait before any recovery begins, while the superstep stands still.
+Seconds Holders::stopped_at() const {
+  if (!office_.is_running()) return stopped_at_;
   const auto& order = office_.order();
   const Seconds overdue = office_.context.job_time() - order.cursor().issued_at() - order.step_s();
-  stopped_at_ = waiting_since_ - std::max(0.0, overdue);
-  waited_in_vain_.reset();
+  return office_.context.now() - std::max(0.0, overdue);
 }
 
 void Holders::set_given_up(bool is_given_up) {
@@ -82,7 +87,7 @@ bool Holders::is_short_of_copies() const {
   const auto& order = office_.order();
   if (!record.has_restore()) return true;
   if (record.restore().source() != wire::Restore::MEMORY ||
-      record.restore().cursor().step() <= order.checkpoint_step())
+      office_.is_on_disk(record.restore().cursor().step()))
     return false;
   return !office_.is_running() || (is_repair(order.kept()) && office_.lacks_second_copies());
 }
@@ -207,9 +212,25 @@ bool Holders::await_the_living() {
 }
 
 bool Holders::needs_rescue() const {
-  return office_.draft().awaits_holders() && !office_.is_save_on_disk() &&
-         !has_open_dispute(office_.draft()) &&
-         office_.context.has_passed(stopped_at_ + tuning::kWaitDespiteLeavers);
+  return office_.draft().awaits_holders() && may_rescue();
+}
+
+bool Holders::may_rescue() const {
+  return !office_.is_save_on_disk() && !has_open_dispute(office_.draft()) &&
+         office_.context.has_passed(stopped_at() + tuning::kWaitDespiteLeavers);
+}
+
+bool Holders::is_rescue_urgent() const {
+  return office_.is_a_leaver_due(tuning::kTimeForRescue *
+                                 release_within(office_.context.settings()));
+}
+
+/// The beacon of a node that has died seems to burn for a while after it is first read.
+bool Holders::should_summon(NodeId member, Seconds since) const {
+  const auto& context = office_.context;
+  if (!is_rescue_urgent() || !may_rescue()) return false;
+  const auto lit = vigil_.lit_since(since + 2 * context.failure_timeout() + tuning::kProbePatience);
+  return lit && std::ranges::count(*lit, member) > 0;
 }
 
 void Holders::rescue() {

@@ -33,6 +33,11 @@ class Holders {
 
   /// Whether leavers' deadlines allow a wait for silent nodes, which began then, to go on.
   bool may_wait(Seconds since) const;
+  /// Whether a leaver will be late unless a rescue begins now.
+  bool is_rescue_urgent() const;
+  /// Whether it is so, and that member, which has not answered since then, could write its part.
+  /// To put it out gives up nothing: the recovery waits for as long as its beacon burns.
+  bool should_summon(NodeId member, Seconds since) const;
   /// Whether any may yet bring copies that the save is short of.
   bool are_awaited() const { return !awaited().empty(); }
   /// Whether it is one that has joined again, while the save is short of copies.
@@ -55,6 +60,8 @@ class Holders {
   void set_given_up(bool is_given_up);
 
  private:
+  Seconds stopped_at() const;
+  bool may_rescue() const;
   bool enlist_leavers();
   bool await_the_living();
   bool is_short_of_copies() const;

@@ -28,10 +28,10 @@ bool LastCopy::is_at_stake() const {
   };
   const auto& order = office_.order();
   const bool takes_stock = !record.has_restore() && office_.stock.era != record.era();
-  if (takes_stock && order.saved_step() > order.checkpoint_step()) return true;
+  if (takes_stock && !office_.is_on_disk(order.saved_step())) return true;
   if (takes_stock && knows_of_one) return false;
   if (takes_stock && std::ranges::any_of(record.members(), is_sick)) return true;
-  return office_.step_in_memory() > order.checkpoint_step();
+  return !office_.is_on_disk(office_.step_in_memory());
 }
 
 bool LastCopy::is_safe_with(const Stays& stays) const {

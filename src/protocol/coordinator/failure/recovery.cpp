@@ -96,7 +96,7 @@ void Recovery::count_setback() {
 /// No leaver is kept waiting for the disk on so little evidence.
 bool Recovery::should_write_first(const wire::Restore& restore) const {
   const auto& record = office_.draft();
-  if (restore.source() != wire::Restore::MEMORY || is_on_disk(restore.cursor())) return false;
+  if (restore.source() != wire::Restore::MEMORY || can_be_read_back(restore.cursor())) return false;
   if (writes_first_in_ == record.era()) return true;
   return record.setbacks().count() >= tuning::kTrials && !salvage_.has_long_failed() &&
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
@@ -199,11 +199,12 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   office_.safekeeping.take_over();
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
-    if (save && !is_on_disk(save->cursor)) return restore_from_memory(std::move(*save));
+    if (save && !can_be_read_back(save->cursor)) return restore_from_memory(std::move(*save));
     if (may_halt(began_at_ + tuning::kHaltAwaitsAudit)) halt();
     return;
   }
-  const bool overflows = save && overflowed_at_ == save->cursor.step() && is_on_disk(save->cursor);
+  const bool overflows =
+      save && overflowed_at_ == save->cursor.step() && can_be_read_back(save->cursor);
   if (!first_choice_at_) first_choice_at_ = office_.context.now();
   reads_until_ =
       save && !overflows ? *first_choice_at_ + worth_of_disk(save->cursor.step()) : kNever;
@@ -219,7 +220,7 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
 void Recovery::rescue_if_of_use() {
   const auto& record = office_.draft();
   if (holders_.needs_rescue() &&
-      (record.suspending() || record.has_halt() || office_.is_a_leaver_due() ||
+      (record.suspending() || record.has_halt() || holders_.is_rescue_urgent() ||
        plan::fits(survey_.situation().problem)))
     holders_.rescue();
 }
@@ -256,9 +257,8 @@ Seconds Recovery::worth_of_disk(Step save) const {
 }
 
 /// What an earlier coordinator reported may have been found damaged since, or be gone.
-bool Recovery::is_on_disk(const wire::Cursor& cursor) const {
-  return std::min(office_.order().checkpoint_step(), checkpointer_.last_published()) >=
-             cursor.step() &&
+bool Recovery::can_be_read_back(const wire::Cursor& cursor) const {
+  return office_.is_on_disk(cursor.step()) && checkpointer_.last_published() >= cursor.step() &&
          !has_read_failed_;
 }
 
@@ -390,7 +390,7 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
                       step));
     }
     restore.set_packed(!plan.fits || office_.draft().has_halt() || should_write_first(restore));
-    if (!plan.fits && is_on_disk(restore.cursor())) return;
+    if (!plan.fits && can_be_read_back(restore.cursor())) return;
     if (!plan.holders.empty()) {
       if (restore.packed()) return;
       restore.mutable_holders()->Assign(plan.holders.begin(), plan.holders.end());

@@ -86,7 +86,7 @@ class Recovery {
   void lay_out_afresh(wire::Restore restore);
   template <class Work>
   void commit_when_planned(wire::Restore restore, Work work);
-  bool is_on_disk(const wire::Cursor& cursor) const;
+  bool can_be_read_back(const wire::Cursor& cursor) const;
   Seconds worth_of_disk(Step save) const;
   void cannot_fit();
 

@@ -46,8 +46,7 @@ std::optional<Save> find_save(const Office& office, const Situation& situation) 
     const auto& inventory = office.report_of(situation.ids[node]).inventory();
     stock.push_back(&inventory);
     last = std::max(last, inventory.kept_step());
-    if (inventory.kept_step() > office.order().checkpoint_step())
-      candidates.insert(inventory.kept_step());
+    if (!office.is_on_disk(inventory.kept_step())) candidates.insert(inventory.kept_step());
     for (const auto& listed : inventory.saves()) {
       const Cut cut = cut_of(listed);
       auto& save = saves[cut];

@@ -150,10 +150,10 @@ Seconds Office::last_moments() const {
   return tuning::kTimeToTell * release_within(context.settings());
 }
 
-bool Office::is_a_leaver_due() const {
+bool Office::is_a_leaver_due(Seconds within) const {
   return std::ranges::any_of(draft().members(), [&](const wire::Member& member) {
     return member.working() && member.has_deadline() &&
-           member.last_deadline() < context.job_time() + last_moments();
+           member.last_deadline() < context.job_time() + within;
   });
 }
 
@@ -235,8 +235,7 @@ void Office::suspend(const wire::Stop& stop) {
 void Office::end_job(const wire::Stop& stop) {
   if (has_ended(draft())) return;
   const bool is_worthless = stop.cause() == wire::CANCELLED || stop.cause() == wire::IN_DOUBT;
-  BELLOWS_CHECK(is_worthless || !draft().has_layout() ||
-                step_in_memory() <= order_.checkpoint_step());
+  BELLOWS_CHECK(is_worthless || !draft().has_layout() || is_on_disk(step_in_memory()));
   if (stop.cause() == wire::CANCELLED && !order_.has_cursor())
     return changes.end(stop, std::max(order_.saved_step(), order_.checkpoint_step()));
   const bool is_on_disk = stop.state() == wire::SUSPENDED || !order_.has_cursor();

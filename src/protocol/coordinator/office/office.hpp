@@ -146,12 +146,17 @@ class Office {
   bool has_flawed_save() const { return order_.has_kept() && flaw.cut() == order_.kept().cut(); }
   /// The last save that was reported still has its two copies, or a repair is making them again.
   bool counts_as_saved() const;
-  /// A checkpoint has come as far as the last save that was reported, if there is one.
-  bool is_save_on_disk() const { return order_.checkpoint_step() >= saved_step; }
+  /// A checkpoint has come as far as that step.
+  bool is_on_disk(Step step) const { return order_.checkpoint_step() >= step; }
+  /// The last save that was reported, if there is one: the one that has been promised.
+  bool is_save_on_disk() const { return is_on_disk(saved_step); }
+  /// The cut that the nodes keep, which is a later one if it was kept with one copy.
+  bool is_kept_on_disk() const { return is_on_disk(order_.kept().step()); }
   /// With less than this left, a deadline comes before all else.
   Seconds last_moments() const;
   /// Some working member is that near to its last deadline.
-  bool is_a_leaver_due() const;
+  bool is_a_leaver_due() const { return is_a_leaver_due(last_moments()); }
+  bool is_a_leaver_due(Seconds within) const;
   /// No leaver's deadline is so near that waiting for an audit could make it late.
   bool has_time_for_audits() const;
 

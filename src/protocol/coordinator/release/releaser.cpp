@@ -89,11 +89,11 @@ void Releaser::prepare_last_resort() {
   // Without a ledger, leavers go by their own clocks, once the disk has every save that they hold.
   // So a save replaces only one that is written, and only while there is time to write it too.
   const bool has_time_for_another =
-      order.kept().step() <= order.checkpoint_step() &&
+      office_.is_kept_on_disk() &&
       now + office_.last_moments() + 2 * order.checkpoint_s() < leavers.last_deadline;
   if (may_be_late && office_.scribe.is_ledger_away() && order.has_kept() && !has_time_for_another)
     saver_.hold_back(leavers.last_deadline);
-  if (order.kept().step() <= order.checkpoint_step()) return;
+  if (office_.is_kept_on_disk()) return;
   const auto next = next_layout(office_.context.record()).number();
   const bool ends_on_one_node =
       awaits_checkpoint(office_, next) && !awaits_second_node(office_, next);
@@ -111,7 +111,6 @@ void Releaser::prepare_last_resort() {
 /// only a checkpoint can then show it that it may go.
 void Releaser::provide_for_the_silent() {
   auto& context = office_.context;
-  const auto& order = office_.order();
   const Seconds since = std::min(silent_since_, context.now() - context.failure_timeout());
   const auto has_copies = [&](const wire::Member& member) {
     return member.working() && office_.silent.contains(member.info().id());
@@ -119,7 +118,7 @@ void Releaser::provide_for_the_silent() {
   silent_since_ = std::ranges::any_of(office_.draft().members(), has_copies) ? since : kNever;
   const Seconds by = silent_since_ + release_within(context.settings());
   if (office_.scribe.is_ledger_away() && context.has_passed(by - time_for_last_resort()) &&
-      order.kept().step() > order.checkpoint_step())
+      !office_.is_kept_on_disk())
     checkpointer_.write_kept(tuning::kExitMargin);
 }
 
@@ -131,7 +130,7 @@ void Releaser::provide_for_a_slow_repair() {
   const Seconds now = office_.context.job_time();
   // On one node, a later cut takes the repair's place, and has no second copies either.
   const bool is_needed = (is_repair(order.kept()) || !office_.is_save_on_disk()) &&
-                         order.kept().step() > order.checkpoint_step() && office_.is_exposed();
+                         !office_.is_kept_on_disk() && office_.is_exposed();
   exposed_since_ = is_needed ? std::min(exposed_since_, now) : kNever;
   if (!is_needed) return;
   Seconds due_at = kNever;
@@ -191,7 +190,7 @@ void Releaser::stop_without_a_boundary() {
   if (!office_.is_running() || !office_.context.record().suspending() || office_.next_cursor ||
       order.cursor().finished() || !office_.are_saves_on() || office_.draft().has_halt())
     return;
-  const bool is_on_disk = order.kept().step() <= order.checkpoint_step();
+  const bool is_on_disk = office_.is_kept_on_disk();
   const Seconds needed_s =
       is_on_disk ? office_.last_moments() : time_for_last_resort() + order.checkpoint_s();
   const Seconds now = office_.context.job_time();
@@ -231,7 +230,7 @@ void Releaser::go_on_without_the_late() {
   const bool is_bounded =
       office_.are_saves_on()
           ? order.kept().step() <= std::max(office_.saved_step, order.checkpoint_step())
-          : order.cursor().step() <= order.checkpoint_step() ||
+          : office_.is_on_disk(order.cursor().step()) ||
                 has_fresh_checkpoint(order, office_.context.job_time());
   if (!is_anyone_late || !is_bounded) return;
   const auto stays = [&, works = working_members(office_.draft())](NodeId node) {

@@ -48,8 +48,7 @@ void Resizer::review() {
 
 bool Resizer::needs_save_on_disk() const {
   const auto& order = office_.order();
-  if (!has_target(office_.draft()) || order.release_by() == 0 ||
-      order.kept().step() <= order.checkpoint_step())
+  if (!has_target(office_.draft()) || order.release_by() == 0 || office_.is_kept_on_disk())
     return false;
   const Seconds longest = tuning::kMostWait * stall_budget(office_.context.settings());
   bool is_any_too_long = false;
