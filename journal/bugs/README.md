@@ -119,6 +119,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [A small rack kept its own copies, because a large one had to](a-small-rack-kept-its-own-copies.md)
 - [The coordinator aborted when a checkpoint began on a save that was being withdrawn](a-checkpoints-cut-was-dropped-as-it-began.md)
 - [A node aborted on a pull that it had put off, and no longer needed](a-copy-that-had-come-was-pulled-again.md)
 - [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)

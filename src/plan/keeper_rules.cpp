@@ -51,6 +51,8 @@ KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners, bool 
     avoids_preemptible_ = can_avoid_preemptible();
     if (!avoids_preemptible_) racks_ = Racks::kOther;
   }
+  for (Owned& owned : owned_) owned.racks = racks_;
+  if (problem.keep_across_racks && racks_ == Racks::kAny) keep_small_racks_elsewhere();
   bool is_at_risk = false;
   for (const NodeIndex owner : ring_) {
     if (owned_[owner].tiles == 0) continue;
@@ -89,6 +91,33 @@ KeeperRules::Racks KeeperRules::rack_rule(bool across) const {
     });
   });
   return !is_possible ? Racks::kAny : across ? Racks::kOther : Racks::kSame;
+}
+
+/// Though the save cannot outlive every rack, it outlives each that the others can keep at no cost.
+void KeeperRules::keep_small_racks_elsewhere() {
+  struct Rack {
+    double bytes = 0;
+    int keepers = 0;
+    int stable_keepers = 0;
+    bool needs_stable_keepers = false;
+  };
+  std::map<std::uint32_t, Rack> racks;
+  Rack all;
+  for (const NodeIndex index : ring_) {
+    const Node& node = nodes_[index];
+    for (Rack* rack : {&racks[node.rack], &all}) {
+      rack->bytes += owned_[index].bytes;
+      rack->keepers += !node.leaving;
+      rack->stable_keepers += !node.leaving && !node.preemptible;
+      rack->needs_stable_keepers |= node.preemptible && avoids_preemptible_;
+    }
+  }
+  for (const NodeIndex index : ring_) {
+    const Rack& rack = racks.at(nodes_[index].rack);
+    const int keepers = rack.needs_stable_keepers ? all.stable_keepers - rack.stable_keepers
+                                                  : all.keepers - rack.keepers;
+    if (rack.bytes <= kRackOverload * share_bytes_ * keepers) owned_[index].racks = Racks::kOther;
+  }
 }
 
 /// All or nothing too, since preemptible nodes are taken together.

@@ -45,12 +45,14 @@ class KeeperRules {
   unsigned flaws(NodeIndex owner, NodeIndex keeper) const {
     const Node& a = nodes_[owner];
     const Node& b = nodes_[keeper];
-    const bool wrong_rack = racks_ == (a.rack == b.rack ? Racks::kOther : Racks::kSame);
+    const bool wrong_rack =
+        owned_[owner].racks == (a.rack == b.rack ? Racks::kOther : Racks::kSame);
     return (avoids_preemptible_ && a.preemptible && b.preemptible) * kPreemptible |
            wrong_rack * kWrongRack | b.leaving * kLeaving | (a.host == b.host) * kSameHost |
            (owner == keeper) * kSelf | (owned_[keeper].is_in_ring ? 0U : kOutside);
   }
   Racks rack_rule(bool across) const;
+  void keep_small_racks_elsewhere();
   bool can_avoid_preemptible() const;
   bool has_memory_to_keep(NodeIndex node, double bytes) const;
   /// By rack: the bytes of other racks' preemptible owners that fall to each of its stable nodes.
@@ -62,13 +64,14 @@ class KeeperRules {
     double bytes = 0;
     double live_bytes = 0;
     bool is_in_ring = false;
+    Racks racks = Racks::kAny;  ///< Where its copies belong.
   };
 
   const std::vector<Node>& nodes_;
   std::vector<Owned> owned_;
   std::vector<NodeIndex> ring_;
   double share_bytes_ = 0;  ///< What an owner has, on average.
-  Racks racks_;
+  Racks racks_;             ///< What holds for every owner.
   bool avoids_preemptible_ = false;
   Apartness apartness_;
   std::vector<unsigned> least_flaws_;

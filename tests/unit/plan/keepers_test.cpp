@@ -110,6 +110,22 @@ TEST(Keepers, ASmallRackIsNotMadeToKeepALargeOne) {
   EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
 }
 
+TEST(Keepers, ASmallRackIsKeptByOneThatItCannotKeep) {
+  const auto both_in_small = [](const Node& a, const Node& b) { return a.rack + b.rack == 2; };
+  for (int large = 10; large <= 30; ++large) {
+    for (int small = 2; small <= large / 5; ++small) {
+      for (const int preemptible : {0, small}) {
+        const Problem problem = placed(large + small, [&](Node& node, int index) {
+          node.rack = index / large;
+          node.preemptible = index >= large + small - preemptible;
+        });
+        EXPECT_EQ(part_where(problem, both_in_small), 0) << large << " and " << small;
+        EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
+      }
+    }
+  }
+}
+
 TEST(Keepers, PreemptibleNodesAreKeptOnOthersUpToAPoint) {
   const auto both = [](const Node& a, const Node& b) { return a.preemptible && b.preemptible; };
   const Problem half = placed(32, [](Node& node, int index) { node.preemptible = index >= 16; });
