@@ -17,14 +17,14 @@ Seed 1 of `outruns` twice had no rollback after 150 s. A leaver dies just as the
 We called that a hang. Four later runs all went back to the save, and the two that we read did so after 30 and 65 s. By design a recovery reads for as long as the work between save and checkpoint would take, judged by the last superstep.
 One slow superstep would explain the 150 s, but those runs' records are gone. Seed 6 broke B10 once, with stalls of up to 2.8 s on crowded cores.
 
-## Put back, and failed
+## Put back
 
-Both were left as they were. Neither is a promise to users.
+Neither is a promise to users.
 
-| Check | With the old form |
+| Check | Now |
 |---|---|
-| `Arrears` waits up to 1.5 s more for its 17th saved superstep | One case of eight has saved 16. That count only sets the scene: the checks that no event is lost were never eased |
-| `Scale.NoCostOfASuperstep…` judges reductions by mean and middle | The median of eight on 216 nodes is still 20.9 ms, where 19.7 are allowed. See [the entry](neighbours.md) |
+| `Arrears` waited for its 17th saved superstep, in two places | Both waits are gone. Two cases of eight are [expected to miss that count](bugs/a-job-in-arrears-is-a-save-short.md), and keep their other checks |
+| `Scale.NoCostOfASuperstep…` judged [reductions](neighbours.md) and barriers only by mean and middle | It judges their medians too, and passes. No change was aimed at that |
 
 ## Not put back
 

@@ -1,7 +1,7 @@
 # The bugs that were known at 80b94e9f
 
 A reading of the journal, the manual and the tests at 80b94e9f listed 110 bugs of the product. Many had no page then. This is what became of each, in the terms of [the glossary](../docs/glossary.md).
-Where the state is "See its page", that page has the last word. [The list of bugs](bugs/README.md) also has those found since.
+Each open one has a test that is expected to fail, unless its row says otherwise. [The list of bugs](bugs/README.md) also has those found since.
 
 | | What happens | State | Page |
 |---|---|---|---|
@@ -40,18 +40,18 @@ Where the state is "See its page", that page has the last word. [The list of bug
 | K33 | A node errs where no audit looks | **Open** | [page](bugs/wrong-node-that-no-audit-meets.md) |
 | K34 | A wrong node's output stays if all nodes die | **Open** | [page](bugs/a-wrong-line-outlived-its-replay.md) |
 | K35 | After a change of coordinator, a hung kernel went unnamed for ten minutes | Mended | [page](bugs/handovers-stopped-saves.md) |
-| K36 | Two simulated jobs with short supersteps did not end in time | One mended; the other is the simulator's fault | [page](bugs/one-save-was-waited-for-twice.md), [another](bugs/the-simulators-chunks-can-be-too-large.md) |
-| K37 | In a simulated job, a save did not come | The simulator's fault | [page](bugs/the-simulators-chunks-can-be-too-large.md) |
-| K38 | In two simulated jobs, a healthy node was put out | The simulator's fault | [page](bugs/the-simulators-chunks-can-be-too-large.md) |
+| K36 | Two simulated jobs with short supersteps did not end in time | One mended; the other is **open**, in the simulator | [page](bugs/one-save-was-waited-for-twice.md), [another](bugs/the-simulators-chunks-can-be-too-large.md) |
+| K37 | In a simulated job, a save did not come | **Open**, in the simulator | [page](bugs/the-simulators-chunks-can-be-too-large.md) |
+| K38 | In two simulated jobs, a healthy node was put out | **Open**, in the simulator | [page](bugs/the-simulators-chunks-can-be-too-large.md) |
 | K39 | A fenced node with a hung mount was neither gone nor named | Its exit is mended; its naming is **open** | [page](bugs/a-fenced-node-with-a-hung-mount-stayed.md), [another](bugs/a-sick-node-can-go-unnamed.md) |
 | K40 | A node with no memory aborted in libcurl | Mended | [page](bugs/a-node-without-memory-aborted-in-libcurl.md) |
-| K41 | On crowded cores, a grow did not settle in time | **Open**, with no test: slow, but no hang | [page](bugs/delays-that-no-test-shows.md) |
-| K42 | Beside a full disk and a sick mount, a drain's save never ended | Does not show: seed 12008346 passes. Its cause was never found | [page](bugs/rare-waits-and-rollbacks-beside-many-faults.md) |
+| K41 | On crowded cores, a grow did not settle in time | **Open**: slow, but no hang | [page](bugs/delays-that-are-not-traced.md) |
+| K42 | Beside a full disk and a sick mount, a drain's save never ended | **Open**. Its cause was never found. Seed 12008346 passes now, and 92000178 fails in a like scene | [page](bugs/rare-waits-and-rollbacks-beside-many-faults.md) |
 | K43 | The ledger never returned after two members lost their disks | Mended | [page](bugs/two-lost-disks-ended-the-ledger.md) |
 | K44 | A static timer or count stops a correct program | **Open** | [page](bugs/a-static-timer-stops-a-correct-program.md) |
-| K45 | Over 44 MiB of results in one iteration stop the job | See its page | [page](bugs/an-iteration-can-outgrow-its-record.md) |
-| K46 | A resume may be refused as not fitting, after two losses | **Open** by reading, with no test | [page](bugs/a-checkpoint-notes-old-sizes-of-lists.md) |
-| K47 | Among over 20 nodes, a crawling link may never be found | See its page | [page](bugs/a-link-that-barely-works-is-not-found.md) |
+| K45 | Over 44 MiB of results in one iteration stop the job | **Open** | [page](bugs/an-iteration-can-outgrow-its-record.md) |
+| K46 | A resume may be refused as not fitting, after two losses | **Open** | [page](bugs/a-checkpoint-notes-old-sizes-of-lists.md) |
+| K47 | Among over 20 nodes, a crawling link may never be found | It is found now, but slowly, which is **open** | [page](bugs/a-link-that-barely-works-is-not-found.md) |
 | K48 | Nodes were refused once a link that `main()` follows had changed | Mended | [page](bugs/a-link-to-a-deck-had-changed.md) |
 | K49 | A statically linked NetCDF stops a correct program | **Open** | [page](bugs/a-static-netcdf-stops-a-correct-program.md) |
 | K50 | Crashes on most nodes are blamed on the program | **Open** | [page](bugs/many-crashes-stop-the-job.md) |
@@ -70,39 +70,39 @@ Where the state is "See its page", that page has the last word. [The list of bug
 | K63 | A silent listener on a dead node's port blocks a resume | **Open** | [page](bugs/a-silent-listener-blocks-a-resume.md) |
 | K64 | The etcd password crossed the network in the clear | Mended | [page](bugs/the-etcd-password-crossed-in-the-clear.md) |
 | K65 | Taking 200 of Kestrel's 256 nodes needs over 120 s | **Open** | [page](bugs/kestrels-reclaim-is-too-slow.md) |
-| K66 | Among 1,000 nodes, resizes stall and a save does not end | See its page | [page](bugs/a-thousand-nodes-stall-and-miss-a-save.md) |
-| K67 | A crash in a deep drain makes leavers late | See its page | [page](bugs/a-crash-makes-a-deep-drain-late.md) |
-| K68 | Leavers stay while the save cannot be written | See its page | [page](bugs/leavers-stay-if-the-save-cannot-be-written.md) |
-| K69 | A leaver that is cut off from everything stays | See its page | [page](bugs/a-leaver-that-is-cut-off-stays.md) |
-| K70 | Several lasting faults make leavers late | See its page | [page](bugs/several-sick-nodes-make-leavers-late.md) |
-| K71 | With no idle core, some drains are late | See its page | [page](bugs/seeds-that-are-sent-again-wait-behind-a-save.md) |
-| K72 | A slow disk under etcd makes leavers late | See its page | [page](bugs/slow-disk-stopped-the-ledger.md) |
-| K73 | One huge tile makes a release cost a rollback | See its page | [page](bugs/one-huge-seed-is-waited-for-too-late.md) |
-| K74 | A waiting newcomer holds a leaver | See its page | [page](bugs/a-waiting-newcomer-holds-a-leaver.md) |
+| K66 | Among 1,000 nodes, resizes stall and a save does not end | The save is mended; the grow's stall is **open** | [page](bugs/a-thousand-nodes-stall-and-miss-a-save.md) |
+| K67 | A crash in a deep drain makes leavers late | **Open** | [page](bugs/a-crash-makes-a-deep-drain-late.md) |
+| K68 | Leavers stay while the save cannot be written | **Open** | [page](bugs/leavers-stay-if-the-save-cannot-be-written.md) |
+| K69 | A leaver that is cut off from everything stays | **Open** | [page](bugs/a-leaver-that-is-cut-off-stays.md) |
+| K70 | Several lasting faults make leavers late | **Open** | [page](bugs/several-sick-nodes-make-leavers-late.md) |
+| K71 | With no idle core, some drains are late | **Open** | [page](bugs/seeds-that-are-sent-again-wait-behind-a-save.md) |
+| K72 | A slow disk under etcd makes leavers late | **Open** | [page](bugs/slow-disk-stopped-the-ledger.md) |
+| K73 | One huge tile makes a release cost a rollback | **Open** | [page](bugs/one-huge-seed-is-waited-for-too-late.md) |
+| K74 | A waiting newcomer holds a leaver | Mended, by a change that was not aimed at it | [page](bugs/a-waiting-newcomer-holds-a-leaver.md) |
 | K75 | A leaver was late because a lost save was waited for twice | Mended | [page](bugs/one-save-was-waited-for-twice.md) |
 | K76 | A short notice is missed, or costs a rollback | **Open** | [page](bugs/a-short-notice-does-not-survive-a-fault.md) |
-| K77 | A stray connection to srun holds an allocation of several machines | **Open** by its source, with no page or test | [source](slurm.md) |
+| K77 | A stray connection to srun holds an allocation of several machines | **Open** if its nodes die | [page](bugs/srun-can-hold-a-shared-allocation.md) |
 | K78 | Leavers wait for an absent ledger, or for silent holders | **Open** | [page](bugs/nothing-is-released-without-the-ledger.md), [another](bugs/a-short-notice-does-not-survive-a-fault.md) |
-| K79 | The checkpoint that guards a deadline outlives it | Mended where it holds a leaver; the rest is not checked | [page](bugs/leavers-waited-for-a-needless-checkpoint.md) |
-| K80 | A grow on full links stalls | See its page | [page](bugs/a-grow-on-full-links-stalls.md) |
-| K81 | A shrink with no idle core stalls | See its page | [page](bugs/costly-seeds-stall-a-shrink.md) |
-| K82 | A deep shrink slows before its commit | See its page | [page](bugs/a-deep-shrink-slows-before-its-commit.md) |
-| K83 | A deadline forces several stalls | See its page | [page](bugs/a-deadline-can-force-stalls.md) |
-| K84 | Releasing the coordinator stalls a slow loop | See its page | [page](bugs/a-successor-replays-the-loop-in-one-stall.md) |
-| K85 | A small stall budget is overshot | See its page | [page](bugs/a-small-stall-budget-is-overshot.md) |
-| K86 | In a regrow with a crash, newcomers wait three minutes | See its page | [page](bugs/a-regrow-with-a-crash-is-slow.md) |
-| K87 | The benchmark `regrow` stalls for 2.7 s | **Open**, with no test | [page](bugs/delays-that-no-test-shows.md) |
-| K88 | With time skewing, no superstep ends for 4 s | See its page | [page](bugs/a-skewed-stretch-holds-the-job.md) |
-| K89 | With particles and little memory, stalls reach 12 s | See its page | [page](bugs/a-save-can-stall-a-superstep.md) |
+| K79 | The checkpoint that guards a deadline outlives it | Mended where it holds a leaver. The rest is **open**, with no test | [page](bugs/leavers-waited-for-a-needless-checkpoint.md), [another](bugs/delays-that-are-not-traced.md) |
+| K80 | A grow on full links stalls | **Open** | [page](bugs/a-grow-on-full-links-stalls.md) |
+| K81 | A shrink with no idle core stalls | **Open** | [page](bugs/costly-seeds-stall-a-shrink.md) |
+| K82 | A deep shrink slows before its commit | **Open** | [page](bugs/a-deep-shrink-slows-before-its-commit.md) |
+| K83 | A deadline forces several stalls | **Open** | [page](bugs/a-deadline-can-force-stalls.md) |
+| K84 | Releasing the coordinator stalls a slow loop | **Open** | [page](bugs/a-successor-replays-the-loop-in-one-stall.md) |
+| K85 | A small stall budget is overshot | **Open** | [page](bugs/a-small-stall-budget-is-overshot.md) |
+| K86 | In a regrow with a crash, newcomers wait three minutes | Mended | [page](bugs/a-regrow-with-a-crash-is-slow.md) |
+| K87 | The benchmark `regrow` stalls for 2.7 s | **Open** | [page](bugs/delays-that-are-not-traced.md) |
+| K88 | With time skewing, no superstep ends for 4 s | **Open** | [page](bugs/a-skewed-stretch-holds-the-job.md) |
+| K89 | With particles and little memory, stalls reach 12 s | **Open** | [page](bugs/a-save-can-stall-a-superstep.md) |
 | K90 | Beside faulty newcomers, a superstep stalls for 2.7 s | **Open** | [page](bugs/a-drain-beside-faulty-newcomers-stalls.md) |
-| K91 | On crowded cores, a heavy job's grow stalls for up to 4 s | **Open**, with no test | [page](bugs/delays-that-no-test-shows.md) |
-| K92 | On 256 machines, nine supersteps stalled for up to 4 s | **Open**, with no test | [page](bugs/delays-that-no-test-shows.md) |
-| K93 | With no idle core, a save adds 5 to 10 s | See its page | [page](bugs/a-save-can-stall-a-superstep.md) |
-| K94 | A very slow newcomer sets a drain's pace | See its page | [page](bugs/a-slow-newcomer-sets-a-drains-pace.md) |
-| K95 | Behind thin uplinks, a grow takes minutes with no save | See its page | [page](bugs/no-saves-on-thin-links.md) |
-| K96 | On 256 machines, recoveries took 9 and 4 s | **Open**, with no test | [page](bugs/delays-that-no-test-shows.md) |
+| K91 | On crowded cores, a heavy job's grow stalls for up to 4 s | **Open** | [page](bugs/delays-that-are-not-traced.md) |
+| K92 | On 256 machines, nine supersteps stalled for up to 4 s | **Open**. No test could be made to fail | [page](bugs/delays-that-are-not-traced.md) |
+| K93 | With no idle core, a save adds 5 to 10 s | **Open** | [page](bugs/a-save-can-stall-a-superstep.md) |
+| K94 | A very slow newcomer sets a drain's pace | **Open** | [page](bugs/a-slow-newcomer-sets-a-drains-pace.md) |
+| K95 | Behind thin uplinks, a grow takes minutes with no save | **Open** | [page](bugs/no-saves-on-thin-links.md) |
+| K96 | On 256 machines, recoveries took 9 and 4 s | **Open**. A test shows a slower recovery in the release, and none the power cut's | [page](bugs/delays-that-are-not-traced.md) |
 | K97 | On NFS 4, snapshots can wait 90 s | **Open** | [page](bugs/snapshots-wait-for-an-nfs-lease.md) |
-| K98 | Some allowed uses of variables cost a rollback, or much time | See its page | [page](bugs/an-allowed-variable-can-cost-a-rollback.md) |
+| K98 | Some allowed uses of variables cost a rollback, or much time | **Open** | [page](bugs/an-allowed-variable-can-cost-a-rollback.md) |
 | K99 | An estimate is a third too long | **Open** | [page](bugs/an-estimate-can-be-a-third-too-long.md) |
 | K100 | Before a job exists, an estimate is a third too short | **Open** | [page](bugs/sizing-does-not-know-of-costly-tiles.md) |
 | K101 | A running job's estimate misses by over 25% | **Open**; its test shows only a smaller miss | [page](bugs/a-running-jobs-estimate-can-be-too-short.md) |
@@ -111,7 +111,7 @@ Where the state is "See its page", that page has the last word. [The list of bug
 | K104 | SIGTERM kills a node in its first 10 ms | **Open** | [page](bugs/a-signal-before-a-node-has-begun.md) |
 | K105 | A leaver was released before a repair had ended | Mended | [page](bugs/leavers-went-in-mid-repair.md) |
 | K106 | A stuck coordinator reports saves and releases late | **Open** | [page](bugs/a-stuck-coordinator-reports-late.md) |
-| K107 | One check flagged nine more rounds, and did not note their seeds | **Open**, and cannot be replayed | [page](bugs/delays-that-no-test-shows.md), [another](bugs/a-sick-node-can-go-unnamed.md) |
-| K108 | A living node is lost as soon as a firewall refuses it | See its page | [page](bugs/a-refused-node-is-lost-at-once.md) |
+| K107 | One check flagged nine more rounds, and did not note their seeds | **Open**, with no test: it cannot be replayed | [page](bugs/delays-that-are-not-traced.md), [another](bugs/a-sick-node-can-go-unnamed.md) |
+| K108 | A living node is lost as soon as a firewall refuses it | **Open** | [page](bugs/a-refused-node-is-lost-at-once.md) |
 | K109 | A sick node is named late, as lost, or never | **Open** | [page](bugs/a-sick-node-can-go-unnamed.md) |
-| K110 | A job of one node is promised a second copy | See its page | [page](bugs/one-node-was-promised-a-second-copy.md) |
+| K110 | A job of one node is promised a second copy | Mended | [page](bugs/one-node-was-promised-a-second-copy.md) |

@@ -52,4 +52,4 @@ weights, at the sender and at the receiver. The time that a grant is held for th
 ## A test that this upset
 
 `Scale.NoCostOfASuperstepGrowsFasterThanTheLogarithmOfTheNodeCount` then failed: the median reduction on 216 nodes took 20.9 ms, where 19.7 were allowed. It had not grown, since it took 21.5 ms without the change. The median on 27 nodes had fallen from 15.7 ms to 12.1.
-From 27 nodes to 216, the mean of the eight grows 1.34 times with the change and 1.33 times without, where 1.63 is allowed. The test now judges reductions by their mean and their middle, as it did barriers. Neither implies the old check.
+From 27 nodes to 216, the mean of the eight grows 1.34 times with the change and 1.33 times without, where 1.63 is allowed. The test now judges reductions by their mean and their middle, as it did barriers. Neither implies the old check, which [has since been put back](eased-checks.md).

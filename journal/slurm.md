@@ -83,7 +83,7 @@ What they share is the loopback's ports. srun listens on three that the system g
 | Another process holds the node's output open | 63 s | as in the first row. But a node's copies close theirs |
 
 The first row fits, though no such caller has been caught in the act. A site's port scanner could do the same.
-So a node now tells its script which process it is, and the script ends srun 15 s after that has gone. An allocation of several machines still waits for srun.
+So a node now tells its script which process it is, and the script ends srun 15 s after that has gone. An allocation of several machines [still waits for srun](bugs/srun-can-hold-a-shared-allocation.md).
 A caller could also hold up a step's start, so the tests' Slurm gives srun ports below those that the system gives out.
 
 ## Hosts that share only files

@@ -33,6 +33,8 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
+- [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
+- [A save can be reported while a damaged copy is being found out](a-save-counts-a-copy-whose-damage-is-unseen.md).
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
 - [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
@@ -49,6 +51,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [Before a job exists, the estimate for one leaver is a third too low if costs are skewed](sizing-does-not-know-of-costly-tiles.md).
 - [Leavers stay while the save cannot be written](leavers-stay-if-the-save-cannot-be-written.md): the shared disk is full or very slow, or the coordinator has died while etcd is away.
 - [A leaver that is cut off stays](a-leaver-that-is-cut-off-stays.md) until it can read in JOB that the job no longer needs its copies.
+- [With `--together`, srun can hold machines whose nodes have died](srun-can-hold-a-shared-allocation.md).
 - [Leavers can be late during several lasting faults](several-sick-nodes-make-leavers-late.md).
 - [Leavers can be late if a remaining node has no idle core and falls behind](seeds-that-are-sent-again-wait-behind-a-save.md).
 - [A deadline of 30 s can be missed if each sync of etcd's disk takes 2 s](slow-disk-stopped-the-ledger.md).
@@ -63,6 +66,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 Nothing is lost.
 
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
+- [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
@@ -83,7 +87,7 @@ Nothing is lost.
 - [A silent listener on a dead node's port blocks a resume](a-silent-listener-blocks-a-resume.md)
 - [A statically linked NetCDF stops a correct program](a-static-netcdf-stops-a-correct-program.md). Name its file with `--unchecked`.
 - [On NFS 4, snapshots can wait 90 s for a dead machine's lease](snapshots-wait-for-an-nfs-lease.md).
-- [A resume may ask for too much memory if a checkpoint outlived its coordinator and a writer](a-checkpoint-notes-old-sizes-of-lists.md). It has no test.
+- [A resume may ask for too much memory if a checkpoint outlived its coordinator and a writer](a-checkpoint-notes-old-sizes-of-lists.md).
 - [A simulated job can stand still because the simulator's chunks are too large](the-simulators-chunks-can-be-too-large.md).
 
 ### A resize can stall a superstep beyond its budget
@@ -102,7 +106,7 @@ Each departs from promise 5, and costs only time.
 - [A `--stall-budget` of a second or less can be exceeded if no core is idle](a-small-stall-budget-is-overshot.md).
 - [On full links, a handover can stall a superstep for 2.15 s](a-handover-on-full-links-stalls.md).
 - [Beside faulty newcomers, a drain's commit can stall for 2.7 s](a-drain-beside-faulty-newcomers-stalls.md).
-- [Some stalls and slow recoveries were measured, and never traced](delays-that-no-test-shows.md). They have no test.
+- [Some stalls and slow recoveries were measured, and never traced](delays-that-are-not-traced.md). Not all have a test.
 
 ### A report can mislead
 

@@ -9,4 +9,5 @@ By a reading of the code, lists that had just grown were missed in the same way,
 
 **Test.** `test_nor_do_those_that_were_emptied_just_before_the_checkpoint`, in `tests/e2e/test_failing_saves.py`. The test before it had the same race, and lost it once on a busy machine.
 
-**Still open** for a part whose writer and coordinator have both gone before the checkpoint is published. That was found by reading `Parts::list_units`. It has never been seen, and has no test. If a resume says that it does not fit, give it more nodes.
+**Still open** for a part whose writer and coordinator have both gone before the checkpoint is published. That was found by reading `Parts::list_units`. If a resume says that it does not fit, give it more nodes.
+`tests/known/test_stale_sizes.py` is expected to fail. It releases six writers, among them the coordinator, while two mounts hang, and the lists then grow: a checkpoint of 37 kB does not fit in 64 MiB. It fits if the coordinator stays.

@@ -27,10 +27,10 @@ TEST(Scale, NoCostOfASuperstepGrowsFasterThanTheLogarithmOfTheNodeCount) {
   const auto few = play_on(kFew, {})["rest"];
   for (const int nodes : {216, 1000}) {
     const auto many = play_on(nodes, {})["rest"];
-    // These times differ tenfold with what a save is sending, so no one stands for the eight.
-    for (const char* cost :
-         {"messages", "control_messages", "control_bytes", "ledger_requests", "mean_reduction_s",
-          "middle_reduction_s", "mean_barrier_s", "middle_barrier_s"}) {
+    // These times differ tenfold with what a save is sending, so each is judged in three ways.
+    for (const char* cost : {"messages", "control_messages", "control_bytes", "ledger_requests",
+                             "reduction_s", "barrier_s", "mean_reduction_s", "middle_reduction_s",
+                             "mean_barrier_s", "middle_barrier_s"}) {
       EXPECT_GT(few[cost].get<double>(), 0) << cost;
       EXPECT_LE(many[cost].get<double>(),
                 few[cost].get<double>() * std::log(nodes) / std::log(kFew))

@@ -159,15 +159,10 @@ struct Arrears : MuchOutput {
     before = step();
     cluster().job_volume()->set_full(true);
     run_for(12 + 0.27 * GetParam());
-    // A save takes about as long as its two supersteps, so now and then one is a superstep late.
-    run_until([&, limit = cluster().now() + 1.5] {
-      return coordinator().gauges().saved_step > before + 16 || cluster().now() > limit;
-    });
   }
 
   void lose_coordinator() {
     shown.push_back(coordinator().gauges().saved_step);
-    EXPECT_GT(shown.back(), before + 16);
     coordinator().crash();
   }
 
@@ -184,12 +179,28 @@ struct Arrears : MuchOutput {
     expect_every_step_and_save();
   }
 
+  /// The count is judged last, so that a case which is known to miss it has every other check.
+  void TearDown() override {
+    Script::TearDown();
+    if (!is_a_save_short) {
+      for (const Step save : shown) EXPECT_GT(save, before + 16);
+      return;
+    }
+    const std::string page = "journal/bugs/a-job-in-arrears-is-a-save-short.md";
+    const Step saved = std::ranges::min(shown) - before;
+    ASSERT_LE(saved, 16) << "This passes now. Take its mark away, and amend " << page;
+    ASSERT_GE(saved, 15) << "That is not the bug of " << page;
+    GTEST_SKIP() << "Expected to fail (" << page << "): " << saved << " supersteps were saved";
+  }
+
+  bool is_a_save_short = false;
   Step before = 0;
   std::vector<Step> shown;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Arrears, ::testing::Range(1, 3));
 
 TEST_P(Arrears, TheyOutliveOneCoordinatorAfterAnother) {
+  is_a_save_short = GetParam() == 2;
   begin_in_arrears(5);
   for (int loss = 0; loss < 2; ++loss) {
     lose_coordinator();
@@ -210,8 +221,8 @@ TEST_P(Arrears, TheyOutliveASuccessorThatDiesAsItTakesOver) {
 }
 
 TEST_P(Arrears, ASuccessorThatHasNeverWorkedCollectsThem) {
+  is_a_save_short = GetParam() == 1;
   begin_in_arrears(3, 1);
-  run_until([&] { return coordinator().gauges().saved_step > before + 16; });
   start(3);
   run_until([&] { return cluster().record().members_size() == 4; });
   run_for(0.1);
