@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "grid/frames.hpp"
 #include "grid/loop/time_loop.hpp"
+#include "grid/repeat_watch.hpp"
 #include "grid/skew/skewing.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
@@ -114,11 +115,14 @@ class ProgramEngine final : public Engine {
     Decision decision = checked({step, phase, globals, trail, total, chapters},
                                 loop_.decide(step, phase, globals, trail, total, chapters));
     if (!definition_.is_in_check_mode) return decision;
-    const Decision again = second_loop_.decide(step, phase, globals, trail, total, chapters);
-    if (!is_same_course(again, decision) || again.output != decision.output) {
-      throw Error("{}: it is impure: two runs on the same input decided differently",
-                  describe(loop_.call(step), "failed"));
-    }
+    run_check([&] {
+      const Decision again = second_loop_.decide(step, phase, globals, trail, total, chapters);
+      if (!is_same_course(again, decision) || again.output != decision.output) {
+        throw Error("{}: it is impure: two runs on the same input decided differently",
+                    describe(loop_.call(step), "failed"));
+      }
+      return Findings();
+    });
     return decision;
   }
 

@@ -18,7 +18,7 @@ SerialRun::SerialRun(std::shared_ptr<const Engine> engine) : engine_(std::move(e
   decision_ = engine_->first_decision(start);
 }
 
-void SerialRun::advance() {
+Partial SerialRun::compute_tiles() {
   BELLOWS_CHECK(!finished());
   Partial total;
   for (TileId id = 0; id < tiles_.size(); ++id) {
@@ -28,6 +28,11 @@ void SerialRun::advance() {
     total.merge(tiles_[id]->compute(*decision_.phase, decision_.globals, decision_.is_debut));
     post(tiles_[id]->faces());
   }
+  return total;
+}
+
+void SerialRun::advance() {
+  const Partial total = compute_tiles();
   decision_ = engine_->decide(++step_, *decision_.phase, decision_.globals, decision_.trail, total,
                               decision_.chapters);
 }

@@ -24,6 +24,8 @@ class SerialRun {
 
   /// Runs one superstep. Throws Error if the program does.
   void advance();
+  /// The first half of that, after which the run cannot go on.
+  Partial compute_tiles();
 
   std::string digest() const;
 

@@ -3,20 +3,25 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstdio>
+#include <limits>
 #include <optional>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "base/own_data.hpp"
 #include "grid/check/check_mode.hpp"
 #include "grid/program.hpp"
+#include "grid/repeat_watch.hpp"
 #include "grid/serial_run.hpp"
 #include "grid/validate.hpp"
 #include "hdf5/skeleton.hpp"
 #include "node/bystander.hpp"
 #include "node/computation/probe.hpp"
+#include "node/computation/sandbox.hpp"
 #include "node/entry.hpp"
 #include "node/spot_checks.hpp"
 #include "node/state/guard.hpp"
@@ -46,6 +51,46 @@ void write_snapshots(const grid::SerialRun& run, const wire::Schema& schema) {
   }
 }
 
+/// What check mode has found for the superstep's next tiles, the first of them last.
+[[BELLOWS_OWN_DATA]] Words found_ahead;
+[[BELLOWS_OWN_DATA]] bool is_ahead = false;
+[[BELLOWS_OWN_DATA]] bool may_copy = true;
+
+/// Once a copy has failed, the program is wrong or needs what no copy has, so no more are made.
+std::optional<Words> check_in_sandbox(const std::function<Words()>& check) {
+  if (!found_ahead.empty()) {
+    Words found{found_ahead.back()};
+    found_ahead.pop_back();
+    return found;
+  }
+  if (!std::exchange(may_copy, false)) return std::nullopt;
+  Sandbox sandbox(kLongestCheckInCopy, Sight{.is_only_compared = true});
+  if (sandbox.is_inside()) sandbox.leave(check());
+  std::optional<Words> found = sandbox.wait(std::numeric_limits<Seconds>::infinity());
+  may_copy = found.has_value();
+  return found;
+}
+
+/// A copy takes milliseconds, so in check mode one serves all the tiles of a superstep.
+void check_tiles_ahead(grid::SerialRun& run) {
+  const auto check = [&] {
+    is_ahead = true;
+    run.compute_tiles();
+    return found_ahead;
+  };
+  found_ahead = check_in_sandbox(check).value_or(Words());
+  std::ranges::reverse(found_ahead);
+}
+
+/// That copy cannot reach the bystander, and only notes what to ask it.
+grid::Bystander unless_ahead(grid::Bystander bystander) {
+  return [bystander = std::move(bystander)](std::uint32_t phase, const grid::FrozenInput& input,
+                                            std::uint64_t hash) {
+    if (is_ahead) found_ahead.push_back(hash);
+    return is_ahead || bystander(phase, input, hash);
+  };
+}
+
 }  // namespace
 
 wire::Schema cut_into_tiles(const grid::Definition& definition, const std::string& tile) {
@@ -62,6 +107,7 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 
 void run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
   grid::validate(*definition);
+  grid::check_in_copy = check_in_sandbox;
   const auto guard = std::make_shared<StateGuard>(definition, frame);
   if (variable("BELLOWS_UNCHECKED") == kUncheckedStatics) guard->let_variables_change();
   // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile
@@ -69,7 +115,7 @@ void run_solo(std::shared_ptr<const grid::Definition> definition, const void* fr
   // recorded). Turn it on, with a small grid, after any change to a kernel. See
   // journal/spot-checks.md.
   const grid::Bystander bystander =
-      variable("BELLOWS_CHECK") == "1" ? start_bystander(*definition) : nullptr;
+      variable("BELLOWS_CHECK") == "1" ? unless_ahead(start_bystander(*definition)) : nullptr;
   const wire::Schema schema = cut_into_tiles(*definition, variable("BELLOWS_TILE"));
   if (bystander) {
     const wire::Probe probe = run_probe(*definition, schema.tiles());
@@ -85,6 +131,7 @@ void run_solo(std::shared_ptr<const grid::Definition> definition, const void* fr
     std::fflush(stdout);
     write_snapshots(run, schema);
     if (run.finished()) break;
+    if (bystander) check_tiles_ahead(run);
   }
   fmt::print("digest {}\n", run.digest());
 }

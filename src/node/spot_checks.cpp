@@ -12,6 +12,7 @@
 #include "grid/check/box_check.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/check/tripwire.hpp"
+#include "grid/repeat_watch.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
@@ -153,27 +154,33 @@ class SpotChecker {
   }
 
   void check(grid::KernelContext& real) try {
-    const Seconds until = clock_() + Sampler::kBurst;
-    check_call(real, until);
-    if (!phase_.any_box) return;
-    check_boxes(definition_, phase_, real, 1, [&](auto& box) { check_call(box, until); });
+    const std::size_t first = real.is_debut ? 0 : ++later_checks_;
+    grid::run_check([&] {
+      const Seconds until = clock_() + Sampler::kBurst;
+      const auto check_one = [&](grid::KernelContext& call) { check_call(call, until, first); };
+      check_one(real);
+      if (phase_.any_box) check_boxes(definition_, phase_, real, 1, check_one);
+      return grid::Findings();
+    });
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 
   /// Three rehearsals. Specimens get them too: nodes choose their own boxes, so a false any_box()
   /// makes healthy ones differ, and the audit of that dispute must blame the program.
   void check_only_boxes(grid::KernelContext& real) const try {
-    check_boxes(definition_, phase_, real, 1, [&](grid::KernelContext& box) {
-      rehearse(box, grid::kPoisonForWrites, watched(kAsReal));
+    grid::run_check([&] {
+      check_boxes(definition_, phase_, real, 1, [&](grid::KernelContext& box) {
+        rehearse(box, grid::kPoisonForWrites, watched(kAsReal));
+      });
+      return grid::Findings();
     });
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 
   /// A long kernel is given only one poison each time, so they take turns.
-  void check_call(grid::KernelContext& real, Seconds until) {
+  void check_call(grid::KernelContext& real, Seconds until, std::size_t first) const {
     const Outcome clean = rehearse_first(real);
     if (real.box != real.whole) rehearse(real, grid::kPoisonForWrites, watched(kAsReal));
-    const std::size_t first = real.is_debut ? 0 : ++later_checks_;
     for (std::size_t tried = 0; tried < grid::kPoisons.size(); ++tried) {
       const grid::Poison& poison = grid::kPoisons[(first + tried) % grid::kPoisons.size()];
       if (rehearse(real, poison, kWide) != clean) investigate(real, poison, clean);

@@ -52,9 +52,7 @@ def without_repeats(data):
 def left_by_one_process(words, earlier):
     fill("../alone", earlier)
     subprocess.run(words, cwd="../alone", check=True, capture_output=True)
-    files = contents("../alone")
-    # See journal/bugs/spot-checks-repeat-a-kernels-lines-alone.md.
-    return files | {name: without_repeats(files[name]) for name in files if "station" in name}
+    return contents("../alone")
 
 
 def differences(found, expected):
@@ -160,11 +158,26 @@ def test_a_dump_that_is_never_closed_is_replaced_by_the_next_process(job):
     assert Path("unclosed").read_text() == "60\n"
 
 
-@still_open("spot-checks-repeat-a-kernels-lines-alone.md")
-def test_a_kernel_writes_each_line_once_when_it_runs_alone():
-    subprocess.run(command("c", 5, ["station"]), check=True, capture_output=True)
-    if len(Path("station.log").read_text().split()) != 10:
-        pytest.fail("lines are repeated")
+@pytest.mark.parametrize("language", IDIOMS)
+def test_a_kernel_writes_each_line_once_when_it_runs_alone(language):
+    subprocess.run(command(language, 5, ["station"]), check=True, capture_output=True)
+    for name in ("station.log", "station-gauge.log"):
+        assert len(Path(name).read_text().split()) == 10
+
+
+@pytest.mark.parametrize("language", IDIOMS)
+def test_check_mode_leaves_the_same_bytes(language):
+    words = command(language, 10, set(IDIOMS[language]) - {"once", "rolling"})
+    subprocess.run(words, env=os.environ | {"BELLOWS_CHECK": "1"}, check=True)
+    assert not differences(contents("."), left_by_one_process(words, {}))
+
+
+@still_open("check-mode-repeats-the-loops-lines.md")
+@pytest.mark.parametrize("word", ["once", "rolling"])
+def test_also_if_fortran_cannot_open_a_file_a_second_time(word):
+    checking = os.environ | {"BELLOWS_CHECK": "1"}
+    if subprocess.run(command("fortran", 10, [word]), env=checking).returncode != 0:
+        pytest.fail("the loop's second run has ended the program")
 
 
 @still_open("a-rollback-repeats-a-programs-own-lines.md")

@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "grid/check/box_check.hpp"
 #include "grid/check/rehearsal.hpp"
+#include "grid/repeat_watch.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
 
@@ -52,15 +53,21 @@ Rehearsal::Outcome check_kernel(const Definition& definition, const PhaseSpec& p
 }
 
 Kernel checked_kernel(std::shared_ptr<const Definition> definition, PhaseSpec phase,
-                      std::function<void(KernelContext&, const Rehearsal::Outcome&)> confirm) {
+                      std::function<bool(KernelContext&, std::uint64_t)> confirm) {
   return [definition = std::move(definition), phase = std::move(phase),
           confirm = std::move(confirm)](KernelContext& real) {
-    const Rehearsal::Outcome outcome = check_kernel(*definition, phase, real);
-    if (confirm) confirm(real, outcome);
-    if (phase.any_box) {
-      check_boxes(*definition, phase, real, kSampledBoxes,
-                  [&](KernelContext& box) { check_kernel(*definition, phase, box); });
-    }
+    const Findings hash = run_check([&] {
+      const Rehearsal::Outcome outcome = check_kernel(*definition, phase, real);
+      if (phase.any_box) {
+        check_boxes(*definition, phase, real, kSampledBoxes,
+                    [&](KernelContext& box) { check_kernel(*definition, phase, box); });
+      }
+      return Findings{hash_of(outcome)};
+    });
+    // A copy's hash may be wrong for want of files.
+    if (confirm && !confirm(real, hash.at(0)) &&
+        !confirm(real, hash_of(check_kernel(*definition, phase, real))))
+      throw hidden_state("in a process that had run only main()");
     fill_edges(*definition, halos_of(*definition, {&phase, 1}), real);
     phase.kernel(real);
   };
@@ -77,10 +84,9 @@ std::shared_ptr<const Definition> with_checks(std::shared_ptr<const Definition> 
   }
   for (std::uint32_t id = 0; id < checked->phases.size(); ++id) {
     const PhaseSpec& phase = definition->phases[id];
-    const auto confirm = [=](KernelContext& real, const Rehearsal::Outcome& outcome) {
-      if (!bystander) return;
-      if (bystander(id, FrozenInput(*definition, definition->phases[id], real)) != hash_of(outcome))
-        throw hidden_state("in a process that had run only main()");
+    const auto confirm = [=](KernelContext& real, std::uint64_t hash) {
+      return !bystander ||
+             bystander(id, FrozenInput(*definition, definition->phases[id], real), hash);
     };
     checked->phases[id].kernel = checked_kernel(definition, phase, confirm);
   }

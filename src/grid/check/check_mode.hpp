@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 
 #include "bellows/detail/definition.hpp"
 #include "grid/check/frozen_input.hpp"
@@ -11,9 +10,8 @@
 namespace bellows::grid {
 
 /// Rehearses a phase's kernel in a process where the loop, the preflights and the start kernels
-/// have never run, as on a newcomer. Gives the outcome's hash, or nothing if the kernel failed
-/// there.
-using Bystander = std::function<std::optional<std::uint64_t>(std::uint32_t, const FrozenInput&)>;
+/// have never run, as on a newcomer. Gives whether the outcome has that hash there too.
+using Bystander = std::function<bool(std::uint32_t, const FrozenInput&, std::uint64_t hash)>;
 
 /// The same program, with the same results, but each kernel is first rehearsed on copies. It throws
 /// if it is impure, reads outside its declared halo, writes outside its tile, or leaves a cell of

@@ -131,14 +131,15 @@ bool take_away_clocks() {
   });
 }
 
-void confine(Seconds limit, const void* answer) try {
+void confine(Seconds limit, const void* answer, const std::optional<Sight>& sight) try {
   leave_on_signals();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   limit_time(limit);
+  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer)) end_copy();
+  if (sight) return fake_output(*sight);
   Filter filter;
   filter.answer(SYS_clock_gettime, SCMP_ACT_ALLOW);
-  if (!lead_descriptors_nowhere() || !protect_shared_memory(answer) || !filter.install())
-    end_copy();
+  if (!filter.install()) end_copy();
 } catch (...) {
   end_copy();
 }
@@ -229,13 +230,13 @@ struct Sandbox::Answer {
   std::atomic<bool> is_whole = false;
 };
 
-Sandbox::Sandbox(Seconds limit) {
+Sandbox::Sandbox(Seconds limit, const std::optional<Sight>& sight) {
   void* const pages =
       mmap(nullptr, sizeof(Answer), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (pages == MAP_FAILED) return;
   answer_ = new (pages) Answer;
   child_ = fork();
-  if (is_inside()) confine(limit, answer_);
+  if (is_inside()) confine(limit, answer_, sight);
 }
 
 Sandbox::~Sandbox() {

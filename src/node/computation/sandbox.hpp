@@ -20,7 +20,8 @@ inline constexpr std::size_t kMaxWords = 4096;
 /// no trace. It ends when it has computed for `limit`, and with this object on either side.
 class Sandbox {
  public:
-  explicit Sandbox(Seconds limit);
+  /// With a `sight`, the copy also seems to use files: see faked_world.hpp.
+  explicit Sandbox(Seconds limit, const std::optional<Sight>& sight = {});
   Sandbox(const Sandbox&) = delete;
   Sandbox& operator=(const Sandbox&) = delete;
   ~Sandbox();

@@ -227,7 +227,11 @@ Results Reference::repeat_kernel(FunctionId kernel, const Bytes& input) const tr
 
 Results Reference::repeat_here(FunctionId kernel, const Bytes& input) const try {
   const grid::InRepeat in_repeat;
-  return repeat_kernel(kernel, input);
+  const grid::Findings found = grid::run_check([&] {
+    const Results results = repeat_kernel(kernel, input);
+    return grid::Findings{results.values, results.lines};
+  });
+  return {found.at(0), found.at(1)};
 } catch (const std::bad_alloc&) {
   return {};
 }
