@@ -120,14 +120,11 @@ def test_a_passing_format_does_not_reach_the_other_run_in_check_mode():
     assert set(Path("log").read_text().split()) == {"0.333333333333"}
 
 
-@still_open("check-mode-repeats-the-loops-lines.md")
 def test_the_loop_writes_each_line_once_in_check_mode():
     assert digest_alone(program("squirrel", "precise-log", 10), BELLOWS_CHECK="1")
-    if len(Path("log").read_text().split()) != 10:
-        pytest.fail("lines are repeated")
+    assert len(Path("log").read_text().split()) == 10
 
 
-@still_open("a-replay-kept-a-passing-format.md")
 def test_a_streams_locale_moves_with_the_loop(job):
     job.run(1, program("squirrel", "precise-locale", 10**9), tile=TILE)
     job.events.wait("step", step=10)
@@ -138,8 +135,29 @@ def test_a_streams_locale_moves_with_the_loop(job):
     job.run(1)
     job.events.wait("step", step=step + 100)
     job.command("suspend")
-    if "0.333333333333" in Path("log").read_text():
-        pytest.fail("the locale is lost")
+    assert set(Path("log").read_text().split()) == {"0,333333333333"}
+
+
+def test_a_passing_locale_does_not_outlast_a_rollback(job):
+    job.start("abc", program("squirrel", "precise-grouped", 10**9), tile=TILE)
+    job.events.wait("saved")
+    job.nodes[min(set("abc") - {job.status()["coordinator"]})].kill()
+    job.events.wait("rollback")
+    job.events.wait("step", after=job.events.mark())
+    job.release(job.status()["coordinator"])
+    job.events.wait("step", after=job.events.mark())
+    job.command("suspend")
+    assert set(Path("log").read_text().split()) == {"12'34'567,5"}
+
+
+@still_open("a-replay-kept-a-passing-format.md")
+def test_a_locales_words_move_with_the_loop_too(job):
+    job.command("run", "--", *program("squirrel", "precise-words", 10), nodes=1, threads=1)
+    job.command("amend", "--", *program("squirrel", "precise-words", 20))
+    job.command("run", nodes=1, threads=1)
+    assert "ja" in Path("log").read_text()
+    if "true" in Path("log").read_text():
+        pytest.fail("the locale's word is lost")
 
 
 def test_unchecked_statics_lift_the_rule():

@@ -174,6 +174,27 @@ struct Comma : std::numpunct<char> {
   char do_decimal_point() const override { return ','; }
 };
 
+struct Foreign : Comma {
+  char do_thousands_sep() const override { return '\''; }
+  std::string do_grouping() const override { return "\3\2"; }
+  std::string do_truename() const override { return "ja"; }
+};
+
+void add_foreign_ways(Ways& ways, std::ofstream& log) {
+  ways["precise-grouped"] = [&log](Loop& loop, const auto& run) {
+    if (loop.step() == 0) log.imbue(std::locale(std::locale::classic(), new Foreign));
+    const std::locale before = log.imbue(std::locale::classic());
+    for (int sweep = 0; sweep < 5; ++sweep) run();
+    log.imbue(before);
+    log << 1234567.5 << '\n';
+  };
+  ways["precise-words"] = [&log](Loop& loop, const auto& run) {
+    if (loop.step() == 0) log.imbue(std::locale(std::locale::classic(), new Foreign));
+    run();
+    log << std::boolalpha << true << '\n';
+  };
+}
+
 /// Each logs a third with twelve digits in every iteration.
 void add_precise_ways(Ways& ways, std::ofstream& log, OwnLog& own) {
   ways["precise-again"] = [&log](Loop&, const auto& run) {
@@ -277,14 +298,17 @@ int main(int argc, char** argv) {
   std::ofstream log;
   OwnLog own;
   const std::string name = argv[1];
-  if (name == "precise-log" || name == "precise-again" || name == "precise-locale") log.open("log");
-  if (name == "precise-again" || name == "precise-locale") log.precision(12);
+  const bool has_locale =
+      name == "precise-locale" || name == "precise-grouped" || name == "precise-words";
+  if (name == "precise-log" || name == "precise-again" || has_locale) log.open("log");
+  if (name == "precise-again" || has_locale) log.precision(12);
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   Ways ways;
   add_wrong_ways(ways);
   add_correct_ways(ways);
   add_precise_ways(ways, log, own);
+  add_foreign_ways(ways, log);
   add_correct_ways_with_files(ways);
   const Way way = ways.at(argv[1]);
   const std::uint64_t iterations = std::strtoull(argv[2], nullptr, 10);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <locale>
 #include <map>
@@ -23,19 +24,27 @@
 namespace bellows::node {
 namespace {
 
-using Key = std::uint64_t;     ///< Odd for a static stream that the loop makes at first use.
-using Format = std::uint64_t;  ///< From the top: flags, fill, width and precision.
+using Key = std::uint64_t;  ///< Odd for a static stream that the loop makes at first use.
+
+struct Format {
+  std::uint64_t layout = 0;       ///< From the top: flags, fill, width and precision.
+  std::uint64_t punctuation = 0;  ///< See Punctuation.
+
+  bool operator==(const Format&) const = default;
+};
 using Formats = std::map<Key, Format>;
 
 bool is_static(Key key) {
   return key % 2 != 0;
 }
 
+/// A stream's punctuation, if it has any, is a second entry with the same key.
 Bytes encode(const Formats& formats) {
   Bytes bytes;
   for (const auto& [key, format] : formats) {
-    const std::array words{key, format};
-    bytes.append(reinterpret_cast<const char*>(words.data()), sizeof words);
+    const std::array words{key, format.layout, key, format.punctuation};
+    bytes.append(reinterpret_cast<const char*>(words.data()),
+                 format.punctuation != 0 ? sizeof words : sizeof words / 2);
   }
   return bytes;
 }
@@ -45,10 +54,45 @@ Formats decode(std::string_view bytes) {
   for (std::array<std::uint64_t, 2> words{}; bytes.size() >= sizeof words;) {
     std::memcpy(words.data(), bytes.data(), sizeof words);
     bytes.remove_prefix(sizeof words);
-    formats[words[0]] = words[1];
+    if (!formats.try_emplace(words[0], Format{words[1]}).second)
+      formats[words[0]].punctuation = words[1];
   }
   return formats;
 }
+
+/// How a locale writes numbers. As a word it is zero for the classic way, and otherwise the decimal
+/// point, the separator and the sizes of the groups.
+class Punctuation final : public std::numpunct<char> {
+ public:
+  static std::uint64_t of(const std::locale& locale) {
+    const auto& facet = std::use_facet<numpunct>(locale);
+    const std::string text =
+        std::string{facet.decimal_point(), facet.thousands_sep()} + facet.grouping();
+    Letters letters{};
+    if (text != kClassic) text.copy(letters.data(), letters.size() - 1);
+    return std::bit_cast<std::uint64_t>(letters);
+  }
+
+  Punctuation(std::uint64_t word, const std::locale& around)
+      : letters_(word == 0 ? Letters{'.', ','} : std::bit_cast<Letters>(word)),
+        yes_(std::use_facet<numpunct>(around).truename()),
+        no_(std::use_facet<numpunct>(around).falsename()) {}
+
+ protected:
+  char do_decimal_point() const override { return letters_[0]; }
+  char do_thousands_sep() const override { return letters_[1]; }
+  std::string do_grouping() const override { return &letters_[2]; }
+  std::string do_truename() const override { return yes_; }
+  std::string do_falsename() const override { return no_; }
+
+ private:
+  using Letters = std::array<char, sizeof(std::uint64_t)>;
+  static constexpr std::string_view kClassic = ".,";
+
+  const Letters letters_;
+  const std::string yes_;
+  const std::string no_;
+};
 
 /// Opens any stream to view. A wide one is laid out alike, but for its fill, which is left alone.
 /// Another thread may be using it, and then it is not one that the loop formats.
@@ -63,19 +107,24 @@ struct View : std::ios {
     auto& stream = *reinterpret_cast<std::ios*>(base);
     const char fill =
         is_narrow(stream) && stream.*&View::_M_fill_init ? stream.*&View::_M_fill : ' ';
-    return Format{static_cast<std::uint32_t>(stream.*&View::_M_flags)} << 40 |
-           Format{static_cast<std::uint8_t>(fill)} << 32 |
-           Format{static_cast<std::uint16_t>(stream.*&View::_M_width)} << 16 |
-           static_cast<std::uint16_t>(stream.*&View::_M_precision);
+    const std::uint64_t layout =
+        std::uint64_t{static_cast<std::uint32_t>(stream.*&View::_M_flags)} << 40 |
+        std::uint64_t{static_cast<std::uint8_t>(fill)} << 32 |
+        std::uint64_t{static_cast<std::uint16_t>(stream.*&View::_M_width)} << 16 |
+        static_cast<std::uint16_t>(stream.*&View::_M_precision);
+    return {layout, Punctuation::of(base->_M_getloc())};
   }
 
   __attribute__((no_sanitize("undefined"))) static void write(std::ios_base* base, Format format) {
-    if (read(base) == format) return;
-    base->flags(static_cast<fmtflags>(format >> 40));
-    base->width(static_cast<std::int16_t>(format >> 16));
-    base->precision(static_cast<std::int16_t>(format));
+    const Format now = read(base);
+    if (now == format) return;
+    if (now.punctuation != format.punctuation)
+      base->imbue({base->getloc(), new Punctuation(format.punctuation, base->getloc())});
+    base->flags(static_cast<fmtflags>(format.layout >> 40));
+    base->width(static_cast<std::int16_t>(format.layout >> 16));
+    base->precision(static_cast<std::int16_t>(format.layout));
     if (auto& stream = *reinterpret_cast<std::ios*>(base); is_narrow(stream))
-      stream.fill(static_cast<char>(format >> 32));
+      stream.fill(static_cast<char>(format.layout >> 32));
   }
 };
 
@@ -148,7 +197,8 @@ class Keeper final : public grid::FormatKeeper {
       in_order[known.key] = &known;
     }
     Key key = 0;
-    for (const auto& [made, known] : in_order) key = hash_bytes("stream", key + *known->first) << 1;
+    for (const auto& [made, known] : in_order)
+      key = hash_bytes("stream", key + known->first->layout + known->first->punctuation) << 1;
     for (const auto& [made, known] : in_order) known->key = key += 2;
     last_key_ = hash_bytes(std::to_string(unix_seconds()), getpid()) << 1;
   }
@@ -182,7 +232,7 @@ class Keeper final : public grid::FormatKeeper {
   /// not make it again when it has gone back.
   struct Debut {
     Step step = 0;
-    Format format = 0;
+    Format format;
     bool has_lasted = false;  ///< That is the format with which its iteration ended.
   };
 
@@ -191,7 +241,7 @@ class Keeper final : public grid::FormatKeeper {
     bool is_loops = false;        ///< The present run, or its past, has formatted it.
     std::optional<Format> first;  ///< As main() left it, or the iteration that made it.
     std::optional<Debut> debut;
-    Format at_entry = 0;
+    Format at_entry;
   };
 
   /// The guard's copies must show what the program itself writes.
