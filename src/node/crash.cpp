@@ -242,6 +242,7 @@ extern "C" void quick_exit(int status) noexcept {
 
 extern "C" void _Exit(int status) noexcept {
   bellows::node::on_exit_call(status);
+  bellows::node::Inputs::exiting();
   for (;;) syscall(SYS_exit_group, status);
 }
 

@@ -216,3 +216,10 @@ def test_a_script_keeps_the_last_jobs_results(job):
     job.create(1, [launch_script('rm -rf old; mv out old; mkdir out; cd out; "$@"'), *STATION])
     if not Path("old/result").exists():
         pytest.fail("the backup is gone")
+
+
+@pytest.mark.parametrize("way", ["then-bare-exit", "then-quick-exit"])
+def test_a_program_that_ends_without_its_exit_handlers_frees_its_script(job, way):
+    script = launch_script('"$@"; if test -e file; then mv file final; fi')
+    job.command("run", "--", script, *program("steward", way), nodes=1, threads=1)
+    assert len(words("final")) == 40

@@ -90,6 +90,10 @@ Ways endings() {
           {"then-rename", [](Text) { return Plan{log_aside, [] { rename("part", "file"); }}; }},
           {"then-rewrite", [](Text) { return Plan{log_step, put_heading_on_log}; }},
           {"then-remove", [](Text) { return Plan{log_aside, move_log_by_copying}; }},
+          {"then-bare-exit",
+           [](Text) { return Plan{log_aside, [] { _exit(rename("part", "file")); }}; }},
+          {"then-quick-exit",
+           [](Text) { return Plan{log_aside, [] { std::quick_exit(rename("part", "file")); }}; }},
           {"then-exit", [](Text) { return std::atexit(move_log_by_copying), Plan{log_aside}; }}};
 }
 

@@ -10,7 +10,6 @@
 #include <link.h>
 #include <pthread.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -578,16 +577,6 @@ BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
   }
 BELLOWS_MAPS(mmap)
 BELLOWS_MAPS(mmap64)
-
-// A program may end by one of these, once its work is done.
-BELLOWS_STANDS_IN(_exit, void, int code) {
-  Inputs::exiting();
-  for (;;) syscall(SYS_exit_group, code);
-}
-
-BELLOWS_STANDS_IN(_Exit, void, int code) {
-  stand_in__exit(code);
-}
 #endif
 
 BELLOWS_STANDS_IN(mkdtemp, char*, char* pattern) {

@@ -118,6 +118,7 @@ Inputs* Inputs::of_process() {
       }
       exiting();
     });
+    std::at_quick_exit(exiting);
     return new Inputs(kept_folder, folder.empty() ? variable(kEarlierFolderVariable) : folder);
   }();
   return inputs;
