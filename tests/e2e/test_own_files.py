@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN
+from harness.known import still_open
 from test_files import finish, home  # noqa: F401
 
 SCRIPT = """
@@ -329,6 +330,56 @@ def test_amend_keeps_a_mesh_whose_sources_were_only_shared(job, model, deed):
     assert Path("mesh").read_text() == first
 
 
+def test_amend_tells_two_sources_of_one_size_and_time_apart(job, model):
+    def unpack(last):
+        Path("source").write_text("0" * 50_000 + last)
+        os.utime("source", (1.7e9, 1.7e9))
+
+    unpack("3")
+    longer = finish_with_mesh(job, model, "tail -c 1 source >mesh")
+    unpack("4")
+    job.command("amend", "--", *longer)
+    assert Path("mesh").read_text() == "4"
+
+
+def amended_mesh(job, model, setup, change=""):
+    """`setup` has ARG, which is 1 and then 2."""
+    assert os.system("mkdir 1 2; echo 1 >1/s; echo 2 >2/s; ln -s 1 now") == 0
+    command = model(f"ARG = sys.argv[2]; {setup}; open('mesh').read()")
+    job.command("run", "--", *command, "4", "1", nodes=1, threads=1)
+    assert os.system(change) == 0
+    result = job.attempt("amend", "--", *command, "9", "2")
+    return Path("mesh").read_text().strip() if result.returncode == 0 else result.stderr
+
+
+def test_amend_runs_the_mesher_on_the_deck_that_main_has_just_written(job, model):
+    setup = "pathlib.Path('deck').write_text(ARG); os.system('sort deck >mesh')"
+    assert amended_mesh(job, model, setup) == "2"
+
+
+def test_amend_follows_a_link_to_another_folder_of_sources(job, model):
+    assert amended_mesh(job, model, "os.system('sort now/s >mesh')", "ln -sfn 2 now") == "2"
+
+
+def test_amend_refuses_a_new_filter_for_a_mesh_that_has_been_filtered(job, model):
+    setup = "os.system('echo X >mesh'); os.system(f'sed -i s/X/{ARG}/ mesh')"
+    assert "mesh; remove that first" in amended_mesh(job, model, setup)
+
+
+@still_open("amend-skipped-the-mesher.md")
+@pytest.mark.parametrize(
+    "setup, change",
+    [
+        ("os.putenv('V', ARG); os.system('echo $V >mesh')", ""),
+        ("os.chdir(ARG); os.system('sort s >../mesh'); os.chdir('..')", ""),
+        ("os.system('sort ?/s >mesh')", "rm 1/s"),
+    ],
+)
+def test_amend_sees_any_other_reason_for_a_new_mesh(job, model, setup, change):
+    if amended_mesh(job, model, setup, change).startswith("1"):
+        pytest.fail("the job has the old mesh")
+
+
 def test_the_closing_code_may_need_a_commands_answer(job, model):
     command = model()
     closing = (
@@ -354,3 +405,25 @@ def test_a_job_that_runs_off_pythons_main_thread_is_told_so(job, model):
     call = "t = threading.Thread(target=program.run, args=[iterate]); t.start(); t.join()"
     Path("model.py").write_text(Path("model.py").read_text().replace("program.run(iterate)", call))
     assert "on Python's main thread" in job.refused("run", "--", *command, "4", nodes=1)
+
+
+@still_open("five-ordinary-habits-were-misjudged.md")
+def test_amend_keeps_a_mesh_whose_distant_source_was_only_shared(job, model):
+    Path("far").mkdir()
+    Path("far/deck").write_text("2")
+    Path("fetch").write_text("cat far/deck; date +%N")
+    longer = finish_with_mesh(job, model, "sh fetch >mesh")
+    first = Path("mesh").read_text()
+    Path("far/deck").chmod(0o640)
+    job.command("amend", "--", *longer)
+    if Path("mesh").read_text() != first:
+        pytest.fail("the mesh was made anew")
+
+
+@still_open("five-ordinary-habits-were-misjudged.md")
+def test_the_closing_code_may_abort_without_a_commands_answer(job, model):
+    command = model()
+    text = Path("model.py").read_text().replace("program.run(", "try: program.run(")
+    Path("model.py").write_text(f"{text}finally: subprocess.check_output('date') or os.abort()\n")
+    if job.attempt("create", "--", *command, "4", nodes=1).returncode != 0:
+        pytest.fail("the job is refused")

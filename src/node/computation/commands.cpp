@@ -56,6 +56,16 @@ std::int64_t changed_ns(const std::string& path) {
   return status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
 }
 
+/// Files are stamped by a coarse clock, so a deck that main() has just written would seem to be the
+/// next command's work.
+std::int64_t time_after_changes_to(const std::vector<std::string>& paths) {
+  const std::int64_t now = file_time_ns();
+  if (std::ranges::any_of(paths, [&](const auto& path) { return changed_ns(path) >= now; })) {
+    while (file_time_ns() == now) sleep_for(0.001);
+  }
+  return file_time_ns();
+}
+
 bool is_in_working_folder(const std::string& path) {
   return name_of(AT_FDCWD, path.c_str()).starts_with(name_of(AT_FDCWD, ".") + '/');
 }
@@ -174,7 +184,7 @@ Commands::Run Commands::perform(const std::string& text, System system, const Co
   if (is_remake) run.command = *first;
   const std::set<std::string> inputs = remakes_.inputs_of(run.command);
   remakes_.begin(inputs);
-  run.began_ns = file_time_ns();
+  run.began_ns = time_after_changes_to(all_words_of(text));
   run.command.set_text(text);
   run.command.set_status(start(text, system,
                                is_remake          ? kAgain
@@ -203,6 +213,7 @@ int Commands::run(const std::string& text, System system) {
   const Need need = first != nullptr ? need_of_amendment(*first, system) : Need::kNone;
   const bool is_left_out = first != nullptr && need == Need::kNone && !misses_its_work(*first);
   Run run = is_left_out ? Run{*first} : perform(text, system, first);
+  if (first == nullptr && main_.is_amendment()) refuse_to_repeat_a_part(run.command);
   if (need == Need::kForNewSource && first->status() == 0 && run.command.status() != 0) {
     fmt::print(stderr,
                "bellows: main() needs `{}` again, since a file that it reads has changed, but it "

@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <map>
+#include <optional>
 #include <utility>
 
 #include "base/check.hpp"
@@ -24,7 +26,7 @@ constexpr Outputs::Mark kRemade = Outputs::Mark::kRemade;
 constexpr std::uint64_t kInTheMaking = 0;
 constexpr const char* kSourcesFile = "/main-sources";
 constexpr int kMostInAFolder = 1000;
-constexpr std::streamsize kSampleBytes = 16 << 10;
+constexpr Answer kMostNotedBytes = 256 << 20;
 
 /// Of the file or the link to it. Unlike the time of modification, it shows a renaming.
 std::int64_t placed_ns(const std::string& name) {
@@ -36,13 +38,16 @@ std::int64_t placed_ns(const std::string& name) {
   return std::max(ns(file.st_ctim), ns(link.st_ctim));
 }
 
-/// It outlasts a chmod, a new link and a copy of the folder, but not another file in its place.
-std::uint64_t fingerprint_of(const std::filesystem::path& file) {
-  std::string start(kSampleBytes, '\0');
-  start.resize(std::ifstream(file).read(start.data(), kSampleBytes).gcount());
-  const Version version = version_of(file);
-  return hash_bytes(fmt::format("{} {} {} {}", file.filename().native(), version.size,
-                                version.modified_ns, hash_bytes(start)));
+/// It outlasts a move of the working folder.
+std::uint64_t key_of(const std::string& name, const std::string& home) {
+  return hash_bytes(moved(name, home, "."));
+}
+
+std::optional<std::uint64_t> fingerprint_of(const std::string& name) try {
+  if (version_of(name).size > kMostNotedBytes) return std::nullopt;
+  return hash_of_file(name);
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 }  // namespace
@@ -64,20 +69,29 @@ void Remakes::note_sources(store::Disk& job, const wire::Computation& computatio
          at.increment(error), --room)
       files.insert(at->path());
   }
-  std::string lines;
+  std::multimap<Answer, fs::path> by_size;
   for (const fs::path& file : files) {
-    if (fs::is_regular_file(file, error)) lines += fmt::format("{}\n", fingerprint_of(file));
+    if (fs::is_regular_file(file, error)) by_size.emplace(version_of(file).size, file);
+  }
+  std::string lines;
+  for (Answer room = kMostNotedBytes; const auto& [size, file] : by_size) {
+    room -= size;
+    if (room < 0) break;
+    if (const auto fingerprint = fingerprint_of(file))
+      lines += fmt::format("{} {}\n", key_of(file, fs::current_path()), *fingerprint);
   }
   store::replace_file(job, computation.folder() + kSourcesFile, "new", lines);
 }
 
-bool Remakes::is_as_noted(const std::string& source) const {
-  const std::string now = std::to_string(fingerprint_of(source));
+bool Remakes::is_new(const std::string& source) const {
+  if (placed_ns(source) < 0) return false;
+  const std::string home = variable(kMovedToVariable);
+  const std::uint64_t own = key_of(source, home.empty() ? name_of(AT_FDCWD, ".") : home);
   std::ifstream noted(folder_ + kSourcesFile);
-  for (std::string line; std::getline(noted, line);) {
-    if (line == now) return true;
+  for (std::uint64_t key = 0, hash = 0; noted >> key >> hash;) {
+    if (key == own) return hash != fingerprint_of(source);
   }
-  return false;
+  return placed_ns(source) > recorded_ns_;
 }
 
 Remakes::Remakes(std::string folder, std::int64_t recorded_ns, FirstMain& main, Outputs& outputs)
@@ -92,8 +106,7 @@ bool Remakes::has_new_source(const Command& command, const std::set<std::string>
   for (const std::string& path : command.made()) made.insert(name_of(AT_FDCWD, path.c_str()));
   bool has_one = false;
   for (const std::string& name : sources) {
-    if (made.contains(name) || is_the_machines(name) || is_installed(name) ||
-        placed_ns(name) <= recorded_ns_ || is_as_noted(name))
+    if (made.contains(name) || is_the_machines(name) || is_installed(name) || !is_new(name))
       continue;
     has_one = true;
     if (const std::int64_t at_ns = version_of(name).modified_ns; at_ns < began_ns_)

@@ -39,7 +39,7 @@ class Remakes {
 
  private:
   bool is_remade(const std::string& name) const;
-  bool is_as_noted(const std::string& source) const;
+  bool is_new(const std::string& source) const;
   bool is_as_kept(const std::string& name) const;
 
   const std::string folder_;
