@@ -98,6 +98,14 @@ def dump_by_kernels(loop: bellows.Loop, n: int) -> None:
         loop.run(dump)
         os.system("touch heartbeat")
         return
+    if HABIT in ("late-listed-parts", "late-ended-parts"):
+        loop.run(dump)
+        os.system("echo dump.* >> index" if "listed" in HABIT else "echo . >> dump.tmp")
+        return
+    if HABIT == "late-idle-parts":
+        loop.run(dump)
+        os.system("uname")
+        return
     if HABIT == "late-bare-parts":
         loop.run(dump)
         os.system(f"mv dump.tmp dump{n}")

@@ -319,6 +319,26 @@ def test_but_not_for_a_command_that_takes_no_file(job: Job) -> None:
     assert Path("dump.tmp").read_text().endswith("cells")
 
 
+@pytest.mark.parametrize(
+    "name, file, end", [("listed", "index", "dump.tmp\n"), ("ended", "dump.tmp", "cells.\n")]
+)
+def test_an_echo_may_take_a_dump(job: Job, name: str, file: str, end: str) -> None:
+    result = job.attempt("run", "--", *habit(f"late-{name}-parts", 21), nodes=1, threads=1)
+    if result.returncode == 0:  # The machine was too busy for the loop to run ahead.
+        assert Path(file).read_text().endswith(end)
+    else:
+        assert "before kernels wrote" in result.stderr
+
+
+@still_open("five-ordinary-habits-were-misjudged.md")
+def test_any_harmless_command_may_follow_a_first_dump(new_job: Callable[[], Job]) -> None:
+    for _ in range(10):  # The machine may be too busy for the loop to run ahead.
+        result = new_job().attempt("run", "--", *habit("late-idle-parts", 30), nodes=1, threads=1)
+        if "before kernels wrote" in result.stderr:
+            pytest.fail("the job is stopped")
+        assert result.returncode == 0
+
+
 def test_a_handover_spares_what_kernels_have_put_into_an_open_dump(job: Job) -> None:
     job.run(3, habit("open-parts", 1), tile=16)
     reach(job, 5)

@@ -36,6 +36,8 @@ class Outputs {
   void keep_list();
   /// The files that any process has so listed, or the first few thousand, with their sizes now.
   std::map<std::string, std::uint64_t> listed() const;
+  /// Whether this process has.
+  bool has_listed(const std::string& name) { return (add_uses(name, 0) & kOnList) != 0; }
   const std::string& home() const { return home_; }
 
   /// This process opens it so that it can read what it writes, as a database does.

@@ -118,12 +118,25 @@ FinishedFiles* files_to_spare(Inputs& inputs) {
   return repeat != nullptr && !repeat->has_news() ? inputs.turns().finished_files() : nullptr;
 }
 
-/// Whether it is one program that is known to read, move and remove no file.
+/// Whether it is one program that is known to read, list, move and remove no file.
 bool takes_no_file(std::string_view command) {
   constexpr std::array<std::string_view, 9> kPrograms{
       "date", "echo", "hostname", "mkdir", "printf", "sleep", "sync", "touch", "true"};
-  return command.find_first_of("\n|&;<(`") == std::string_view::npos &&
+  return command.find_first_of("\n|&;<(`*?[") == std::string_view::npos &&
          std::ranges::count(kPrograms, command.substr(0, command.find(' '))) > 0;
+}
+
+/// One that writes a file for the first time may be meant to add to a dump.
+void note_takings(Inputs& inputs, std::string_view command) {
+  if (!takes_no_file(command)) return inputs.turns().note_taking("");
+  for (std::size_t at = 0; (at = command.find('>', at)) != std::string_view::npos; ++at) {
+    const std::string rest(command.substr(at + 1));
+    const std::vector<std::string> words = words_of(rest);
+    if (rest.starts_with('&') || words.empty()) continue;
+    const std::string name = name_of(AT_FDCWD, words.front().c_str());
+    if (!is_the_machines(name))
+      inputs.turns().note_taking(inputs.outputs().has_listed(name) ? name : "");
+  }
 }
 
 /// A command that runs in earnest gets to see the drafts, and the work of those before it.
@@ -133,7 +146,7 @@ void prepare(std::string_view text = "") {
   if (inputs == nullptr) return;
   inputs->turns().note_change();
   inputs->turns().note_output();
-  if (!takes_no_file(text)) report([&] { inputs->turns().note_taking(""); });
+  report([&] { note_takings(*inputs, text); });
   if (FinishedFiles* const files = inputs->turns().finished_files())
     report([&] { files->note_command(); });
   FinishedFiles* const spared = files_to_spare(*inputs);
