@@ -254,6 +254,8 @@ class Program:
         for stream in (sys.stdout, sys.stderr):
             stream.flush()
         launch.refuse_other_thread()
+        if launch.IS_FOR_JOB:
+            buffers.refuse_open_archives()
         calls.import_rest_of_numpy()
         # No sooner, since Numba copies the values of variables into the code.
         for compile_kernel in self._to_compile:
