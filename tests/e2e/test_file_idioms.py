@@ -162,7 +162,14 @@ def test_a_dump_that_is_never_closed_is_replaced_by_the_next_process(job):
 def test_a_kernel_writes_each_line_once_when_it_runs_alone(language):
     subprocess.run(command(language, 5, ["station"]), check=True, capture_output=True)
     for name in ("station.log", "station-gauge.log"):
-        assert len(Path(name).read_text().split()) == 10
+        assert len(Path(name).read_text().splitlines()) == 10
+
+
+@still_open("spot-checks-repeat-a-kernels-lines-alone.md")
+def test_also_if_it_reads_a_commands_output():
+    subprocess.run([sys.executable, ROOT / "tests/e2e/output_habits.py", "piped", "5"], check=True)
+    if len(Path("run.log").read_text().split()) != 5:
+        pytest.fail("lines are repeated")
 
 
 @pytest.mark.parametrize("language", IDIOMS)

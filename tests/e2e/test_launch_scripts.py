@@ -13,6 +13,7 @@ from test_own_files import launch_script, model  # noqa: F401
 
 STATION = [BIN / "idioms_c", "5", "station"]
 RUNS_MANY_TIMES = "a-launch-script-runs-many-times.md"
+SECOND_NODE = "a-second-nodes-script-deleted-the-results.md"
 AWAIT = 'await() { until test "$@" || ((SECONDS > 50)); do sleep 0.05; done; }'
 
 
@@ -157,6 +158,12 @@ def test_a_python_jobs_script_has_its_last_word_too(job, model):  # noqa: F811
     assert words("final.log") == list("01234")
 
 
+def test_a_python_jobs_script_moves_its_results(job, model):  # noqa: F811
+    script = launch_script('"$@"; mv heat.log final.log || true')
+    job.command("run", "--", script, *model(), "4", nodes=2, threads=1)
+    assert words("final.log") == list("01234")
+
+
 def test_a_python_job_follows_its_script_to_another_installation(job, model):  # noqa: F811
     def with_module(folder):
         shutil.copytree(BIN.parent / "python/bellows", f"{folder}/bellows")
@@ -223,3 +230,35 @@ def test_a_program_that_ends_without_its_exit_handlers_frees_its_script(job, way
     script = launch_script('"$@"; if test -e file; then mv file final; fi')
     job.command("run", "--", script, *program("steward", way), nodes=1, threads=1)
     assert len(words("final")) == 40
+
+
+@still_open(RUNS_MANY_TIMES)
+def test_a_script_notes_no_exit_code_before_the_job_has_run(job):
+    job.create(1, [launch_script('"$@"; echo $? > exitcode'), *STATION])
+    if Path("exitcode").exists():
+        pytest.fail(f"exitcode says {words('exitcode')}")
+
+
+@still_open(RUNS_MANY_TIMES)
+def test_a_script_may_pack_its_deck(job):
+    expect_to_run(job, [launch_script('echo 1 > deck; gzip deck; "$@"'), *STATION], nodes=1)
+
+
+@still_open(SECOND_NODE)
+def test_a_script_leaves_a_working_folder_that_was_copied(job):
+    Path("template").mkdir()
+    script = launch_script('rm -rf run; cp -r template run; cd run; exec "$@"')
+    job.create(1, [script, *program("heat", 16, 5)])
+    held = os.open("run", os.O_RDONLY)
+    job.command("run", nodes=1, threads=1)
+    is_the_same = os.path.samestat(os.fstat(held), os.stat("run"))
+    os.close(held)
+    if not is_the_same:
+        pytest.fail("the folder was made anew")
+
+
+@still_open(SECOND_NODE)
+def test_a_python_jobs_script_writes_its_summary(job, model):  # noqa: F811
+    script = launch_script('"$@"; cat heat.log > summary || true')
+    job.command("run", "--", script, *model(), "4", nodes=1, threads=1)
+    expect_words("summary", list("01234"))

@@ -82,10 +82,35 @@ contains
     if (has('rolling') .and. n > 3) close (22, status='delete')
   end subroutine
 
+  !> Most iterations write nothing to these.
+  subroutine tend_rare_logs(n)
+    integer, intent(in) :: n
+    logical :: is_open
+    if (has('yearly')) write (33, *) n
+    if (has('yearly') .and. mod(n, 10) == 0) then
+      close (33)
+      open (33, file=named('year', n/10), status='replace')
+    end if
+    if (has('restart') .and. n == 1) open (34, file='restart', form='unformatted')
+    if (has('restart') .and. mod(n, 20) == 5) rewind (34)
+    if (has('restart') .and. mod(n, 20) == 5) write (34) n
+    if (index(words, ' rare-') == 0) return
+    inquire (32, opened=is_open)
+    if (merge(.not. is_open, n == 1 .and. .not. is_open, has('rare-lazy'))) open (32, file='rare.log')
+    if (mod(n, 10) == 0) write (32, *) n
+    if (has('rare-flushed')) then
+      flush (32)
+    else
+      endfile (32)
+      backspace (32)
+    end if
+  end subroutine
+
   logical function iterate(loop)
     type(bellows_loop), intent(in) :: loop
     integer :: n, half
     n = int(loop%iteration) + 1
+    if (has('framed')) write (35) n
     if (has('shot')) open (15, file=named('shot', n), access='stream')
     if (has('deck')) open (23, file='notes', action='read')
     if (has('staged')) open (24, file='staged.tmp', access='sequential', position='rewind')
@@ -112,6 +137,8 @@ contains
       write (25, '(a)') 'end'
       close (25)
     end if
+    call tend_rare_logs(n)
+    if (has('framed')) write (35) -n
     call end_iteration(n)
     iterate = n < iterations
   end function
@@ -133,6 +160,9 @@ program main
   if (has('stream')) open (16, file='stream.bin', access='stream', status='replace')
   if (has('dots')) open (17, file='dots.log')
   if (has('ended')) open (31, file='ended.log')
+  if (has('rare-appended')) open (32, file='rare.log', position='append')
+  if (has('yearly')) open (33, file='year0', status='replace')
+  if (has('framed')) open (35, file='framed', form='unformatted')
   if (has('back')) open (30, file='back.log', status='replace')
   if (has('rewound')) open (19, file='rewound')
   if (has('deck')) open (23, file='notes', action='read')

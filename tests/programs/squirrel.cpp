@@ -180,13 +180,24 @@ struct Foreign : Comma {
   std::string do_truename() const override { return "ja"; }
 };
 
-void add_foreign_ways(Ways& ways, std::ofstream& log) {
+void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
   ways["precise-grouped"] = [&log](Loop& loop, const auto& run) {
     if (loop.step() == 0) log.imbue(std::locale(std::locale::classic(), new Foreign));
     const std::locale before = log.imbue(std::locale::classic());
     for (int sweep = 0; sweep < 5; ++sweep) run();
     log.imbue(before);
     log << 1234567.5 << '\n';
+  };
+  ways["open-by-step"] = [&log](Loop& loop, const auto& run) {
+    if (loop.iteration() % 10 == 0) log.open("log" + std::to_string(loop.iteration() / 10));
+    run();
+    log << loop.iteration() << '\n';
+    if (loop.iteration() % 10 == 9) log.close();
+  };
+  ways["open-once"] = [&log](Loop& loop, const auto& run) {
+    if (loop.iteration() == 3) log.open("log");
+    run();
+    if (loop.iteration() >= 3) log << loop.iteration() << '\n';
   };
   ways["precise-words"] = [&log](Loop& loop, const auto& run) {
     if (loop.step() == 0) log.imbue(std::locale(std::locale::classic(), new Foreign));
@@ -308,7 +319,7 @@ int main(int argc, char** argv) {
   add_wrong_ways(ways);
   add_correct_ways(ways);
   add_precise_ways(ways, log, own);
-  add_foreign_ways(ways, log);
+  add_ways_with_a_log(ways, log);
   add_correct_ways_with_files(ways);
   const Way way = ways.at(argv[1]);
   const std::uint64_t iterations = std::strtoull(argv[2], nullptr, 10);

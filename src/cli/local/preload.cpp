@@ -118,18 +118,19 @@ void guard_wrapper(Launch& launch, const std::filesystem::path& program,
   std::erase_if(launch.environment, [](const std::string& entry) {
     return entry.starts_with(node::kGuardRunVariable);
   });
+  if (has_runtime(program)) return;
+  const std::filesystem::path marks = programs_folder / node::Outputs::kLastingFolder;
+  launch.set(node::kGuardRunVariable, marks / unique_name());
   // That makes a later main() of the wrapper itself.
   const auto preloads_runtime = [](const std::string& entry) {
     return entry.starts_with("LD_PRELOAD=") &&
            entry.find(node::kSharedRuntime) != std::string::npos;
   };
-  if (std::ranges::any_of(launch.environment, preloads_runtime) || has_runtime(program)) return;
+  if (std::ranges::any_of(launch.environment, preloads_runtime)) return;
   const Heirloom guard = Heirloom::in_memory({kGuardBegin, kGuardEnd}, node::kGuardDescriptor);
   append(launch, "LD_PRELOAD", launch.heirlooms.emplace_back(guard).way());
   append(launch, "ASAN_OPTIONS", "verify_asan_link_order=0");
-  const std::filesystem::path marks = programs_folder / node::Outputs::kLastingFolder;
   launch.set(node::kGuardVariable, marks);
-  launch.set(node::kGuardRunVariable, marks / unique_name());
   std::error_code absent;
   launch.set(node::kGuardHomeVariable, std::filesystem::canonical(launch.directory, absent));
   const bool has_ended = std::filesystem::exists(node::ClosingWork(folder).end_note(), absent);

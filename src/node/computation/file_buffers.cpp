@@ -130,6 +130,7 @@ std::filebuf* filled_buffer(void* buffer) {
 struct Known {
   std::mutex mutex;
   std::map<BasicFile*, FILE*> files;  ///< They may have been closed or moved from since.
+  std::map<BasicFile*, Step> loops;   ///< When the loop last opened each.
 
   BasicFile* find(FILE* file) {
     for (const auto& [basic, last] : files) {
@@ -158,6 +159,22 @@ void forget(BasicFile* basic) {
   }
   const std::lock_guard lock(known().mutex);
   known().files.erase(basic);
+  known().loops.erase(basic);
+}
+
+/// A replay or a second try finds a stream open from the first, and would fail it for good.
+void before_opening(std::filebuf& buffer) {
+  const auto call = grid::own_call();
+  if (!call || call->tile || grid::repeat_watch == nullptr || Inside::flag()) return;
+  std::unique_lock lock(known().mutex);
+  if (!buffer.is_open()) return void(known().loops[View::inside(&buffer)] = call->step);
+  const auto earlier = known().loops.find(View::inside(&buffer));
+  if (earlier == known().loops.end() ||
+      (earlier->second < call->step && Repeat::for_names() == nullptr))
+    return;
+  earlier->second = call->step;
+  lock.unlock();
+  buffer.close();
 }
 
 }  // namespace
@@ -240,7 +257,16 @@ BELLOWS_WRAPS(_ZNSt12__basic_fileIcED1Ev, void, (BasicFile * basic), {
   real(basic);
 })
 
-// Its xsgetn(), for a buffer that has been put over a descriptor.
+BELLOWS_STANDS_IN(_ZNSt13basic_filebufIcSt11char_traitsIcEE4openEPKcSt13_Ios_Openmode, void*,
+                  std::filebuf* buffer, const char* path, int mode) {
+  before_opening(*buffer);
+  void* const opened = next__ZNSt13basic_filebufIcSt11char_traitsIcEE4openEPKcSt13_Ios_Openmode()(
+      buffer, path, mode);
+  note(View::inside(buffer));  // That call goes past the wraps for a static libstdc++.
+  return opened;
+}
+
+// BasicFile's xsgetn(), for a buffer that has been put over a descriptor.
 BELLOWS_STANDS_IN(_ZNSt12__basic_fileIcE6xsgetnEPcl, std::streamsize, BasicFile* basic, char* to,
                   std::streamsize bytes) {
   note(basic);

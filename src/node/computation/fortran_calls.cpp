@@ -6,9 +6,13 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <mutex>
+#include <optional>
+#include <utility>
 
 #include "grid/call.hpp"
+#include "grid/user_code.hpp"
 #include "node/computation/file_buffers.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/watched_call.hpp"
@@ -106,6 +110,36 @@ std::recursive_mutex& mutex_of(std::int32_t unit) {
 /// The WRITE that this thread's kernel is in. Others may lie within it.
 thread_local const Statement* locked_for = nullptr;
 
+/// What the loop has last done with a unit that is open only in an earlier process. A WRITE alone
+/// can open that, since no other statement tells its form.
+enum class Move : std::uint8_t { kNone, kRewind, kEndFile };
+
+Move& last_move_of(std::int32_t unit) {
+  [[BELLOWS_OWN_DATA]] static auto* const moves = new std::map<std::int32_t, Move>;  // Never freed.
+  return (*moves)[unit];
+}
+[[maybe_unused]] const Move kMadeEarly = last_move_of(0);
+
+bool is_open_elsewhere(std::int32_t unit) {
+  // The trial of an amendment does not know its iteration.
+  const bool is_trial = grid::call_watch == nullptr && Repeat::for_names() != nullptr;
+  bool is_so = false;
+  report_unit(unit, [&](Inputs& inputs, int descriptor) {
+    is_so = descriptor < 0 && unit >= 0 && (is_trial || inputs.logs().path_of_unit(unit));
+  });
+  return is_so;
+}
+
+/// Whether the statement is left out, for such a unit.
+bool puts_off(const Statement& statement, std::optional<Move> only_after, Move move) {
+  close_if_opened_later(statement.unit);
+  if (!is_open_elsewhere(statement.unit)) return false;
+  Move& last = last_move_of(statement.unit);
+  if (last != only_after.value_or(last)) return false;
+  last = move;
+  return true;
+}
+
 template <class Begin>
 void begin_write(Statement& statement, Begin begin) {
   if ((statement.flags & kHasInternalUnit) != 0) return begin();
@@ -135,6 +169,8 @@ void begin_write(Statement& statement, Begin begin) {
   report([&] {
     logs.unit_opened(last_opened_descriptor(), statement.unit,
                      inherited ? Logs::Connection::kPlain : Logs::Connection::kByWrite);
+    if (inherited && std::exchange(last_move_of(statement.unit), Move::kNone) == Move::kRewind)
+      logs.unit_does(last_opened_descriptor(), Logs::Statement::kRewind);
     logs.unit_does(last_opened_descriptor(), kind);
   });
 }
@@ -189,6 +225,8 @@ void before_backspace(const Statement& statement) {
 
 void set_past_end(const Statement& statement, bool is_so) {
   report_unit(statement.unit, [&](Inputs& inputs, int descriptor) {
+    if (is_so && !inputs.is_in_main())
+      inputs.logs().unit_does(descriptor, Logs::Statement::kWriteOn);
     inputs.logs().unit_is_past_end(descriptor, is_so);
   });
 }
@@ -211,10 +249,22 @@ BELLOWS_PRECEDES(_gfortran_st_read, before_read(*what), (what), Statement* what)
 BELLOWS_WRAPS(_gfortran_st_write, void, (Statement * what),
               begin_write(*what, [&] { real(what); });)
 BELLOWS_WRAPS(_gfortran_st_write_done, void, (Statement * what), real(what); after_write(*what);)
-BELLOWS_PRECEDES(_gfortran_st_rewind, before_rewind(*what), (what), Statement* what)
-BELLOWS_PRECEDES(_gfortran_st_endfile, set_past_end(*what, true), (what), Statement* what)
-BELLOWS_WRAPS(_gfortran_st_backspace, void, (Statement * what), before_backspace(*what); real(what);
-              set_past_end(*what, false);)
+BELLOWS_WRAPS(_gfortran_st_rewind, void, (Statement * what), {
+  if (puts_off(*what, std::nullopt, Move::kRewind)) return;
+  before_rewind(*what);
+  real(what);
+})
+BELLOWS_WRAPS(_gfortran_st_endfile, void, (Statement * what), {
+  if (puts_off(*what, Move::kNone, Move::kEndFile)) return;
+  set_past_end(*what, true);
+  real(what);
+})
+BELLOWS_WRAPS(_gfortran_st_backspace, void, (Statement * what), {
+  if (puts_off(*what, Move::kEndFile, Move::kNone)) return;
+  before_backspace(*what);
+  real(what);
+  set_past_end(*what, false);
+})
 BELLOWS_PRECEDES(_gfortran_fseek_sub, before_seek(*unit, *offset, *whence),
                  (unit, offset, whence, status), std::int32_t* unit, std::int64_t* offset,
                  int* whence, int* status)
@@ -223,6 +273,11 @@ extern "C" [[gnu::weak]] void __real__gfortran_st_inquire(Statement* what);
 extern "C" void __wrap__gfortran_st_inquire(Statement* what) {
   before_inquire(*what);
   __real__gfortran_st_inquire(what);
+}
+
+extern "C" [[gnu::weak]] void __real__gfortran_st_flush(Statement* what);
+extern "C" void __wrap__gfortran_st_flush(Statement* what) {
+  if (!is_open_elsewhere(what->unit)) __real__gfortran_st_flush(what);
 }
 
 extern "C" [[gnu::weak]] void __real__gfortran_st_open(Statement* what);

@@ -36,6 +36,8 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxNames = 20'000;
 
 thread_local FileUses uses_by_call;
+/// Of the code after run().
+thread_local const Repeat* rehearsal = nullptr;
 
 /// The one that runs the code after run() in earnest.
 [[BELLOWS_OWN_DATA]] std::atomic<pid_t> closing_thread = 0;
@@ -107,7 +109,7 @@ Inputs* Inputs::of_process() {
     const char* const kept_folder = std::getenv(kKeptInputsVariable);
     if (kept_folder == nullptr) return nullptr;
     // A command that has inherited the runtime must hide nothing from main()'s judge.
-    if (!is_the_program() && children::is_confined()) return nullptr;
+    if (!is_the_program() && (children::is_confined() || is_wrapper_free())) return nullptr;
     const std::string folder = fs::path(kept_folder).parent_path();
     on_exit(forgive_rehearsal, nullptr);
     // What main() has logged must not be lost if it never gets to run().
@@ -168,6 +170,7 @@ const char* Inputs::opening(int folder, const char* path, int flags) {
       only_reads && !is_in_main_ ? std::nullopt : counted_name(folder, path);
   if ((flags & O_TMPFILE) == O_TMPFILE) return path;
   if (!only_writes(flags) && (flags & O_DIRECTORY) == 0) taking(folder, path);
+  if (only_reads && epilogue_.has_begun()) note_late_reading(name_of(folder, path));
   if (!only_reads && epilogue_.has_begun()) epilogue_.writing(name_of(folder, path), flags);
   if (epilogue_.has_begun() && is_left_out(folder, path, !only_reads)) {
     if (const char* const draft = epilogue_.place_to_open(name_of(folder, path), flags)) {
@@ -594,16 +597,27 @@ bool Inputs::leaves_out_closing_command() {
   return false;
 }
 
+std::map<std::string, std::string> Inputs::late_lines() {
+  std::map<std::string, std::string> added = rehearsal->news();
+  for (const auto& [name, draft] : epilogue_.additions())
+    added[name] += (std::ostringstream() << std::ifstream(draft).rdbuf()).str();
+  return added;
+}
+
+/// What a rehearsal writes once it has read an output may be made from half of that.
+void Inputs::note_late_reading(const std::string& name) {
+  if (rehearsal == nullptr || lines_before_reading_ || is_the_machines(name) || is_installed(name))
+    return;
+  if (answer_of(name) >= 0 && (outputs_.has(name) || outputs_.listed().contains(name)))
+    lines_before_reading_ = late_lines();
+}
+
 /// What a rehearsal adds to a file may be a closing line, or lines from a buffer of the program's.
 /// The process that `create` tries computes nothing, so all that it adds are closing lines.
 void Inputs::hand_in_late_lines() {
-  const Repeat* const repeat = ended_process == getpid() ? Repeat::for_writes() : nullptr;
-  if (repeat == nullptr || runs_exit_code != 0) return;
+  if (ended_process != getpid() || rehearsal == nullptr || runs_exit_code != 0) return;
   const Inside inside;
-  std::map<std::string, std::string> added = repeat->news();
-  for (const auto& [name, draft] : epilogue_.additions())
-    added[name] += (std::ostringstream() << std::ifstream(draft).rdbuf()).str();
-  for (const auto& [name, bytes] : added) {
+  for (const auto& [name, bytes] : late_lines()) {
     if (bytes.empty()) continue;
     const auto closing_lines = outputs_.number_of(name, Outputs::Mark::kClosing);
     if (grid::call_watch == nullptr) {
@@ -619,6 +633,7 @@ void Inputs::hand_in_late_lines() {
     } else if (!closing_lines && answer_of(name) >= 0) {
       records = bytes;
     }
+    if (lines_before_reading_) records = records.substr(0, (*lines_before_reading_)[name].size());
     if (!records.empty()) std::ofstream(name, std::ios::app) << records;
     const std::string rest = bytes.substr(records.size());
     if (rest.empty() || outputs_.number_of(name, Outputs::Mark::kFooter) == footer_hash(rest))
@@ -733,6 +748,7 @@ void Inputs::leave_drafts() {
 }
 
 void Inputs::begin_iteration(Step first_step) {
+  turns_.begin_iteration(first_step);
   const Reporting reporting;
   retries_.begin_iteration(first_step);
   Placing::end_iteration();
@@ -803,6 +819,7 @@ void Inputs::end_run(int exit_code, std::function<void()> wait_for_others) {
   // Never destroyed: libraries write until the very end.
   auto* const repeat = new Repeat(logs_, is_own, Repeat::Reach::kOpenFiles);
   repeat->expect_news();
+  rehearsal = repeat;
   Repeat::enter(repeat);
 }
 

@@ -176,6 +176,8 @@ class Inputs {
   void note_opened(const std::string& name, const Opened& file, const struct stat& status);
   void note_forked_reads();
   void leave_drafts();
+  std::map<std::string, std::string> late_lines();
+  void note_late_reading(const std::string& name);
   void hand_in_late_lines();
   /// Before a change after main(): whether it is left out, and stops the job, for being a copy's.
   bool spares_original(const std::string& name);
@@ -205,6 +207,7 @@ class Inputs {
   Retries retries_{outputs_};
   Turns turns_{outputs_, logs_, retries_, !has_original_};
   Epilogue epilogue_;
+  std::optional<std::map<std::string, std::string>> lines_before_reading_;
   const ClosingWork closing_work_;
   std::optional<std::shared_ptr<void>> claim_;  ///< On that.
   std::atomic<bool> has_closing_effect_ = false;

@@ -295,6 +295,7 @@ void Logs::opened(int descriptor, const std::string& name, int flags, FILE* stre
   if (is_resumed) reopen(descriptor, name);
   if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return;
   if (stream != nullptr) wrapped(stream);
+  if (is_in_main_ || own_caller() == kTheLoop) sequels_.opened(descriptor, name);
   if ((flags & O_APPEND) != 0) return;
   auto log = std::make_shared<Log>();
   log->descriptor = descriptor;
@@ -333,6 +334,7 @@ void Logs::wrapped(FILE* stream) {
 }
 
 void Logs::switched(int descriptor) {
+  sequels_.switched(descriptor);
   struct stat status{};
   fstat(descriptor, &status);
   const std::lock_guard lock(mutex_);
@@ -456,10 +458,15 @@ void Logs::unit_opened(int descriptor, int unit, Connection connection) {
   }
 }
 
-std::optional<std::string> Logs::inherit_unit(int unit) {
+std::optional<std::string> Logs::path_of_unit(int unit) const {
   if (own_caller() != kTheLoop) return std::nullopt;
-  auto path = outputs_.text_at(name_of_unit(unit), kHeld, iterations_first_step_);
-  if (!path || path->starts_with(kSpecial)) return std::nullopt;
+  const auto path = outputs_.text_at(name_of_unit(unit), kHeld, iterations_first_step_);
+  return path && !path->starts_with(kSpecial) ? path : std::nullopt;
+}
+
+std::optional<std::string> Logs::inherit_unit(int unit) {
+  auto path = path_of_unit(unit);
+  if (!path) return std::nullopt;
   const std::string name = name_of(AT_FDCWD, path->c_str());
   outputs_.mark(name, kLog);
   const std::lock_guard lock(mutex_);
@@ -539,6 +546,15 @@ void Logs::wrote(int descriptor, ssize_t bytes) {
 bool Logs::truncating(int descriptor, off_t size) {
   const auto [log, lock] = hold(descriptor);
   if (!log) return true;
+  // An ENDFILE before any WRITE counts as a first record, of no bytes.
+  if (log->is_past_end && log->is_unit && !is_in_main_ && (!log->has_written || log->is_rewound)) {
+    if (size == 0) {
+      begin_unit(*log, /*is_swallowed=*/false);
+      log->has_written = true;
+    } else if (size >= log->own_end) {
+      return false;
+    }
+  }
   if ((log->appends || log->shift) && size == log->own_end) return false;
   if (log->shift.value_or(0) != 0) {
     log->is_misplaced = needs_look_ = true;
@@ -599,6 +615,7 @@ std::map<int, std::string> Logs::end_main() {
     log->tail.reset();
     log->left_at = log->told();
   }
+  sequels_.end_main();
   is_in_main_ = false;
   return drafted;
 }
@@ -674,6 +691,7 @@ void Logs::leave_draft(const std::vector<int>& open, const std::string& name, bo
 
 /// One that a static variable holds is written on, from its end.
 void Logs::begin_run() {
+  sequels_.begin_run();
   std::unique_lock of_units(mutex_);
   abandoned_units_.merge(std::exchange(units_of_iteration_, {}));
   of_units.unlock();
@@ -685,6 +703,19 @@ void Logs::begin_run() {
   }
 }
 
+void Logs::go_on_in(const Sequels::File& sequel) {
+  const auto [log, lock] = hold(sequel.descriptor);
+  reopen(sequel.descriptor, sequel.name);
+  switched(sequel.descriptor);
+  if (!log) return;
+  log->name = sequel.name;
+  log->marks.clear();
+  log->checked_at = 0;
+  log->is_shared = true;
+  if (!log->is_placed && !log->appends) log->append_if_at_end();
+  log->heading = 0;
+}
+
 void Logs::begin_iteration(Step first_step) {
   const bool needs_look = is_any_threads_.exchange(false) || needs_look_;
   for (const int descriptor : needs_look ? descriptors() : std::vector<int>()) {
@@ -694,6 +725,7 @@ void Logs::begin_iteration(Step first_step) {
       log->note_lapse();
     }
   }
+  for (const Sequels::File& sequel : sequels_.begin_iteration(first_step)) go_on_in(sequel);
   iterations_first_step_ = first_step;
   const std::lock_guard lock(mutex_);
   units_of_iteration_.clear();

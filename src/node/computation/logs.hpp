@@ -17,6 +17,7 @@
 #include "node/computation/descriptor_hint.hpp"
 #include "node/computation/first_main.hpp"
 #include "node/computation/outputs.hpp"
+#include "node/computation/sequels.hpp"
 
 namespace bellows::node {
 
@@ -76,6 +77,8 @@ class Logs {
   };
   void unit_opened(int descriptor, int unit, Connection connection);
   /// The file that the iterations before this one have left plainly open on that unit.
+  std::optional<std::string> path_of_unit(int unit) const;
+  /// The same, before it is opened here.
   std::optional<std::string> inherit_unit(int unit);
   /// Whether the job has gone back to before the loop gave this unit another file.
   bool is_of_later_iteration(int descriptor);
@@ -116,6 +119,7 @@ class Logs {
   void begin_unit(Log& log, bool is_swallowed);
   void outlast_iteration(Log& log);
   void share(Log& log);
+  void go_on_in(const Sequels::File& sequel);
   void mark(Log& log, Outputs::Mark mark);
   bool is_first_beginning(const std::string& name);
   bool is_begun_elsewhere(const std::string& name);
@@ -124,6 +128,7 @@ class Logs {
 
   Outputs& outputs_;
   FirstMain& first_main_;
+  Sequels sequels_{outputs_};
   DescriptorHint hint_;
   std::atomic<bool> is_in_main_ = true;
   std::atomic<bool> needs_look_ = false;

@@ -72,6 +72,9 @@ void add_news(const std::string& name, const std::string& added, bool is_ahead) 
     for (std::string line; std::getline(lines, line);) {
       if (!known.contains(line)) news += line + '\n';
     }
+    // The earlier program may have left that line unfinished.
+    if (const std::string last = tail.substr(tail.rfind('\n') + 1); news.starts_with(last))
+      news.erase(0, last.size());
   } else if (is_ahead ? tail.size() <= added.size() : tail.rfind(added) == std::string::npos) {
     news = added;
   }
@@ -402,6 +405,16 @@ void Repeat::make_missing_real(const std::string& folder) {
   });
 }
 
+void Repeat::pass_earlier_end() {
+  if (!has_news_ || replayed_bytes_) return;
+  auto& bytes = replayed_bytes_.emplace();
+  for (const auto& [name, added] : news_) bytes[name] = added.size();
+  for (const auto& [name, draft] : drafts_) {
+    if (draft.kind == Draft::Kind::kAddition)
+      bytes[name] += answer_of(draft.path) - draft.old_bytes;
+  }
+}
+
 void Repeat::end(End end) {
   const Inside inside;
   for (const auto& [name, draft] : drafts_) leave(name, draft, end);
@@ -411,7 +424,13 @@ void Repeat::end(End end) {
       std::ofstream(name, std::ios::binary) << rewrite.bytes;
       news_.erase(name);
     }
-    for (const auto& [name, added] : news_) add_news(name, added, is_ahead_);
+    for (const auto& [name, added] : news_) {
+      const std::size_t old =
+          std::min(added.size(), replayed_bytes_ ? (*replayed_bytes_)[name] : added.size());
+      add_news(name, added.substr(0, old), is_ahead_);
+      if (old < added.size())
+        std::ofstream(name, std::ios::app | std::ios::binary) << added.substr(old);
+    }
   }
   drafts_.clear();
   descriptors_.clear();
@@ -419,6 +438,7 @@ void Repeat::end(End end) {
   likenesses_.clear();
   commands_.clear();
   news_.clear();
+  replayed_bytes_.reset();
   own_.clear();
   folders_.clear();
   shown_.clear();

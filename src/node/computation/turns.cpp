@@ -147,8 +147,17 @@ void Turns::begin_run() {
   if (turn_ == grid::Turn::kTakeover) loops_.expect_news();
   read_written();
   last_results_ = step_;
+  has_begun_iteration_ = false;
   // The job begins, and any earlier start counts for nothing.
   if (turn_ == grid::Turn::kAfterResults && written_.last != 0) set_written({});
+}
+
+void Turns::begin_iteration(Step first_step) {
+  if (depth > 0 || !is_in_turn || !std::exchange(has_begun_iteration_, true)) return;
+  if (turn_ != grid::Turn::kTakeover || first_step < written_.last) return;
+  file_buffers::flush_touched();
+  const Inside inside;
+  loops_.pass_earlier_end();
 }
 
 void Turns::read_written() {

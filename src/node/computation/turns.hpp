@@ -54,6 +54,7 @@ class Turns final : public grid::RepeatWatch {
   /// Null unless this thread is in a turn that is no mere check.
   FinishedFiles* finished_files();
   void begin_run() override;
+  void begin_iteration(Step first_step);
   void begin_turn(grid::Turn turn, Step step) override;
   bool wants_replay() override;
   void end_turn(End end) override;
@@ -95,6 +96,7 @@ class Turns final : public grid::RepeatWatch {
   Step step_ = 0;
   Step last_results_ = 0;
   Written written_;
+  bool has_begun_iteration_ = false;  ///< In this run.
   bool is_repeat_ = false;
   bool has_changed_ = false;
   bool has_asked_for_replay_ = false;

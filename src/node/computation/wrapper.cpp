@@ -52,7 +52,7 @@ void turn_off_guard() {
   }
 }
 
-/// Empty unless a guarded wrapper has started this process.
+/// Empty if no wrapper can have started this process.
 std::string marks_folder() {
   const std::string run = variable(kGuardRunVariable);
   return run.substr(0, run.rfind('/'));
@@ -84,6 +84,11 @@ void guard_working_folder() {
 void set_wrapper_free() {
   if (const std::string marks = marks_folder(); !marks.empty())
     WrapperMarks::of_run(marks.c_str()).add(WrapperMarks::Kind::kFinisher);
+}
+
+bool is_wrapper_free() {
+  const std::string marks = marks_folder();
+  return !marks.empty() && WrapperMarks::of_run(marks.c_str()).has(WrapperMarks::Kind::kFinisher);
 }
 
 }  // namespace bellows::node

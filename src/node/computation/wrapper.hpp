@@ -24,5 +24,7 @@ void guard_from_wrapper(const std::string& marks, const std::string& name);
 void guard_working_folder();
 /// This process has finished the job, so its wrapper alone may move or remove the outputs.
 void set_wrapper_free();
+/// Whether this process is a command of that wrapper.
+bool is_wrapper_free();
 
 }  // namespace bellows::node

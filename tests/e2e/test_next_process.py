@@ -1,0 +1,165 @@
+"""The process that takes the loop over must go on with its files as the last one left them."""
+
+import os
+import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import pytest
+from harness import Job, program
+from harness.known import still_open
+from test_file_idioms import contents, differences, fill, go_on, left_by_one_process, suspend
+from test_output_habits import home  # noqa: F401
+from test_output_habits import finish_soon, go_on_from_a_checkpoint, numbers, roll_back_across
+
+Command = Callable[[int], Sequence[Any]]
+SCRIPT = """
+import os, sys, time, bellows
+{main}
+program = bellows.Program((64,))
+u, total = program.field("u"), program.sum("total")
+@program.phase(updates=u, reduces=total)
+def work(tile):
+    time.sleep(0.005 * tile.box.contains(32))
+def iterate(loop):
+    n, last = loop.iteration + 1, int(sys.argv[1])
+    {before}
+    loop.run(work).result(total)
+    {after}
+    return n < last
+try:
+    program.run(iterate)
+finally:
+    {end}
+"""
+
+
+def script(main: str = "", before: str = "", after: str = "", end: str = "pass") -> Command:
+    path = Path("../model.py").resolve()
+    path.write_text(SCRIPT.format(main=main, before=before, after=after, end=end))
+    return lambda iterations: (sys.executable, os.fspath(path), str(iterations))
+
+
+def differences_of_an_extension(job: Job, command: Command, **earlier: str) -> int:
+    fill(".", earlier)
+    job.command("run", "--", *command(15), nodes=1, threads=1)
+    job.command("amend", "--", *command(35))
+    job.command("run", nodes=1, threads=1)
+    return int(differences(contents("."), left_by_one_process(command(35), earlier)))
+
+
+def fortran(*words: str) -> Command:
+    return lambda iterations: program("idioms_fortran", iterations, *words)
+
+
+@pytest.mark.parametrize("word", "rare-lazy rare-once rare-flushed restart yearly framed".split())
+def test_a_unit_goes_on_as_it_was_left(job: Job, word: str) -> None:
+    assert not differences_of_an_extension(job, fortran(word), **{"rare.log": "7\n" * 5})
+
+
+def test_an_endfile_spares_what_others_have_added(job: Job) -> None:
+    """The second process has to come to an ENDFILE before its first WRITE."""
+    Path("rare.log").write_text("7\n")
+    command = fortran("rare-appended", "sums", "slow")
+    job.run(3, command(10**6), tile=8)
+    for _ in range(2):
+        go_on(job, 25)
+        job.release(job.status()["coordinator"])
+    last = finish_soon(job, command, steps=2)
+    assert numbers("rare.log") == [7, *range(10, last + 1, 10)]
+
+
+def test_a_rollback_takes_a_log_of_main_back_to_its_year(job: Job) -> None:
+    command = fortran("yearly", "sums", "slow")
+    go_on_from_a_checkpoint(job, command(13), command(10**6))
+    roll_back_across(job, 70)
+    go_on(job, 10)
+    job.release(job.status()["coordinator"])
+    for year in range(finish_soon(job, command, steps=2) // 10):
+        assert set(numbers(f"year{year}")) == set(range(10 * year + 1, 10 * year + 11))
+
+
+@pytest.mark.parametrize("flag", ["O_TRUNC", "O_APPEND"])
+def test_a_successor_leaves_a_rotated_log_alone(job: Job, flag: str) -> None:
+    opening = f"os.open('log', os.O_WRONLY | os.O_CREAT | os.{flag})"
+    command = script(
+        main=f"log = {opening}",
+        after=f"""os.write(log, b"%d " % n)
+    if n == 5: os.rename("log", "first"); os.dup2(new := {opening}, log); os.close(new)""",
+    )
+    job.run(2, command(10**6), tile=16)
+    go_on(job, 10)
+    job.release(job.status()["coordinator"])
+    go_on(job, 10)
+    suspend(job)
+    assert numbers("first") == [1, 2, 3, 4, 5]
+    assert numbers("log") == list(range(6, numbers("log")[-1] + 1))
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"main": "f = open('f', 'w')", "before": "print(2, n, 'O', sep='\\n', file=f)"},
+        {"before": "with open('f', 'a') as f: print(2, n, 'O', sep='\\n', file=f)"},
+        {"main": "f = open('f', 'w')", "after": "f.write(f'[{n}]' + ',\\n' * (n < last))"},
+        {"main": "f = open('f', 'w', encoding='utf-8-sig')", "after": "print(n, file=f)"},
+    ],
+    ids=["frames", "appended-frames", "list", "mark"],
+)
+def test_an_extended_job_has_each_record_once(job: Job, parts: dict[str, str]) -> None:
+    end = "f.close()" if "main" in parts else "pass"
+    assert not differences_of_an_extension(job, script(**parts, end=end))
+
+
+@pytest.mark.parametrize("opener", ["gzip.open", "bz2.open", "lzma.open", "zipfile.ZipFile"])
+def test_an_archive_may_not_be_left_open(job: Job, opener: str) -> None:
+    main = f"import gzip, bz2, io, lzma, zipfile; f = {opener}('f', 'w')"
+    assert "open for writing" in job.refused("create", "--", *script(main)(5), nodes=1)
+    job.create(1, script(f"{main}; f.close(); g = {opener}(io.BytesIO(), 'w')")(5))
+
+
+def test_a_leaver_adds_no_result_that_it_has_made_from_half_a_log(job: Job) -> None:
+    Path("results").write_text("steps=7\n")
+    command = script(
+        after="with open('log', 'a') as log: print(n, file=log)",
+        end="""if os.path.exists("log"):
+        with open("results", "a") as f: print(f"steps={len(open('log').readlines())}", file=f)""",
+    )
+    job.run(1, command(10**6))
+    go_on(job, 5)
+    suspend(job)
+    assert Path("results").read_text() == "steps=7\n"
+
+
+@still_open("a-successor-wrote-to-the-first-log.md")
+def test_a_log_may_be_rotated_by_its_size(job: Job) -> None:
+    command = script(
+        main="""import logging.handlers
+logging.root.addHandler(logging.handlers.RotatingFileHandler("log", "a", 62, 9))""",
+        after="logging.warning(100 + n)",
+    )
+    if differences_of_an_extension(job, command):
+        pytest.fail("the replay has rotated the log once more")
+
+
+def test_the_loop_may_open_a_stream_by_the_step(job: Job) -> None:
+    command = program("squirrel", "open-by-step", 35)
+    job.command("run", "--", *command, nodes=1, threads=1)
+    assert not differences(contents("."), left_by_one_process(command, {}))
+
+
+def test_also_a_second_time_after_a_rollback(job: Job) -> None:
+    job.run(3, program("squirrel", "open-once", 10**9), tile=8, save_every=10**8)
+    roll_back_across(job, 10)
+    job.events.wait("step", after=job.events.mark())
+    go_on(job, 20)
+    suspend(job)
+    assert set(numbers("log")) >= set(range(3, job.status()["step"] - 1))
+    assert numbers("log")[-1] < job.status()["step"] + 100
+
+
+@still_open("a-replay-failed-an-open-stream.md")
+def test_the_next_process_has_that_stream_open_too(job: Job) -> None:
+    if differences_of_an_extension(job, lambda last: program("squirrel", "open-by-step", last)):
+        pytest.fail("its lines are lost until the next opening")
