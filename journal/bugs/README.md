@@ -16,6 +16,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [A late decision can depend on environment variables that a resume lacks](a-result-can-depend-on-the-environment.md).
+- [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
@@ -29,7 +30,10 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A leaver's own buffer lands beside its file](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
-- [A handover loses a locale that the loop gives a C++ stream](a-replay-kept-a-passing-format.md), and some fills and formats.
+- [A C++ stream that the loop opens by the step's number is closed after a handover](a-replay-failed-an-open-stream.md), and drops its lines.
+- [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md).
+- [A launch script can remove another node's folder or file](a-second-nodes-script-deleted-the-results.md), and a Python job's cannot write over one.
+- [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
@@ -78,6 +82,7 @@ Nothing is lost.
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
 - [A launch script's monitor ignores SIGTERM](a-scripts-monitor-ignores-sigterm.md), so a script that waits for it never ends. Use `kill -9`.
+- [Three ordinary habits are misjudged](five-ordinary-habits-were-misjudged.md): a command ahead of a first dump, closing code that aborts without a command's answer, and a `chmod` of a distant source.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
 - [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
@@ -110,8 +115,8 @@ Each departs from promise 5, and costs only time.
 
 ### A report can mislead
 
-- [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md).
-- [Alone in check mode, the loop writes its own lines twice](check-mode-repeats-the-loops-lines.md).
+- [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md), if the kernel reads an open file or a command's output.
+- [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md), and some Fortran `OPEN`s fail.
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.
 - [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.
@@ -686,3 +691,9 @@ Each departs from promise 5, and costs only time.
 - [`create` and `amend` preloaded no runtime, or an old one](the-wrong-runtime-was-preloaded.md)
 - [The C interface crashed on some mistakes](the-c-interface-crashed-on-mistakes.md)
 - [Five ordinary habits of programs were misjudged](five-ordinary-habits-were-misjudged.md)
+- [A program that ended by `_exit` counted as cut off](a-bare-exit-counted-as-cut-off.md)
+- [A Python job's launch script could not move its results](a-python-jobs-script-stayed-confined.md)
+- [After a handover, `ENDFILE`, `REWIND` and `FLUSH` went wrong](a-units-other-statements-were-not-followed.md)
+- [An extended job dropped some records, and had others twice](an-extension-dropped-and-doubled-records.md)
+- [A leaver appended results that it had made from half a log](a-leaver-appended-false-results.md)
+- [Archives that Python held open were spoilt](pythons-open-archives-were-spoilt.md)

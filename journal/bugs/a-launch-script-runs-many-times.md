@@ -9,6 +9,8 @@
 | With `model > run.log`, each newcomer, resume and amendment empties the log | Only the files that the program opens are guarded |
 | With `echo a > deck; echo b >> deck`, nodes that start together can mix their lines | Every run writes the script's own files anew |
 | `model; echo done >> notes` adds a line for every run | Every run may add to a file |
+| `model; echo $? > exitcode` says 0 before the job has run | `create` and each leaver run that line too |
+| `echo a > f; gzip f` fails at `create` or `amend`, and with `gzip -f` on nodes that start together | Each run meets the files of another |
 
 **What to do.** Put such lines around `bellows run`, not in the script.
 

@@ -12,8 +12,10 @@ An independent tester of scientists' programs found it.
 
 **A wrong guess.** Going back to the trail's format is not enough. A format that hangs on `if (!log.is_open())` is not set a second time by the same process. So the loop's first change to each stream is made again when the run comes to that superstep.
 
-**Still open.** A handover or a resume does not carry a locale that the loop imbues, the fill of a wide stream or of a static one that the loop makes, and what a later iteration gives a stream that the loop has put on the heap. Nor anything after an amendment that changes the streams of `main()`. A format that is set under `if (first)` can be lost if that very iteration is begun again while it has set a passing one.
+**Locales.** A locale is code, and cannot travel. But its decimal point, separator and grouping now do, and the next process lays them over the stream's own.
+
+**Still open.** A handover or a resume does not carry the rest of a locale, such as its words and dates, the fill of a wide stream or of a static one that the loop makes, and what a later iteration gives a stream that the loop has put on the heap. Nor anything after an amendment that changes the streams of `main()`. A format that is set under `if (first)` can be lost if that very iteration is begun again while it has set a passing one.
 
 **Cost.** Sixteen bytes in the trail for each stream that the loop formats, and a lock whenever a stream is destroyed.
 
-**Tests.** Those with `format` in their names, in `tests/e2e/test_loop_state.py`. `test_a_streams_locale_moves_with_the_loop` is expected to fail. The other losses have no test.
+**Tests.** Those with `format` or `locale` in their names, in `tests/e2e/test_loop_state.py`. `test_a_locales_words_move_with_the_loop_too` is expected to fail. The other losses have no test.

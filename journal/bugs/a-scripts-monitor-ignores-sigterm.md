@@ -6,6 +6,8 @@ Found by an independent tester of programs' habits.
 
 **Cause.** A scheduler sends SIGTERM to all of a job's processes, and the script must outlive that for its node to leave in order. So it is started with SIGTERM and SIGINT blocked and ignored, and its children inherit that.
 
-**Still open.** No fix has been tried. End the monitor with `kill -9`.
+**Tried.** The guard's library gave SIGTERM back to each child of the script. `sleep 12 & model; kill $!; wait` then ended. But a SIGTERM to all of the node's processes now killed the `cat` of `model | cat`, which costs the node its output and its exit code. That is worse, and was not kept.
+
+**Still open.** A child cannot tell the script's signal from the scheduler's without a handler of ours in every command. End the monitor with `kill -9`.
 
 **Test.** `test_a_script_can_end_its_monitor`, in `tests/e2e/test_script_monitor.py`, is expected to fail.

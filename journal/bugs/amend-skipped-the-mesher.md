@@ -15,4 +15,15 @@ JOB notes what such a run has made, so only the user's own edit is kept. `amend`
 **Wrong guesses.** That a command's words tell what it reads. That it would do to run every command again: a model with random numbers would then change at each `amend`.
 And `amend` may not replace a file on the way by itself. After two amendments, a log looks just as untouched.
 
+**Three more ways,** which another independent tester found:
+
+| The command was skipped though | Cause | Fix |
+|---|---|---|
+| `main()` had just written another deck | Both fell in one tick of the files' clock, so the deck counted as the command's work | The command waits for the next tick |
+| A folder of sources had been swapped | No file's time had changed | A source that JOB has noted is judged by its hash |
+| A second command, which filters its result, had changed | That one ran alone, on its own earlier result | `amend` asks for the file to be removed |
+
+**Still open.** The job keeps the old model, silently, if only the command's environment or working folder has changed, or a source that it found by a pattern has gone. Remove the model before `amend`. No fix was tried: `create` would have to record what each command reads, and it does not watch them.
+
 **Tests.** `test_amend_makes_an_input_again_from_an_edited_deck` and those after it, in `tests/e2e/test_own_files.py`.
+`test_amend_sees_any_other_reason_for_a_new_mesh` is expected to fail.

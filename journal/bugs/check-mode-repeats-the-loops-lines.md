@@ -6,6 +6,12 @@ Found by the developer of [the fix for streams' formats](a-replay-kept-a-passing
 
 **Cause.** Check mode runs each iteration a second time. Only a process of a job follows its files, which [a repeat](repeated-calls-wrote-twice.md) needs in order to hold writes back. [A kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md) are repeated for the same reason.
 
-**Still open.** No fix has been tried. Use `emit`, and run check mode in a folder whose files do not matter.
+**Fix.** The second run of each decision is made in a copy without files, and so are the rehearsals of each superstep's tiles. The fresh process that check mode asks has no files either, unless it disagrees. A loop that makes a folder, which used to fail at the second try, now passes.
 
-**Test.** `test_the_loop_writes_each_line_once_in_check_mode`, in `tests/e2e/test_loop_state.py`, is expected to fail.
+**Wrong guess.** That each tile could have a copy of its own. `heat 64 10` then took 4.7 s in check mode.
+
+**Cost.** Two copies for each superstep: that run went from 0.27 to 0.63 s. Each copy replays the iteration from its top.
+
+**Still open** for a program that fails in a copy, and so is checked as before. A Fortran loop ends with an error if it opens a unit with `status='replace'` and leaves it open, or deletes a file by `status='old'`.
+
+**Tests.** `test_the_loop_writes_each_line_once_in_check_mode`, in `tests/e2e/test_loop_state.py`, and `test_check_mode_leaves_the_same_bytes`, in `tests/e2e/test_file_idioms.py`. The one after that is expected to fail.

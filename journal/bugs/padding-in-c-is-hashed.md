@@ -4,7 +4,10 @@
 
 **Cause.** Such a copy brings whatever the stack held in the struct's padding. Bellows clears that in C++, and [in Fortran that has debugging information](a-sent-item-carries-padding.md). From C it hears only a size.
 
-**Still open.** A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. No call names the type, so such a list is also exported as bytes. A macro could pass the text of the `sizeof`, to be looked up in the debugging information; that has not been tried.
+**Still open.** A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. No call names the type, so such a list is also exported as bytes. A macro could pass the text of the `sizeof`, to be looked up in the debugging information. That has not been tried: Fortran's types are found by an address, but `sizeof *item` would need a parser of C's expressions and scopes.
+
+Fortran that is built with `-gsplit-dwarf` or `-g1` was seen to be like a stripped program. Its `.dwo` files are not read, since a job keeps no copy of them, and nodes could then differ.
+With `-fpack-derived` the test program aborts and gives no digest. That flag also changes the module's own types.
 
 `-ftrivial-auto-var-init=zero` was tried, as a flag to hand to every program. With gcc 12 and clang 19 it clears padding that comes from the stack, but not from the heap, and clang 14 refuses it. It would also zero every kernel's local arrays.
 

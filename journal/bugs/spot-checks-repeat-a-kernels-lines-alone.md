@@ -6,6 +6,12 @@ Found by an independent tester of the clients.
 
 **Cause.** Spot checks rehearse the kernel. Only a process of a job follows its files, which [a repeat](repeated-calls-wrote-twice.md) needs in order to keep positions right.
 
-**Still open.** No fix has been tried. Use `emit`, or run it as a job.
+**Fix.** Alone, each check runs in a copy of the process that only seems to use files, as the guard's copies do (`check_in_sandbox` in `solo.cpp`). If a check fails there, it and all later ones run in the process itself, so no program is accused for what a copy lacks.
 
-**Test.** `test_a_kernel_writes_each_line_once_when_it_runs_alone` is expected to fail.
+**Not taken: to follow the files as a job does.** That needs marks in JOB and, for Python, a preloaded runtime. And one process would cease to be an independent reference for the tests of files.
+
+**Cost.** A copy took about 7 ms on a busy machine, so fewer very small tiles are checked when a phase first runs. There, single runs of `heat 64 10` went from 0.06 to 0.16 s, and of `heat 6000 100` from 9.3 to 9.6 s.
+
+**Still open** for a program that cannot run in a copy: one whose kernel reads a file that stays open or a command's output, or whose check computes for over 10 s.
+
+**Tests.** `test_a_kernel_writes_each_line_once_when_it_runs_alone`, in `tests/e2e/test_file_idioms.py`. `test_also_if_it_reads_a_commands_output` is expected to fail.
