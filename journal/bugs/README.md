@@ -123,6 +123,7 @@ Each departs from promise 5, and costs only time.
 - [A faulty node exits with 0 if it is also released, and a leaver exits with 1 if it could not be released](exit-codes-where-promises-collide.md).
 - [SIGTERM in a node's first 10 ms kills it](a-signal-before-a-node-has-begun.md), where it should exit with 0.
 - [`status` in a snapshot of JOB's volume can show the original](a-volumes-snapshot-was-the-original.md), and `release` can reach it.
+- [After two faults, `status` can show a save whose second copy is still being made](a-successor-shows-a-save-that-was-replaced.md).
 - [A sick node can be named late, or only as lost](a-sick-node-can-go-unnamed.md).
 - [A coordinator that is paused, or whose mount hangs, reports late](a-stuck-coordinator-reports-late.md).
 
@@ -133,6 +134,8 @@ Each departs from promise 5, and costs only time.
 - [A node aborted on a pull that it had put off, and no longer needed](a-copy-that-had-come-was-pulled-again.md)
 - [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)
 - [After an even split, the save went to JOB too late for a leaver](a-rescue-began-too-late-for-a-leaver.md)
+- [A checkpoint that proved damaged still stood in for cut-off holders](a-damaged-checkpoint-excused-the-holders.md)
+- [A sound save was shown with one copy](a-later-tally-struck-out-the-keepers.md)
 - [A damaged copy let a leaver go early](damage-let-a-leaver-go-early.md)
 - [A Python record with a member of no length failed its snapshot](a-member-of-no-length-failed-a-snapshot.md)
 - [Holders that had saved on, unreported, were not waited for](holders-of-a-later-save-were-ignored.md)

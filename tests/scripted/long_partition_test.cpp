@@ -1,5 +1,6 @@
 // However long a partition lasts, a save is given up only if its holders show life nowhere.
 
+#include "store/checkpoint/checkpoints.hpp"
 #include "timed_script.hpp"
 
 namespace bellows::sim {
@@ -43,6 +44,26 @@ class LongPartition : public TimedScript {
     run_for(10);
     cut({0, 1, 2, 3}, {4, 5, 6, 7}, 200);
     run_for(GetParam() == 1 ? 1 : 15);
+  }
+
+  /// The last of them is of the last save, and gets a damaged part or manifest. Gives its step.
+  Step damage_the_last_of(int checkpoints) {
+    adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(100'000); };
+    begin(5);
+    wire::Request request;
+    request.mutable_checkpoint();
+    for (int made = 0; made < checkpoints; ++made) {
+      run_for(10);
+      client().ask(request);
+    }
+    run_for(10);
+    const auto disk = std::make_shared<Volume::Mount>(cluster().job_volume(), 0);
+    const auto last = store::Checkpoints(disk).list().manifests.at(0);
+    EXPECT_EQ(last.cursor().step(), node(0).copies().inventory().kept_step());
+    EXPECT_TRUE(cluster().job_volume()->damage(
+        "checkpoints/" + last.name() + (GetParam() == 1 ? "/part-" : "/manifest"),
+        cluster().random()));
+    return last.cursor().step();
   }
 
   void expect_the_save_to_last_for(Seconds cut_s) {
@@ -352,6 +373,36 @@ TEST_P(LongPartition, ButSuspendsItInTimeIfTheHoldersAreDead) {
   EXPECT_EQ(events("suspended").size(), 1);
   ASSERT_EQ(machine(3).process, nullptr);
   start(3);
+}
+
+TEST_P(LongPartition, HoldersAreWaitedForOnceTheCheckpointProvesDamaged) {
+  const Step saved = damage_the_last_of(2);
+  const auto [pair, others] = holders_and_others(5);
+  cut(pair, others, 45);
+  run_until_event("rollback");
+  EXPECT_EQ(restored_step(), saved);
+}
+
+TEST_P(LongPartition, SoTheyAreIfItWasTheOnlyOneAndTheyNeverHearOfTheirLoss) {
+  const Step saved = damage_the_last_of(1);
+  const auto [pair, others] = holders_and_others(5);
+  cut(pair, others, 200);
+  for (const int number : pair) ++machine(number).ledger_cuts;
+  run_for(150);
+  for (const int number : pair) --machine(number).ledger_cuts;
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_EQ(restored_step(), saved);
+}
+
+TEST_P(LongPartition, IfTheyAreDeadThatJobStillDoesNotStartAgain) {
+  damage_the_last_of(1);
+  cluster().job_disk().remove("checkpoints");
+  const auto [pair, others] = holders_and_others(5);
+  for (const int number : pair) node(number).cut_power();
+  run_until([&] { return cluster().alive().empty(); });
+  EXPECT_EQ(cluster().record().cause(), wire::NO_CHECKPOINT_LEFT);
+  cluster().job_disk().create(store::kStartAgain)->close();
+  start(0);
 }
 
 TEST_P(LongPartition, HoldersInALongKernelShowLife) {

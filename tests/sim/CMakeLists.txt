@@ -86,6 +86,7 @@ add_test(NAME sim_fresh_711007274
          COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 711007274)
 add_test(NAME sim_fresh_700052654 COMMAND bellows-sim --seed 700052654)
 add_test(NAME sim_fresh_800001122 COMMAND bellows-sim --last-copy --seed 800001122)
+add_test(NAME sim_fresh_1000500780 COMMAND bellows-sim --last-copy --seed 1000500780)
 add_test(NAME sim_fresh_710000760 COMMAND bellows-sim --short-steps --seed 710000760)
 add_test(NAME sim_fresh_800130003
          COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 800130003)

@@ -17,9 +17,9 @@ std::optional<wire::Beacon> Beacon::next_for(Place& place, bool is_wanted, Secon
     place.next = context_.after(interval);
     auto& inventory = *beacon.mutable_inventory() = list_copies_();
     inventory.set_node(context_.self());
-    erase_if(*inventory.mutable_saves(), [&](const wire::Holding& save) {
-      return save.runs().empty() || save.step() <= context_.order().checkpoint_step();
-    });
+    // Those that are on disk are listed too, since the checkpoint may prove damaged.
+    erase_if(*inventory.mutable_saves(),
+             [](const wire::Holding& save) { return save.runs().empty(); });
     for (auto& save : *inventory.mutable_saves()) save.clear_cursor();
   }
   // A working member shows that it lives even if it has no copies that count.

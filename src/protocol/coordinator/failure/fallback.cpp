@@ -31,6 +31,7 @@ bool is_retiring_anyone(const wire::Record& record) {
 // ---- Choosing.
 
 std::optional<Fallback::Choice> Fallback::choose() {
+  expected_step_ = std::max(expected_step_, office_.order().checkpoint_step());
   if (!office_.context.due(next_try_) || is_retiring_anyone(office_.draft())) return std::nullopt;
   if (!look_ || look_->era != office_.draft().era()) look();
   if (!look_->is_confirmed) confirm_look();
@@ -155,8 +156,8 @@ std::optional<wire::Stop> Fallback::objection_to_start(const Listing& listing) c
     return objection(
         "the checkpoint that it was amended at is lost; amend it again, with `--unchecked "
         "checkpoint`, to go on from an earlier one");
-  const bool has_had_one = office_.order().checkpoint_step() > 0 || listing.has_condemned ||
-                           !listing.damage.empty() || !condemned_.empty() || !doubted_.empty();
+  const bool has_had_one = expected_step_ > 0 || listing.has_condemned || !listing.damage.empty() ||
+                           !condemned_.empty() || !doubted_.empty();
   if (!has_had_one || listing.may_start_again) return std::nullopt;
   if (const Step step = first_step_to_repeat(office_.draft()); step != kNoStep) {
     return objection(fmt::format(
@@ -270,6 +271,7 @@ void Fallback::try_later(const std::string& why) {
 }
 
 void Fallback::reset() {
+  expected_step_ = 0;
   doubted_.clear();
   failing_since_.clear();
   given_up_.clear();

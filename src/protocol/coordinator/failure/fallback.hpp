@@ -41,6 +41,8 @@ class Fallback {
 
   /// The job has been restored. The next recovery gives the unreadable another chance.
   void reset();
+  /// The step of the newest checkpoint that the job believed in when it first had to choose.
+  Step expected_step() const { return expected_step_; }
 
  private:
   using Listing = store::Checkpoints::WaryListing;
@@ -78,6 +80,7 @@ class Fallback {
   std::map<std::string, Seconds> failing_since_;
   std::map<std::string, std::string> given_up_;  ///< With why.
   std::map<NodeId, int> times_failed_alone_;
+  Step expected_step_ = 0;
   Seconds next_try_ = 0;
   Seconds next_hang_counts_ = 0;
 };

@@ -453,18 +453,21 @@ void Recovery::restore_from_memory(Save save) {
 }
 
 /// A save that is still in memory is given up only for a checkpoint that has come as far. The one
-/// that the history names may have been found damaged since.
+/// that the history names may have been found damaged since, and holders that it had made needless
+/// are then called back after all.
 void Recovery::restore_from_disk(Step in_memory) {
   const auto choice = fallback_.choose();
   if (!choice) return;
   const auto restore = choice->restore.value_or(wire::Restore());
-  if (restore.cursor().step() < in_memory) {
+  const Step relied_on = office_.is_save_on_disk() ? office_.saved_step : 0;
+  if (restore.cursor().step() < std::max(in_memory, relied_on)) {
     office_.edit_order().set_checkpoint_step(restore.cursor().step());
     office_.needs_review = true;
   } else if (!choice->objection) {
     survey_.assume_lists(choice->list_units);
     lay_out_afresh(restore);
   } else {
+    office_.edit_order().set_checkpoint_step(fallback_.expected_step());
     office_.end_job(*choice->objection);
   }
 }

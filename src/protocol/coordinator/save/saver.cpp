@@ -252,7 +252,9 @@ void Saver::failed(const wire::Goal& goal, const std::string& error) {
 
 void Saver::owners_hold(const wire::Goal& goal, const wire::GoalTally& tally) {
   const bool keepers_too = goal.keepers_too() && tally.all_hold();
-  if (!is_itemised(goal) && in_catalog_.emplace(goal.cut(), keepers_too).second)
+  // While the tree changes, a tally by one shape can be older than the last by the other.
+  if (!is_itemised(goal) && !in_catalog_.contains({goal.cut(), true}) &&
+      in_catalog_.emplace(goal.cut(), keepers_too).second)
     office_.catalog.hear_tally(cut_of(goal), *office_.context.layout(goal.layout()), keepers_too);
   if (goal.has_digest()) return;
   edit(goal).set_digest(tally.digest());

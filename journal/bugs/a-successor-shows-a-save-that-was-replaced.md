@@ -1,0 +1,12 @@
+# After two faults, status can show a save whose second copy is still being made
+
+**Still open.** Found by the simulator, in one of 100,000 fresh seeds.
+
+**How it shows.** A firewall parted a job of two nodes. One went on alone, reported `exposed`, replaced its copy of the save by a later cut, and crashed. A newcomer took the role, and rightly brought the save back from the other node.
+During that repair `status` gave its step as `saved_step`, where it should give 0 until there are two copies again. Nothing was lost.
+
+**Cause.** That a save has been given up is noted only in the order, and the newcomer had heard none. It takes the repair for that of an ordinary loss.
+
+**Not tried.** The history's summary could carry the `exposed` event. That changes a stored format.
+
+**Test.** Seed 1000030724, in `tests/sim/known-failures.txt`.
