@@ -135,6 +135,7 @@ Each departs from promise 5, and costs only time.
 - [A leaver waited for a checkpoint that nobody had ordered](a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md)
 - [After an even split, the save went to JOB too late for a leaver](a-rescue-began-too-late-for-a-leaver.md)
 - [A checkpoint that proved damaged still stood in for cut-off holders](a-damaged-checkpoint-excused-the-holders.md)
+- [Holders were taken for dead because JOB had been away](an-outage-of-job-silenced-the-holders.md)
 - [A sound save was shown with one copy](a-later-tally-struck-out-the-keepers.md)
 - [A damaged copy let a leaver go early](damage-let-a-leaver-go-early.md)
 - [A Python record with a member of no length failed its snapshot](a-member-of-no-length-failed-a-snapshot.md)

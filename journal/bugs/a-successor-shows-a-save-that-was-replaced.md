@@ -1,6 +1,6 @@
 # After two faults, status can show a save whose second copy is still being made
 
-**Still open.** Found by the simulator, in one of 100,000 fresh seeds.
+**Still open.** Found by the simulator, in two of 200,000 fresh seeds: 1000030724 and 1100502106.
 
 **How it shows.** A firewall parted a job of two nodes. One went on alone, reported `exposed`, replaced its copy of the save by a later cut, and crashed. A newcomer took the role, and rightly brought the save back from the other node.
 During that repair `status` gave its step as `saved_step`, where it should give 0 until there are two copies again. Nothing was lost.

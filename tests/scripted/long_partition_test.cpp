@@ -66,6 +66,33 @@ class LongPartition : public TimedScript {
     return last.cursor().step();
   }
 
+  /// No node can use the beacons for a while, and the holders' mounts are the last to come back.
+  void expect_the_wait_to_outlast(MountHealth::Kind trouble) {
+    begin(5);
+    const auto [pair, others] = holders_and_others(5);
+    const Step saved = node(0).copies().inventory().kept_step();
+    cut(pair, others, 185);
+    for (const int number : pair) ++machine(number).ledger_cuts;
+    prevent_rescue();
+    run_for(150);  // Silent ones would no longer be waited for.
+    for (const int number : pair)
+      machine(number).mount = {
+          .kind = MountHealth::kFailsWrites, .paths = "beacons", .spares_nothing = true};
+    machine(0).mount = {.kind = trouble,
+                        .paths = "beacons",
+                        .spares_nothing = true,
+                        .hangs_until = cluster().now() + 20,
+                        .hangs_history = true};
+    run_for(20);
+    machine(0).mount = {};
+    run_for(3);
+    for (const int number : pair) machine(number).mount = {};
+    run_for(5);
+    for (const int number : pair) --machine(number).ledger_cuts;
+    run_until([&] { return !events("rollback").empty(); });
+    EXPECT_GE(restored_step(), saved);
+  }
+
   void expect_the_save_to_last_for(Seconds cut_s) {
     const Step saved = node(0).copies().inventory().kept_step();
     if (GetParam() == 1) {
@@ -403,6 +430,10 @@ TEST_P(LongPartition, IfTheyAreDeadThatJobStillDoesNotStartAgain) {
   EXPECT_EQ(cluster().record().cause(), wire::NO_CHECKPOINT_LEFT);
   cluster().job_disk().create(store::kStartAgain)->close();
   start(0);
+}
+
+TEST_P(LongPartition, HoldersAreNotTakenForDeadWhileTheFolderFails) {
+  expect_the_wait_to_outlast(GetParam() == 1 ? MountHealth::kFailsReads : MountHealth::kHangs);
 }
 
 TEST_P(LongPartition, HoldersInALongKernelShowLife) {

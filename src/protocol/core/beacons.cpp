@@ -33,19 +33,23 @@ void remove_beacon(store::Disk& job, const std::string& name) {
   job.remove(path_of(name));
 }
 
+/// One bad file must not hide the others. But a look that could read none has not found silence.
 std::vector<wire::Beacon> read_beacons(store::Disk& job) {
   std::vector<wire::Beacon> beacons;
+  std::string failure;
   for (const auto& file : job.list(kFolder)) {
     if (file.ends_with(".new")) continue;
     const auto path = fmt::format("{}/{}", kFolder, file);
     wire::Beacon beacon;
     try {
       if (!beacon.ParseFromString(job.read(path, 0, job.size(path).value_or(0)))) continue;
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      failure = error.what();
       continue;
     }
     if (beacon.beat() != 0) beacons.push_back(std::move(beacon));
   }
+  if (beacons.empty() && !failure.empty()) throw Error("{}", failure);
   return beacons;
 }
 

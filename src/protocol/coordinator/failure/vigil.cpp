@@ -35,10 +35,14 @@ void Vigil::note(Place& place, Seconds asked_at, std::optional<std::vector<wire:
   place.next_read = office_.context.now() + tuning::kBeaconInterval;
   office_.needs_review = true;
   if (!found) return;
-  place.read_at = asked_at;
+  // While this node could not read the place, the holders may not have been able to write to it.
+  const Seconds gap = asked_at - std::exchange(place.read_at, asked_at);
+  const Seconds unwatched = std::max(
+      0.0, gap - std::max(2 * tuning::kBeaconInterval, office_.context.failure_timeout() / 2));
   // One that has moved to the other place, or gone out, is still given its time.
   for (auto& beacon : *found) {
     Seen& seen = place.seen[beacon.name()];
+    seen.changed_at = std::min(seen.changed_at + unwatched, office_.context.now());
     if (seen.beacon.beat() != beacon.beat() ||
         seen.beacon.inventory().node() != beacon.inventory().node())
       seen = {std::move(beacon), office_.context.now()};
