@@ -69,6 +69,11 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 Nothing is lost.
 
+- [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
+- [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).
+- [A newcomer that loses large packets towards one rack joins again and again](an-mtu-is-tested-on-one-path.md). It has no test.
+- [A ledger whose members all restart at new addresses does not return](a-ledger-whose-members-all-moved-is-stuck.md). It has no test.
+- [A member that is gone for good can keep the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md). It has no test.
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.

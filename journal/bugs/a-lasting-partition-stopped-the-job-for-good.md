@@ -19,3 +19,12 @@ Now a writer that finds no room says so, and a late writer's tiles also go to th
 
 **Test.** `LongPartition.TheirSaveGoesByWayOfTheFolder`, `SoDoesThatOfAnEvenSplit` and `AWriterThatDiesMeanwhileIsReplaced`, and `test_the_save_of_holders_that_stay_cut_off_goes_by_way_of_the_folder`.
 Older tests of `LongPartition`, `Exits` and `Everyday` require the save to come from memory after a long cut. They keep their checks, on a disk that refuses the summons. Each kind of scene also runs on a sound disk.
+
+Each part of the fix was later taken out, and its scripts were seen to fail:
+
+| Without | These fail |
+|---|---|
+| The summons | `TheirSaveGoesByWayOfTheFolder`, `SoDoesThatOfAnEvenSplit` |
+| Other holders for a late writer's tiles | `AWriterThatDiesMeanwhileIsReplaced`, `SoIsOneWhoseMountFails` |
+| Making room, or noting that the checkpoint was reported | `AnOlderCheckpointMakesRoomForThatSaveWhichIsReportedOnce` |
+| A summons for a suspension | `ANewcomerSuspendsTheJobByWayOfTheFolder` |

@@ -20,4 +20,4 @@ In two runs on 32 idle cores, the release then stalled for 1.4 s, and the 400 we
 
 **Wrong guesses.** The catalog, lost inventories and the releaser's quadratic loops were all suspected. In the slowest supersteps no turn of the protocol took over 20 ms of processor time. The simulator's tiles cost exactly the same, so it could not show the keepers.
 
-**Tests.** `Keepers.AreEvenThoughNearlyEveryTileIsALargePartOfItsNodesWork`, where one keeper had 13 shares, and `tests/known/test_thousand.py`, which needs 32 cores.
+**Tests.** `Keepers.AreEvenThoughNearlyEveryTileIsALargePartOfItsNodesWork`, where one keeper had 13 shares, and `tests/known/test_thousand.py`, which needs 32 cores. The first was seen to fail with the bound on a keeper taken out.

@@ -9,3 +9,5 @@
 **Cost.** Where each look takes longer than that, dead holders are waited for longer: for four or five looks.
 
 **Test.** `LongPartition.HoldersAreNotTakenForDeadWhileTheFolderFails`, with reads that fail and with reads that hang.
+
+**A wrong test.** At first it passed without the fix. It asked a node for the saved step before that node had heard of the save, and so compared the rollback with step 0. Older tests of `LongPartition` did the same. All now ask the history too.

@@ -8,4 +8,4 @@
 
 **Cost.** A save that sends nothing for so long, and would have ended, is begun again. The patience doubles each time.
 
-**Test.** `Standstill.*`. None covers a pull that hangs during a resize.
+**Test.** `Standstill.*`. With the limit taken out, `ARepairThatTheCatalogNeverHearsOfDoesNotEndAllSaves` fails. None covers a pull that hangs during a resize.

@@ -6,4 +6,4 @@
 
 **Fix.** It now says "until the job saves on two nodes".
 
-**Test.** `Text.AnExposedJobIsToldThatItNeedsTwoNodes`.
+**Test.** `Text.AnExposedJobIsToldThatItNeedsTwoNodes`, which was seen to fail with the old sentence.

@@ -12,6 +12,16 @@ using ::testing::IsEmpty;
 
 class LongPartition : public TimedScript {
  protected:
+  /// The nodes keep a save only a moment after it has been reported.
+  Step last_saved() {
+    Step step = node(0).copies().inventory().kept_step();
+    for (const auto& event : cluster().whole_history()) {
+      if (event.event() == "saved") step = std::max<Step>(step, event.step());
+    }
+    EXPECT_GT(step, 0);
+    return step;
+  }
+
   wire::Restore pause_all_but_one() {
     for (const int number : {1, 2, 3}) node(number).pause(300);
     const Seconds paused_at = cluster().now();
@@ -37,7 +47,7 @@ class LongPartition : public TimedScript {
   void split_evenly_over_a_slow_disk() {
     adjust_ = [](Scenario& scenario) {
       scenario.settings.set_saves_within_rack(true);
-      scenario.part_s = 5;
+      scenario.part_s = 15;
     };
     checks_last_copy_ = true;
     begin(8, 0, 4);
@@ -70,18 +80,19 @@ class LongPartition : public TimedScript {
   void expect_the_wait_to_outlast(MountHealth::Kind trouble) {
     begin(5);
     const auto [pair, others] = holders_and_others(5);
-    const Step saved = node(0).copies().inventory().kept_step();
+    const Step saved = last_saved();
     cut(pair, others, 185);
     for (const int number : pair) ++machine(number).ledger_cuts;
     prevent_rescue();
     run_for(150);  // Silent ones would no longer be waited for.
     for (const int number : pair)
       machine(number).mount = {
-          .kind = MountHealth::kFailsWrites, .paths = "beacons", .spares_nothing = true};
+          .kind = MountHealth::kFailsWrites, .paths = "beacons/", .spares_nothing = true};
+    run_for(2);
     machine(0).mount = {.kind = trouble,
-                        .paths = "beacons",
+                        .paths = "beacons/",
                         .spares_nothing = true,
-                        .hangs_until = cluster().now() + 20,
+                        .hangs_until = trouble == MountHealth::kHangs ? cluster().now() + 20 : 0,
                         .hangs_history = true};
     run_for(20);
     machine(0).mount = {};
@@ -94,7 +105,7 @@ class LongPartition : public TimedScript {
   }
 
   void expect_the_save_to_last_for(Seconds cut_s) {
-    const Step saved = node(0).copies().inventory().kept_step();
+    const Step saved = last_saved();
     if (GetParam() == 1) {
       prevent_rescue();
       for (int half = 0; half < 2; ++half) run_for(cut_s / 2 - 1);
@@ -167,7 +178,7 @@ TEST_P(LongPartition, TheirSaveGoesByWayOfTheFolder) {
   begin(5);
   run_for(10);
   const auto [pair, others] = holders_and_others(5);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   cut(pair, others, 250);
   reclaim(others.back(), others.back() + 1);
   run_for(120);
@@ -180,7 +191,7 @@ TEST_P(LongPartition, SoDoesThatOfAnEvenSplit) {
   adjust_ = [](Scenario& scenario) { scenario.settings.set_saves_within_rack(true); };
   begin(8, 0, 4);
   run_for(10);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   cut({0, 1, 2, 3}, {4, 5, 6, 7}, 280);
   run_for(160);
   EXPECT_EQ(events("rollback").size(), 1);
@@ -192,7 +203,7 @@ TEST_P(LongPartition, SoDoesThatOfAnEvenSplit) {
 
 TEST_P(LongPartition, AnEvenSplitLeavesTimeForASlowDiskBeforeADeadline) {
   split_evenly_over_a_slow_disk();
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   reclaim(1, 2);
   EXPECT_LT(time_until_gone(1, 2), 120);
   EXPECT_EQ(events("rollback").size(), 1);
@@ -201,7 +212,7 @@ TEST_P(LongPartition, AnEvenSplitLeavesTimeForASlowDiskBeforeADeadline) {
 
 TEST_P(LongPartition, SoItDoesIfAllOfTheCoordinatorsSideAreAskedBack) {
   split_evenly_over_a_slow_disk();
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   reclaim(0, 4);
   EXPECT_LT(time_until_gone(0, 4), 120);
   run_until_event("rollback");
@@ -210,7 +221,7 @@ TEST_P(LongPartition, SoItDoesIfAllOfTheCoordinatorsSideAreAskedBack) {
 
 TEST_P(LongPartition, AWriterThatDiesMeanwhileIsReplaced) {
   begin(4);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   cut({0}, {1, 2, 3}, 290);
   cut({1}, {2, 3}, 290);
   cut({2}, {3}, 290);
@@ -228,7 +239,7 @@ TEST_P(LongPartition, SoIsOneWhoseMountFails) {
   begin(5);
   run_for(10);
   const auto [pair, others] = holders_and_others(5);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   cut(pair, others, 280);
   machine(GetParam() == 1 ? pair[0] : others.back()).mount = {.kind = MountHealth::kFailsWrites,
                                                               .paths = "checkpoints"};
@@ -250,7 +261,7 @@ TEST_P(LongPartition, AnOlderCheckpointMakesRoomForThatSaveWhichIsReportedOnce) 
   make_checkpoint();
   cluster().job_volume()->set_quota(cluster().job_volume()->bytes_of_checkpoints() * 5 / 4);
   const auto [pair, others] = holders_and_others(5);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   cut(pair, others, 200);
   run_for(120);
   EXPECT_EQ(events("rollback").size(), 1);
@@ -371,7 +382,7 @@ TEST_P(LongPartition, HoldersAreWaitedForThoughOthersTakeTheirNames) {
 TEST_P(LongPartition, HoldersThatHaveSavedOnUnreportedAreWaitedFor) {
   begin(3, 1);
   run_for(5);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   fill_disk(45);
   run_for(10);
   give_the_role_to_a_newcomer(200);
@@ -381,7 +392,7 @@ TEST_P(LongPartition, HoldersThatHaveSavedOnUnreportedAreWaitedFor) {
 
 TEST_P(LongPartition, ANewcomerThatIsAskedBackDoesNotEndTheJob) {
   begin(3, 1);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   give_the_role_to_a_newcomer(300);
   node(3).demand_release(120);
   run_for(120);
@@ -439,7 +450,7 @@ TEST_P(LongPartition, HoldersAreNotTakenForDeadWhileTheFolderFails) {
 TEST_P(LongPartition, HoldersInALongKernelShowLife) {
   begin(5);
   const auto [pair, others] = holders_and_others(5);
-  const Step saved = node(0).copies().inventory().kept_step();
+  const Step saved = last_saved();
   for (const int number : pair) {
     machine(number).next_kernel_delay = 70;
     machine(number).kernel_ends_at = cluster().now() + 70;

@@ -24,5 +24,30 @@ TEST_P(OpenLinkBugs, ALinkThatBarelyCarriesHeartbeatsIsFoundSoon) {
   require(!events("lost").empty(), "the link still held the job after 15 failure timeouts");
 }
 
+// 20 kB/s, at which one node's own link is found within five failure timeouts.
+TEST_P(OpenLinkBugs, ARacksUplinkThatCrawlsIsFound) {
+  expect_to_fail("a-crawling-path-is-not-found.md", "still held the job");
+  adjust_ = [](Scenario& scenario) {
+    scenario.fabric.face_scale = 100;
+    scenario.fabric.queue = 1.5;
+  };
+  begin(6, 0, 3);
+  cluster().network().share_uplink(1, 0, 20'000 / cluster().scenario().fabric.uplink_bytes_per_s);
+  const auto steps = events("step").size();
+  run_for(15 * kTimeout);
+  require(!events("lost").empty() || events("step").size() > steps + 30,
+          "the uplink still held the job after 15 failure timeouts");
+}
+
+TEST_P(OpenLinkBugs, APartitionThatTheCoordinatorBridgesHoldsTheJobNoLongerThanAWholeOne) {
+  expect_to_fail("a-bridged-partition-holds-the-job.md", "the job stands");
+  begin(20);
+  cut({1, 2, 3, 4, 5, 6, 7}, {8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19}, 200);
+  run_for(10);
+  const auto steps = events("step").size();
+  run_for(100);
+  require(events("step").size() > steps, "the job stands");
+}
+
 }  // namespace
 }  // namespace bellows::sim
