@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import gc
 import importlib
 import linecache
 import os
@@ -57,6 +58,14 @@ def serve(code: Callable[[], Any]) -> Any:
         message = describe(error)
     native.fail(message.encode(errors="replace"))
     return None
+
+
+def serve_body(body: Callable[[], bool]) -> bool:
+    """One that was given up may have left a file open in a cycle of objects, and so locked."""
+    goes_on = serve(body)
+    if goes_on is None:
+        gc.collect()
+    return bool(goes_on)
 
 
 def import_rest_of_numpy() -> None:

@@ -263,7 +263,7 @@ class Program:
         self._modes = Modes()
         native.return_on_failure(program)
         native.keep_with_loop(program, calls.thread_state_key())
-        callback = native.Body(lambda loop, _: bool(calls.serve(lambda: self._iterate(body, loop))))
+        callback = native.Body(lambda loop, _: calls.serve_body(lambda: self._iterate(body, loop)))
         with calls.sources_in_memory(), read_only.enforced():
             self._watch = state.Watch(state.roots_of([*self._functions, body]))
             try:

@@ -104,8 +104,14 @@ def test_a_successor_leaves_a_rotated_log_alone(job: Job, flag: str) -> None:
         {"before": "with open('f', 'a') as f: print(2, n, 'O', sep='\\n', file=f)"},
         {"main": "f = open('f', 'w')", "after": "f.write(f'[{n}]' + ',\\n' * (n < last))"},
         {"main": "f = open('f', 'w', encoding='utf-8-sig')", "after": "print(n, file=f)"},
+        {"main": "f = open('f', 'wb')", "before": "os.pwrite(f.fileno(), bytes([n]), n)"},
+        {"before": "os.system(f'echo {n} >> f')"},
+        {
+            "before": "os.write(os.open('f', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b'%d' % n)"
+            "; os.system(f'echo {n} >> g')"
+        },
     ],
-    ids=["frames", "appended-frames", "list", "mark"],
+    ids=["frames", "appended-frames", "list", "mark", "placed", "command", "replayed"],
 )
 def test_an_extended_job_has_each_record_once(job: Job, parts: dict[str, str]) -> None:
     end = "f.close()" if "main" in parts else "pass"
@@ -141,6 +147,43 @@ logging.root.addHandler(logging.handlers.RotatingFileHandler("log", "a", 62, 9))
     )
     if differences_of_an_extension(job, command):
         pytest.fail("the replay has rotated the log once more")
+
+
+@pytest.mark.parametrize(
+    "main, before, after",
+    [
+        ("", "os.makedirs(f'd{n}', exist_ok=True); os.chdir(f'd{n}')", "os.chdir('..')"),
+        (
+            "import gc, netCDF4; gc.disable()",
+            "f = netCDF4.Dataset(f'd{n}', 'w'); f.createVariable('v', 'f8')",
+            "f.close()",
+        ),
+    ],
+    ids=["folder", "dataset"],
+)
+def test_a_rollback_leaves_no_half_iteration(job: Job, main: str, before: str, after: str) -> None:
+    command = script(main, before, after)
+    go_on_from_a_checkpoint(job, command(13), command(10**6))
+    roll_back_across(job, 10)
+    beyond = max(event["step"] for event in job.events.all("step")) + 20
+    job.wait_status(lambda status: status["step"] > beyond, "the place of the crash")
+    last = finish_soon(job, command)
+    assert not job.events.all("fault")
+    assert set(map(str, Path().rglob("*"))) == {f"d{n + 1}" for n in range(last)}
+
+
+@still_open("a-rollback-left-half-an-iteration.md")
+def test_nor_a_streams_passing_buffer(job: Job) -> None:
+    job.run(3, program("squirrel", "passing-buffer", 10**9), tile=8, save_every=10**8)
+    roll_back_across(job, 10)
+    size = Path("log").stat().st_size
+    go_on(job, 300)
+    middle = Path("log").stat().st_size
+    go_on(job, 300)
+    suspend(job)
+    assert size > 0
+    if Path("log").stat().st_size == middle:
+        pytest.fail("the log has ended at the rollback")
 
 
 def test_the_loop_may_open_a_stream_by_the_step(job: Job) -> None:

@@ -194,6 +194,12 @@ void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
     log << loop.iteration() << '\n';
     if (loop.iteration() % 10 == 9) log.close();
   };
+  ways["passing-buffer"] = [&log](Loop& loop, const auto& run) {
+    auto* const before = static_cast<std::ostream&>(log).rdbuf(nullptr);
+    run();
+    static_cast<std::ostream&>(log).rdbuf(before);
+    log << loop.step() << '\n';
+  };
   ways["open-once"] = [&log](Loop& loop, const auto& run) {
     if (loop.iteration() == 3) log.open("log");
     run();
@@ -313,6 +319,7 @@ int main(int argc, char** argv) {
       name == "precise-locale" || name == "precise-grouped" || name == "precise-words";
   if (name == "precise-log" || name == "precise-again" || has_locale) log.open("log");
   if (name == "precise-again" || has_locale) log.precision(12);
+  if (name == "passing-buffer") log.open("log");
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   Ways ways;

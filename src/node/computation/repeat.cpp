@@ -405,16 +405,6 @@ void Repeat::make_missing_real(const std::string& folder) {
   });
 }
 
-void Repeat::pass_earlier_end() {
-  if (!has_news_ || replayed_bytes_) return;
-  auto& bytes = replayed_bytes_.emplace();
-  for (const auto& [name, added] : news_) bytes[name] = added.size();
-  for (const auto& [name, draft] : drafts_) {
-    if (draft.kind == Draft::Kind::kAddition)
-      bytes[name] += answer_of(draft.path) - draft.old_bytes;
-  }
-}
-
 void Repeat::end(End end) {
   const Inside inside;
   for (const auto& [name, draft] : drafts_) leave(name, draft, end);
@@ -424,13 +414,7 @@ void Repeat::end(End end) {
       std::ofstream(name, std::ios::binary) << rewrite.bytes;
       news_.erase(name);
     }
-    for (const auto& [name, added] : news_) {
-      const std::size_t old =
-          std::min(added.size(), replayed_bytes_ ? (*replayed_bytes_)[name] : added.size());
-      add_news(name, added.substr(0, old), is_ahead_);
-      if (old < added.size())
-        std::ofstream(name, std::ios::app | std::ios::binary) << added.substr(old);
-    }
+    for (const auto& [name, added] : news_) add_news(name, added, is_ahead_);
   }
   drafts_.clear();
   descriptors_.clear();
@@ -438,7 +422,6 @@ void Repeat::end(End end) {
   likenesses_.clear();
   commands_.clear();
   news_.clear();
-  replayed_bytes_.reset();
   own_.clear();
   folders_.clear();
   shown_.clear();

@@ -114,9 +114,6 @@ class Repeat {
   /// Whether the code comes after the last superstep that the earlier program computed.
   void set_ahead(bool is_ahead) { is_ahead_ = is_ahead; }
 
-  /// An iteration begins that the earlier program never did, so all that is added now is new.
-  void pass_earlier_end();
-
   /// What becomes of the drafts. Any descriptor that leads to one leads to the real file
   /// afterwards.
   enum class End : std::uint8_t {
@@ -178,8 +175,6 @@ class Repeat {
   bool keeps_additions_ = false;
   bool is_ahead_ = false;
   std::map<std::string, std::string> news_;  ///< What has been added to each file, if so.
-  /// How much of that came before pass_earlier_end().
-  std::optional<std::map<std::string, std::size_t>> replayed_bytes_;
 };
 
 }  // namespace bellows::node

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <memory>
+#include <tuple>
 #include <utility>
 
 #include "grid/call.hpp"
@@ -139,8 +140,11 @@ FinishedFiles* Turns::finished_files() {
 
 void Turns::begin_run() {
   if (depth > 0 || !is_in_turn) return;
+  if (has_passed_earlier_end_) begin_turn(grid::Turn::kReplay, step_);
   const Inside inside;
   loops_.end(Repeat::End::kDrop);
+  // The run that was given up may have been about to go back there.
+  if (!iterations_folder_.empty()) std::ignore = chdir(iterations_folder_.c_str());
   finished_.begin_repeat();
   logs_.begin_run();
   retries_.begin_run();
@@ -153,11 +157,18 @@ void Turns::begin_run() {
 }
 
 void Turns::begin_iteration(Step first_step) {
-  if (depth > 0 || !is_in_turn || !std::exchange(has_begun_iteration_, true)) return;
-  if (turn_ != grid::Turn::kTakeover || first_step < written_.last) return;
-  file_buffers::flush_touched();
-  const Inside inside;
-  loops_.pass_earlier_end();
+  if (depth > 0 || !is_in_turn) return;
+  std::error_code gone;
+  iterations_folder_ = std::filesystem::current_path(gone);
+  if (!std::exchange(has_begun_iteration_, true) || turn_ != grid::Turn::kTakeover ||
+      first_step < written_.last)
+    return;
+  // The earlier program never began this one, so the rest of the turn is in earnest.
+  close_turn();
+  loops_.end(Repeat::End::kGoOn);
+  set_written({});
+  begin_turn(grid::Turn::kAfterResults, first_step);
+  has_passed_earlier_end_ = true;
 }
 
 void Turns::read_written() {
@@ -181,7 +192,7 @@ void Turns::begin_turn(grid::Turn turn, Step step) {
   if (depth > 0) return;
   std::exchange(is_in_turn, true) ? close_turn() : mutex_.lock();
   turn_ = turn;
-  has_prepared_ = false;
+  has_prepared_ = has_passed_earlier_end_ = false;
   step_ = step;
   retries_.begin_turn(step);
   if (turn == kAfterResults) last_results_ = step;

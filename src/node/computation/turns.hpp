@@ -96,7 +96,9 @@ class Turns final : public grid::RepeatWatch {
   Step step_ = 0;
   Step last_results_ = 0;
   Written written_;
-  bool has_begun_iteration_ = false;  ///< In this run.
+  bool has_begun_iteration_ = false;     ///< In this run.
+  bool has_passed_earlier_end_ = false;  ///< In this turn, which began as a takeover.
+  std::string iterations_folder_;        ///< The working folder at its top.
   bool is_repeat_ = false;
   bool has_changed_ = false;
   bool has_asked_for_replay_ = false;
