@@ -31,6 +31,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
 - [A C++ stream that the loop opens by the step's number is closed after a handover](a-replay-failed-an-open-stream.md), and drops its lines.
+- [After a rollback, a stream keeps a buffer that the loop gave it for a while](a-rollback-left-half-an-iteration.md).
 - [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md).
 - [A launch script can remove another node's folder or file](a-second-nodes-script-deleted-the-results.md), and a Python job's cannot write over one.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
