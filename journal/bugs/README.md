@@ -135,6 +135,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [A damaged frame made the coordinator order checkpoints without a pause](a-damaged-frame-spun-the-coordinator.md)
 - [A small rack kept its own copies, because a large one had to](a-small-rack-kept-its-own-copies.md)
 - [The coordinator aborted when a checkpoint began on a save that was being withdrawn](a-checkpoints-cut-was-dropped-as-it-began.md)
 - [A node aborted on a pull that it had put off, and no longer needed](a-copy-that-had-come-was-pulled-again.md)

@@ -10,6 +10,14 @@ At 15933ebc, one of the 10,000 ordinary seeds, 6135, showed such an eviction. It
 In seed 92000178 one node is left to stay, while the disk is full for minutes. The leaver has the only other copies, and stays past its deadline. Once the disk has room, it writes its part of the checkpoint within 4 s. The other node has seven snapshots to write too, and the checkpoint has not ended 20 s later.
 To try a failed checkpoint again sooner did not help. To put it before the snapshots was not tried: a snapshot that is unwritten holds up the drain's save, which is the leavers' quicker way out on a slow disk.
 
+In storms with frames on two nodes, about one seed in 4,000 fails:
+
+- In 5072, both scratch disks had damaged copies. An era that was only to write the save gave a node a tile whose copy then proved damaged, and no checkpoint was tried again. That seed tells another story now.
+- In 12958, a leaver was out of the job when the only other node crashed. It stayed past its deadline with the last copies.
+- In 1542, a blackout, a wiped ledger and a power cut left a newcomer waiting for holders that were gone.
+
+More of them end as `failed`, because the last node's scratch disk damaged a frame and the job had no other node to try. The message says so.
+
 **Still open.** A call that hangs everywhere cannot be told from a long one, so the job is slow to give it up. The rest have not been examined. `bellows suspend` writes the save in such a wait.
 
-**Test.** The seeds in `tests/sim/known-failures.txt`. In one of them, [a firewall and a crash together cost the save](../fresh-seeds.md).
+**Test.** The seeds in `tests/sim/known-failures.txt`.

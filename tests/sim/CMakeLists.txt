@@ -94,3 +94,4 @@ add_test(NAME sim_fresh_800101673 COMMAND bellows-sim --last-copy --seed 8001016
 add_test(NAME sim_fresh_1000621030 COMMAND bellows-sim --weather=storm --last-copy --seed 1000621030)
 add_test(NAME sim_fresh_1000720383 COMMAND bellows-sim --weather=storm --last-copy --seed 1000720383)
 add_test(NAME sim_fresh_1000701423 COMMAND bellows-sim --last-copy --seed 1000701423)
+add_test(NAME sim_frames_5072 COMMAND bellows-sim --frames --weather=storm --nodes=2 --seed 5072)

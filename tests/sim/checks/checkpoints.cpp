@@ -33,6 +33,13 @@ class CheckpointCheck : public Watcher {
     if (!damaged_.contains(furthest_.first)) furthest_.second = 0;
   }
 
+  void on_message(const wire::Message& sent) override {
+    const Seconds began_at = sent.order().checkpoint().began_at();
+    if (began_at <= last_began_at_) return;
+    last_began_at_ = began_at;
+    count_attempt();
+  }
+
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds) override {
     if (asked.has_checkpoint() && reply.error().empty()) on_checkpoint(reply.step());
   }
@@ -63,6 +70,14 @@ class CheckpointCheck : public Watcher {
  private:
   using Two = std::pair<Step, Step>;
 
+  void count_attempt() {
+    if (cluster_.now() > counting_since_ + 1) {
+      counting_since_ = cluster_.now();
+      attempts_ = 0;
+    }
+    if (++attempts_ > 30) cluster_.fail("checkpoints: over 30 were begun in a second");
+  }
+
   /// After a rollback, the last checkpoint can be of an earlier step than the furthest.
   void on_checkpoint(Step step) {
     if (step != last_.first) last_ = {step, last_.first};
@@ -91,6 +106,9 @@ class CheckpointCheck : public Watcher {
   Two furthest_;
   std::set<Step> damaged_;
   bool was_disk_full_ = false;
+  Seconds counting_since_ = 0;
+  Seconds last_began_at_ = 0;
+  int attempts_ = 0;
   std::set<std::tuple<std::uint64_t, std::uint64_t, Step>> judged_;  ///< Term, era and choice.
 };
 

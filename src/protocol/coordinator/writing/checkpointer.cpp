@@ -164,7 +164,7 @@ bool Checkpointer::awaits_end_of_iteration() const {
 }
 
 bool Checkpointer::is_wanted() const {
-  if (attempt_ || awaits_room()) return false;
+  if (attempt_ || awaits_room() || !office_.context.has_passed(next_attempt_at_)) return false;
   return is_due() ? !awaits_end_of_iteration() : !exports_.empty() && is_between_iterations();
 }
 
@@ -396,6 +396,7 @@ void Checkpointer::review() {
       (!office_.needs_room_of_deposits() || !office_.has_time_for_audits() ||
        office_.draft().restore().packed() || office_.context.due(room_awaited_until_)))
     room_ = Room::kMade;
+  office_.context.due(next_attempt_at_);
   due_since_ = is_due() ? std::min(due_since_, office_.context.now()) : kNever;
   if (is_publishing()) {
     attempt_->trouble =
@@ -448,6 +449,8 @@ void Checkpointer::follow_parts() {
   if (kind == Headway::kLost) return lose();
   if (kind == Headway::kSpoilt && office_.context.engine().frame_bytes(0) > 0) {
     spoilt_since_ = std::min(spoilt_since_, office_.context.now());
+    // This node's own part would be found spoilt again in the same instant, without end.
+    next_attempt_at_ = office_.context.after(tuning::kProbeInterval);
     if (awaits_sound_frames()) return abandon();
   }
   if (kind == Headway::kFailed || kind == Headway::kSpoilt) return fail(trouble);

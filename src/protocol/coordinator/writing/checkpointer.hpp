@@ -116,6 +116,7 @@ class Checkpointer {
   std::vector<Done> exports_;  ///< Wait for one between iterations.
   Seconds failed_at_ = -kNever;
   Seconds spoilt_since_ = kNever;
+  Seconds next_attempt_at_ = 0;
   bool has_last_failed_ = false;
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
