@@ -74,7 +74,6 @@ Nothing is lost.
 - [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).
 - [A newcomer that loses large packets towards one rack joins again and again](an-mtu-is-tested-on-one-path.md). It has no test.
 - [A ledger whose members all restart at new addresses does not return](a-ledger-whose-members-all-moved-is-stuck.md). It has no test.
-- [A member that is gone for good can keep the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md). It has no test.
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
@@ -135,6 +134,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)
 - [A damaged frame made the coordinator order checkpoints without a pause](a-damaged-frame-spun-the-coordinator.md)
 - [A small rack kept its own copies, because a large one had to](a-small-rack-kept-its-own-copies.md)
 - [The coordinator aborted when a checkpoint began on a save that was being withdrawn](a-checkpoints-cut-was-dropped-as-it-began.md)

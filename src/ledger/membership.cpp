@@ -75,12 +75,32 @@ std::optional<std::string> try_to_enrol(Gateway& gateway, const Member& member,
   return std::nullopt;
 }
 
-/// JOB says who the members are, since one that has restarted without a quorum answers no client.
-bool has_lost_its_majority(Gateway& gateway, const std::filesystem::path& job) {
-  const std::vector<Member> members = read_members(job);
+/// Tells which foundings a member was enrolled in, as its data does, but outlasts that data.
+std::filesystem::path enrolments_of(const std::filesystem::path& job, const Member& member) {
+  return ledger_folder(job) / (member.name + ".enrolled");
+}
+
+void note_enrolment(const std::filesystem::path& job, const Member& member,
+                    std::uint64_t founding) try {
+  note_founding(enrolments_of(job, member), founding);
+} catch (const std::exception&) {
+  return;  // A full disk must not keep it out of the ledger.
+}
+
+bool is_half_wiped(const std::filesystem::path& job, const std::vector<Member>& members) {
   const auto wiped = std::ranges::count_if(
       members, [&](const Member& member) { return is_wiped(job, member.name); });
-  return wiped > 0 && 2 * wiped >= std::ssize(members) &&
+  return wiped > 0 && 2 * wiped >= std::ssize(members);
+}
+
+/// JOB says who the members are, since one that has restarted without a quorum answers no client.
+/// One that the last founding never had cannot vote. It can still help to replace a founder that
+/// has died before it enrolled anybody.
+bool has_lost_its_majority(Gateway& gateway, const std::filesystem::path& job) {
+  const std::vector<Member> listed = read_members(job);
+  std::vector<Member> enrolled = listed;
+  std::erase_if(enrolled, [&](const Member& it) { return is_bygone(job, enrolments_of(job, it)); });
+  return (is_half_wiped(job, listed) || is_half_wiped(job, enrolled)) &&
          !gateway.call("/v3/kv/range", {{"key", to_base64("/bellows")}});
 }
 
@@ -93,12 +113,16 @@ Enrolment enrol(const std::filesystem::path& job, const Member& member) {
   Seconds had_hope_at = steady_seconds();
   for (std::uint64_t founding = 0; steady_seconds() < give_up;) {
     const std::uint64_t earlier = std::exchange(founding, last_founding(job));
-    if (auto cluster = try_to_enrol(gateway, member, learners_since))
+    if (auto cluster = try_to_enrol(gateway, member, learners_since)) {
+      note_enrolment(job, member, founding);
       return {founding, std::move(cluster)};
+    }
     if (founding != earlier || !has_lost_its_majority(gateway, job)) had_hope_at = steady_seconds();
     if (steady_seconds() > had_hope_at + kSilenceBeforeFounding &&
-        claim_founding(job, founding + 1))
+        claim_founding(job, founding + 1)) {
+      note_enrolment(job, member, founding + 1);
       return {founding + 1, std::nullopt};
+    }
     sleep_for(kRetryAfter);
   }
   throw Error(

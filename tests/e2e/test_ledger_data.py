@@ -137,6 +137,26 @@ def test_the_ledger_returns_after_all_its_machines_have_restarted(job, assert_ex
     assert_exact(job)
 
 
+def test_a_member_that_is_gone_does_not_block_a_later_founding(job, assert_exact):
+    job.create(2, GAUNTLET.command(pace=0.1))
+    members = {name: job.ledger(name=name) for name in "xyz"}
+    for name in "ab":
+        job.node(name)
+    job.events.wait("saved")
+    members.pop("z").kill()
+    for wiped in ("xy", "y"):
+        for name in wiped:
+            members[name].kill()
+            shutil.rmtree(job.path / "ledger" / name)
+        for name in wiped:
+            members[name] = job.spawn("ledger", name=name)
+        wait_until(lambda: all(it.stdout or not it.running for it in members.values()), "members")
+        assert all(member.running for member in members.values())
+    job.release("b")
+    assert not job.events.all("rollback", source="start")
+    assert_exact(job)
+
+
 def test_the_ledger_returns_after_two_of_three_members_have_lost_their_data(job, assert_exact):
     job.create(2, GAUNTLET.command(pace=0.1))
     members = {name: job.ledger(name=name) for name in "xyz"}
