@@ -152,6 +152,10 @@ Each departs from promise 5, and costs only time.
 - [Damage to an export went unnoticed](an-export-has-no-checksum.md)
 - [A flipped bit in the settings gave a wrong answer](the-settings-had-no-checksum.md)
 - [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
+- [A purge of `JOB/program` kept a running job from writing anything](a-purged-program-stopped-all-writes.md)
+- [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
+- [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)
+- [A history that was replaced by a copy swallowed all later output](a-replaced-history-swallowed-the-output.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
 - [After a deep shrink, the first newcomers waited for the last](a-regrow-with-a-crash-is-slow.md)
@@ -199,6 +203,8 @@ Each departs from promise 5, and costs only time.
 - [Another job's checkpoint or history was taken for the job's own](another-jobs-parts-were-taken.md)
 - [`checkpoint` confirmed one that was gone](checkpoint-confirmed-one-that-was-gone.md)
 - [A cancelled job resumed once its final status was gone](a-cancelled-job-resumed-without-its-status.md)
+- [Under Slurm, a log that could not be made stopped the job for good](a-log-that-could-not-be-made-ended-the-job.md)
+- [`accept-losses` ended a job that waited in Slurm's queue](accept-losses-ended-a-queued-job.md)
 - [A finished job ran its closing code again once its final status was gone](a-finished-job-finished-again.md)
 - [A node with no memory aborted as it set up libcurl](a-node-without-memory-aborted-in-libcurl.md)
 - [The password of a site's etcd crossed the network in the clear](the-etcd-password-crossed-in-the-clear.md)

@@ -45,6 +45,16 @@ void check_filters(hid_t data) {
   }
 }
 
+/// Only then can nothing but a seal follow the file's end. Other writers may leave anything there.
+bool is_as_bellows_left_it(hid_t file) {
+  unsigned intent = 0;
+  checked(H5Fget_intent(file, &intent));
+  hsize_t start = 0;
+  checked(H5Pget_userblock(*Handle(H5Fget_create_plist(file)), &start));
+  const auto has = [&](const char* name) { return H5Aexists(file, name) > 0; };
+  return (intent & H5F_ACC_RDWR) == 0 && start == 0 && has("globals") && has("tiles");
+}
+
 class Hdf5File : public ArrayFile {
  public:
   explicit Hdf5File(const std::string& path) {
@@ -119,9 +129,12 @@ class Hdf5File : public ArrayFile {
     const auto lock = lock_library();
     const Handle data = open(name);
     const haddr_t offset = H5Dget_offset(*data);
-    if (offset == HADDR_UNDEF) return;
+    const Handle home(H5Iget_file_id(*data));
+    if (offset == HADDR_UNDEF || !is_as_bellows_left_it(*home)) return;
+    haddr_t end = 0;
+    checked(H5Fget_eoa(*home, &end));
     std::ifstream file(file_of(*data), std::ios::binary);
-    store::check_seal(file, offset);
+    store::check_seal(file, end, offset);
   }
 
   std::vector<Number> read(const std::string& name, const std::vector<Index>& first,

@@ -16,7 +16,8 @@ namespace bellows::node {
 /// deleted and made again for another job, or the job may be amended by someone who cannot reach
 /// the node. Whatever the node then wrote would be lost, or be taken for that other computation's.
 /// So each use first looks for the folder of the job's program, whose name no other computation
-/// has. A folder that colleagues could move is pinned, and followed wherever it goes.
+/// has, or failing that for its name in the settings. A folder that colleagues could move is
+/// pinned, and followed wherever it goes.
 class JobFolder {
  public:
   JobFolder(const store::Folder& folder, const wire::Settings& settings);

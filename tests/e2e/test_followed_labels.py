@@ -496,3 +496,18 @@ def test_every_array_of_an_export_in_several_shares_has_its_checksum(job, path):
         file.seek(last)
         file.write(bytes([contents[last] ^ 1]))
     assert "do not fit the checksum" in refusal_of(*command)
+
+
+def test_an_export_whose_end_has_become_zeros_is_refused(job, path):
+    by_h5py(MAP)(path)
+    assert job.run(1, program("loader", path, "velocity", "f64")).wait() == 0
+    export = path.with_name("export.h5")
+    job.command("export", export)
+    with h5py.File(export) as file:
+        name = next(iter(file))
+    whole = export.read_bytes()
+    for padded, dataset in (path, "velocity"), (export, name):
+        padded.write_bytes(padded.read_bytes() + bytes(512))
+        assert_holds(padded, dataset, MAP)
+    export.write_bytes(whole[:-64] + bytes(64))
+    assert "it is damaged" in refusal(export, name)

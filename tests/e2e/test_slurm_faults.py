@@ -288,3 +288,38 @@ def test_submit_succeeds_though_sbatch_is_to_be_quiet(job, site):
     site(1)
     submit(job, "--quiet", nodes=1, extras=0)
     job.wait_steady(1)
+
+
+def queued_behind_another(job, slurm):
+    """Gives the id of the job that holds the cluster's only machine."""
+    other = slurm.sbatch("sleep 3600")
+    wait_until(lambda: slurm.queue("-t", "R") == [other], "the other job to start")
+    submit(job, nodes=1, extras=0)
+    return other
+
+
+def test_a_job_starts_though_its_logs_were_cleared_away_as_it_waited(job, site):
+    slurm = site(1)
+    other = queued_behind_another(job, slurm)
+    shutil.rmtree(job.path / "logs")
+    slurm.run("scancel", other)
+    job.wait_steady(1)
+    assert "looked after" in story_of(job)
+
+
+def test_a_job_starts_though_its_scripts_log_cannot_be_made(job, site):
+    slurm = site(1)
+    other = queued_behind_another(job, slurm)
+    for each in slurm.queue():
+        (job.path / f"logs/slurm-{each.split('_')[0]}.out").mkdir()
+    slurm.run("scancel", other)
+    job.wait_steady(1)
+
+
+def test_accept_losses_leaves_a_queued_job_able_to_start(job, site):
+    slurm = site(1)
+    other = queued_behind_another(job, slurm)
+    (job.path / "credentials/key.pem").chmod(0o600)  # So the job looks restored.
+    assert "nothing is missing" in job.command("accept-losses")
+    slurm.run("scancel", other)
+    job.wait_steady(1)

@@ -257,3 +257,26 @@ def test_a_job_whose_program_has_been_purged_says_how_to_go_on(job, part):
         assert "is missing" in line and "bellows amend" in line
     job.command("amend", "--", *HEAT.command(5))
     assert job.run(1).wait() == 0
+
+
+def test_a_running_job_whose_program_has_been_purged_keeps_its_work(running, assert_exact):
+    job = running(1)
+    (job.path / "program").rename(job.folder / "purged")
+    step = job.status()["step"]
+    job.events.wait("step", step=lambda told: told > step + 2)
+    assert_exact(job)
+
+
+@pytest.mark.parametrize("keeps_old", [False, True])
+def test_a_history_that_is_replaced_under_its_writer_goes_on(running, keeps_old):
+    job = running(1)
+    segment = max(job.path.glob("events/*.jsonl"))
+    if keeps_old:
+        os.link(segment, job.folder / "old")
+    os.replace(shutil.copy(segment, job.folder / "copy"), segment)
+    wait_until(lambda: max(job.path.glob("events/*.jsonl")) > segment, "the next segment")
+    job.command("suspend")
+    job.command("verify")
+    events = map(json.loads, job.command("events").splitlines())
+    steps = [event["step"] for event in events if event["event"] == "step"]
+    assert steps == list(range(1, job.status()["checkpoint_step"] + 1))

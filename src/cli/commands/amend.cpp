@@ -268,18 +268,11 @@ void refuse_to_go_back(const Job& job, Step step, const JobOptions& options) {
       told, job.name, step, kCheckpoint);
 }
 
-bool is_known_to_be_queued(const Job& job) try {
-  return job.was_submitted() &&
-         std::ranges::any_of(slurm::list_requests(job), &slurm::Request::is_core);
-} catch (const Error&) {
-  return false;
-}
-
 wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   wire::Settings amended = job.settings;
   part_from_later_ledger(job, amended);
   // The script of a job that waits in the queue has its id, and `submit` has seen to its ledger.
-  if (may_have_later_private_ledger(job) && !is_known_to_be_queued(job))
+  if (may_have_later_private_ledger(job) && !slurm::is_known_to_be_queued(job))
     leave_ledger_behind(job, amended);
   *amended.mutable_command() = options.settings.command();
   for (const std::string& pattern : options.settings.unchecked()) {

@@ -15,6 +15,7 @@
 #include "cli/local/inventory.hpp"
 #include "cli/local/opening.hpp"
 #include "cli/show/text.hpp"
+#include "cli/slurm/queue.hpp"
 #include "net/credentials.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
@@ -160,13 +161,17 @@ void accept_losses(const std::string& folder) {
                   job.name));
   // A restore is known by the times of the history's files, which a new event would change.
   const std::string id = job.settings.job_id();
-  part_from_any_later_ledger(job);
+  const bool is_queued = slurm::is_known_to_be_queued(job);  // `submit` has seen to its ledger.
+  is_queued ? part_from_later_ledger(job, job.settings) : part_from_any_later_ledger(job);
   if (find_gap_in_history(job)) {
     // The ledger would have the next coordinator finish what the lost part of the history told of.
     leave_ledger_behind(job, job.settings);
     job.settings.set_bygone_term(term_to_go_on_from(job));
   }
-  if (job.settings.job_id() != id) lock.write_settings(job);
+  if (job.settings.job_id() != id) {
+    if (is_queued) slurm::refuse_if_queued(job, slurm::list_requests(job));
+    lock.write_settings(job);
+  }
   lock.check_held();
   std::vector<std::string> losses{give_up_lost_end(job), give_up_missing_results(job)};
   std::erase(losses, "");

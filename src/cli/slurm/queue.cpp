@@ -42,9 +42,13 @@ constexpr const char* kRunIfOurs =
 
 // Slurm would follow a link that a colleague left in place of its log. So the script opens that
 // itself, and only in a working folder that is the user's alone.
-constexpr const char* kLogIfOurs =
-    R"sh(case $(stat -c %u:%A .) in "$(id -u)":?????-??-?) )sh"
-    R"sh(exec >>"slurm-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}.out" 2>&1;; esac; )sh";
+constexpr const char* kIfOurs =
+    R"sh(case $(stat -c %u:%A .) in "$(id -u)":?????-??-?) ;; *) false;; esac)sh";
+
+// Slurm would fail a script whose log it cannot make, and nobody would be left to ask for another.
+constexpr const char* kLogIfPossible =
+    R"sh( && set -- "slurm-${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}.out" && )sh"
+    R"sh(true >>"$1" && exec >>"$1" 2>&1; )sh";
 
 std::string shell_line(const Words& words) {
   std::string line;
@@ -197,13 +201,26 @@ Words whole_machine_unless(Words chosen) {
   return {"--exclusive", "--mem=0"};
 }
 
+/// The start of a script. It never makes JOB itself, which may have been moved or deleted.
+std::string open_log(const Job& job, bool is_core) {
+  if (store::can_be_swapped(job.path)) return std::string(kIfOurs) + kLogIfPossible;
+  const std::string own = shell_line({working_directory(job, is_core)});
+  return fmt::format("mkdir{0}{1} 2>/dev/null; cd{1}{2}",
+                     shell_line({working_directory(job, true)}), own, kLogIfPossible);
+}
+
 /// Later options win, so the user's come after our defaults and before what must hold.
 Words sbatch(const Job& job, const std::string& role, const Words& defaults, const Words& chosen,
              const Words& required) {
   const auto is_output = [](const std::string& option) {
     return option.starts_with("-o") || option.starts_with("--ou");
   };
-  const bool opens_log = store::can_be_swapped(job.path) && std::ranges::none_of(chosen, is_output);
+  const auto is_error = [](const std::string& option) {
+    return option.starts_with("-e") || option.starts_with("--er");
+  };
+  const bool opens_log =
+      std::ranges::none_of(chosen, is_output) &&
+      (store::can_be_swapped(job.path) || std::ranges::none_of(chosen, is_error));
   Words command{"sbatch", "--parsable", "--job-name=" + job.path.filename().string(),
                 opens_log ? "--output=/dev/null" : "--output=slurm-%A.out", "--open-mode=append"};
   const Words whole = whole_machine_unless(chosen);
@@ -215,7 +232,7 @@ Words sbatch(const Job& job, const std::string& role, const Words& defaults, con
                 [](const auto& word) { return word == "-Q" || is_spelling_of("--quiet", word); });
   command.emplace_back("--ntasks-per-node=1");
   command.push_back("--chdir=" + signed_directory(job, role));
-  command.push_back(fmt::format("--wrap={}exec", opens_log ? kLogIfOurs : "") +
+  command.push_back(fmt::format("--wrap={}exec", opens_log ? open_log(job, role != "extra") : "") +
                     shell_line(command_for(job, role)));
   return command;
 }
@@ -359,6 +376,12 @@ std::vector<Request> list_requests(const Job& job) {
 
 bool has_machine(const std::string& allocation, const std::string& machine) {
   return !ask({"squeue", "--noheader", "--jobs=" + allocation, "--nodelist=" + machine}).empty();
+}
+
+bool is_known_to_be_queued(const Job& job) try {
+  return job.was_submitted() && std::ranges::any_of(list_requests(job), &Request::is_core);
+} catch (const Error&) {
+  return false;
 }
 
 void refuse_if_queued(const Job& job, const std::vector<Request>& requests) {

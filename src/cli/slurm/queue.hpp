@@ -37,7 +37,10 @@ bool is_taken_back_for_good(const std::string& id, std::uint64_t restarts);
 /// again, and Slurm refuses a dependency on a job that it has forgotten.
 Submission for_later_requests(Submission submission);
 
-/// A request fails as it starts if its folder is absent. The extras' lies in the core's.
+/// Whether Slurm has a core of the job, whose scripts know it by its present id.
+bool is_known_to_be_queued(const Job& job);
+
+/// The folder in which a request's script works and logs. The extras' lies in the core's.
 void make_working_directory(const Job& job, bool is_core);
 
 /// Asks for so many machines, none of them sick, to start once all of `after` have ended. Gives

@@ -40,6 +40,8 @@ class Disk {
     virtual void rewind(std::uint64_t offset) = 0;
     /// For a file that is not synced: a network file system may refuse the bytes only now.
     virtual void close() {}
+    /// Whether another file has come to have its name.
+    virtual bool is_replaced() const { return false; }
     /// Reads the file even if it has lost its name. Gives nothing if that cannot be done.
     virtual Bytes salvage(std::uint64_t /*offset*/, std::uint64_t /*size*/) const { return {}; }
     /// Whether the bytes may have to cross this machine's network link.

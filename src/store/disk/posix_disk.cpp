@@ -33,7 +33,8 @@ std::error_code last_error() {
 
 class File final : public Disk::Writer, public Disk::Patcher {
  public:
-  File(int descriptor, const fs::path& path) : descriptor_(descriptor), path_(path) {}
+  File(int descriptor, const fs::path& path, fs::path way = {})
+      : descriptor_(descriptor), path_(path), way_(std::move(way)) {}
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File() override {
@@ -87,6 +88,14 @@ class File final : public Disk::Writer, public Disk::Patcher {
 
   void close() override {
     if (::close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("write", path_);
+  }
+
+  bool is_replaced() const override {
+    struct stat named{};
+    struct stat own{};
+    if (::stat(way_.c_str(), &named) != 0) return false;
+    if (::fstat(descriptor_, &own) != 0) return errno == ESTALE;
+    return named.st_ino != own.st_ino || named.st_dev != own.st_dev;
   }
 
   Bytes salvage(std::uint64_t offset, std::uint64_t size) const override try {
@@ -149,6 +158,7 @@ class File final : public Disk::Writer, public Disk::Patcher {
  private:
   int descriptor_;
   fs::path path_;
+  fs::path way_;  ///< By which it was created, if it was.
 };
 
 class PosixDisk final : public Disk {
@@ -168,7 +178,7 @@ class PosixDisk final : public Disk {
       if (why) fail("create", root_ / path, why);
       descriptor = open();
     }
-    if (descriptor >= 0) return std::make_unique<File>(descriptor, root_ / path);
+    if (descriptor >= 0) return std::make_unique<File>(descriptor, root_ / path, file);
     if (errno != EEXIST) fail("create", root_ / path);
     return nullptr;
   }

@@ -180,16 +180,18 @@ class SegmentWriter final : public HistoryWriter {
     if (left_ || is_deposed() || !move_on_if_gone()) throw;
   }
 
-  /// A segment that has been deleted is put back, if it can still be read, and sealed by a new one.
-  /// If it cannot, that seal shows readers what is missing.
+  /// A segment that has been deleted or replaced is put back, if it can still be read, and sealed
+  /// by a new one. If it cannot, that seal shows readers what is missing.
   bool move_on_if_gone() {
-    if (!std::exchange(seems_gone_, false) || job_->size(segment_.path())) return false;
+    const bool is_deleted = std::exchange(seems_gone_, false) && !job_->size(segment_.path());
+    if (!is_deleted && !file_->is_replaced()) return false;
     Span sealed{segment_.path(), length()};
-    if (file_->salvage(synced_ - 1, 1).empty()) {
-      unacknowledged_.clear();
-    } else {
-      put_back();
+    const bool is_readable = !file_->salvage(synced_ - 1, 1).empty();
+    if (is_readable) put_back();
+    if (is_readable || (!is_deleted && whole(*job_, sealed.path).length >= length())) {
       if (const auto last = last_batch(*job_, sealed)) sealed.length = last->end;
+    } else {
+      unacknowledged_.clear();
     }
     left_ = sealed;
     ++segment_.attempt;

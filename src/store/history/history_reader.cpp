@@ -82,8 +82,12 @@ std::optional<std::uint64_t> find_damaged_batch(Disk& job, const Span& file, boo
   std::uint64_t end = 0;
   bool is_damaged = false;
   scan_batches(job, file, 0, [&](const Batch& batch) {
-    is_damaged = batch.begin > end + kVoucher.size() &&
-                 was_vouched_for(job.read(file.path, end, batch.begin - end));
+    if (batch.begin > end + kVoucher.size()) {
+      const Bytes gap = job.read(file.path, end, batch.begin - end);
+      // The header was synced first, so zeros there are of a file that was emptied under its
+      // writer.
+      is_damaged = was_vouched_for(gap) || (end == 0 && gap.starts_with('\0'));
+    }
     if (!is_damaged) end = batch.end;
     return !is_damaged;
   });

@@ -59,14 +59,17 @@ void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
     throw Error("{} does not read back as it was written", path);
 }
 
-void check_seal(std::istream& file, std::uint64_t offset) {
+void check_seal(std::istream& file, std::uint64_t end, std::uint64_t offset) {
   const std::streamoff size = file.seekg(0, std::ios::end).tellg();
   if (size < 0) throw Error("it cannot be read");
-  for (auto at = static_cast<std::uint64_t>(size); at >= sizeof(Entry);) {
+  for (auto at = end; at + sizeof(Entry) <= static_cast<std::uint64_t>(size); at += sizeof(Entry)) {
     Entry entry;
-    at -= sizeof entry;
     std::memcpy(&entry, read_at(file, at, sizeof entry).data(), sizeof entry);
-    if (entry.magic != kMagic || entry.own_offset != at) return;
+    if (entry.magic != kMagic || entry.own_offset != at) {
+      throw Error(
+          "it is damaged: the checksums that `export` put at its end are gone; restore it, or if "
+          "you are sure of its cells, open it once for writing with HDF5");
+    }
     if (entry.begin == offset) return check(file, entry);
   }
 }

@@ -15,8 +15,8 @@ namespace bellows::store {
 void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
                 const ArrayCrcs& crcs);
 
-/// Reads all of the array that begins at `offset`, if the file has a seal. Throws Error if it has
-/// changed.
-void check_seal(std::istream& file, std::uint64_t offset);
+/// For a file of Bellows's own, which HDF5 takes to stop at `end`. If anything follows, reads all
+/// of the array that begins at `offset`. Throws Error if that or the seal has changed.
+void check_seal(std::istream& file, std::uint64_t end, std::uint64_t offset);
 
 }  // namespace bellows::store

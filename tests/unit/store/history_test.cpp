@@ -121,6 +121,17 @@ TEST(History, MissesABeginningThatWentWithItsWriter) {
   EXPECT_EQ(find_damage(*disk).size(), 1);
 }
 
+TEST(History, MissesWhatWasEmptiedUnderItsWriter) {
+  const auto disk = std::make_shared<FakeDisk>();
+  const auto writer = open(disk, 1);
+  writer->append(supersteps({1, 2}), true);
+  const std::string path = list_segments(*disk).back().path();
+  std::ranges::fill(disk->contents(path), '\0');
+  writer->append(supersteps({3}), true);
+  EXPECT_THAT(read(disk), ElementsAre(3));
+  EXPECT_THAT(find_damage(*disk), ElementsAre(::testing::Field(&HistoryDamage::path, path)));
+}
+
 TEST(History, LosesNothingToASuccessorThatReadsBadly) {
   for (const std::size_t every : {64, 100'000}) {
     const auto disk = std::make_shared<FakeDisk>();
