@@ -21,6 +21,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 - [A SEG-Y model that has lost whole lines can pass for a smaller one](a-segy-model-can-lose-whole-lines.md). Give `--grid`.
+- [A restored job keeps a later program's snapshots that lie behind a link](a-restore-keeps-a-later-programs-snapshots.md)
 
 ### Work or records can be lost
 
@@ -93,6 +94,7 @@ Nothing is lost.
 - [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
 - [Whoever may write in a folder can replace an export or a job in it](a-colleague-can-replace-an-output.md)
 - [Under Slurm, a new job can wait for good for a node that cannot join](a-new-job-waits-for-a-sick-machine.md)
+- [With `--together`, a failure of the first machine stops the job](one-allocation-ends-with-its-first-machine.md)
 - [Strangers can read the metrics, and crowd out new connections](strangers-reach-the-metrics.md)
 - [A silent listener on a dead node's port blocks a resume](a-silent-listener-blocks-a-resume.md)
 - [A statically linked NetCDF stops a correct program](a-static-netcdf-stops-a-correct-program.md). Name its file with `--unchecked`.
@@ -124,6 +126,7 @@ Each departs from promise 5, and costs only time.
 - [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md), and some Fortran `OPEN`s fail.
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.
+- [`verify` can pass a movie that no viewer opens](verify-passes-a-broken-movie.md).
 - [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.
 - [A faulty node exits with 0 if it is also released, and a leaver exits with 1 if it could not be released](exit-codes-where-promises-collide.md).
 - [SIGTERM in a node's first 10 ms kills it](a-signal-before-a-node-has-begun.md), where it should exit with 0.
@@ -152,6 +155,9 @@ Each departs from promise 5, and costs only time.
 - [Damage to an export went unnoticed](an-export-has-no-checksum.md)
 - [A flipped bit in the settings gave a wrong answer](the-settings-had-no-checksum.md)
 - [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
+- [A damaged export was loaded through a virtual dataset](a-virtual-dataset-hid-a-damaged-export.md)
+- [`amend` took another job's snapshots](amend-took-another-jobs-snapshots.md)
+- [Snapshots that were away at an amendment stayed among the new program's](snapshots-that-were-away-missed-an-amendment.md)
 - [A purge of `JOB/program` kept a running job from writing anything](a-purged-program-stopped-all-writes.md)
 - [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
 - [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)
@@ -203,6 +209,9 @@ Each departs from promise 5, and costs only time.
 - [Another job's checkpoint or history was taken for the job's own](another-jobs-parts-were-taken.md)
 - [`checkpoint` confirmed one that was gone](checkpoint-confirmed-one-that-was-gone.md)
 - [A cancelled job resumed once its final status was gone](a-cancelled-job-resumed-without-its-status.md)
+- [Under Slurm, a core was not asked for again in four cases](four-ways-in-which-no-core-was-asked-for.md)
+- [A ledger whose scratch folder was cleared never returned](a-ledger-in-cleared-scratch-never-returned.md)
+- [A series that moved to another disk stopped the job](a-series-that-moved-stopped-the-job.md)
 - [Under Slurm, a log that could not be made stopped the job for good](a-log-that-could-not-be-made-ended-the-job.md)
 - [`accept-losses` ended a job that waited in Slurm's queue](accept-losses-ended-a-queued-job.md)
 - [A finished job ran its closing code again once its final status was gone](a-finished-job-finished-again.md)

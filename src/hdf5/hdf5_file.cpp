@@ -8,6 +8,7 @@
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
 #include "hdf5/scales.hpp"
+#include "hdf5/sources.hpp"
 #include "store/snapshot/seal.hpp"
 
 namespace bellows::hdf5 {
@@ -127,14 +128,15 @@ class Hdf5File : public ArrayFile {
 
   void verify(const std::string& name) const override {
     const auto lock = lock_library();
-    const Handle data = open(name);
-    const haddr_t offset = H5Dget_offset(*data);
-    const Handle home(H5Iget_file_id(*data));
-    if (offset == HADDR_UNDEF || !is_as_bellows_left_it(*home)) return;
-    haddr_t end = 0;
-    checked(H5Fget_eoa(*home, &end));
-    std::ifstream file(file_of(*data), std::ios::binary);
-    store::check_seal(file, end, offset);
+    for_each_store(*open(name), [](hid_t data) {
+      const haddr_t offset = H5Dget_offset(data);
+      const Handle home(H5Iget_file_id(data));
+      if (offset == HADDR_UNDEF || !is_as_bellows_left_it(*home)) return;
+      haddr_t end = 0;
+      checked(H5Fget_eoa(*home, &end));
+      std::ifstream file(file_of(data), std::ios::binary);
+      store::check_seal(file, end, offset);
+    });
   }
 
   std::vector<Number> read(const std::string& name, const std::vector<Index>& first,

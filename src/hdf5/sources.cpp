@@ -1,7 +1,10 @@
+#include "hdf5/sources.hpp"
+
 #include <algorithm>
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 #include <string>
 #include <utility>
@@ -180,6 +183,17 @@ std::string unescaped(std::string name) {
   return name;
 }
 
+/// Its file, and its name there.
+std::pair<std::string, std::string> source_of(hid_t creation, std::size_t nth) {
+  const std::string path = unescaped(text_from([&](char* to, std::size_t size) {
+    return H5Pget_virtual_filename(creation, nth, to, size);
+  }));
+  const std::string name = unescaped(text_from([&](char* to, std::size_t size) {
+    return H5Pget_virtual_dsetname(creation, nth, to, size);
+  }));
+  return {path, name};
+}
+
 /// Adds the cells of `selection` to those of `covered`. Sources may overlap, so counts do not add
 /// up.
 void cover(hid_t covered, hid_t selection) {
@@ -223,12 +237,7 @@ void check(hid_t dataset, hid_t wanted, int depth) {
     const hssize_t cells = checked(H5Sget_select_npoints(*given));
     if (wanted == H5S_ALL) cover(*covered, *given);
     if (cells == 0 || !may_overlap(*given, wanted)) continue;
-    const std::string path = unescaped(text_from([&](char* to, std::size_t size) {
-      return H5Pget_virtual_filename(*creation, nth, to, size);
-    }));
-    const std::string name = unescaped(text_from([&](char* to, std::size_t size) {
-      return H5Pget_virtual_dsetname(*creation, nth, to, size);
-    }));
+    const auto [path, name] = source_of(*creation, nth);
     try {
       const Handle file = open_source(path, dataset);
       const Handle source(H5Dopen2(*file, name.c_str(), H5P_DEFAULT));
@@ -259,6 +268,27 @@ void check_sources(hid_t dataset, hid_t wanted) {
   if (wanted == H5S_ALL) check_closed(dataset);
   check_written(dataset, wanted);
   check(dataset, wanted, 0);
+}
+
+void for_each_store(hid_t dataset, const std::function<void(hid_t)>& visit, int depth) {
+  const Handle creation(H5Dget_create_plist(dataset));
+  if (H5Pget_layout(*creation) != H5D_VIRTUAL) return visit(dataset);
+  if (depth > kMaxDepth) throw Error("it is among its own sources");
+  std::size_t count = 0;
+  checked(H5Pget_virtual_count(*creation, &count));
+  std::set<std::pair<std::string, std::string>> sources;
+  for (std::size_t nth = 0; nth < count; ++nth) {
+    if (checked(H5Sget_select_npoints(*Handle(H5Pget_virtual_vspace(*creation, nth)))) > 0)
+      sources.insert(source_of(*creation, nth));
+  }
+  for (const auto& [path, name] : sources) {
+    try {
+      const Handle file = open_source(path, dataset);
+      for_each_store(*Handle(H5Dopen2(*file, name.c_str(), H5P_DEFAULT)), visit, depth + 1);
+    } catch (const Error& error) {
+      throw Error("its source '{}' in {}: {}", name, path, error.what());
+    }
+  }
 }
 
 }  // namespace bellows::hdf5

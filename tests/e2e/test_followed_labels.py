@@ -471,9 +471,15 @@ def test_an_export_that_has_been_damaged_is_refused(job, path):
         name = next(name for name in file if name != "per_tile")
         offset = file[name].id.get_offset()
     output_of("loader", export, name, "f64")
+    layout = h5py.VirtualLayout(MAP.shape, "f8")
+    layout[...] = h5py.VirtualSource(export, name, MAP.shape)
+    with h5py.File(path, "w") as file:
+        file.create_virtual_dataset("view", layout)
+    assert_holds(path, "view", MAP)
     contents = bytearray(export.read_bytes())
     contents[offset + 5] ^= 1
     export.write_bytes(contents)
+    assert "do not fit the checksum" in refusal(path, "view")
     assert "do not fit the checksum" in refusal(export, name)
     with h5py.File(export, "r+") as file:
         file[name][...] = MAP + 1

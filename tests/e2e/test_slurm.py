@@ -744,3 +744,16 @@ def test_a_core_that_cannot_start_a_ledger_is_given_back(job, slurm, before, tmp
     (tmp_path / "ten minutes later").touch()
     wait_until(lambda: "no node has been able to start the job" in story_of(job), "it to give up")
     wait_until(lambda: not slurm.queue("--states=PD,R"), "the core to be cancelled")
+
+
+def test_the_last_script_goes_on_asking_for_its_replacement(job, slurm, before, tmp_path):
+    away = tmp_path / "away"
+    before("sbatch", f"[ ! -e {away} ] || {{ echo >>{away}; exit 1; }}")
+    submit(job, nodes=1, extras=0)
+    (node,) = job.wait_steady(1)["nodes"]
+    job.events.wait("step")
+    away.touch()
+    os.kill(node["pid"], signal.SIGKILL)
+    wait_until(lambda: away.stat().st_size >= 6, "a try after half a minute")
+    away.unlink()
+    job.events.wait("joined", node=lambda name: name != node["name"])

@@ -323,3 +323,36 @@ def test_accept_losses_leaves_a_queued_job_able_to_start(job, site):
     assert "nothing is missing" in job.command("accept-losses")
     slurm.run("scancel", other)
     job.wait_steady(1)
+
+
+def test_a_core_that_is_preempted_as_its_nodes_start_is_replaced(job, site, tmp_path, monkeypatch):
+    monkeypatch.setattr(private, "_CONFIG", private._CONFIG.replace("{grace}", "0"))
+    slurm = site(1)
+    wrapper = tmp_path / "wrapper"
+    wrapper.write_text(
+        '#!/bin/sh\n[ -z "$SLURM_JOB_ID" ] || { echo held; sleep 600; }\nexec "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    job.command("submit", "--partition=scavenge", "--", wrapper, *GAUNTLET.command(), nodes=1)
+
+    def starts():
+        return sum("held" in log.read_text() for log in job.path.glob("logs/nodes-*.log"))
+
+    wait_until(starts, "the node to start")
+    slurm.sbatch("true", "--partition=urgent")
+    wait_until(lambda: starts() > 1, "the next core")
+
+
+def test_one_allocation_with_a_list_of_nodes_is_topped_up(job, site):
+    slurm = site(2)
+    submit(job, "--together", "--nodelist=n1,n2", extras=0)
+    job.wait_steady(2)
+    slurm.run("scontrol", "update", "NodeName=n2", "State=DOWN", "Reason=repair")
+    wait_until(lambda: slurm.queue("-t", "PD"), "a request for one machine")
+
+
+def test_a_core_that_may_share_one_machine_has_a_sentry(job, site):
+    slurm = site(1)
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
+    submit(job, "--cpus-per-task=1", "--mem=900M", extras=0)
+    assert len(slurm.queue()) == 3

@@ -3,10 +3,13 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
-from harness import HEAT, KESTREL, Job, program, wait_until
+from harness import HEAT, KESTREL, Job, children_of, program, wait_until
+from harness.known import still_open
 
 
 def finish_twice(job):
@@ -280,3 +283,74 @@ def test_a_history_that_is_replaced_under_its_writer_goes_on(running, keeps_old)
     events = map(json.loads, job.command("events").splitlines())
     steps = [event["step"] for event in events if event["event"] == "step"]
     assert steps == list(range(1, job.status()["checkpoint_step"] + 1))
+
+
+@pytest.mark.parametrize("verb", ["run", "node"])
+def test_snapshots_that_were_away_at_an_amendment_are_set_aside_later(job, verb):
+    assert job.run(1, (*KESTREL.command(4), "--snapshot-every", "2")).wait() == 0
+    shutil.rmtree(job.path / "checkpoints")
+    series = job.path / "snapshots"
+    away = series.rename(job.folder / "away")
+    job.command("amend", "--", *KESTREL.command(6), "--snapshot-every", "3", unchecked="checkpoint")
+    away.rename(series)
+    assert "4.h5 is an earlier program's" in job.attempt("verify").stdout
+    if verb == "node":
+        job.ledger()
+    assert (job.node("a") if verb == "node" else job.run(1)).wait() == 0
+    assert sorted(int(file.stem) for file in series.glob("*.h5")) == [3, 6]
+    assert "4.h5" not in (series / "movie.xdmf").read_text()
+    assert len(list(series.glob("before-amendment.1/*.h5"))) == 2
+
+
+def test_amend_spares_another_jobs_snapshots_behind_a_link(job, new_job):
+    other = new_job()
+    assert other.run(1, (*KESTREL.command(4), "--snapshot-every", "2")).wait() == 0
+    job.create(1, HEAT.command(5))
+    (job.path / "snapshots").mkdir()
+    link = job.path / "snapshots/reference"
+    link.symlink_to(other.path / "snapshots")
+    assert "a name with a dot" in job.refused("amend", "--", *HEAT.command(6))
+    link.rename(link.with_suffix(".old"))
+    job.command("amend", "--", *HEAT.command(6))
+    other.command("verify")
+
+
+def test_a_ledger_returns_though_its_scratch_folder_was_cleared(small_disk, tmp_path):
+    folder, resize = small_disk
+    resize("300m")
+    scratch = tmp_path / "scratch"
+    scratch.mkdir()
+    with Job(tmp_path / "processes", folder / "job") as job:
+        runner = job.run(1, program("marcher", "one-iteration", 1e12), scratch=scratch)
+        job.events.wait("step")
+        names = {Path(f"/proc/{pid}/comm").read_text(): pid for pid in children_of(runner.pid)}
+        os.kill(names["etcd\n"], signal.SIGSTOP)
+        for data in list(scratch.glob("*/spilled-ledger")):
+            shutil.rmtree(data.parent, ignore_errors=True)
+        os.kill(names["etcd\n"], signal.SIGKILL)
+        wait_until(lambda: "was started again" in runner.stdout + runner.stderr, "a new etcd")
+        job.wait_status(lambda status: not status["ledger_away"], "the ledger")
+
+
+@still_open("verify-passes-a-broken-movie.md")
+def test_verify_names_a_movie_that_is_no_xml(job):
+    assert job.run(1, (*KESTREL.command(4), "--snapshot-every", "2")).wait() == 0
+    movie = job.path / "snapshots/movie.xdmf"
+    movie.write_text(movie.read_text().replace("</Geometry", "|/Geometry", 1))
+    if job.attempt("verify").returncode == 0:
+        pytest.fail("it finds no damage")
+
+
+@still_open("a-restore-keeps-a-later-programs-snapshots.md")
+def test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link(job):
+    job.create(1, (*KESTREL.command(4), "--snapshot-every", "2"))
+    (job.folder / "disk").mkdir()
+    (job.path / "snapshots").symlink_to(job.folder / "disk")
+    backup = shutil.copytree(job.path, job.folder / "backup", symlinks=True)
+    job.command("amend", "--", *KESTREL.command(4), "--snapshot-every", "3")
+    assert job.run(1).wait() == 0
+    shutil.rmtree(job.path)
+    backup.rename(job.path)
+    (job.path / "links-are-its-own").touch()
+    if job.run(1).wait() == 0 and "3.h5" in (job.path / "snapshots/movie.xdmf").read_text():
+        pytest.fail("the movie has frames of both programs")

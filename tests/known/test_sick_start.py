@@ -23,3 +23,17 @@ def test_a_new_job_starts_without_a_machine_whose_node_cannot_join(
         wait_until(lambda: job.events.all("step") or time.monotonic() > deadline, "a verdict")
         if not job.events.all("step"):
             pytest.fail("two machines idle, and the job has not started")
+
+
+@still_open("one-allocation-ends-with-its-first-machine.md")
+def test_one_allocation_is_replaced_if_its_first_machine_goes_down(job: Job) -> None:
+    with slurm.Slurm(3) as cluster:
+        job.command("submit", "--together", "--", *GAUNTLET.command(pace=0.4), nodes=2)
+        job.wait_steady(2)
+        core = min(cluster.queue("-t", "R"))
+        first = cluster.show(core)["BatchHost"]
+        cluster.run("scontrol", "update", f"NodeName={first}", "State=DOWN", "Reason=repair")
+        deadline = time.monotonic() + 90
+        wait_until(lambda: not cluster.queue() or time.monotonic() > deadline, "a verdict")
+        if not cluster.queue():
+            pytest.fail("the queue is empty, and the job has not finished")

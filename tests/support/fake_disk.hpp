@@ -17,7 +17,7 @@ namespace bellows::testing {
 
 /// A folder in memory that promises no more than POSIX does: bytes last only once their file is
 /// synced, and a change of names only once its folder is. For one thread.
-class FakeDisk final : public store::Disk {
+class FakeDisk : public store::Disk {
  public:
   /// Runs before every call, and in the middle and at the end of every append. It may throw Error,
   /// or use the disk as another node would; it is not run for the calls that it makes itself.

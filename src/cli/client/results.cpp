@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/file_crc.hpp"
+#include "cli/client/home.hpp"
 #include "cli/show/text.hpp"
 #include "hdf5/array_file.hpp"
 #include "node/presence.hpp"
@@ -186,6 +187,9 @@ bool has_reported_crc(const Job& job, const wire::Event& snapshot) {
 }
 
 std::map<std::string, std::string> find_revived_snapshots(const Job& job) {
+  // A program that runs, or was killed, may have made such a file again, and not yet reported it.
+  const bool has_told_all = job.last_term() <= job.settings.bygone_term() || job.final_status();
+  if (job.settings.amendments() == 0 || (!has_told_all && !may_be_restored(job))) return {};
   const auto unfinished = find_unfinished(job);  // The present program's, whatever their bytes.
   std::map<std::string, std::string> places;
   for (const auto& [file, told] : apply_history(job, {}).superseded) {
@@ -201,9 +205,29 @@ std::map<std::string, std::string> find_revived_snapshots(const Job& job) {
 
 void set_aside_revived_snapshots(const Job& job) {
   for (const auto& [file, place] : find_revived_snapshots(job)) {
+    store::Snapshots(job.disk).drop_frame(file, std::stoull(file.substr(file.rfind('/') + 1)));
     job.disk->create(place);  // For the folders above it.
     store::sync_path(*job.disk, store::Snapshots(job.disk).move_aside(file, place));
     job.disk->remove(file);  // A rename leaves both names if they are links to one file.
+  }
+}
+
+void refuse_foreign_series(const Job& job) {
+  const std::vector<std::string> links = job.disk->list_elsewhere("snapshots");
+  if (links.empty()) return;
+  const Results told = apply_history(job, {.unfinished = find_unfinished(job)});
+  std::set<std::string> own = told.given_up;
+  for (const auto& [file, event] : told.snapshots) own.insert(file);
+  for (const auto& [file, step] : told.unfinished) own.insert(file);
+  for (const auto& [file, event] : told.superseded) own.insert(file);
+  for (const std::string& link : links) {
+    const std::string folder = "snapshots/" + link;
+    const auto is_inside = [&](const std::string& file) { return file.starts_with(folder + '/'); };
+    if (std::ranges::any_of(own, is_inside) || !job.disk->size(folder + "/movie.xdmf")) continue;
+    throw Error(
+        "{0}/{1} leads to snapshots that this job has not reported, and they would be set aside as "
+        "its own; remove that link, or give it a name with a dot",
+        job.name, folder);
   }
 }
 

@@ -24,11 +24,14 @@ bool has_reported_size(const Job& job, const wire::Event& snapshot);
 /// Reads all of it.
 bool has_reported_crc(const Job& job, const wire::Event& snapshot);
 
-/// An incremental backup brings back the snapshots that an amendment has moved aside. Gives each
+/// A backup or the user may bring back snapshots that an amendment has superseded. Gives each
 /// that lies among the present program's, and where it belongs.
 std::map<std::string, std::string> find_revived_snapshots(const Job& job);
 /// Moves them there. For a job that is not running, under its lock.
 void set_aside_revived_snapshots(const Job& job);
+
+/// Throws Error if a link among the series leads to snapshots of which the job knows nothing.
+void refuse_foreign_series(const Job& job);
 
 /// A line for each loss that refuses a resume, and that no reported file shows: a frame of a movie,
 /// or a snapshot that a job which is not running was making.

@@ -8,6 +8,7 @@
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/opening.hpp"
@@ -451,6 +452,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
   refuse_to_replace_results(job, options);
+  refuse_foreign_series(job);
   const auto specimen = settle_debts(job, options);
 
   // Once the job is amended, no failure of the disk may say otherwise.

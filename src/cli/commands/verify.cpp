@@ -89,11 +89,9 @@ class Verifier {
       }
     }
     for (const std::string& problem : find_unreported_losses(job_)) report(problem);
-    if (may_be_restored(job_)) {
-      for (const auto& [file, place] : find_revived_snapshots(job_))
-        report(fmt::format("{} is an earlier program's; move it to {}, as a resume does", file,
-                           place));
-    }
+    for (const auto& [file, place] : find_revived_snapshots(job_))
+      report(
+          fmt::format("{} is an earlier program's; move it to {}, as a resume does", file, place));
     if (without_checksum > 0) {
       complain(fmt::format("warning: an older Bellows reported no checksum for {}",
                            counted(without_checksum, "snapshot")));

@@ -184,6 +184,10 @@ void LocalLedger::start() {
   started_at_ = steady_seconds();
   porter_.reset();
   if (!scratch_ && !has_room(job_)) move_to_scratch();
+  if (std::error_code failed; scratch_ && !fs::exists(options_.folder, failed) && !failed) {
+    scratch_ = make_scratch();  // It has been cleared away.
+    options_.folder = scratch_->ledger_folder();
+  }
   const ledger::MemberLaunch member = ledger::prepare_member(options_);
   endpoint_ = member.endpoint;
   const fs::path log = job_.folder.way() / log_of(options_);
@@ -195,7 +199,7 @@ void LocalLedger::start() {
     usher_.emplace(process_->pid());
     return;
   }
-  if (!sockets_) sockets_ = make_scratch();
+  sockets_ = make_scratch();
   const fs::path folder = sockets_->ledger_folder();
   // A process of its own, so that the ledger serves on while this one is paused.
   Launch porter{

@@ -93,6 +93,12 @@ bool is_over_without_status(const Job& job) try {
   return false;
 }
 
+bool has_revived_snapshots(const Job& job) try {
+  return job.settings.amendments() > 0 && !may_run(job) && !find_revived_snapshots(job).empty();
+} catch (const Error&) {
+  return false;
+}
+
 /// Nothing for a job that runs, or may.
 std::optional<std::string> find_losses_before_resume(const Job& job) try {
   const auto last = job.final_status();
@@ -158,6 +164,10 @@ Job open_to_join(const std::string& folder) {
   Job seen = open_to_start(folder);
   if (is_over_without_status(seen)) return reopen(seen, JobLock(seen));
   if (const auto losses = find_losses_before_resume(seen)) throw Error("{}", *losses);
+  if (has_revived_snapshots(seen)) {
+    const JobLock lock(seen);
+    set_aside_revived_snapshots(seen = reopen(seen, lock));
+  }
   if (!may_be_restored(seen) || is_known_to_run(seen)) return seen;
   const JobLock lock(seen);
   Job job = reopen(seen, lock);

@@ -314,6 +314,13 @@ void Leader::suspend() {
 
 /// For a core that has lost its last node before any superstep. That counts as a renewal in vain.
 bool Leader::may_try_resume_again() {
+  bool is_preempted = false;  // Which is no fault of the job's.
+  or_warn([&] { is_preempted = is_taken_back_for_good(); });
+  if (is_preempted && is_worth_renewing(submission_) && !store::summarise(*job_.disk).last_step) {
+    ++submission_.renewals_in_vain;
+    write_submission(job_, submission_);
+    return true;
+  }
   if (!is_wanted(job_) || !store::summarise(*job_.disk).last_step ||
       std::ranges::any_of(other_requests(job_), &Request::is_core))
     return false;
@@ -327,19 +334,26 @@ bool Leader::may_try_resume_again() {
 // The node may have exited because the job is ending, a moment before its final status is written.
 void Leader::leave() {
   constexpr Seconds kPollGap = 0.1;
+  // Nodes that Slurm ends as they start exit at once, and leave no status to clear up after.
+  or_warn([this] {
+    if (stop_signal() != 0 && !has_asked_for_next_core_ && !has_seen_step_ && !is_gate_open(job_) &&
+        !job_.final_status())
+      ask_for_next_core(job_, submission_);
+  });
   const Seconds deadline = steady_seconds() + kExitPatience;
+  bool goes_on = false;
   for (;; sleep_for(kPollGap)) {
     const auto last = job_.final_status();
     keep_house();
     if (last) return clear_up(job_, *last);
     const auto status = has_node_left_ ? std::nullopt : coordinator_.glance();
-    const bool goes_on = status && !has_ended(*status) && !status->suspending();
+    goes_on = status && !has_ended(*status) && !status->suspending();
     if (has_node_left_ || goes_on || steady_seconds() > deadline) break;
   }
   // This may be the last script. A job that never stepped would only fail again.
   if (stop_signal() != 0 || (!has_seen_step_ && !may_try_resume_again())) return;
   // Others can try for longer, if there are any. Until then the ledger is this script's to serve.
-  insist(kUsualGap, [this] {
+  insist(goes_on || has_node_left_ ? kUsualGap : kPatienceWithSlurm, [this] {
     if (!is_wanted(job_)) return;
     if (is_gate_open(job_)) return top_up_core(job_, submission_, other_requests(job_));
     ask_for_next_core(job_, submission_);

@@ -150,15 +150,15 @@ Words sick_machines_of_slurm(const Job& job) {
   return sick;
 }
 
-/// The machines that the user excludes. For allocations of one machine, a list of nodes means
+/// The machines that the user excludes. For a part of the core or an extra, a list of nodes means
 /// "these and no others", which sbatch can only be told by excluding the others.
-Words take_exclusions(Words& options, bool is_one_machine) {
+Words take_exclusions(Words& options, bool is_part) {
   Words excluded;
   if (const std::string own = take_option(options, "-x", "--exclude"); !own.empty()) {
     const Words names = machines_in(own);
     excluded.insert(excluded.end(), names.begin(), names.end());
   }
-  const std::string list = is_one_machine ? take_option(options, "-w", "--nodelist") : "";
+  const std::string list = is_part ? take_option(options, "-w", "--nodelist") : "";
   if (!list.empty()) {
     const Words names = machines_in(list);
     std::set<std::string> others = all_machines();
@@ -169,9 +169,9 @@ Words take_exclusions(Words& options, bool is_one_machine) {
 }
 
 /// Adds the sick machines to those.
-Words with_exclusions(const Job& job, Words options, bool is_one_machine) {
+Words with_exclusions(const Job& job, Words options, bool is_part) {
   Words excluded = sick_machines_of_slurm(job);
-  for (const std::string& name : take_exclusions(options, is_one_machine)) excluded.push_back(name);
+  for (const std::string& name : take_exclusions(options, is_part)) excluded.push_back(name);
   if (!excluded.empty()) options.push_back(fmt::format("--exclude={}", fmt::join(excluded, ",")));
   return options;
 }
@@ -242,7 +242,8 @@ std::string array_of(std::uint32_t count) {
 }
 
 Words core_command(const Job& job, const Submission& submission, std::uint32_t count) {
-  const Words chosen = with_exclusions(job, submission.core_options, !submission.together);
+  const Words chosen = with_exclusions(job, submission.core_options,
+                                       !submission.together || count < submission.core);
   // --no-kill: an allocation outlives a failed machine, unless that runs the batch script.
   return sbatch(job, "core", {"--no-kill", "--requeue"}, chosen,
                 submission.together ? Words{fmt::format("--nodes={}", count)}
@@ -465,7 +466,9 @@ std::string request_core(const Job& job, const Submission& submission, std::uint
 }
 
 void post_sentry(const Job& job, const Submission& submission, Seconds delay) {
-  if (!submission.together && submission.core > 1) return;
+  const bool has_several_hosts = !submission.together && submission.core > 1 &&
+                                 !whole_machine_unless(submission.core_options).empty();
+  if (has_several_hosts) return;
   dismiss_sentries(job, true);
   request_sentry(job, with_exclusions(job, for_later_requests(submission).core_options, true),
                  {fmt::format("--begin=now+{:.0f}", delay)});

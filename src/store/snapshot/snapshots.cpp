@@ -110,7 +110,7 @@ void Snapshots::check_lay_out(const std::string& name, const Format& format,
 }
 
 bool Snapshots::publish(const wire::Manifest& manifest, const std::string& draft,
-                        NodeId publisher) const {
+                        NodeId publisher) const try {
   const Step step = manifest.cursor().step();
   const std::string file = path(manifest.snapshot(), step);
   if (!disk_->size(draft) && !disk_->size(file)) return false;
@@ -121,6 +121,9 @@ bool Snapshots::publish(const wire::Manifest& manifest, const std::string& draft
     return xdmf_with_frame(movie, manifest, file_name(step));
   });
   return true;
+} catch (const OtherDisk&) {
+  disk_->remove(draft);  // The series has moved since it was laid out. The next draft follows it.
+  return false;
 }
 
 // The parts go last, since they are how it is found.
@@ -207,9 +210,14 @@ int Snapshots::set_aside(const std::string& folder, Step first, const std::strin
   return static_cast<int>(files.size());
 }
 
-std::string Snapshots::set_aside_damaged(const std::string& file, Step step) const {
+void Snapshots::drop_frame(const std::string& file, Step step) const {
   const std::string folder = file.substr(0, file.rfind('/'));
   edit_movie(*disk_, folder, 0, [&](std::string_view movie) { return xdmf_without(movie, step); });
+}
+
+std::string Snapshots::set_aside_damaged(const std::string& file, Step step) const {
+  const std::string folder = file.substr(0, file.rfind('/'));
+  drop_frame(file, step);
   std::string to = file + ".damaged";
   while (disk_->size(to)) to += ".damaged";
   disk_->rename(file, to);

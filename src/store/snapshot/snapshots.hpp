@@ -59,7 +59,9 @@ class Snapshots {
   /// that name for itself. Gives the new path, which is not yet durable.
   std::string move_aside(const std::string& file, const std::string& place) const;
 
-  /// Takes a snapshot out of its movie, and adds ".damaged" to its name. Gives the new path.
+  /// Takes a snapshot out of its movie.
+  void drop_frame(const std::string& file, Step step) const;
+  /// Does that, and adds ".damaged" to its name. Gives the new path.
   std::string set_aside_damaged(const std::string& file, Step step) const;
 
   /// All in one go, on one thread.

@@ -142,5 +142,18 @@ TEST(Snapshots, AnEarlierProgramsAreSetAsideOnceTheAmendmentHoldsWhateverFails) 
   });
 }
 
+TEST(Snapshots, ADraftWhoseSeriesHasMovedToAnotherDiskCountsAsVanished) {
+  struct TwoDisks : FakeDisk {
+    void rename(const std::string& from, const std::string& to) override {
+      if (from == "draft") throw OtherDisk("cannot rename {}", from);
+      FakeDisk::rename(from, to);
+    }
+  };
+  const auto disk = std::make_shared<TwoDisks>();
+  disk->create("draft");
+  EXPECT_FALSE(Snapshots(disk).publish(manifest_at(10, "slice"), "draft", 1));
+  EXPECT_FALSE(disk->size("draft"));
+}
+
 }  // namespace
 }  // namespace bellows::store
