@@ -8,4 +8,4 @@
 
 **Not checked.** The case of a file server was tried only on a simulated disk.
 
-**Tests.** `test_a_history_that_is_deleted_under_its_writer_is_put_back`, `History.GoesOnAfterASegmentThatIsGoneForGoodAndMissesIt` and `History.MissesABeginningThatWentWithItsWriter`.
+**Tests.** `test_a_history_that_is_deleted_under_its_writer_is_put_back`, `History.GoesOnAfterASegmentThatIsGoneForGoodAndMissesIt` and `History.MissesABeginningThatWentWithItsWriter`. All three were seen to fail with the fix taken out.

@@ -10,4 +10,4 @@
 
 **Cost.** `create` reads such a dataset once in full. Other readers, such as h5py, check nothing. Nor does `load` for a snapshot, which `bellows verify` covers.
 
-**Tests.** `test_an_export_that_has_been_damaged_is_refused` and the next, in `tests/e2e/test_followed_labels.py`.
+**Tests.** `test_an_export_that_has_been_damaged_is_refused` and the next, in `tests/e2e/test_followed_labels.py`. Both were seen to fail with the comparison of checksums taken out.
