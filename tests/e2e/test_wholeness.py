@@ -341,7 +341,6 @@ def test_verify_names_a_movie_that_is_no_xml(job):
         pytest.fail("it finds no damage")
 
 
-@still_open("a-restore-keeps-a-later-programs-snapshots.md")
 def test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link(job):
     job.create(1, (*KESTREL.command(4), "--snapshot-every", "2"))
     (job.folder / "disk").mkdir()

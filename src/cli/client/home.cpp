@@ -259,6 +259,7 @@ void part_from_any_later_ledger(Job& job) {
 void settle_restore(Job& job) {
   refuse_missing_results(job);
   set_aside_revived_snapshots(job);
+  if (may_be_restored(job)) set_aside_later_snapshots(job);
   part_from_any_later_ledger(job);
   job.disk->remove(kRestoredMark);
   job.settings.mutable_home()->set_key_changed_ns(home_of(job.path).key_changed_ns());

@@ -162,6 +162,26 @@ bool is_damaged(const Job& job, const std::string& file) {
   }
 }
 
+void take_out(const Job& job, const std::string& file, const std::string& place) {
+  node::watchdog::note_sign_of_life();
+  store::Snapshots(job.disk).drop_frame(file, std::stoull(file.substr(file.rfind('/') + 1)));
+  job.disk->create(place);  // For the folders above it.
+  store::sync_path(*job.disk, store::Snapshots(job.disk).move_aside(file, place));
+  job.disk->remove(file);  // A rename leaves both names if they are links to one file.
+}
+
+/// A link among the series may lead to another job's, unless this one has reported a file there.
+std::set<std::string> own_linked_series(const Job& job, const Results& told) {
+  std::set<std::string> series{"snapshots"};
+  for (const auto& [file, event] : told.snapshots) series.insert(file.substr(0, file.rfind('/')));
+  const auto is_plain = [&](const std::string& folder) {
+    std::error_code absent;
+    return !std::filesystem::is_symlink(job.folder.way() / folder, absent);
+  };
+  if (is_plain("snapshots")) std::erase_if(series, is_plain);
+  return series;
+}
+
 }  // namespace
 
 ReportedSnapshots reported_snapshots(const Job& job) {
@@ -204,11 +224,26 @@ std::map<std::string, std::string> find_revived_snapshots(const Job& job) {
 }
 
 void set_aside_revived_snapshots(const Job& job) {
-  for (const auto& [file, place] : find_revived_snapshots(job)) {
-    store::Snapshots(job.disk).drop_frame(file, std::stoull(file.substr(file.rfind('/') + 1)));
-    job.disk->create(place);  // For the folders above it.
-    store::sync_path(*job.disk, store::Snapshots(job.disk).move_aside(file, place));
-    job.disk->remove(file);  // A rename leaves both names if they are links to one file.
+  for (const auto& [file, place] : find_revived_snapshots(job)) take_out(job, file, place);
+}
+
+void set_aside_later_snapshots(const Job& job) {
+  const Results told = apply_history(job, {});
+  const std::set<std::string> series = own_linked_series(job, told);
+  if (series.empty()) return;
+  const auto checkpoints = store::Checkpoints(job.disk).list();
+  if (!checkpoints.failures.empty()) return;  // Nothing tells which will be made again.
+  Step first = 0;
+  for (const wire::Manifest& manifest : checkpoints.manifests) {
+    if (!job.has_disowned(manifest)) first = std::max<Step>(first, manifest.cursor().step() + 1);
+  }
+  const std::string aside = "snapshots/before-restore." + unique_name();
+  for (const std::string& folder : series) {
+    for (const std::string& entry : store::Snapshots(job.disk).list_from(folder, first)) {
+      const std::string file = fmt::format("{}/{}", folder, entry);
+      if (!told.snapshots.contains(file) && !told.superseded.contains(file))
+        take_out(job, file, aside + file.substr(file.find('/')));
+    }
   }
 }
 

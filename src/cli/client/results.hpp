@@ -29,6 +29,9 @@ bool has_reported_crc(const Job& job, const wire::Event& snapshot);
 std::map<std::string, std::string> find_revived_snapshots(const Job& job);
 /// Moves them there. For a job that is not running, under its lock.
 void set_aside_revived_snapshots(const Job& job);
+/// A restore leaves what lies behind a link as it was, perhaps by a later program. Moves aside the
+/// snapshots there that are beyond the checkpoint, and were never reported. Under the same terms.
+void set_aside_later_snapshots(const Job& job);
 
 /// Throws Error if a link among the series leads to snapshots of which the job knows nothing.
 void refuse_foreign_series(const Job& job);

@@ -190,12 +190,17 @@ std::string Snapshots::move_aside(const std::string& file, const std::string& pl
   return near;
 }
 
-int Snapshots::set_aside(const std::string& folder, Step first, const std::string& to) const {
+std::vector<std::string> Snapshots::list_from(const std::string& folder, Step first) const {
   auto files = list_if_folder(*disk_, folder);
   std::erase_if(files, [&](const std::string& entry) {
     const auto step = numbers_in(entry.substr(0, entry.find('.')));
     return step.size() != 1 || entry != file_name(step[0]) || step[0] < first;
   });
+  return files;
+}
+
+int Snapshots::set_aside(const std::string& folder, Step first, const std::string& to) const {
+  const auto files = list_from(folder, first);
   if (files.empty()) return 0;
   edit_movie(*disk_, folder, 0, [&](std::string_view movie) { return xdmf_before(movie, first); });
   const std::string about = to + "/README";

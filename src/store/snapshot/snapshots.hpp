@@ -47,6 +47,8 @@ class Snapshots {
   std::vector<std::string> begun_before(const std::string& next) const;
   /// Whether one of that superstep is in the making, and has its manifest.
   bool has_parts_of(Step step) const;
+  /// The names of the finished files in a series' folder, from that superstep on.
+  std::vector<std::string> list_from(const std::string& folder, Step first) const;
 
   /// Notes that the files from `first` on will be an earlier program's, if the job comes to have
   /// had so many amendments. It changes nothing else, so it goes ahead of the amendment itself.
