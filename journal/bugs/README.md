@@ -73,8 +73,8 @@ Nothing is lost.
 
 - [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
 - [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).
-- [A newcomer that loses large packets towards one rack joins again and again](an-mtu-is-tested-on-one-path.md). It has no test.
-- [A ledger whose members all restart at new addresses does not return](a-ledger-whose-members-all-moved-is-stuck.md). It has no test.
+- [A newcomer that loses large packets towards one rack joins again and again](an-mtu-is-tested-on-one-path.md).
+- [A ledger whose members all restart at new addresses does not return](a-ledger-whose-members-all-moved-is-stuck.md).
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
@@ -125,6 +125,7 @@ Each departs from promise 5, and costs only time.
 - [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md), if the kernel reads an open file or a command's output.
 - [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md), and some Fortran `OPEN`s fail.
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
+- [Three calls of the C interface give live values after a failure](three-calls-give-live-values-after-a-failure.md), not zeros.
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.
 - [`verify` can pass a movie that no viewer opens](verify-passes-a-broken-movie.md).
 - [A node that fails before it can join is not named in the history](a-node-too-sick-to-join-is-not-named.md). It exits with an error.

@@ -6,6 +6,6 @@
 
 **Cause.** `find_mtu_fault()` tries other members only if the path to the coordinator is suspect, and one path that works clears the machine.
 
-**Not tried.** To test one member of each rack at every join.
+**Not tried.** To test one member of each rack at every join. Hundreds of newcomers would then ask the coordinator for its status at once. And one member's bad port would make every sound newcomer exit.
 
-**Test.** None yet.
+**Test.** `test_a_newcomer_that_loses_large_packets_to_one_member_is_named`, in `tests/known/test_lost_contact.py`.

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from harness import program
+from harness.known import still_open
 
 FORMS = pytest.mark.parametrize("form", ["jumps", "returns"])
 
@@ -49,3 +50,12 @@ def test_a_rollback_and_a_release_cost_the_node_that_runs_the_loop_nothing(job, 
 def test_a_mistake_gives_its_message(form, mistake, message):
     ended = subprocess.run(program("foreigner", 9, form, mistake), capture_output=True, text=True)
     assert ended.returncode == 1 and message in ended.stderr
+
+
+@still_open("three-calls-give-live-values-after-a-failure.md")
+def test_every_call_gives_zeros_after_a_failure():
+    command = program("foreigner", 9, "returns", "loop-errs")
+    said = subprocess.run(command, capture_output=True, text=True).stderr
+    if "it then got live values" in said:
+        pytest.fail("the globals, the step or the iteration were still given")
+    assert "it then got zeros" in said

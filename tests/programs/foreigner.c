@@ -5,6 +5,7 @@
  * With `returns` it acts as an interpreter would. It keeps a list of its frames for each thread,
  * and aborts if one was not left properly, or on another thread. */
 #include <bellows/bellows.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
@@ -51,6 +52,10 @@ static bool iterate(bellows_loop* loop, void* data) {
     if (bellows_step(loop) == 5 && makes("loop-errs")) bellows_result(loop, total, 0);
     *salt = bellows_result_integer(loop, moment, 0) - bellows_result_integer(loop, total, 0);
   } while (*salt % 2 == 0 && !bellows_must_return());
+  if (makes("loop-errs") && bellows_must_return()) {
+    const bool is_live = bellows_globals(loop) || bellows_step(loop) || bellows_iteration(loop);
+    fputs(is_live ? "it then got live values\n" : "it then got zeros\n", stderr);
+  }
   change_frame(&data, NULL);
   return bellows_iteration(loop) + 1 < iterations;
 }
