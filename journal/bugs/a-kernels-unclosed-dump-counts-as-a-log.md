@@ -9,6 +9,7 @@ Found by the developer of the rules for a program's files. It was first listed a
 **Fix.** A file that a kernel begins while its last opening is still open is noted as a dump, and every process then replaces it.
 
 **Still open** until some process has made two dumps. One opening that stays open looks just like a log that is opened at first use, so the next dump is added, which loses nothing. Close a dump.
-To run the kernel once more would tell them apart. But a kernel that updates its fields would then run on its own output, and might crash.
+
+**Tried.** A kernel that had left a new file open was rehearsed once more, to see whether it began that again. The expected failure then passed. But a log that is opened by `if (!file || step == 7)` was taken for a dump, and the next process destroyed all its lines. That is worse, and was not kept.
 
 **Tests.** In `tests/e2e/test_output_habits.py`: `test_the_next_process_replaces_a_dump_that_a_kernel_left_open` passes, and `test_also_if_no_process_has_made_two` is expected to fail.

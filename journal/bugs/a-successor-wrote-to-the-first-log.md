@@ -8,8 +8,9 @@ An independent tester of programs found it.
 
 **Fix.** JOB notes which file has taken the place of one of `main()`'s, and from which iteration on, as it does for Fortran's units (`sequels.cpp`). When a run of the loop begins, each such descriptor is led to the right file.
 
-**Cost.** A sequel is known by its name, its descriptor, or as the only file that the iteration has left open. So an unrelated log can be taken for one, which matters only if the program writes to the stream that it has closed.
+**Wrong guesses,** which another independent tester found. That a descriptor may also be led back to an earlier file: a loop that opens its file whenever that is not open then wrote all its lines to the one before, with no fault at all. And that a sequel can be known by its descriptor, which paired unrelated logs. Its name may now differ only in its numbers.
 
-**Still open** for a log that is rotated by its size, as by Python's `RotatingFileHandler`. A replay finds the file longer than its first run did, and may rotate it again, which loses lines. Rotate by the step's number. Nor do kernels on other nodes follow a stream that the loop has opened anew; that was only read, and has no test.
+**Still open** for a log that is rotated by its size, as by Python's `RotatingFileHandler`. A replay finds the file longer than its first run did, and may rotate it again, which loses lines. Rotate by the step's number.
+Three more cases have no test: a sequel whose name differs by more than numbers; kernels on other nodes, which keep the first file; and a rollback past a change of files, whose repeated lines go to the later one.
 
 **Tests.** Those with `year` or `rotated` in their names, in `tests/e2e/test_next_process.py`. `test_a_log_may_be_rotated_by_its_size` is expected to fail.

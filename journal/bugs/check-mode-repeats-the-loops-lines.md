@@ -10,7 +10,7 @@ Found by the developer of [the fix for streams' formats](a-replay-kept-a-passing
 
 **Wrong guess.** That each tile could have a copy of its own. `heat 64 10` then took 4.7 s in check mode.
 
-**Cost.** Two copies for each superstep: that run went from 0.27 to 0.63 s. Each copy replays the iteration from its top.
+**Cost.** Two copies for each superstep: that run went from 0.27 to 0.63 s. Each copy replays the iteration from its top, so long iterations of short supersteps pay far more. On a busy machine an independent tester measured 56 s for 1,500 supersteps that had taken 1.2 s, and 50 s in place of 2.3 s for 100 supersteps after 0.3 s of the loop's own work.
 
 **Still open** for a program that fails in a copy, and so is checked as before. A Fortran loop ends with an error if it opens a unit with `status='replace'` and leaves it open, or deletes a file by `status='old'`.
 

@@ -49,6 +49,12 @@ def differences_of_an_extension(job: Job, command: Command, **earlier: str) -> i
     return int(differences(contents("."), left_by_one_process(command(35), earlier)))
 
 
+def roll_back_and_catch_up(job: Job, step: int) -> None:
+    roll_back_across(job, step)
+    beyond = max(event["step"] for event in job.events.all("step")) + 20
+    job.wait_status(lambda status: status["step"] > beyond, "the place of the crash")
+
+
 def fortran(*words: str) -> Command:
     return lambda iterations: program("idioms_fortran", iterations, *words)
 
@@ -70,11 +76,10 @@ def test_an_endfile_spares_what_others_have_added(job: Job) -> None:
     assert numbers("rare.log") == [7, *range(10, last + 1, 10)]
 
 
-def test_a_rollback_takes_a_log_of_main_back_to_its_year(job: Job) -> None:
+def test_each_year_has_its_lines_after_a_rollback_and_a_handover(job: Job) -> None:
     command = fortran("yearly", "sums", "slow")
     go_on_from_a_checkpoint(job, command(13), command(10**6))
-    roll_back_across(job, 70)
-    go_on(job, 10)
+    roll_back_and_catch_up(job, 70)
     job.release(job.status()["coordinator"])
     for year in range(finish_soon(job, command, steps=2) // 10):
         assert set(numbers(f"year{year}")) == set(range(10 * year + 1, 10 * year + 11))
@@ -164,9 +169,7 @@ logging.root.addHandler(logging.handlers.RotatingFileHandler("log", "a", 62, 9))
 def test_a_rollback_leaves_no_half_iteration(job: Job, main: str, before: str, after: str) -> None:
     command = script(main, before, after)
     go_on_from_a_checkpoint(job, command(13), command(10**6))
-    roll_back_across(job, 10)
-    beyond = max(event["step"] for event in job.events.all("step")) + 20
-    job.wait_status(lambda status: status["step"] > beyond, "the place of the crash")
+    roll_back_and_catch_up(job, 10)
     last = finish_soon(job, command)
     assert not job.events.all("fault")
     assert set(map(str, Path().rglob("*"))) == {f"d{n + 1}" for n in range(last)}
@@ -186,8 +189,9 @@ def test_nor_a_streams_passing_buffer(job: Job) -> None:
         pytest.fail("the log has ended at the rollback")
 
 
-def test_the_loop_may_open_a_stream_by_the_step(job: Job) -> None:
-    command = program("squirrel", "open-by-step", 35)
+@pytest.mark.parametrize("way", ["open-by-step", "open-always", "next-unlike", "next-alike"])
+def test_the_loop_may_open_a_stream(job: Job, way: str) -> None:
+    command = program("squirrel", way, 35)
     job.command("run", "--", *command, nodes=1, threads=1)
     assert not differences(contents("."), left_by_one_process(command, {}))
 

@@ -200,6 +200,21 @@ void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
     static_cast<std::ostream&>(log).rdbuf(before);
     log << loop.step() << '\n';
   };
+  ways["open-always"] = [&log](Loop& loop, const auto& run) {
+    log.rdbuf()->open("log", std::ios::out);
+    run();
+    log << loop.iteration() << '\n';
+  };
+  const auto after_closing = [&log](const char* name) {
+    return [&log, name](Loop& loop, const auto& run) {
+      if (log.is_open()) log.close();
+      static std::ofstream other(name);
+      run();
+      other << loop.iteration() << '\n';
+    };
+  };
+  ways["next-unlike"] = after_closing("other");
+  ways["next-alike"] = after_closing("log1");
   ways["open-once"] = [&log](Loop& loop, const auto& run) {
     if (loop.iteration() == 3) log.open("log");
     run();
@@ -319,7 +334,7 @@ int main(int argc, char** argv) {
       name == "precise-locale" || name == "precise-grouped" || name == "precise-words";
   if (name == "precise-log" || name == "precise-again" || has_locale) log.open("log");
   if (name == "precise-again" || has_locale) log.precision(12);
-  if (name == "passing-buffer") log.open("log");
+  if (name == "passing-buffer" || name.starts_with("next-")) log.open("log");
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   Ways ways;

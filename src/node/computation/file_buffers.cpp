@@ -127,10 +127,16 @@ std::filebuf* filled_buffer(void* buffer) {
   return guard.filled.contains(as_files) ? as_files : nullptr;
 }
 
+struct LoopsOpening {
+  std::uint64_t run = 0;
+  Step first_step = 0;  ///< Of its iteration.
+  std::string path;
+};
+
 struct Known {
   std::mutex mutex;
   std::map<BasicFile*, FILE*> files;  ///< They may have been closed or moved from since.
-  std::map<BasicFile*, Step> loops;   ///< When the loop last opened each.
+  std::map<BasicFile*, LoopsOpening> loops;
 
   BasicFile* find(FILE* file) {
     for (const auto& [basic, last] : files) {
@@ -163,16 +169,20 @@ void forget(BasicFile* basic) {
 }
 
 /// A replay or a second try finds a stream open from the first, and would fail it for good.
-void before_opening(std::filebuf& buffer) {
+/// A program that opens it in every iteration counts on that failure.
+void before_opening(std::filebuf& buffer, const char* path, int mode) {
   const auto call = grid::own_call();
-  if (!call || call->tile || grid::repeat_watch == nullptr || Inside::flag()) return;
+  Inputs* const inputs =
+      call && !call->tile && grid::repeat_watch != nullptr ? Inputs::of_process() : nullptr;
+  if (inputs == nullptr || path == nullptr) return;
+  const LoopsOpening now{inputs->logs().runs(), inputs->logs().iterations_first_step(), path};
   std::unique_lock lock(known().mutex);
-  if (!buffer.is_open()) return void(known().loops[View::inside(&buffer)] = call->step);
-  const auto earlier = known().loops.find(View::inside(&buffer));
-  if (earlier == known().loops.end() ||
-      (earlier->second < call->step && Repeat::for_names() == nullptr))
-    return;
-  earlier->second = call->step;
+  if (!buffer.is_open()) return void(known().loops[View::inside(&buffer)] = now);
+  const auto found = known().loops.find(View::inside(&buffer));
+  if (found == known().loops.end() || found->second.run == now.run) return;
+  const bool writes = (mode & (std::ios::out | std::ios::app)) != 0;
+  if (writes && found->second.first_step < now.first_step && found->second.path == path) return;
+  found->second = now;
   lock.unlock();
   buffer.close();
 }
@@ -259,7 +269,7 @@ BELLOWS_WRAPS(_ZNSt12__basic_fileIcED1Ev, void, (BasicFile * basic), {
 
 BELLOWS_STANDS_IN(_ZNSt13basic_filebufIcSt11char_traitsIcEE4openEPKcSt13_Ios_Openmode, void*,
                   std::filebuf* buffer, const char* path, int mode) {
-  before_opening(*buffer);
+  before_opening(*buffer, path, mode);
   void* const opened = next__ZNSt13basic_filebufIcSt11char_traitsIcEE4openEPKcSt13_Ios_Openmode()(
       buffer, path, mode);
   note(View::inside(buffer));  // That call goes past the wraps for a static libstdc++.

@@ -691,6 +691,7 @@ void Logs::leave_draft(const std::vector<int>& open, const std::string& name, bo
 
 /// One that a static variable holds is written on, from its end.
 void Logs::begin_run() {
+  ++runs_;
   sequels_.begin_run();
   std::unique_lock of_units(mutex_);
   abandoned_units_.merge(std::exchange(units_of_iteration_, {}));

@@ -94,6 +94,8 @@ class Logs {
                    const std::function<void()>& hand_in);
   void begin_run();
   void begin_iteration(Step first_step);
+  std::uint64_t runs() const { return runs_; }
+  Step iterations_first_step() const { return iterations_first_step_; }
 
   /// A file that outlasts the iteration which has begun it may be a log that is opened at first
   /// use, or a dump that is never closed. Only a dump is begun again if that iteration is replayed.
@@ -135,6 +137,7 @@ class Logs {
   std::atomic<bool> is_any_threads_ =
       false;  ///< One that a thread has opened may not be shared yet.
   std::atomic<bool> has_doubts_ = false;
+  std::atomic<std::uint64_t> runs_ = 0;
   std::atomic<Step> iterations_first_step_ = 0;
 
   std::mutex mutex_;  ///< No file is touched under it.

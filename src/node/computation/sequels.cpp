@@ -31,11 +31,20 @@ std::string relative(const std::string& name) {
   return moved(name, name_of(AT_FDCWD, "."), ".");
 }
 
+/// Zero unless they differ only in their numbers, and then the length of their common beginning.
+std::ptrdiff_t likeness_of(std::string one, std::string other) {
+  const std::ptrdiff_t common = std::ranges::mismatch(one, other).in1 - one.begin();
+  for (std::string* const name : {&one, &other})
+    std::erase_if(*name, [](char letter) { return letter >= '0' && letter <= '9'; });
+  return one == other ? common : 0;
+}
+
 }  // namespace
 
 void Sequels::opened(int descriptor, const std::string& name) {
   File file{descriptor, name, inode_of(descriptor)};
   const std::lock_guard lock(mutex_);
+  file.opened_at = first_step_;
   opened_[descriptor] = std::move(file);
 }
 
@@ -67,27 +76,19 @@ void Sequels::begin_run() {
   is_new_run_ = true;
 }
 
-/// It has the closed one's name, or else its descriptor, or is the only one that is left.
 void Sequels::note_sequels() {
   std::erase_if(opened_, kIsClosed);
-  std::map<std::string, File> closed;
-  std::ranges::copy_if(logs_, std::inserter(closed, closed.end()), kIsClosed);
-  const auto pair_by = [&](const auto& fits) {
-    std::erase_if(closed, [&](const auto& log) {
-      const auto found = std::ranges::find_if(
-          opened_, [&](const auto& one) { return fits(log.second, one.second); });
-      if (found == opened_.end()) return false;
-      if (found->second.name != log.second.name && !is_new_run_)
-        outputs_.add_text(log.first, kHeld, first_step_, relative(found->second.name));
-      logs_[log.first] = found->second;
-      opened_.erase(found);
-      return true;
-    });
-  };
-  pair_by([](const File& log, const File& file) { return log.name == file.name; });
-  pair_by([](const File& log, const File& file) { return log.descriptor == file.descriptor; });
-  pair_by([&](const File&, const File&) { return closed.size() == 1 && opened_.size() == 1; });
-  for (const auto& [mark, log] : closed) logs_.erase(mark);
+  for (auto& entry : logs_) {
+    if (opened_.empty() || !kIsClosed(entry)) continue;
+    File& log = entry.second;
+    const auto likeness = [&](const auto& one) { return likeness_of(log.name, one.second.name); };
+    const auto found = std::ranges::max_element(opened_, {}, likeness);
+    if (likeness(*found) == 0) continue;
+    if (found->second.name != log.name)
+      outputs_.add_text(entry.first, kHeld, first_step_.value_or(0), relative(found->second.name));
+    log = opened_.extract(found).mapped();
+  }
+  std::erase_if(logs_, kIsClosed);
 }
 
 std::vector<Sequels::File> Sequels::begin_iteration(Step first_step) {
@@ -99,6 +100,8 @@ std::vector<Sequels::File> Sequels::begin_iteration(Step first_step) {
   std::vector<File> astray;
   std::erase_if(logs_, kIsClosed);
   for (auto& [mark, log] : logs_) {
+    // The program knows that it has a later file open, and need not open that again.
+    if (log.opened_at >= first_step) continue;
     const std::string first = name_of(AT_FDCWD, &mark[kPrefix.size()]);
     if (!outputs_.has(first) && !outputs_.is_marked(first, Outputs::Mark::kLog)) continue;
     const std::string name =

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ class Sequels {
     int descriptor = -1;
     std::string name;
     ino_t inode = 0;
+    std::optional<Step> opened_at = {};  ///< By this process's loop: that iteration's first step.
   };
 
   explicit Sequels(Outputs& outputs) : outputs_(outputs) {}
@@ -40,7 +42,7 @@ class Sequels {
   std::mutex mutex_;
   std::map<std::string, File> logs_;  ///< As they are now, by the name of their mark.
   std::map<int, File> opened_;        ///< In this iteration, or by main(). They may be closed.
-  Step first_step_ = 0;
+  std::optional<Step> first_step_;
   bool is_new_run_ = false;
 };
 
