@@ -104,7 +104,10 @@ class SpotChecker {
     constexpr std::uint64_t kOneIn = 64;
     const std::uint64_t draws = own_draws();
     bool has_tripped = false;
-    const auto run = [&](grid::KernelContext& tile) { has_tripped = tripwire_.run(tile); };
+    const auto run = [&](grid::KernelContext& tile) {
+      const grid::FloatModeGuard float_mode;  // Checks may follow within this call.
+      has_tripped = tripwire_.run(tile);
+    };
     guard_ != nullptr ? guard_->run_kernel(id_, real, run) : run(real);
     if (own_draws() != draws && std::has_single_bit(++runs_with_draws_)) follow_up_draws(real);
     if (!has_tripped) return;

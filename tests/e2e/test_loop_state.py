@@ -197,3 +197,7 @@ def test_nor_is_a_count(job):
 def test_a_loop_that_reads_a_commands_output_is_stopped_too():
     if alone(program("squirrel", "beside-a-pipe", ITERATIONS)).returncode == 0:
         pytest.fail("it finished")
+
+
+def test_a_kernel_that_builds_a_table_may_leave_a_rounding_mode():
+    assert digest_alone(program("squirrel", "cache", 10), SQUIRREL_ROUNDS="1")

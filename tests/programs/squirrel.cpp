@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <bellows/bellows.hpp>
+#include <cfenv>
 #include <chrono>
 #include <cstdio>
 #include <cstdlib>
@@ -346,12 +347,19 @@ int main(int argc, char** argv) {
   const Way way = ways.at(argv[1]);
   const std::uint64_t iterations = std::strtoull(argv[2], nullptr, 10);
 
+  const bool rounds = std::getenv("SQUIRREL_ROUNDS") != nullptr;
   const double scale = std::getenv("SQUIRREL_DOUBLES") != nullptr ? 2 : 1;
 
   bellows::Program<Globals> program({.extent = {32, 32}});
   const auto u = program.field<double>("u");
   const auto add = program.phase("add").updates(u).kernel([=](auto& tile) {
     tile.write(u)(tile.box().lower[0], tile.box().lower[1]) += scale * tile.globals().gain;
+    if (!rounds) return;
+    static const double once = static_cast<double>(iterations) / 7;
+    const double part = once;
+    tile.for_each(
+        [&](auto i, auto j, auto) { tile.write(u)(i, j) = (tile.write(u)(i, j) + i + j) / part; });
+    std::fesetround(FE_UPWARD);
   });
   program.loop([=](Loop& loop) {
     way(loop, [&] { loop.run(add); });
