@@ -33,7 +33,8 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
 - [A C++ stream that the loop opens by the step's number is closed after a handover](a-replay-failed-an-open-stream.md), and drops its lines.
 - [After a rollback, a stream keeps a buffer that the loop gave it for a while](a-rollback-left-half-an-iteration.md).
-- [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md).
+- [A handover forgets an earlier iteration's `REWIND`](a-units-other-statements-were-not-followed.md), so a file keeps its old record.
+- [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md), and some changes of file are not followed.
 - [A launch script can remove another node's folder or file](a-second-nodes-script-deleted-the-results.md), and a Python job's cannot write over one.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
@@ -720,7 +721,7 @@ Each departs from promise 5, and costs only time.
 - [Five ordinary habits of programs were misjudged](five-ordinary-habits-were-misjudged.md)
 - [A program that ended by `_exit` counted as cut off](a-bare-exit-counted-as-cut-off.md)
 - [A Python job's launch script could not move its results](a-python-jobs-script-stayed-confined.md)
-- [After a handover, `ENDFILE`, `REWIND` and `FLUSH` went wrong](a-units-other-statements-were-not-followed.md)
 - [An extended job dropped some records, and had others twice](an-extension-dropped-and-doubled-records.md)
 - [A leaver appended results that it had made from half a log](a-leaver-appended-false-results.md)
 - [Archives that Python held open were spoilt](pythons-open-archives-were-spoilt.md)
+- [A kernel's rounding mode reached its own check](a-kernels-rounding-reached-its-check.md)

@@ -11,6 +11,7 @@ An independent tester of programs found it.
 **Wrong guesses,** which another independent tester found. That a descriptor may also be led back to an earlier file: a loop that opens its file whenever that is not open then wrote all its lines to the one before, with no fault at all. And that a sequel can be known by its descriptor, which paired unrelated logs. Its name may now differ only in its numbers.
 
 **Still open** for a log that is rotated by its size, as by Python's `RotatingFileHandler`. A replay finds the file longer than its first run did, and may rotate it again, which loses lines. Rotate by the step's number.
+It is also open for a Fortran unit that `main()` opens with neither `status='replace'` nor a heading. That probably counts as the copy of an input until its first `WRITE`. To follow every noted sequel, output or not, was tried, and did not help.
 Three more cases have no test: a sequel whose name differs by more than numbers; kernels on other nodes, which keep the first file; and a rollback past a change of files, whose repeated lines go to the later one.
 
-**Tests.** Those with `year` or `rotated` in their names, in `tests/e2e/test_next_process.py`. `test_a_log_may_be_rotated_by_its_size` is expected to fail.
+**Tests.** Those with `year` or `rotated` in their names, in `tests/e2e/test_next_process.py`. `test_a_log_may_be_rotated_by_its_size` and `test_a_unit_that_main_has_only_opened_has_a_sequel_too` are expected to fail.

@@ -98,7 +98,7 @@ def follow_writers() -> None:
     for module in (builtins, io):
         setattr(module, "open", open_and_follow)
     for reference in list(_writers.values()):
-        if isinstance(text := reference(), io.TextIOWrapper):
+        if isinstance(text := reference(), io.TextIOWrapper) and "".encode(text.encoding):
             text.write("")  # Or each process would begin with a byte-order mark.
     flush_writers()
     held_writes.release_before_threads()

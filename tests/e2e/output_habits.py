@@ -97,6 +97,7 @@ def dump_by_kernels(loop: bellows.Loop, n: int) -> None:
     if HABIT == "late-heartbeat-parts":
         loop.run(dump)
         os.system("touch heartbeat")
+        os.system("echo '[*] done'")
         return
     if HABIT in ("late-listed-parts", "late-ended-parts"):
         loop.run(dump)

@@ -64,6 +64,28 @@ def test_a_unit_goes_on_as_it_was_left(job: Job, word: str) -> None:
     assert not differences_of_an_extension(job, fortran(word), **{"rare.log": "7\n" * 5})
 
 
+@still_open("a-units-other-statements-were-not-followed.md")
+def test_also_if_an_earlier_iteration_has_rewound_it(job: Job) -> None:
+    if differences_of_an_extension(job, fortran("state")):
+        pytest.fail("the new record comes after the old one")
+
+
+@still_open("a-successor-wrote-to-the-first-log.md")
+def test_a_unit_that_main_has_only_opened_has_a_sequel_too(job: Job) -> None:
+    if differences_of_an_extension(job, fortran("yearly", "bare")):
+        pytest.fail("lines went to the first year's file")
+
+
+def test_a_text_that_main_has_begun_to_read_keeps_its_place(job: Job) -> None:
+    Path("deck").write_text("1\n2\n")
+    command = script(
+        main="f = open('deck', 'r+'); f.readline()",
+        end="print(f.read(), file=open('rest', 'w'), flush=True)",
+    )
+    job.command("run", "--", *command(3), nodes=1, threads=1)
+    assert numbers("rest") == [2]
+
+
 def test_an_endfile_spares_what_others_have_added(job: Job) -> None:
     """The second process has to come to an ENDFILE before its first WRITE."""
     Path("rare.log").write_text("7\n")

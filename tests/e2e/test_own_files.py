@@ -361,6 +361,10 @@ def test_amend_follows_a_link_to_another_folder_of_sources(job, model):
     assert amended_mesh(job, model, "os.system('sort now/s >mesh')", "ln -sfn 2 now") == "2"
 
 
+def test_amend_takes_a_touch_for_an_edit(job, model):
+    assert amended_mesh(job, model, "os.system('sort ?/s >mesh')", "rm 1/s; touch 2/s") == "2"
+
+
 def test_amend_refuses_a_new_filter_for_a_mesh_that_has_been_filtered(job, model):
     setup = "os.system('echo X >mesh'); os.system(f'sed -i s/X/{ARG}/ mesh')"
     assert "mesh; remove that first" in amended_mesh(job, model, setup)

@@ -94,6 +94,9 @@ contains
     if (has('restart') .and. n == 1) open (34, file='restart', form='unformatted')
     if (has('restart') .and. mod(n, 20) == 5) rewind (34)
     if (has('restart') .and. mod(n, 20) == 5) write (34) n
+    if (has('state') .and. n == 1) open (36, file='state')
+    if (has('state') .and. mod(n, 20) == 5) write (36, *) n
+    if (has('state') .and. mod(n, 20) == 5) rewind (36)
     if (index(words, ' rare-') == 0) return
     inquire (32, opened=is_open)
     if (merge(.not. is_open, n == 1 .and. .not. is_open, has('rare-lazy'))) open (32, file='rare.log')
@@ -161,7 +164,7 @@ program main
   if (has('dots')) open (17, file='dots.log')
   if (has('ended')) open (31, file='ended.log')
   if (has('rare-appended')) open (32, file='rare.log', position='append')
-  if (has('yearly')) open (33, file='year0', status='replace')
+  if (has('yearly')) open (33, file='year0', status=merge('unknown', 'replace', has('bare')))
   if (has('framed')) open (35, file='framed', form='unformatted')
   if (has('back')) open (30, file='back.log', status='replace')
   if (has('rewound')) open (19, file='rewound')

@@ -87,9 +87,11 @@ bool Remakes::is_new(const std::string& source) const {
   if (placed_ns(source) < 0) return false;
   const std::string home = variable(kMovedToVariable);
   const std::uint64_t own = key_of(source, home.empty() ? name_of(AT_FDCWD, ".") : home);
+  const std::int64_t at_ns = version_of(source).modified_ns;
+  const bool is_touched = at_ns > recorded_ns_ && at_ns < began_ns_;
   std::ifstream noted(folder_ + kSourcesFile);
   for (std::uint64_t key = 0, hash = 0; noted >> key >> hash;) {
-    if (key == own) return hash != fingerprint_of(source);
+    if (key == own) return is_touched || hash != fingerprint_of(source);
   }
   return placed_ns(source) > recorded_ns_;
 }

@@ -118,11 +118,23 @@ FinishedFiles* files_to_spare(Inputs& inputs) {
   return repeat != nullptr && !repeat->has_news() ? inputs.turns().finished_files() : nullptr;
 }
 
+bool has_pattern(std::string_view command) {
+  for (char quote = 0; const char letter : command) {
+    if (quote == 0 && (letter == '*' || letter == '?' || letter == '[')) return true;
+    if (quote == 0 && (letter == '\'' || letter == '"')) {
+      quote = letter;
+    } else if (letter == quote) {
+      quote = 0;
+    }
+  }
+  return false;
+}
+
 /// Whether it is one program that is known to read, list, move and remove no file.
 bool takes_no_file(std::string_view command) {
   constexpr std::array<std::string_view, 9> kPrograms{
       "date", "echo", "hostname", "mkdir", "printf", "sleep", "sync", "touch", "true"};
-  return command.find_first_of("\n|&;<(`*?[") == std::string_view::npos &&
+  return command.find_first_of("\n|&;<(`") == std::string_view::npos && !has_pattern(command) &&
          std::ranges::count(kPrograms, command.substr(0, command.find(' '))) > 0;
 }
 
