@@ -41,7 +41,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
 - [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
-- [A save can be reported while a damaged copy is being found out](a-save-counts-a-copy-whose-damage-is-unseen.md).
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
 - [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
