@@ -52,3 +52,29 @@ Of 800 storms with frames, snapshots or long iterations, from 900,000,000, one f
 `suspended` names that checkpoint's step, but no `checkpoint` event does, so the judge calls the save unwritten. That is open.
 
 Seed 702004464 of the mix `newcomers` passes now only because the order of a grow's seeds has changed. Seed 710000817 still shows its cause.
+
+## 268,000 more
+
+All ran with `--last-copy`. The first and last rows have the four mixes above, ten times over, each time 100,000 further on. No job went back behind a save that a living node had.
+
+| Commit | Seeds | From | Failed |
+|---|--:|--:|--:|
+| `f37c1e8a` | 100,000 | 1,000,000,000 | 19 |
+| `9df7a67f` | 68,000: 30,000 storms, and the rest with frames, sick nodes, slow or failing disks, long iterations, wrong nodes or stuck copies | 1,100,000,000 | 12 |
+| `9c29a73a` | 100,000 | 1,200,000,000 | 20 |
+
+In the first two rows, six seeds showed a step as saved that one more loss would have taken. Three are mended, in [two](bugs/a-save-counts-a-copy-whose-damage-is-unseen.md) of them because saves now read back what they share. In two more only `status` is wrong, which is open. 1100828137 passes now, but was never traced.
+The rows also found [two](bugs/a-checkpoints-cut-was-dropped-as-it-began.md) [aborts](bugs/a-copy-that-had-come-was-pulled-again.md), [a spin](bugs/a-damaged-frame-spun-the-coordinator.md) and [a late leaver](bugs/a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md), which are mended.
+
+The last row has none of those kinds. These are its failures, and one of each kind is a known failure:
+
+| Seeds | Failure |
+|--:|---|
+| 14 | [A healthy node was evicted](bugs/a-refused-node-is-lost-at-once.md) in the mix with refusals |
+| 3 | A stall of 2.5 to 3.7 s |
+| 2 | A late leaver, after many faults |
+| 1 | A rollback at a deadline, with no working node lost |
+
+In 1100820023, a node crashed just after it was asked back, and its successor of the same name was released as it joined. That is open too.
+
+100,000 seeds take ten to fourteen minutes on 24 cores. Run them after every batch of changes to the protocol: CI's 10,000 met neither abort.

@@ -138,6 +138,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [One node's damaged copies held up every leaver](damaged-copies-held-every-leaver.md)
 - [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)
 - [A damaged frame made the coordinator order checkpoints without a pause](a-damaged-frame-spun-the-coordinator.md)
 - [A small rack kept its own copies, because a large one had to](a-small-rack-kept-its-own-copies.md)

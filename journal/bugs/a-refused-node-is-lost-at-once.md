@@ -4,6 +4,8 @@
 
 **How it shows.** A firewall resets one node's connections for less than a failure timeout. The node is counted as lost, and the job goes back to its last save. A silence of that length would have cost nothing. The node may join again.
 
+If the firewall is the coordinator's, a healthy node can be lost just as the refusals end. The simulator shows that in one seed of 1,000 with refusals, such as 1200130260. It has not been traced.
+
 **Cause.** The machine of a process that has crashed refuses connections in just the same way. A majority believes that at once, if it has the whole save without that node.
 
 **Why it stays.** The job is to step again 3 s after a crash. A node behind a firewall can show life only by its beacon, which may take 5.5 s. So one of the two promises has to give, and crashes are the more common.

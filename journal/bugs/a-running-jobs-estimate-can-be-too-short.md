@@ -12,5 +12,6 @@ At 1.6 s into the superstep they took 10.4 to 18.9 s.
 
 **Larger misses have been measured,** and no test shows those: 47 s for 115 [on 256 machines](../256-machines.md), 84% among 1,000 processes, 53% with overlapping releases, and 37% with nodes of 2 GiB.
 An estimate goes by the best link that the job has seen, which probably explains the first. It cannot foresee a later request.
+An independent tester found that beside other users' TCP streams, which filled the links, releases took 3 to 18 times their estimates.
 
 **Test.** `Estimate.IsAsGoodForOneLeaverEarlyInASuperstep/skew` in `tests/scale/estimate_test.cpp`, which is expected to fail.

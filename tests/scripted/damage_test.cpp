@@ -128,5 +128,19 @@ TEST_P(DamagedCopy, ALeaverWithTimeLeftWaitsForTheSaveThatMendsIt) {
   EXPECT_THAT(events("exposed"), IsEmpty());
 }
 
+TEST_P(DamagedCopy, ManyOnOneNodeDoNotHoldUpAReleaseOntoOneNode) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(50);
+    scenario.shelf_bytes = 0;
+  };
+  begin(4);
+  run_for(1);
+  for (int file = 0; file < 100; ++file) node(1).scratch().damage("spill/", cluster().random());
+  cluster().tell(&sim::Watcher::on_fault, Fault{FaultKind::kSpillDamage, {&machine(1)}});
+  reclaim(1, 4);
+  run_for(120);
+  require(events("released").size() == 3, "the leavers are late");
+}
+
 }  // namespace
 }  // namespace bellows::sim

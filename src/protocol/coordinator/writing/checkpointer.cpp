@@ -68,6 +68,12 @@ std::optional<wire::Layout> writers_of_kept(const Office& office, const wire::La
       if (other == holders.end()) return std::nullopt;
       writer = *other;
     }
+    // Where one copy is damaged more may be, and each attempt would find only the next.
+    if (office.has_flawed_save() && writer == office.flaw.node()) {
+      const auto other = std::ranges::find_if(
+          holders, [&](NodeId it) { return it != writer && works(office, it); });
+      if (other != holders.end()) writer = *other;
+    }
     const auto [place, is_new] = places.try_emplace(writer, writers.nodes_size());
     if (is_new) writers.add_nodes(writer);
     writers.add_owners(place->second);
