@@ -150,7 +150,9 @@ bool look_at(const char* path) {
   if (!is_wary() || path == nullptr) return true;
   const auto file = status_of(path);
   if (file && is_as_it_was(path, *file)) return true;
-  if (file) own.seen_changed.add(file->stx_ino);
+  // Of a new folder, as of an old one, it matters only whether it was there, and that is guessed.
+  if (file && !(own.sight.may_measure && S_ISDIR(file->stx_mode)))
+    own.seen_changed.add(file->stx_ino);
   if (!has_folder_changed(path)) return true;
   if (file) return guesses_yes(hash_of(path));
   if (!own.sight.may_measure) end_copy();
@@ -284,6 +286,8 @@ long answer(int call, const greg_t* all) {
   switch (call) {
     case SYS_openat:
       return open_file(all[REG_RDI], text_at(all[REG_RSI]), all[REG_RDX]);
+    case SYS_creat:
+      return open_to_write(text_at(all[REG_RDI]), O_WRONLY | O_CREAT | O_TRUNC);
     case SYS_read:
     case SYS_pread64:
       return read_file(all[REG_RDI], {all[REG_RSI], all[REG_RDX]},
