@@ -23,6 +23,8 @@ And `amend` may not replace a file on the way by itself. After two amendments, a
 | A folder of sources had been swapped | No file's time had changed | A source that JOB has noted is judged by its hash |
 | A second command, which filters its result, had changed | That one ran alone, on its own earlier result | `amend` asks for the file to be removed |
 
+A third tester found the reverse: `cat extra >> model` counted as harmless, so each `amend` added to the model again. A command that appends is now run once, like one that empties.
+
 **Still open.** The job keeps the old model, silently, if only the command's environment or working folder has changed, or a source that it found by a pattern has gone. Remove the model before `amend`. No fix was tried: `create` would have to record what each command reads, and it does not watch them.
 
 **Tests.** `test_amend_makes_an_input_again_from_an_edited_deck` and those after it, in `tests/e2e/test_own_files.py`.

@@ -365,6 +365,11 @@ def test_amend_takes_a_touch_for_an_edit(job, model):
     assert amended_mesh(job, model, "os.system('sort ?/s >mesh')", "rm 1/s; touch 2/s") == "2"
 
 
+def test_amend_adds_nothing_to_a_mesh_again(job, model):
+    setup = "os.system('cp 1/s mesh'); os.system('cat 2/s >>mesh')"
+    assert amended_mesh(job, model, setup).split() == ["1", "2"]
+
+
 def test_amend_refuses_a_new_filter_for_a_mesh_that_has_been_filtered(job, model):
     setup = "os.system('echo X >mesh'); os.system(f'sed -i s/X/{ARG}/ mesh')"
     assert "mesh; remove that first" in amended_mesh(job, model, setup)

@@ -28,17 +28,17 @@ constexpr const char* kFile = "/main-commands";
 constexpr std::array kHarmless{"cat",   "cd",     "date",  "echo", "hostname", "ls",
                                "mkdir", "printf", "sleep", "test", "touch",    "true"};
 
-bool empties_a_file(const std::string& text) {
+bool writes_a_file(const std::string& text) {
   for (std::size_t at = text.find('>'); at != std::string::npos; at = text.find('>', at + 2)) {
     std::string target;
-    std::istringstream(text.substr(at + 1)) >> target;
-    if (target.find_first_of(">&") != 0 && !target.starts_with("/dev/")) return true;
+    std::istringstream(text.substr(at + (text.substr(at, 2) == ">>" ? 2 : 1))) >> target;
+    if (!target.starts_with('&') && !target.starts_with("/dev/")) return true;
   }
   return false;
 }
 
 bool may_destroy(std::string text) {
-  if (empties_a_file(text)) return true;
+  if (writes_a_file(text)) return true;
   for (std::size_t at = 0; (at = text.find_first_of("|&;(`", at)) != std::string::npos; ++at) {
     if (at == 0 || text[at - 1] != '>') text[at] = '\n';
   }
