@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
 #include "grid/frames.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/repeat_watch.hpp"
@@ -15,6 +16,12 @@
 
 namespace bellows::grid {
 namespace {
+
+Findings findings_of(const Decision& decision) {
+  std::uint64_t hash = hash_bytes(decision.globals, decision.phase.value_or(~0U));
+  for (const std::string& line : decision.output) hash = hash_bytes(line, hash);
+  return {hash};
+}
 
 class ProgramEngine final : public Engine {
  public:
@@ -111,18 +118,22 @@ class ProgramEngine final : public Engine {
 
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
                   const Partial& total, const Chapters& chapters) const override {
+    const auto decide_again = [&] {
+      return second_loop_.decide(step, phase, globals, trail, total, chapters);
+    };
+    // A copy goes first, since its replay may need what the real run is about to close.
+    const auto in_copy = definition_.is_in_check_mode ? check_in_copy.load() : nullptr;
+    const auto copys =
+        in_copy != nullptr ? in_copy([&] { return findings_of(decide_again()); }) : std::nullopt;
     begin_decision();
     Decision decision = checked({step, phase, globals, trail, total, chapters},
                                 loop_.decide(step, phase, globals, trail, total, chapters));
-    if (!definition_.is_in_check_mode) return decision;
-    run_check([&] {
-      const Decision again = second_loop_.decide(step, phase, globals, trail, total, chapters);
-      if (!is_same_course(again, decision) || again.output != decision.output) {
-        throw Error("{}: it is impure: two runs on the same input decided differently",
-                    describe(loop_.call(step), "failed"));
-      }
-      return Findings();
-    });
+    if (!definition_.is_in_check_mode || copys == findings_of(decision)) return decision;
+    const Decision again = decide_again();
+    if (!is_same_course(again, decision) || again.output != decision.output) {
+      throw Error("{}: it is impure: two runs on the same input decided differently",
+                  describe(loop_.call(step), "failed"));
+    }
     return decision;
   }
 

@@ -174,17 +174,9 @@ def test_also_if_it_reads_a_commands_output():
 
 @pytest.mark.parametrize("language", IDIOMS)
 def test_check_mode_leaves_the_same_bytes(language):
-    words = command(language, 10, set(IDIOMS[language]) - {"once", "rolling"})
+    words = command(language, 10, IDIOMS[language])
     subprocess.run(words, env=os.environ | {"BELLOWS_CHECK": "1"}, check=True)
     assert not differences(contents("."), left_by_one_process(words, {}))
-
-
-@still_open("check-mode-repeats-the-loops-lines.md")
-@pytest.mark.parametrize("word", ["once", "rolling"])
-def test_also_if_fortran_cannot_open_a_file_a_second_time(word):
-    checking = os.environ | {"BELLOWS_CHECK": "1"}
-    if subprocess.run(command("fortran", 10, [word]), env=checking).returncode != 0:
-        pytest.fail("the loop's second run has ended the program")
 
 
 @still_open("a-rollback-repeats-a-programs-own-lines.md")

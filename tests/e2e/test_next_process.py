@@ -1,6 +1,7 @@
 """The process that takes the loop over must go on with its files as the last one left them."""
 
 import os
+import subprocess
 import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -74,6 +75,12 @@ def test_also_if_an_earlier_iteration_has_rewound_it(job: Job) -> None:
 def test_a_unit_that_main_has_only_opened_has_a_sequel_too(job: Job) -> None:
     if differences_of_an_extension(job, fortran("yearly", "bare")):
         pytest.fail("lines went to the first year's file")
+
+
+def test_check_mode_lets_the_last_iteration_close_its_log() -> None:
+    command = script("f = open('f', 'w')", "print(n, file=f)", "if n == last: f.close()")
+    subprocess.run(command(3), env=os.environ | {"BELLOWS_CHECK": "1"}, check=True)
+    assert numbers("f") == [1, 2, 3]
 
 
 def test_a_text_that_main_has_begun_to_read_keeps_its_place(job: Job) -> None:
