@@ -30,3 +30,20 @@ The same jobs, on a noisier machine. The digests were not compared this time.
 | Kestrel, 300 steps | 7.5, 7.6, 8.6 | 8.1, 8.3, 8.9 | 9% longer, within the spread |
 | Kestrel, 900 steps | 18.9, 16.9, 20.1 | 20.2, 20.1, 23.7 | 7% longer |
 | `heat 64 10000` | 5.9, 5.4, 5.4 | 8.0, 7.0, 6.9 | 30% longer |
+
+## At 9c29a73a: at rest, a doubling and a deep shrink
+
+The benchmarks' own runs of 4 GiB, in turn, three times each. Their lines are in `bench/results/skewing.txt` and `swing.txt`, and the README's figures now come from them.
+
+| | 80b94e9f | 9c29a73a |
+|---|---|---|
+| Kestrel's superstep on 1 x 32, ms | 32.4, 29.8, 34.6 | 30.1, 30.3, 33.4 |
+| on 4 x 8 | 45.0, 40.4, 42.5 | 41.7, 45.3, 42.0 |
+| Kestrel, 8 nodes to 16: stall, s | 0.69, 0.44, 0.51 | 0.63, 0.62, 0.86 |
+| 16 to 6: stall | 1.23, 0.73, 1.17 | 0.99, 0.70, 0.76 |
+| until all are returned | 31.9, 30.7, 27.8 | 24.8, 27.6, 26.6 |
+| The wave, 16 to 6: stall | 1.97, 1.93, 2.20 | **2.66**, 1.34, **2.34** |
+| until all are returned | 28.3, 24.1, 27.3 | 34.8, 26.1, 29.1 |
+
+At this size Kestrel shows no cost at rest. The wave's shrink is over its budget in two runs, against one before, and both are worse than the 1.4 to 1.7 s that the README used to give.
+The host withheld cores in some runs of each, and undisturbed supersteps varied by 1.1 to 2.5 s, so three runs cannot tell whether the fixes made it worse.

@@ -36,7 +36,8 @@ Neither is a promise to users.
 | `asan` ignores two lines of LeakSanitizer's | [A kill writes them](bugs/a-kill-during-the-leak-check-failed-the-stage.md). That they failed the run in question cannot be proved, as its report is lost. Nor can the `e2e` test that failed another run be named |
 | The simulator holds short deadlines only to 120 s, and has [other exemptions](../tests/faults/CHECKS.md#where-the-simulators-checks-stop) | Not tried |
 | One case of the running estimate, and the seed 33178, became expected failures | Fixes for lost saves moved their timing. [The estimate](bugs/a-running-jobs-estimate-can-be-too-short.md) is an open bug |
-| `test_an_amended_script_makes_its_deck_anew` went from two nodes to one | It met an open bug, which has an expected failure of its own. The change has had no second reader |
+| `test_an_amended_script_makes_its_deck_anew` went from two nodes to one | It met an open bug, which has an expected failure of its own. A second reader accepted that, until the bug is mended |
+| Simulated tests may take 3,600 s before they count as hung, not 1,800 | They read no real clock, and get only idle cores. The limit had been doubled for all tests, which a second reader rejected |
 | Five simulated tests fail when timing shifts, and some real ones [have failed now and then](test-suite.md) | Not traced any further |
 | Tests of mended bugs in `tests/known`, and `tests/nfs`, are not in CI | They need minutes or idle cores, crowd a core with 40 processes, or have a second to spare. Run them by hand |
 | No judge can tell a skewed batch from a stall | No event marks a batch. They count it as a stall, which errs on the strict side |

@@ -38,6 +38,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A launch script can remove another node's folder or file](a-second-nodes-script-deleted-the-results.md), and a Python job's cannot write over one.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
+- [One small node can leave both copies of a tile on preemptible nodes](one-small-node-leaves-copies-preemptible.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
 - [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).

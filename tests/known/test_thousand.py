@@ -19,7 +19,9 @@ def test_400_of_1000_nodes_go_with_no_stall_and_leave_two_copies(tmp_path):
         pytest.skip(why)
     command = [BENCH, "thousand", "--set", "steps=56", "--out", tmp_path / "out"]
     figures = subprocess.check_output(command, text=True)
-    stall_s = max(map(float, re.findall(r" stall_s=([\d.]+)", figures)))
+    grow_s, *later_s = map(float, re.findall(r" stall_s=(-?[\d.]+)", figures))
     copies = min(map(int, re.findall(r" least_copies=(\d+)", figures)))
-    if stall_s > 2 or copies < 2:
-        pytest.fail(f"it stalled for {stall_s} s, and left {copies} copies of some tile")
+    assert copies >= 2
+    assert later_s[-1] <= 2, "the release stalled"
+    if (stall_s := max(grow_s, *later_s)) > 2:
+        pytest.fail(f"the grow stalled for {stall_s} s")

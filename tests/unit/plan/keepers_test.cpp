@@ -149,6 +149,17 @@ TEST(Keepers, PreemptibleNodesAreKeptOnOthersUpToAPoint) {
   EXPECT_LE(peak_bytes(nearly_all, nearly_all.keepers), 1.55);
 }
 
+TEST(Keepers, OneSmallStableNodeLeavesNoTileToThePreemptible) {
+  const auto bytes = placed(32, [](Node&, int) {}).bytes;
+  const Problem problem = placed(32, [&](Node& node, int index) {
+    node.preemptible = index >= 8;
+    if (index == 0) node.capacity_bytes = 8 * std::reduce(bytes.begin(), bytes.end()) / 32;
+  });
+  const auto both = [](const Node& a, const Node& b) { return a.preemptible && b.preemptible; };
+  ASSERT_GT(part_where(problem, both), 0) << "This passes now: expect zero instead.";
+  GTEST_SKIP() << "Expected to fail (journal/bugs/one-small-node-leaves-copies-preemptible.md)";
+}
+
 TEST(Keepers, APreemptionIsLikelierThanTheLossOfARack) {
   const Problem problem = placed(9, [](Node& node, int index) {
     node.preemptible = index >= 5;

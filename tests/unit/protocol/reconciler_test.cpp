@@ -190,9 +190,13 @@ TEST(Reconciler, LeavesItsOwnResultAloneAndNeverDropsTheKeptCut) {
         << round << ": " << summary(first) << ", then " << summary(second);
     // A cut that is pinned already is a goal only until its checkpoint has begun.
     const auto& for_disk = first.goals.for_disk;
-    if (for_disk && for_disk->has_digest() && first.checkpoints_cut && !second.goals.for_disk)
-      continue;
-    ASSERT_EQ(cut(second.goals.for_disk), cut(for_disk)) << round;
+    bool is_done = for_disk && for_disk->has_digest() && first.checkpoints_cut == for_disk->cut();
+    if (is_done) {
+      const auto& layout = scene.facts.layouts.at(for_disk->layout());
+      is_done =
+          !scene.facts.checkpoint.is_worth_keepers || layout.has_leavers || layout.would_expose;
+    }
+    ASSERT_EQ(cut(second.goals.for_disk), is_done ? 0 : cut(for_disk)) << round;
   }
 }
 
