@@ -161,6 +161,7 @@ Each departs from promise 5, and costs only time.
 - [A damaged export was loaded through a virtual dataset](a-virtual-dataset-hid-a-damaged-export.md)
 - [`amend` took another job's snapshots](amend-took-another-jobs-snapshots.md)
 - [Snapshots that were away at an amendment stayed among the new program's](snapshots-that-were-away-missed-an-amendment.md)
+- [Setting aside destroyed snapshots that were linked back](setting-aside-destroyed-linked-snapshots.md)
 - [A purge of `JOB/program` kept a running job from writing anything](a-purged-program-stopped-all-writes.md)
 - [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
 - [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)

@@ -167,7 +167,14 @@ void take_out(const Job& job, const std::string& file, const std::string& place)
   store::Snapshots(job.disk).drop_frame(file, std::stoull(file.substr(file.rfind('/') + 1)));
   job.disk->create(place);  // For the folders above it.
   store::sync_path(*job.disk, store::Snapshots(job.disk).move_aside(file, place));
-  job.disk->remove(file);  // A rename leaves both names if they are links to one file.
+}
+
+/// Whether `file` is only a way to `place`, by a link of its own or of a folder above it.
+bool leads_to(const Job& job, const std::string& file, const std::string& place) {
+  std::error_code absent;
+  const std::filesystem::path to = job.folder.way() / place;
+  return std::filesystem::canonical(job.folder.way() / file, absent) ==
+         std::filesystem::canonical(to.parent_path(), absent) / to.filename();
 }
 
 /// A link among the series may lead to another job's, unless this one has reported a file there.
@@ -217,8 +224,9 @@ std::map<std::string, std::string> find_revived_snapshots(const Job& job) {
     if (unfinished.contains(file) || !has_reported_size(job, event) ||
         !has_reported_crc(job, event))
       continue;
-    places[file] =
+    const std::string place =
         store::Snapshots(job.disk).superseded_folder(amendment) + file.substr(file.find('/'));
+    if (!leads_to(job, file, place)) places[file] = place;
   }
   return places;
 }

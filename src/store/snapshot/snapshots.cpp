@@ -55,6 +55,13 @@ void edit_movie(Disk& disk, const std::string& folder, NodeId writer,
   }
 }
 
+/// Replaces nothing that holds a byte: it may be the only copy, and `file` a link to it.
+std::string rename_beside(Disk& disk, const std::string& file, std::string place) {
+  while (disk.size(place) > 0U) place += ".again";
+  disk.rename(file, place);
+  return place;
+}
+
 }  // namespace
 
 PartSet Snapshots::parts(const std::string& name) const {
@@ -179,15 +186,13 @@ int Snapshots::set_aside_superseded(std::uint32_t amendments) const {
 }
 
 std::string Snapshots::move_aside(const std::string& file, const std::string& place) const try {
-  disk_->rename(file, place);
-  return place;
+  return rename_beside(*disk_, file, place);
 } catch (const OtherDisk&) {
   const std::size_t aside = folder_.size();
   std::string near = file;
   near.insert(file.rfind('/'), place, aside, place.find('/', aside + 1) - aside);
   disk_->create(near);  // For the folder above it.
-  disk_->rename(file, near);
-  return near;
+  return rename_beside(*disk_, file, near);
 }
 
 std::vector<std::string> Snapshots::list_from(const std::string& folder, Step first) const {

@@ -1,0 +1,43 @@
+"""Jobs in whose folder the user has linked, moved or removed something."""
+
+import shutil
+
+import pytest
+from harness import program
+
+
+def album(steps, every):
+    return program("album", steps, every, 0)
+
+
+def finish_without_checkpoints(job):
+    assert job.run(1, album(4, 1)).wait() == 0
+    shutil.rmtree(job.path / "checkpoints")
+    return job.path / "snapshots/slice"
+
+
+def contents(folder):
+    return {file.name: file.read_bytes() for file in folder.glob("*.h5")}
+
+
+@pytest.mark.parametrize("how", ["links", "folder", "hard-links", "annotated"])
+def test_setting_aside_destroys_nothing(job, how):
+    series = finish_without_checkpoints(job)
+    job.command("amend", "--", *album(4, 5), unchecked="checkpoint")
+    aside = job.path / "snapshots/before-amendment.1/slice"
+    for file in aside.glob("*.h5"):
+        if how == "links":
+            (series / file.name).symlink_to(file)
+        elif how == "hard-links":
+            (series / file.name).hardlink_to(file)
+        elif how == "annotated":
+            shutil.copy(file, series)
+            file.write_bytes(file.read_bytes() + b"a note")
+    if how == "folder":
+        shutil.rmtree(series)
+        series.symlink_to("before-amendment.1/slice")
+    before = contents(aside)
+    assert job.run(1).wait() == 0
+    assert before and contents(aside) == before
+    assert contents(series) == (before if how in ("links", "folder") else {})
+    job.command("verify")
