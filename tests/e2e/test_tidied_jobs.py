@@ -41,3 +41,10 @@ def test_setting_aside_destroys_nothing(job, how):
     assert before and contents(aside) == before
     assert contents(series) == (before if how in ("links", "folder") else {})
     job.command("verify")
+
+
+def test_amend_takes_a_second_name_for_the_jobs_own_series(job):
+    assert job.run(1, album(4, 1)).wait() == 0
+    (job.path / "snapshots/latest").symlink_to("slice")
+    job.command("amend", "--", *album(6, 1))
+    job.command("verify")

@@ -263,10 +263,15 @@ void refuse_foreign_series(const Job& job) {
   for (const auto& [file, event] : told.snapshots) own.insert(file);
   for (const auto& [file, step] : told.unfinished) own.insert(file);
   for (const auto& [file, event] : told.superseded) own.insert(file);
+  std::set<std::string> series;
+  for (const std::string& file : own) series.insert(file.substr(0, file.rfind('/')));
   for (const std::string& link : links) {
     const std::string folder = "snapshots/" + link;
-    const auto is_inside = [&](const std::string& file) { return file.starts_with(folder + '/'); };
-    if (std::ranges::any_of(own, is_inside) || !job.disk->size(folder + "/movie.xdmf")) continue;
+    const auto is_same = [&](const std::string& other) {
+      std::error_code gone;
+      return std::filesystem::equivalent(job.folder.way() / folder, job.folder.way() / other, gone);
+    };
+    if (std::ranges::any_of(series, is_same) || !job.disk->size(folder + "/movie.xdmf")) continue;
     throw Error(
         "{0}/{1} leads to snapshots that this job has not reported, and they would be set aside as "
         "its own; remove that link, or give it a name with a dot",
