@@ -163,6 +163,7 @@ Each departs from promise 5, and costs only time.
 - [Snapshots that were away at an amendment stayed among the new program's](snapshots-that-were-away-missed-an-amendment.md)
 - [Setting aside destroyed snapshots that were linked back](setting-aside-destroyed-linked-snapshots.md)
 - [`amend` refused a link to the job's own series](amend-refused-a-link-to-its-own-series.md)
+- [A resume added a key that the job's program refused](a-resume-added-a-key-that-the-program-refused.md)
 - [A purge of `JOB/program` kept a running job from writing anything](a-purged-program-stopped-all-writes.md)
 - [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
 - [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)

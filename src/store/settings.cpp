@@ -98,6 +98,15 @@ std::string without_checksum_line(const std::string& text) {
       kSettingsFile);
 }
 
+/// A job's copy of its program may be older than the checksum, and would then refuse that key.
+bool stays_without_checksum(Disk& job, const wire::Settings& settings) try {
+  const auto text = read_file(job, kSettingsFile);
+  return text && without_checksum_line(*text) == *text &&
+         parse_strictly(*text).computation().folder() == settings.computation().folder();
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 wire::Settings parse_settings(const std::string& text) {
@@ -142,7 +151,8 @@ void write_settings(Disk& job, const wire::Settings& settings) {
   require(json::MessageToJsonString(settings, &text, options).ok() &&
               std::ranges::equal(parse_settings(text).command(), settings.command()),
           "the program's path and arguments must be valid UTF-8");
-  text = with_checksum_line(without_empty_lists_in_probe(text));
+  text = without_empty_lists_in_probe(text);
+  if (!stays_without_checksum(job, settings)) text = with_checksum_line(text);
   // A writer that was taken for dead must not meet its successor's draft.
   write_verified(job, kSettingsFile, std::to_string(hash_bytes(text)), text);
 }

@@ -48,3 +48,13 @@ def test_amend_takes_a_second_name_for_the_jobs_own_series(job):
     (job.path / "snapshots/latest").symlink_to("slice")
     job.command("amend", "--", *album(6, 1))
     job.command("verify")
+
+
+def test_settings_gain_a_checksum_only_with_a_new_program(job):
+    job.create(1, album(2, 1))
+    settings = job.editable_settings()
+    assert job.run(1).wait() == 0
+    assert '"checksum"' not in settings.read_text()
+    job.command("amend", "--", *album(4, 1))
+    assert job.run(1).wait() == 0
+    assert '"checksum"' in settings.read_text()
