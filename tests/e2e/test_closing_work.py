@@ -56,3 +56,15 @@ def test_slurm_leaves_it_its_time(job, site, is_amended):  # noqa: F811
     job.events.wait("finished")
     wait_until(lambda: not slurm.queue(), "the allocations to end")
     assert DONE.read_text() == "once\n"
+
+
+def test_closing_code_is_run_again_without_a_final_status(job):
+    held = "if mkdir first; then echo $PPID $$ >first/new; mv first/new ids; exec sleep 600; fi"
+    runner = job.run(2, closing_with(held))
+    wait_until(Path("ids").exists, "the code after run()")
+    for process in Path("ids").read_text().split():
+        os.kill(int(process), signal.SIGKILL)
+    assert runner.wait() == 1 and "after run() was cut off" in runner.stderr
+    shutil.rmtree(job.path / "final-status")
+    assert "digest" in job.command("run", nodes=1)
+    assert DONE.read_text() == "once\n"

@@ -214,32 +214,6 @@ void commit_resume(const Job& job, const JobLock& lock) {
   if (const auto note = spares_note(job, job.settings.nodes())) print_line(*note);
 }
 
-wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Options node) {
-  std::optional<JobLock> lock;
-  if (resuming) {
-    check_program(job.folder, job.settings);
-    wait_for_earlier_run(job);
-    lock.emplace(job);
-    if (const auto over = take_over(job, nodes, *lock)) return *over;
-  }
-  // It stands for its nodes, which may be minutes in main().
-  const node::Presence presence(job.folder.way() / node::kRunnersFolder, job.settings,
-                                node::Presence::IfAbsent::kMakeAgain);
-  node::raise_file_limit();  // Each node from `add` costs a descriptor here.
-  catch_stop_signals();
-  share_machine(node, nodes);
-  Supervisor supervisor(job);
-  // A new job's first names are taken before a prompt `add` can have them.
-  std::vector<std::string> names = reserve_names(job, resuming ? 0 : nodes);
-  supervisor.ensure_ledger(node);
-  if (lock) {
-    names = reserve_names(job, nodes);
-    commit_resume(job, *lock);
-    lock.reset();
-  }
-  return supervisor.run(names, node);
-}
-
 bool is_closing_work_deserted(const Job& job, const wire::JobStatus& last) {
   const node::ClosingWork work = job.closing_work();
   if (last.state() != wire::FINISHED || !work.is_owed()) return false;
@@ -265,6 +239,36 @@ void redo_closing_work(const Job& job) {
   refuse_shared_outputs(job.folder, job.settings);
   if (job.closing_work().is_owed()) throw closing_work_error(job);
   if (program.gave_up()) throw Error("the code after run() failed: {}", program.last_words());
+}
+
+wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Options node) {
+  std::optional<JobLock> lock;
+  if (resuming) {
+    check_program(job.folder, job.settings);
+    wait_for_earlier_run(job);
+    lock.emplace(job);
+    if (const auto over = take_over(job, nodes, *lock)) {
+      lock.reset();
+      if (is_closing_work_deserted(job, *over)) redo_closing_work(job);
+      return *over;
+    }
+  }
+  // It stands for its nodes, which may be minutes in main().
+  const node::Presence presence(job.folder.way() / node::kRunnersFolder, job.settings,
+                                node::Presence::IfAbsent::kMakeAgain);
+  node::raise_file_limit();  // Each node from `add` costs a descriptor here.
+  catch_stop_signals();
+  share_machine(node, nodes);
+  Supervisor supervisor(job);
+  // A new job's first names are taken before a prompt `add` can have them.
+  std::vector<std::string> names = reserve_names(job, resuming ? 0 : nodes);
+  supervisor.ensure_ledger(node);
+  if (lock) {
+    names = reserve_names(job, nodes);
+    commit_resume(job, *lock);
+    lock.reset();
+  }
+  return supervisor.run(names, node);
 }
 
 /// A node that has left can no longer add to the history.
