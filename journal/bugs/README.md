@@ -165,6 +165,7 @@ Each departs from promise 5, and costs only time.
 - [`amend` refused a link to the job's own series](amend-refused-a-link-to-its-own-series.md)
 - [A resume added a key that the job's program refused](a-resume-added-a-key-that-the-program-refused.md)
 - [Without a final status, the first `run` skipped the closing code](a-first-run-skipped-the-closing-code.md)
+- [Snapshots that were given up missed an amendment](snapshots-that-were-given-up-missed-an-amendment.md)
 - [A purge of `JOB/program` kept a running job from writing anything](a-purged-program-stopped-all-writes.md)
 - [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
 - [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)

@@ -58,3 +58,16 @@ def test_settings_gain_a_checksum_only_with_a_new_program(job):
     job.command("amend", "--", *album(4, 1))
     assert job.run(1).wait() == 0
     assert '"checksum"' in settings.read_text()
+
+
+def test_snapshots_that_were_given_up_are_superseded_too(job):
+    series = finish_without_checkpoints(job)
+    before = contents(series)
+    away = series.rename(job.folder / "away")
+    job.command("accept-losses")
+    job.command("amend", "--", *album(4, 2), unchecked="checkpoint")
+    away.rename(series)
+    assert job.run(1).wait() == 0
+    assert sorted(int(file.stem) for file in series.glob("*.h5")) == [6, 12]
+    assert (series / "movie.xdmf").read_text().count('Name="step ') == 2
+    assert contents(job.path / "snapshots/before-amendment.1/slice") == before

@@ -51,13 +51,16 @@ std::map<std::string, Step> find_unfinished(const Job& job) try {
 Results apply_history(const Job& job, Results results) {
   // What the earlier program made beyond its checkpoint is no longer the job's.
   std::uint32_t amendments = 0;
+  std::map<std::string, wire::Event> lost;  // The user may yet bring them back.
   const auto amend = [&](Step from, std::uint32_t number) {
     amendments = std::max(amendments + 1, number);
-    std::erase_if(results.snapshots, [&](const auto& file) {
+    const auto supersede = [&](const auto& file) {
       const bool is_beyond = from == 0 || file.second.step() > from;
       if (is_beyond) results.superseded[file.first] = {file.second, amendments};
       return is_beyond;
-    });
+    };
+    std::erase_if(lost, supersede);
+    std::erase_if(results.snapshots, supersede);
   };
   store::HistoryReader(*job.disk, store::Extent::kWritten).read_new([&](std::string_view line) {
     node::watchdog::note_sign_of_life();
@@ -67,9 +70,12 @@ Results apply_history(const Job& job, Results results) {
       results.snapshots[event.file()] = event;
       results.given_up.erase(event.file());
       results.superseded.erase(event.file());
+      lost.erase(event.file());
     }
-    if (event.event() == "snapshot_lost" && results.snapshots.erase(event.file()) > 0)
+    if (event.event() == "snapshot_lost" && results.snapshots.contains(event.file())) {
+      lost.insert(results.snapshots.extract(event.file()));
       results.given_up.insert(event.file());
+    }
     if (event.event() == "snapshot_lost") results.frames.emplace(event.file(), event.step());
     if (event.event().starts_with("snapshot")) results.unfinished.erase(event.file());
     if (event.event() == "amended") amend(event.step(), event.amendments());
