@@ -166,6 +166,7 @@ Each departs from promise 5, and costs only time.
 - [A resume added a key that the job's program refused](a-resume-added-a-key-that-the-program-refused.md)
 - [Without a final status, the first `run` skipped the closing code](a-first-run-skipped-the-closing-code.md)
 - [Snapshots that were given up missed an amendment](snapshots-that-were-given-up-missed-an-amendment.md)
+- [`events --follow` never ended without a final status](following-never-ended-without-a-final-status.md)
 - [A purge of `JOB/program` kept a running job from writing anything](a-purged-program-stopped-all-writes.md)
 - [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
 - [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)

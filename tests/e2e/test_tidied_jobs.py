@@ -71,3 +71,9 @@ def test_snapshots_that_were_given_up_are_superseded_too(job):
     assert sorted(int(file.stem) for file in series.glob("*.h5")) == [6, 12]
     assert (series / "movie.xdmf").read_text().count('Name="step ') == 2
     assert contents(job.path / "snapshots/before-amendment.1/slice") == before
+
+
+def test_following_ends_without_a_final_status(job):
+    assert job.run(1, album(2, 1)).wait() == 0
+    shutil.rmtree(job.path / "final-status")
+    assert '"event":"finished"' in job.command("events", follow=True)

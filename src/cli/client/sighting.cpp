@@ -82,16 +82,6 @@ std::string note_on(const Job& job, const Sighting& sighting) {
                      job.resume_command());
 }
 
-/// The history is read in full only if its last batch tells of an end.
-std::optional<wire::JobStatus> find_purged_end(const Job& job) {
-  const auto segments = store::list_segments(*job.disk);
-  if (segments.empty()) return std::nullopt;
-  const auto last = store::last_batch(*job.disk, store::whole(*job.disk, segments.back().path()));
-  const auto has = [&](const char* text) { return last->lines.find(text) != std::string::npos; };
-  if (!last || !(has(R"("event":"failed")") || has(R"("event":"finished")"))) return std::nullopt;
-  return find_lost_verdict(job);
-}
-
 /// Of the last coordinator, a few nodes, and the private ledger if that does not answer.
 std::vector<std::string> addresses_of(const Job& job, const std::optional<wire::Record>& record) {
   std::vector<std::string> addresses;
@@ -124,6 +114,16 @@ void refuse_if_paused(const Job& job, const std::optional<wire::Record>& record)
 }
 
 }  // namespace
+
+// The history is read in full only if its last batch tells of an end.
+std::optional<wire::JobStatus> find_purged_end(const Job& job) {
+  const auto segments = store::list_segments(*job.disk);
+  if (segments.empty()) return std::nullopt;
+  const auto last = store::last_batch(*job.disk, store::whole(*job.disk, segments.back().path()));
+  const auto has = [&](const char* text) { return last->lines.find(text) != std::string::npos; };
+  if (!last || !(has(R"("event":"failed")") || has(R"("event":"finished")"))) return std::nullopt;
+  return find_lost_verdict(job);
+}
 
 Sighting look_at(const Job& job, CoordinatorClient& coordinator) {
   if (auto status = coordinator.status(kPatience)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cli/client/coordinator_client.hpp"
@@ -16,6 +17,9 @@ struct Sighting {
 };
 
 Sighting look_at(const Job& job, CoordinatorClient& coordinator);
+
+/// The end that the history closes with, if the job is over and its final status has been lost.
+std::optional<wire::JobStatus> find_purged_end(const Job& job);
 
 /// Throws Error unless the job has ended, or all its nodes are dead. `refusal` is for a job that
 /// answers.

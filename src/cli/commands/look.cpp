@@ -97,6 +97,14 @@ std::optional<std::string> find_lost_end(const Job& job) try {
   return std::nullopt;
 }
 
+/// What cannot be read now shows nothing.
+bool has_lost_final_status(const Job& job) try {
+  return find_purged_end(job) &&
+         node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess().empty();
+} catch (const Error&) {
+  return false;
+}
+
 /// To be called after all that could be read has been given.
 void check_history(const Job& job) {
   const auto damage = store::find_damage(*job.disk);
@@ -164,6 +172,7 @@ void show_layout(const Job& job, bool json) {
 }
 
 void show_events(const Job& job, bool follow) {
+  follow = follow && !has_lost_final_status(job);
   store::HistoryReader history(*job.disk);
   while (true) {
     // The final status is written after the last event, so this order misses none.
