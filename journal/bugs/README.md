@@ -123,6 +123,7 @@ Each departs from promise 5, and costs only time.
 
 ### A report can mislead
 
+- [Slurm's own words to a batch script are in no log](slurms-own-words-are-not-logged.md)
 - [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md), if the kernel reads an open file or a command's output.
 - [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md).
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
@@ -219,6 +220,8 @@ Each departs from promise 5, and costs only time.
 - [`checkpoint` confirmed one that was gone](checkpoint-confirmed-one-that-was-gone.md)
 - [A cancelled job resumed once its final status was gone](a-cancelled-job-resumed-without-its-status.md)
 - [Under Slurm, a core was not asked for again in four cases](four-ways-in-which-no-core-was-asked-for.md)
+- [A leader whose node had gone missed Slurm's signal](a-leaving-leader-missed-slurms-signal.md)
+- [A leader without a node kept the lease for ten minutes](a-leader-without-a-node-kept-the-lease.md)
 - [A ledger whose scratch folder was cleared never returned](a-ledger-in-cleared-scratch-never-returned.md)
 - [A series that moved to another disk stopped the job](a-series-that-moved-stopped-the-job.md)
 - [Under Slurm, a log that could not be made stopped the job for good](a-log-that-could-not-be-made-ended-the-job.md)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from harness import GAUNTLET, wait_until
@@ -325,7 +326,10 @@ def test_accept_losses_leaves_a_queued_job_able_to_start(job, site):
     job.wait_steady(1)
 
 
-def test_a_core_that_is_preempted_as_its_nodes_start_is_replaced(job, site, tmp_path, monkeypatch):
+@pytest.mark.parametrize("node_first", [False, True])
+def test_a_core_that_is_preempted_as_its_nodes_start_is_replaced(
+    job, site, tmp_path, monkeypatch, node_first
+):
     monkeypatch.setattr(private, "_CONFIG", private._CONFIG.replace("{grace}", "0"))
     slurm = site(1)
     wrapper = tmp_path / "wrapper"
@@ -339,6 +343,9 @@ def test_a_core_that_is_preempted_as_its_nodes_start_is_replaced(job, site, tmp_
         return sum("held" in log.read_text() for log in job.path.glob("logs/nodes-*.log"))
 
     wait_until(starts, "the node to start")
+    if node_first:  # As on a busy machine, where Slurm's signal reaches the script later.
+        slurm.run("scancel", "--signal=TERM", leader_of(job, slurm))
+        time.sleep(1)
     slurm.sbatch("true", "--partition=urgent")
     wait_until(lambda: starts() > 1, "the next core")
 
@@ -356,3 +363,20 @@ def test_a_core_that_may_share_one_machine_has_a_sentry(job, site):
     slurm.run("scontrol", "update", "PartitionName=normal", "State=DOWN")
     submit(job, "--cpus-per-task=1", "--mem=900M", extras=0)
     assert len(slurm.queue()) == 3
+
+
+def test_a_leader_without_a_node_hands_over_once_the_job_has_recovered(job, site):
+    slurm = site(3)
+    submit(job, nodes=3, extras=0)
+    pids = {node["host"]: node["pid"] for node in job.wait_steady(3)["nodes"]}
+    job.command("checkpoint")
+    leader = leader_of(job, slurm)
+    own = pids.pop(slurm.show(leader)["NodeList"])
+    slurm.run("scontrol", "update", "PartitionName=normal", "State=DRAIN")
+    for pid in pids.values():
+        os.kill(pid, signal.SIGSTOP)
+    os.kill(own, signal.SIGKILL)
+    wait_until(lambda: "sbatch failed" in story_of(job), "a request to be refused")
+    for pid in pids.values():
+        os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: leader not in slurm.queue(), "the leader to leave", 240)

@@ -331,30 +331,42 @@ bool Leader::may_try_resume_again() {
   return false;
 }
 
+bool Leader::goes_on_elsewhere() {
+  if (has_node_left_) return true;
+  const auto status = coordinator_.glance();
+  return status && !has_ended(*status) && !status->suspending();
+}
+
 // The node may have exited because the job is ending, a moment before its final status is written.
-void Leader::leave() {
+void Leader::leave(const std::function<void()>& notice_stop) {
   constexpr Seconds kPollGap = 0.1;
   // Nodes that Slurm ends as they start exit at once, and leave no status to clear up after.
-  or_warn([this] {
-    if (stop_signal() != 0 && !has_asked_for_next_core_ && !has_seen_step_ && !is_gate_open(job_) &&
-        !job_.final_status())
-      ask_for_next_core(job_, submission_);
-  });
+  const auto heed_stop = [&] {
+    if (stop_signal() == 0 || job_.final_status()) return;
+    notice_stop();
+    if (has_asked_for_next_core_ || has_seen_step_ || is_gate_open(job_)) return;
+    ask_for_next_core(job_, submission_);
+    has_asked_for_next_core_ = true;
+  };
   const Seconds deadline = steady_seconds() + kExitPatience;
-  bool goes_on = false;
   for (;; sleep_for(kPollGap)) {
+    or_warn(heed_stop);
     const auto last = job_.final_status();
     keep_house();
     if (last) return clear_up(job_, *last);
-    const auto status = has_node_left_ ? std::nullopt : coordinator_.glance();
-    goes_on = status && !has_ended(*status) && !status->suspending();
-    if (has_node_left_ || goes_on || steady_seconds() > deadline) break;
+    if (goes_on_elsewhere() || steady_seconds() > deadline) break;
   }
   // This may be the last script. A job that never stepped would only fail again.
-  if (stop_signal() != 0 || (!has_seen_step_ && !may_try_resume_again())) return;
-  // Others can try for longer, if there are any. Until then the ledger is this script's to serve.
-  insist(goes_on || has_node_left_ ? kUsualGap : kPatienceWithSlurm, [this] {
-    if (!is_wanted(job_)) return;
+  if (stop_signal() == 0 && (has_seen_step_ || may_try_resume_again())) ask_for_replacement();
+  or_warn(heed_stop);
+}
+
+// Others can try for longer, if there are any. Until then the ledger is this script's to serve.
+void Leader::ask_for_replacement() {
+  const Seconds hands_over_at = steady_seconds() + kUsualGap;
+  insist(kPatienceWithSlurm, [&] {
+    if (const auto last = job_.final_status()) return clear_up(job_, *last);
+    if (!is_wanted(job_) || (steady_seconds() > hands_over_at && goes_on_elsewhere())) return;
     if (is_gate_open(job_)) return top_up_core(job_, submission_, other_requests(job_));
     ask_for_next_core(job_, submission_);
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <set>
@@ -43,7 +44,8 @@ class Leader {
   bool is_suspending() const { return suspender_.has_value(); }
 
   /// For a script whose node has gone. Leaves the job in good hands, or clears up after it.
-  void leave();
+  /// Slurm signals the node before the script, so `notice_stop` is called if that comes meanwhile.
+  void leave(const std::function<void()>& notice_stop);
 
  private:
   static constexpr Seconds kNoTimeLimit = std::numeric_limits<Seconds>::max();
@@ -62,6 +64,8 @@ class Leader {
   void renew();
   void hand_on();
   bool may_try_resume_again();
+  bool goes_on_elsewhere();
+  void ask_for_replacement();
   void suspend();
   void look_within(Seconds delay);
 
