@@ -140,6 +140,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [Nothing ordered a finished copy before the tile's next write](an-expired-pin-ordered-nothing.md)
 - [One node's damaged copies held up every leaver](damaged-copies-held-every-leaver.md)
 - [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)
 - [A damaged frame made the coordinator order checkpoints without a pause](a-damaged-frame-spun-the-coordinator.md)

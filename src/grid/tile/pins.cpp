@@ -1,6 +1,7 @@
 #include "grid/tile/pins.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace bellows::grid {
@@ -8,13 +9,14 @@ namespace bellows::grid {
 std::shared_ptr<const LazyBuffer> Pins::add(std::uint32_t field, const ArrayShape& shape,
                                             Buffer cells) {
   // The margins may go on being written meanwhile. They are not read.
-  auto gather = [shape, source = std::move(cells)] {
+  auto gather = [shape, source = std::move(cells), copies = copies_] {
     Buffer packed = Buffer::in_turn(shape.has_margin() ? shape.bytes(shape.own()) : source.size());
     if (shape.has_margin()) {
       shape.gather(source.data(), shape.own(), packed.chars());
     } else {
       source.text().copy(packed.chars(), packed.size());
     }
+    ++*copies;
     return packed;
   };
   auto copy = std::make_shared<const LazyBuffer>(std::move(gather));
@@ -29,6 +31,7 @@ bool Pins::copy_out(std::span<const std::uint32_t> fields) {
     if (const auto copy = pin.copy.lock()) copy->make();
     return true;
   });
+  std::ignore = copies_->load();
   return copied > 0;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -31,6 +32,8 @@ class Pins {
   };
 
   std::vector<Pin> pins_;
+  /// Orders a copy before the next write, which the expiry of its pin does not.
+  std::shared_ptr<std::atomic<unsigned>> copies_ = std::make_shared<std::atomic<unsigned>>();
 };
 
 }  // namespace bellows::grid
