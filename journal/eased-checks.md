@@ -42,3 +42,16 @@ Neither is a promise to users.
 | Tests of mended bugs in `tests/known`, and `tests/nfs`, are not in CI | They need minutes or idle cores, crowd a core with 40 processes, or have a second to spare. Run them by hand |
 | No judge can tell a skewed batch from a stall | No event marks a batch. They count it as a stall, which errs on the strict side |
 | Recent promise checks left out Slurm, strangers, wrong clocks and wrong nodes | The scenes exist. The next check must play them |
+
+## The last changes, by a second reader
+
+These are all the changes to existing tests and checkers after 88a805cb, up to c8634ebc. Their reader wrote none of them. None was eased, and the other commits only add tests.
+
+| Commit | Check | Verdict |
+|---|---|---|
+| 2383232d | The time limits in `run` | Stricter. Real tests have 1,800 s again, as at 80b94e9f. Simulated ones keep 3,600, as above |
+| 2383232d | `test_thousand.py` | Stricter. Too few copies, or a stall in the release, now fail the run. Only the grow's stall is expected. Its mark lets it pass too, as that stall is only sometimes over 2 s. Read, not run |
+| 2383232d | `Reconciler.LeavesItsOwnResultAlone…` | Stricter. The scenes that 9df7a67f skipped now have one right result, as all others do |
+| 3ca2be98 | `test_check_mode_leaves_the_same_bytes` | Stricter. It takes in the two idioms that were expected to fail, and compares their bytes. That left [an open bug](bugs/check-mode-repeats-the-loops-lines.md) with no expected failure of its own, so it has a new one |
+| c09e7f24 | `test_a_core_that_is_preempted_as_its_nodes_start_is_replaced` | Stricter. The old case is unchanged, and a second signals the node first. Read, not run |
+| de9b2596 | `tests/sim/known-failures.txt` | As strict. Its five new seeds are [fresh ones](fresh-seeds.md), which no test had to pass |

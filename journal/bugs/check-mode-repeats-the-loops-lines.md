@@ -14,4 +14,4 @@ Found by the developer of [the fix for streams' formats](a-replay-kept-a-passing
 
 **Still open** for a program that fails in a copy, and so is checked as before. That is one which reads an open file or a command's output. A loop that cannot replay the first part of its iteration, as when that has closed a file, now fails in check mode; that was only read.
 
-**Tests.** `test_the_loop_writes_each_line_once_in_check_mode`, in `tests/e2e/test_loop_state.py`, and `test_check_mode_leaves_the_same_bytes`, in `tests/e2e/test_file_idioms.py`. The expected failure before that shows the same cause for a kernel.
+**Tests.** `test_the_loop_writes_each_line_once_in_check_mode`, in `tests/e2e/test_loop_state.py`, and `test_check_mode_leaves_the_same_bytes`, in `tests/e2e/test_file_idioms.py`. `tests/e2e/test_check_mode_lines.py` is expected to fail.
