@@ -4,7 +4,7 @@ Each entry is about one decision or one investigation. It opens with the problem
 whether it still stands. The options, the failures and the wrong guesses follow, in the words of their day. Figures are of the commit
 and the machine that the entry names; the current ones are on [the page of benchmarks](../docs/benchmarks.md).
 
-Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-80b94e9f.md) says what became of those that were known at 80b94e9f. Together [their fixes cost](cost-of-the-fixes.md) nothing that could be measured at rest.
+Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-80b94e9f.md) says what became of those that were known at 80b94e9f. What the fixes cost was measured [before that commit](cost-of-the-fixes.md) and [after it](against-80b94e9f.md).
 
 ## Start with these ten
 
@@ -50,7 +50,6 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [A kernel for any box](any-box.md): sources, receivers and reductions whose bits no box changes, and finding a false promise.
 - [Catching up with MPI](catching-mpi.md): a checksum that slowed kernels, cores that must not sleep, and how far to run ahead.
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
-- [The time of each phase](phase-times.md): a first attempt, and the three tests that it upset.
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
 - [Python](python.md): a shared library, a loop that waits inside an interpreter, and state that lies on the heap.
 - [The loop's witness](loops-witness.md): every decision is held against a fresh copy's, and how a copy becomes fresh in microseconds.
@@ -116,7 +115,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [The soak](soak.md): whether a long job's memory or descriptors grow.
 - [The redesign against the first version](against-the-first-version.md): the two run in turn, what became faster and what did not.
 - [The catalog and skewing, against 7a1920bd](against-7a1920bd.md): what gained, what got worse, and each target beside its figure.
-- [What the fixes since 80b94e9f cost](against-80b94e9f.md): a short Kestrel job takes a fifth longer.
+- [What the fixes since 80b94e9f cost](against-80b94e9f.md): nothing for Kestrel at 4 GiB, up to a fifth for a short run of it, and a third for tiny supersteps.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.
 
 ## Finding bugs

@@ -638,7 +638,6 @@ Each departs from promise 5, and costs only time.
 - [A log that is seldom written looked like a dump](a-rare-log-looks-like-a-dump.md)
 - [`amend` repeated a line of the program's log](amends-trial-writes-the-real-outputs.md)
 - [Repeated calls wrote twice, and a leaver's buffers came late](repeated-calls-wrote-twice.md)
-- [A leaver's own buffer was dropped](a-leavers-own-buffer-was-dropped.md)
 - [A Fortran unit kept an earlier run's lines](a-unit-kept-an-earlier-runs-lines.md)
 - [A handover cut a dump to its heading](a-handover-cut-a-dump.md)
 - [A launch script clears the outputs on every node](a-launch-script-clears-outputs-on-every-node.md)
@@ -667,13 +666,10 @@ Each departs from promise 5, and costs only time.
 - [A loop's line of text was taken for state](a-line-of-text-was-taken-for-state.md)
 - [The trap for denormal operands crashed the runtime](the-denormal-trap-crashed-the-runtime.md)
 - [A save took the room that live frames needed](a-save-took-the-frames-room.md)
-- [A skewed kernel that failed cost five nodes, and its last lines](a-failure-in-a-skewed-stretch.md)
 - [A second brake could name a superstep beyond a cut stretch's end](a-second-brake-could-name-a-step-beyond-the-end.md).
 - [The loop's witness stopped correct loops, and overlooked a repeated phase](the-witness-misjudged-loops.md)
 - [Negative sums were rounded the wrong way](negative-sums-rounded-the-wrong-way.md)
 - [A handover forgot a stream's format](a-handover-forgot-a-streams-format.md)
-- [A replay kept a stream's passing format for good](a-replay-kept-a-passing-format.md)
-- [A NaN kept its sign in a cell whose class has a constructor](a-nan-in-a-class-keeps-its-sign.md)
 - [On NFS, snapshots were published with zeros in them](zeros-in-snapshots-on-nfs.md)
 - [A snapshot of many small writes was taken for a hung disk](small-writes-were-taken-for-a-hung-disk.md)
 - [On NFS 4, a takeover waited for the dead machine's lease](a-takeover-waited-for-an-nfs-lease.md)
@@ -713,7 +709,6 @@ Each departs from promise 5, and costs only time.
 - [`suspend` said that a withdrawn job went on, and `cancel` left no end in the history](suspend-and-cancel-said-what-was-not-so.md)
 - [The request that was to relieve a hung node was made only once](a-lost-relief-was-not-replaced.md)
 - [Three reports of a stopped job were untrue](three-untrue-reports-of-a-stopped-job.md)
-- [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md)
 - [An extended job renamed a stump over its results](an-extended-job-renamed-a-stump.md)
 - [A replay undid what `system()` had done by a wildcard](a-replay-undoes-a-wildcards-work.md)
 - [A replayed command overwrote its results](a-replayed-command-overwrote-its-results.md)
@@ -726,10 +721,8 @@ Each departs from promise 5, and costs only time.
 - [A replay cut a file back to its last command](a-replay-cut-a-file-back.md)
 - [A resume doubled a collection's footer](a-resume-doubled-a-footer.md)
 - [A replay found the names that it was yet to make](a-replay-found-its-later-names.md)
-- [A second node's launch script deleted the results](a-second-nodes-script-deleted-the-results.md)
 - [`create` and `amend` preloaded no runtime, or an old one](the-wrong-runtime-was-preloaded.md)
 - [The C interface crashed on some mistakes](the-c-interface-crashed-on-mistakes.md)
-- [Five ordinary habits of programs were misjudged](five-ordinary-habits-were-misjudged.md)
 - [A program that ended by `_exit` counted as cut off](a-bare-exit-counted-as-cut-off.md)
 - [A Python job's launch script could not move its results](a-python-jobs-script-stayed-confined.md)
 - [An extended job dropped some records, and had others twice](an-extension-dropped-and-doubled-records.md)
