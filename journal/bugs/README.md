@@ -420,6 +420,7 @@ Each departs from promise 5, and costs only time.
 - [An amended job overwrote the last snapshot of its first run](amend-overwrote-the-last-snapshot.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
+- [File times do not follow one clock, so `amend` kept a stale model](file-times-do-not-follow-one-clock.md)
 - [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
 - [After `amend`, the loop was given one reduction's result for another's](amend-swapped-reductions.md)
 - [A job was suspended for an audit whose file had been withdrawn](an-audit-was-owed-for-a-file-that-had-gone.md)

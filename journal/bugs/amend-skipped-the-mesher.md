@@ -19,7 +19,7 @@ And `amend` may not replace a file on the way by itself. After two amendments, a
 
 | The command was skipped though | Cause | Fix |
 |---|---|---|
-| `main()` had just written another deck | Both fell in one tick of the files' clock, so the deck counted as the command's work | The command waits for the next tick |
+| `main()` had just written another deck | Both fell in one tick of the files' clock, so the deck counted as the command's work | The command waits until [that clock has passed them](file-times-do-not-follow-one-clock.md) |
 | A folder of sources had been swapped | No file's time had changed | A source that JOB has noted is judged by its hash |
 | A second command, which filters its result, had changed | That one ran alone, on its own earlier result | `amend` asks for the file to be removed |
 

@@ -4,6 +4,7 @@ import os
 import py_compile
 import shutil
 import sqlite3
+import subprocess
 import sys
 from pathlib import Path
 
@@ -354,6 +355,23 @@ def amended_mesh(job, model, setup, change=""):
 
 def test_amend_runs_the_mesher_on_the_deck_that_main_has_just_written(job, model):
     setup = "pathlib.Path('deck').write_text(ARG); os.system('sort deck >mesh')"
+    assert amended_mesh(job, model, setup) == "2"
+
+
+@pytest.fixture
+def whole_seconds(home, tmp_path, monkeypatch):  # noqa: F811
+    """The working folder's file system keeps no fractions of a second."""
+    script = "truncate -s 16M a.img && mkfs.ext4 -q -I 128 a.img && mount -o loop a.img home"
+    if subprocess.run(script, shell=True, cwd=tmp_path, capture_output=True).returncode:
+        pytest.skip("needs root, to mount a volume")
+    monkeypatch.chdir(tmp_path / "home")
+    yield
+    subprocess.run(["umount", "--lazy", "home"], cwd=tmp_path)
+
+
+@pytest.mark.parametrize("text", ["sort deck >mesh", "sort d*k -omesh"])
+def test_amend_runs_the_mesher_where_times_are_whole_seconds(job, whole_seconds, model, text):
+    setup = f"pathlib.Path('deck').write_text(ARG); os.system({text!r})"
     assert amended_mesh(job, model, setup) == "2"
 
 

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "base/check.hpp"
-#include "base/clock.hpp"
 #include "node/computation/children.hpp"
 #include "node/computation/command_words.hpp"
 #include "node/computation/file_index.hpp"
@@ -54,16 +53,6 @@ std::int64_t changed_ns(const std::string& path) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return -1;
   return status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
-}
-
-/// Files are stamped by a coarse clock, so a deck that main() has just written would seem to be the
-/// next command's work.
-std::int64_t time_after_changes_to(const std::vector<std::string>& paths) {
-  const std::int64_t now = file_time_ns();
-  if (std::ranges::any_of(paths, [&](const auto& path) { return changed_ns(path) >= now; })) {
-    while (file_time_ns() == now) sleep_for(0.001);
-  }
-  return file_time_ns();
 }
 
 bool is_in_working_folder(const std::string& path) {
@@ -184,13 +173,15 @@ Commands::Run Commands::perform(const std::string& text, System system, const Co
   if (is_remake) run.command = *first;
   const std::set<std::string> inputs = remakes_.inputs_of(run.command);
   remakes_.begin(inputs);
-  run.began_ns = time_after_changes_to(all_words_of(text));
+  // A node need not wait: nobody keeps its record of what the command has made.
+  const auto time_ns = main_.is_later() && !main_.is_amendment() ? file_time_ns : next_file_time_ns;
+  run.began_ns = time_ns();
   run.command.set_text(text);
   run.command.set_status(start(text, system,
                                is_remake          ? kAgain
                                : first != nullptr ? kUsual
                                                   : kNew));
-  run.ended_ns = static_cast<std::int64_t>(unix_seconds() * 1e9);
+  run.ended_ns = time_ns();
   remakes_.end(inputs);
   for (const std::string& word : all_words_of(text)) {
     // `mkdir -p` changes nothing where the folder is there already.
@@ -229,7 +220,7 @@ void Commands::note_use(const std::string& name) {
   const std::lock_guard lock(mutex_);
   for (Run& run : own_) {
     const std::int64_t at_ns = changed_ns(name);
-    if (at_ns >= run.began_ns && at_ns <= run.ended_ns) run.command.add_made(name);
+    if (at_ns >= run.began_ns && at_ns < run.ended_ns) run.command.add_made(name);
   }
 }
 

@@ -99,7 +99,7 @@ bool Remakes::is_new(const std::string& source) const {
 Remakes::Remakes(std::string folder, std::int64_t recorded_ns, FirstMain& main, Outputs& outputs)
     : folder_(std::move(folder)),
       recorded_ns_(recorded_ns),
-      began_ns_(file_time_ns()),
+      began_ns_(main.is_amendment() ? next_file_time_ns() : file_time_ns()),
       main_(main),
       outputs_(outputs) {}
 

@@ -2,18 +2,32 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 
+#include "base/clock.hpp"
 #include "base/hash.hpp"
 #include "node/computation/mapped_file.hpp"
 
 namespace bellows::node {
+namespace {
+
+constexpr std::int64_t kBillion = 1'000'000'000;
+
+std::int64_t nanoseconds(const timespec& time) {
+  return time.tv_sec * kBillion + time.tv_nsec;
+}
+
+std::int64_t now_ns(clockid_t clock) {
+  timespec now{};
+  clock_gettime(clock, &now);
+  return nanoseconds(now);
+}
+
+}  // namespace
 
 Version version_of(const struct stat& status) {
-  const auto nanoseconds = [](const timespec& time) {
-    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-  };
   return {static_cast<std::uint64_t>(status.st_size), nanoseconds(status.st_mtim),
           status.st_ino * 0x9e3779b97f4a7c15 + nanoseconds(status.st_ctim)};
 }
@@ -24,7 +38,6 @@ Version version_of(const std::string& name) {
 }
 
 void set_modified(const std::string& name, std::int64_t modified_ns) {
-  constexpr std::int64_t kBillion = 1'000'000'000;
   if (version_of(name).modified_ns == modified_ns) return;
   const std::int64_t rest = (modified_ns % kBillion + kBillion) % kBillion;
   const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {(modified_ns - rest) / kBillion, rest}}};
@@ -48,9 +61,20 @@ std::uint64_t hash_of_file(const std::string& path) {
 }
 
 std::int64_t file_time_ns() {
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME_COARSE, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+  return now_ns(CLOCK_REALTIME_COARSE);
+}
+
+// Linux stamps a file by either clock, and the coarse one can be more than a tick behind.
+std::int64_t next_file_time_ns() {
+  struct stat here{};
+  const std::int64_t unit = stat(".", &here) == 0 && here.st_ctim.tv_nsec == 0 ? kBillion : 1;
+  const auto upcoming = [&] { return (now_ns(CLOCK_REALTIME) / unit + 1) * unit; };
+  std::int64_t next = upcoming();
+  while (file_time_ns() < next) {
+    sleep_for(0.001);
+    next = std::min(next, upcoming());  // The clock may be set back.
+  }
+  return next;
 }
 
 }  // namespace bellows::node
