@@ -380,3 +380,14 @@ def test_a_leader_without_a_node_hands_over_once_the_job_has_recovered(job, site
     for pid in pids.values():
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: leader not in slurm.queue(), "the leader to leave", 240)
+
+
+def test_a_new_jobs_only_node_is_replaced_if_it_is_killed_as_it_starts(job, site, tmp_path):
+    site(1)
+    wrapper = tmp_path / "wrapper"
+    is_first = f'[ -n "$SLURM_JOB_ID" ] && /bin/mkdir {tmp_path}/killed'
+    wrapper.write_text(f'#!/bin/sh\n{is_first} && kill -KILL $$\nexec "$@"\n')
+    wrapper.chmod(0o755)
+    job.command("submit", "--", wrapper, *GAUNTLET.command(pace=0.4), nodes=1)
+    job.events.wait("step")
+    assert "asked Slurm for 1 node" in story_of(job)

@@ -72,8 +72,10 @@ void BatchScript::run() {
   }
   or_warn([this] { notice_scancel(); });
   or_warn([this] { blame_machine(); });
-  or_warn(
-      [this] { leader_ ? leader_->leave([this] { notice_scancel(); }) : see_to_clearing_up(); });
+  or_warn([this] {
+    if (!leader_) return see_to_clearing_up();
+    leader_->leave(steps_->was_node_killed(), [this] { notice_scancel(); });
+  });
   if (!is_core_) or_warn([this] { make_way(job_); });
   while (steps_->running() && stop_signal() == 0 && has_closing_work()) sleep_for(kPollGap);
   const Seconds deadline = steady_seconds() + kExitPatience;

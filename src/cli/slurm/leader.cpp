@@ -313,7 +313,7 @@ void Leader::suspend() {
 }
 
 /// For a core that has lost its last node before any superstep. That counts as a renewal in vain.
-bool Leader::may_try_resume_again() {
+bool Leader::may_try_resume_again(bool was_node_killed) {
   bool is_preempted = false;  // Which is no fault of the job's.
   or_warn([&] { is_preempted = is_taken_back_for_good(); });
   if (is_preempted && is_worth_renewing(submission_) && !store::summarise(*job_.disk).last_step) {
@@ -321,7 +321,7 @@ bool Leader::may_try_resume_again() {
     write_submission(job_, submission_);
     return true;
   }
-  if (!is_wanted(job_) || !store::summarise(*job_.disk).last_step ||
+  if (!is_wanted(job_) || (!was_node_killed && !store::summarise(*job_.disk).last_step) ||
       std::ranges::any_of(other_requests(job_), &Request::is_core))
     return false;
   ++submission_.renewals_in_vain;
@@ -338,7 +338,7 @@ bool Leader::goes_on_elsewhere() {
 }
 
 // The node may have exited because the job is ending, a moment before its final status is written.
-void Leader::leave(const std::function<void()>& notice_stop) {
+void Leader::leave(bool was_node_killed, const std::function<void()>& notice_stop) {
   constexpr Seconds kPollGap = 0.1;
   // Nodes that Slurm ends as they start exit at once, and leave no status to clear up after.
   const auto heed_stop = [&] {
@@ -356,8 +356,10 @@ void Leader::leave(const std::function<void()>& notice_stop) {
     if (last) return clear_up(job_, *last);
     if (goes_on_elsewhere() || steady_seconds() > deadline) break;
   }
-  // This may be the last script. A job that never stepped would only fail again.
-  if (stop_signal() == 0 && (has_seen_step_ || may_try_resume_again())) ask_for_replacement();
+  // This may be the last script. A job that has failed by itself before any superstep would only
+  // fail again.
+  if (stop_signal() == 0 && (has_seen_step_ || may_try_resume_again(was_node_killed)))
+    ask_for_replacement();
   or_warn(heed_stop);
 }
 

@@ -45,7 +45,7 @@ class Leader {
 
   /// For a script whose node has gone. Leaves the job in good hands, or clears up after it.
   /// Slurm signals the node before the script, so `notice_stop` is called if that comes meanwhile.
-  void leave(const std::function<void()>& notice_stop);
+  void leave(bool was_node_killed, const std::function<void()>& notice_stop);
 
  private:
   static constexpr Seconds kNoTimeLimit = std::numeric_limits<Seconds>::max();
@@ -63,7 +63,7 @@ class Leader {
   void drop_idle_machines(const std::vector<Request>& requests);
   void renew();
   void hand_on();
-  bool may_try_resume_again();
+  bool may_try_resume_again(bool was_node_killed);
   bool goes_on_elsewhere();
   void ask_for_replacement();
   void suspend();

@@ -18,7 +18,8 @@ Seconds margin_before(Seconds time_limit, const Submission& submission) {
   constexpr Seconds kSlack = 15;
   const Seconds asked = submission.margin_s;
   const Seconds needed = std::max(asked, kCheckpoints * submission.checkpoint_s + kSlack);
-  const Seconds wanted = std::ldexp(needed, static_cast<int>(submission.renewals_in_vain));
+  const std::uint32_t doublings = std::min(submission.renewals_in_vain, kMostInVain);
+  const Seconds wanted = std::ldexp(needed, static_cast<int>(doublings));
   return std::max(asked, std::min(wanted, time_limit / 2));
 }
 
@@ -30,12 +31,13 @@ void note_checkpoint(Submission& submission, Seconds took) {
 
 // The margin stays long, since it may still be too short for a last checkpoint.
 void note_progress(Submission& submission, Step checkpoint) {
-  if (checkpoint > submission.resumed_from)
-    submission.renewals_in_vain = std::min(submission.renewals_in_vain, kMostInVain - 1);
+  if (checkpoint <= submission.resumed_from) return;
+  submission.renewals_in_vain = std::min(submission.renewals_in_vain, kMostInVain - 1);
+  submission.renewals_forgiven = submission.renewals_in_vain;
 }
 
 bool is_getting_anywhere(const Submission& submission) {
-  return submission.renewals_in_vain < kMostInVain;
+  return submission.renewals_in_vain < submission.renewals_forgiven + kMostInVain;
 }
 
 bool is_worth_renewing(const Submission& submission) {

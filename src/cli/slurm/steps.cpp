@@ -122,6 +122,10 @@ bool Steps::has_node_failed() {
   return first_->gave_up() && first_->exit_code() < kFirstSignalCode && tells_of_a_task(log_);
 }
 
+bool Steps::was_node_killed() {
+  return first_->gave_up() && first_->exit_code() >= kFirstSignalCode;
+}
+
 bool Steps::has_failed_to_start() {
   return first_->gave_up() && first_->exit_code() < kFirstSignalCode && !tells_of_a_task(log_);
 }

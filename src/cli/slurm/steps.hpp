@@ -29,6 +29,9 @@ class Steps {
   /// Whether a node exited with an error, as opposed to being killed, or never started.
   bool has_node_failed();
 
+  /// Whether a signal has ended a node.
+  bool was_node_killed();
+
   /// Throws Error if the nodes ended with one.
   void check();
 

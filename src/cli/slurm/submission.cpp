@@ -12,8 +12,8 @@ namespace bellows::cli::slurm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, core, extras, margin_s, renew,
                                                 core_options, extra_options, together, checkpoint_s,
-                                                resumed_from, renewals_in_vain, term_at_opening,
-                                                earlier_failures)
+                                                resumed_from, renewals_in_vain, renewals_forgiven,
+                                                term_at_opening, earlier_failures)
 
 void write_submission(const Job& job, const Submission& submission) {
   nlohmann::json json = submission;

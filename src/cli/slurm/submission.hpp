@@ -25,7 +25,8 @@ struct Submission {
   // What one core leaves for the next.
   Seconds checkpoint_s = 0;  ///< How long checkpoints have taken of late.
   Step resumed_from = 0;
-  std::uint32_t renewals_in_vain = 0;  ///< Since the last that ended in a newer checkpoint.
+  std::uint32_t renewals_in_vain = 0;   ///< Since the last that ended in a newer checkpoint.
+  std::uint32_t renewals_forgiven = 0;  ///< Those of them before the newest checkpoint.
 
   // What one leader leaves for the next.
   std::uint64_t term_at_opening = 0;  ///< The newest when the gate was last opened.

@@ -46,7 +46,7 @@ bool provide_next_core(const Job& job, const wire::JobStatus& last, bool is_rene
   }
   insist(kPatienceWithSlurm, [&] { ask_for_next_core(job, submission); });
   if (has_got_further) {
-    submission.renewals_in_vain = 0;
+    submission.renewals_in_vain = submission.renewals_forgiven = 0;
     submission.resumed_from = last.checkpoint_step();
     or_warn([&] { write_submission(job, submission); });
   }

@@ -40,6 +40,20 @@ TEST(Renewal, ACoreWithAPeriodicCheckpointHasNotRunInVain) {
   EXPECT_EQ(margin_before(kDay, submission), 600);
 }
 
+TEST(Renewal, ItTakesThreeFruitlessCoresAfterAnyNumberOfFruitfulOnes) {
+  Submission submission;
+  for (Step checkpoint = 1; checkpoint < 10; ++checkpoint) {
+    note_progress(submission, checkpoint);
+    ++submission.renewals_in_vain;
+  }
+  for (int fruitless = 1; fruitless < 3; ++fruitless) {
+    EXPECT_TRUE(is_worth_renewing(submission));
+    ++submission.renewals_in_vain;
+  }
+  EXPECT_FALSE(is_worth_renewing(submission));
+  EXPECT_EQ(margin_before(kDay, submission), 1200);
+}
+
 TEST(Renewal, OnlyASuspensionThatNobodyMustSeeToGoesOnByItself) {
   wire::JobStatus last;
   last.set_state(wire::SUSPENDED);
