@@ -21,7 +21,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 - [A SEG-Y model that has lost whole lines can pass for a smaller one](a-segy-model-can-lose-whole-lines.md). Give `--grid`.
-- [A restored job keeps a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md) in a linked series that it had not begun.
+- [A restored job keeps a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md) in a linked series, if that program went back before the backup's checkpoint.
 
 ### Work or records can be lost
 
@@ -162,6 +162,8 @@ Each departs from promise 5, and costs only time.
 - [A history that was deleted under its writer was never missed](a-purged-history-was-never-missed.md)
 - [A damaged export was loaded through a virtual dataset](a-virtual-dataset-hid-a-damaged-export.md)
 - [`amend` took another job's snapshots](amend-took-another-jobs-snapshots.md)
+- [A restored job published a later program's half-made snapshot, and then no other](a-restore-published-a-later-programs-parts.md)
+- [After `chmod -R`, a job set its own snapshots aside](chmod-set-a-jobs-own-snapshots-aside.md)
 - [Snapshots that were away at an amendment stayed among the new program's](snapshots-that-were-away-missed-an-amendment.md)
 - [Setting aside destroyed snapshots that were linked back](setting-aside-destroyed-linked-snapshots.md)
 - [`amend` refused a link to the job's own series](amend-refused-a-link-to-its-own-series.md)
@@ -225,6 +227,7 @@ Each departs from promise 5, and costs only time.
 - [A leader without a node kept the lease for ten minutes](a-leader-without-a-node-kept-the-lease.md)
 - [Under Slurm, a new job's only node was not replaced if it was killed](a-new-jobs-only-node-was-not-replaced.md)
 - [Under Slurm, one core without a checkpoint ended the renewals](one-fruitless-core-ended-the-renewals.md)
+- [`lost+found` was taken for a series](lost-and-found-was-taken-for-a-series.md)
 - [A ledger whose scratch folder was cleared never returned](a-ledger-in-cleared-scratch-never-returned.md)
 - [A series that moved to another disk stopped the job](a-series-that-moved-stopped-the-job.md)
 - [Under Slurm, a log that could not be made stopped the job for good](a-log-that-could-not-be-made-ended-the-job.md)

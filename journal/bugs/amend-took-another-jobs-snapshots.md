@@ -4,6 +4,6 @@
 
 **Cause.** Every name without a dot was taken for a series.
 
-**Fix.** `amend` refuses a link that leads to a movie, if the job has reported no snapshot there.
+**Fix.** `amend` refuses a link that leads to snapshots, if the job has reported none there. At first it looked only for a movie, and a second tester found that an archive without one was still emptied.
 
 **Test.** `test_amend_spares_another_jobs_snapshots_behind_a_link`. It was seen to fail without the fix.

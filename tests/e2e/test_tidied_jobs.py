@@ -77,3 +77,12 @@ def test_following_ends_without_a_final_status(job):
     assert job.run(1, album(2, 1)).wait() == 0
     shutil.rmtree(job.path / "final-status")
     assert '"event":"finished"' in job.command("events", follow=True)
+
+
+def test_the_lost_and_found_of_a_disk_is_no_series(job):
+    series = finish_without_checkpoints(job)
+    (job.path / "snapshots/lost+found").symlink_to("lost+found")  # Not even root can list this.
+    job.command("amend", "--", *album(4, 2), unchecked="checkpoint")
+    assert not contents(series)
+    assert job.run(1).wait() == 0
+    job.command("verify")

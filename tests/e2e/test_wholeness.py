@@ -302,14 +302,18 @@ def test_snapshots_that_were_away_at_an_amendment_are_set_aside_later(job, verb)
     assert len(list(series.glob("before-amendment.1/*.h5"))) == 2
 
 
-def test_amend_spares_another_jobs_snapshots_behind_a_link(job, new_job):
+@pytest.mark.parametrize("has_movie", [True, False])
+def test_amend_spares_another_jobs_snapshots_behind_a_link(job, new_job, has_movie):
     other = new_job()
     assert other.run(1, (*KESTREL.command(4), "--snapshot-every", "2")).wait() == 0
     job.create(1, HEAT.command(5))
     (job.path / "snapshots").mkdir()
     link = job.path / "snapshots/reference"
     link.symlink_to(other.path / "snapshots")
+    movie = other.path / "snapshots/movie.xdmf"
+    place = movie.rename(movie if has_movie else other.folder / "away")
     assert "a name with a dot" in job.refused("amend", "--", *HEAT.command(6))
+    place.rename(movie)
     link.rename(link.with_suffix(".old"))
     job.command("amend", "--", *HEAT.command(6))
     other.command("verify")

@@ -183,16 +183,61 @@ bool leads_to(const Job& job, const std::string& file, const std::string& place)
          std::filesystem::canonical(to.parent_path(), absent) / to.filename();
 }
 
-/// A link among the series may lead to another job's, unless this one has reported a file there.
-std::set<std::string> own_linked_series(const Job& job, const Results& told) {
-  std::set<std::string> series{"snapshots"};
-  for (const auto& [file, event] : told.snapshots) series.insert(file.substr(0, file.rfind('/')));
-  const auto is_plain = [&](const std::string& folder) {
-    std::error_code absent;
-    return !std::filesystem::is_symlink(job.folder.way() / folder, absent);
-  };
-  if (is_plain("snapshots")) std::erase_if(series, is_plain);
-  return series;
+std::string superseded_place(const Job& job, const std::string& file, std::uint32_t amendment) {
+  return store::Snapshots(job.disk).superseded_folder(amendment) + file.substr(file.find('/'));
+}
+
+std::string series_of(const std::string& file) {
+  return file.substr(0, file.rfind('/'));
+}
+
+bool is_among(const Job& job, const std::string& folder, const std::set<std::string>& series) {
+  return std::ranges::any_of(series, [&](const std::string& other) {
+    std::error_code gone;
+    return std::filesystem::equivalent(job.folder.way() / folder, job.folder.way() / other, gone);
+  });
+}
+
+bool is_link(const Job& job, const std::string& path) {
+  std::error_code absent;
+  return std::filesystem::is_symlink(job.folder.way() / path, absent);
+}
+
+/// Snapshots behind a link that the history does not account for.
+struct Later {
+  std::vector<std::string> own;
+  /// Those that may be another job's, or an earlier program's which the user has brought back.
+  std::vector<std::string> doubtful;
+};
+
+Later find_later_snapshots(const Job& job, const Results& told, Step first) {
+  std::set<std::string> own_series{"snapshots"};
+  for (const auto& [file, event] : told.snapshots) own_series.insert(series_of(file));
+  for (const std::string& file : told.given_up) own_series.insert(series_of(file));
+  const store::Snapshots snapshots(job.disk);
+  std::vector<std::string> folders = snapshots.list_series();
+  folders.emplace_back("snapshots");
+  Later later;
+  for (const std::string& folder : folders) {
+    if (!is_link(job, "snapshots") && !is_link(job, folder)) continue;
+    const bool is_own = own_series.contains(folder);
+    if (!is_own && is_among(job, folder, own_series)) continue;  // A second name.
+    for (const std::string& entry : snapshots.list_from(folder, first)) {
+      const std::string file = fmt::format("{}/{}", folder, entry);
+      if (const auto earlier = told.superseded.find(file); earlier != told.superseded.end()) {
+        if (!leads_to(job, file, superseded_place(job, file, earlier->second.second)))
+          later.doubtful.push_back(file);
+      } else if (!told.snapshots.contains(file) && !told.given_up.contains(file)) {
+        (is_own ? later.own : later.doubtful).push_back(file);
+      }
+    }
+  }
+  return later;
+}
+
+void move_to_before_restore(const Job& job, const std::vector<std::string>& files) {
+  const std::string aside = "snapshots/before-restore." + unique_name();
+  for (const std::string& file : files) take_out(job, file, aside + file.substr(file.find('/')));
 }
 
 }  // namespace
@@ -230,8 +275,7 @@ std::map<std::string, std::string> find_revived_snapshots(const Job& job) {
     if (unfinished.contains(file) || !has_reported_size(job, event) ||
         !has_reported_crc(job, event))
       continue;
-    const std::string place =
-        store::Snapshots(job.disk).superseded_folder(amendment) + file.substr(file.find('/'));
+    const std::string place = superseded_place(job, file, amendment);
     if (!leads_to(job, file, place)) places[file] = place;
   }
   return places;
@@ -242,23 +286,35 @@ void set_aside_revived_snapshots(const Job& job) {
 }
 
 void set_aside_later_snapshots(const Job& job) {
-  const Results told = apply_history(job, {});
-  const std::set<std::string> series = own_linked_series(job, told);
-  if (series.empty()) return;
   const auto checkpoints = store::Checkpoints(job.disk).list();
-  if (!checkpoints.failures.empty()) return;  // Nothing tells which will be made again.
   Step first = 0;
   for (const wire::Manifest& manifest : checkpoints.manifests) {
     if (!job.has_disowned(manifest)) first = std::max<Step>(first, manifest.cursor().step() + 1);
   }
-  const std::string aside = "snapshots/before-restore." + unique_name();
-  for (const std::string& folder : series) {
-    for (const std::string& entry : store::Snapshots(job.disk).list_from(folder, first)) {
-      const std::string file = fmt::format("{}/{}", folder, entry);
-      if (!told.snapshots.contains(file) && !told.superseded.contains(file))
-        take_out(job, file, aside + file.substr(file.find('/')));
-    }
+  const auto [own, doubtful] = find_later_snapshots(job, apply_history(job, {}), first);
+  if (!checkpoints.failures.empty() && (!own.empty() || !doubtful.empty())) {
+    throw Error("cannot tell which snapshots are later than the restored job ({}); try again",
+                checkpoints.failures.begin()->second);
   }
+  if (!doubtful.empty()) {
+    throw Error(
+        "{}/{} is not the restored job's; move such snapshots and their movie away, or if they are "
+        "another job's, give their link or folder a name with a dot",
+        job.name, doubtful.front());
+  }
+  if (is_link(job, "snapshots"))
+    store::Snapshots(job.disk).drop_later_programs_parts(job.settings.amendments());
+  move_to_before_restore(job, own);
+}
+
+std::vector<std::string> find_snapshots_beyond_end(const Job& job) {
+  const auto last = job.final_status();
+  if (!last || last->state() != wire::FINISHED || !may_be_restored(job)) return {};
+  return find_later_snapshots(job, apply_history(job, {}), last->step() + 1).own;
+}
+
+void set_aside_snapshots_beyond_end(const Job& job) {
+  move_to_before_restore(job, find_snapshots_beyond_end(job));
 }
 
 void refuse_foreign_series(const Job& job) {
@@ -270,14 +326,11 @@ void refuse_foreign_series(const Job& job) {
   for (const auto& [file, step] : told.unfinished) own.insert(file);
   for (const auto& [file, event] : told.superseded) own.insert(file);
   std::set<std::string> series;
-  for (const std::string& file : own) series.insert(file.substr(0, file.rfind('/')));
-  for (const std::string& link : links) {
-    const std::string folder = "snapshots/" + link;
-    const auto is_same = [&](const std::string& other) {
-      std::error_code gone;
-      return std::filesystem::equivalent(job.folder.way() / folder, job.folder.way() / other, gone);
-    };
-    if (std::ranges::any_of(series, is_same) || !job.disk->size(folder + "/movie.xdmf")) continue;
+  for (const std::string& file : own) series.insert(series_of(file));
+  const store::Snapshots snapshots(job.disk);
+  for (const std::string& folder : snapshots.list_series()) {
+    if (std::ranges::count(links, folder.substr(folder.find('/') + 1)) == 0) continue;
+    if (is_among(job, folder, series) || snapshots.list_from(folder, 0).empty()) continue;
     throw Error(
         "{0}/{1} leads to snapshots that this job has not reported, and they would be set aside as "
         "its own; remove that link, or give it a name with a dot",

@@ -5,6 +5,7 @@
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/foreign_parts.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/crew.hpp"
@@ -193,7 +194,10 @@ std::vector<slurm::Request> requests_if_known(const Job& job) try {
 std::optional<wire::JobStatus> take_over(Job& job, std::uint32_t nodes, const JobLock& lock) {
   const std::string tried = job.settings.computation().folder();
   job = reopen(job, lock);
-  if (auto last = job.final_status(); last && is_over(*last)) return last;
+  if (auto last = job.final_status(); last && is_over(*last)) {
+    set_aside_snapshots_beyond_end(job);
+    return last;
+  }
   if (job.settings.computation().folder() != tried) check_program(job.folder, job.settings);
   CoordinatorClient coordinator(job);
   refuse_if_running(
@@ -284,6 +288,13 @@ void tell_of_left_out_lines(const Job& job, Step step) {
   }
 }
 
+/// What cannot be read now shows nothing, and should not hide the digest.
+bool has_snapshots_beyond_end(const Job& job) try {
+  return !find_snapshots_beyond_end(job).empty();
+} catch (const Error&) {
+  return false;
+}
+
 void report_end(const Job& job, const wire::JobStatus& last) {
   if (last.state() == wire::FINISHED) {
     print_line(fmt::format("finished at step {} with digest {}", last.step(), last.outcome()));
@@ -303,6 +314,10 @@ void run_job(const std::string& folder, JobOptions options, node::Options node) 
   Job job = resuming ? Job::open_to_run(folder) : create_job(folder, std::move(options));
   const auto last = job.final_status();
   if (last) refuse_foreign_checkpoints(job);
+  if (has_snapshots_beyond_end(job)) {
+    const JobLock lock(job);
+    set_aside_snapshots_beyond_end(job = reopen(job, lock));
+  }
   if (last && is_closing_work_deserted(job, *last)) redo_closing_work(open_as_own(folder));
   if (last && is_over(*last)) return report_end(job, *last);
   if (resuming) job = open_to_start(folder);

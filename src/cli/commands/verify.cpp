@@ -92,6 +92,8 @@ class Verifier {
     for (const auto& [file, place] : find_revived_snapshots(job_))
       report(
           fmt::format("{} is an earlier program's; move it to {}, as a resume does", file, place));
+    for (const std::string& file : find_snapshots_beyond_end(job_))
+      report(fmt::format("{} is from beyond the job's end; `bellows run` sets it aside", file));
     if (without_checksum > 0) {
       complain(fmt::format("warning: an older Bellows reported no checksum for {}",
                            counted(without_checksum, "snapshot")));
@@ -173,7 +175,7 @@ void accept_losses(const std::string& folder) {
   lock.check_held();
   std::vector<std::string> losses{give_up_lost_end(job), give_up_missing_results(job)};
   std::erase(losses, "");
-  print_line(losses.empty() ? "nothing is missing"
+  print_line(losses.empty() ? "nothing is missing from the snapshots or output"
                             : fmt::format("accepted: {}", fmt::join(losses, ", and ")));
 }
 

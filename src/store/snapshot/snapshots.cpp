@@ -1,6 +1,7 @@
 #include "store/snapshot/snapshots.hpp"
 
 #include <algorithm>
+#include <cctype>
 
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
@@ -151,6 +152,19 @@ std::vector<std::string> Snapshots::begun_before(const std::string& next) const 
   return names;
 }
 
+void Snapshots::drop_later_programs_parts(std::uint32_t amendments) const {
+  for (const std::string& entry : disk_->list(folder_)) {
+    const std::string name = entry.substr(1);
+    if (!entry.starts_with('.') || numbers_in(name).size() != 3) continue;
+    try {
+      const auto manifest = parts(name).read_manifest();
+      if (manifest && manifest->cursor().amendments() > amendments) clean_up(name);
+    } catch (const Damage&) {
+      continue;  // Nothing is published from such parts.
+    }
+  }
+}
+
 bool Snapshots::has_parts_of(Step step) const {
   return std::ranges::any_of(disk_->list(folder_), [&](const std::string& entry) {
     const auto numbers = numbers_in(entry.substr(1));
@@ -175,11 +189,8 @@ int Snapshots::set_aside_superseded(std::uint32_t amendments) const {
   if (note.size() != 2 || note[0] > amendments) return 0;
   const std::string to = superseded_folder(note[0]);
   int moved = set_aside(folder_, note[1], to);
-  for (const std::string& entry : disk_->list(folder_)) {
-    const std::string series = fmt::format("{}/{}", folder_, entry);
-    if (entry.find('.') == std::string::npos)
-      moved += set_aside(series, note[1], fmt::format("{}/{}", to, entry));
-  }
+  for (const std::string& series : list_series())
+    moved += set_aside(series, note[1], to + series.substr(folder_.size()));
   disk_->remove(note_path());
   disk_->sync_folder(folder_);
   return moved;
@@ -193,6 +204,18 @@ std::string Snapshots::move_aside(const std::string& file, const std::string& pl
   near.insert(file.rfind('/'), place, aside, place.find('/', aside + 1) - aside);
   disk_->create(near);  // For the folder above it.
   return rename_beside(*disk_, file, near);
+}
+
+// At the top of a disk there is also `lost+found`, which only root can list.
+std::vector<std::string> Snapshots::list_series() const {
+  const auto is_plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '-';
+  };
+  std::vector<std::string> folders;
+  for (const std::string& entry : disk_->list(folder_)) {
+    if (std::ranges::all_of(entry, is_plain)) folders.push_back(folder_ + '/' + entry);
+  }
+  return folders;
 }
 
 std::vector<std::string> Snapshots::list_from(const std::string& folder, Step first) const {

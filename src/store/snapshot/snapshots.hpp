@@ -45,8 +45,12 @@ class Snapshots {
 
   /// The names of those in the making that were begun before one named `next`.
   std::vector<std::string> begun_before(const std::string& next) const;
+  /// Removes those in the making that a program began after more amendments than these.
+  void drop_later_programs_parts(std::uint32_t amendments) const;
   /// Whether one of that superstep is in the making, and has its manifest.
   bool has_parts_of(Step step) const;
+  /// The paths of the entries that have the name of a series.
+  std::vector<std::string> list_series() const;
   /// The names of the finished files in a series' folder, from that superstep on.
   std::vector<std::string> list_from(const std::string& folder, Step first) const;
 
