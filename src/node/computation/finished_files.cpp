@@ -7,6 +7,8 @@
 #include <sstream>
 #include <utility>
 
+#include "base/clock.hpp"
+
 namespace bellows::node {
 namespace {
 
@@ -22,11 +24,22 @@ std::string contents_of(const std::string& name) {
 void FinishedFiles::note_turn(Step step) {
   step_ = step;
   unnoted_ns_ = file_time_ns();
-  if (has_commands_) note_command();
+  // What the last command has made must not pass for the work of this turn.
+  if (unnoted_ns_ <= std::exchange(commands_end_ns_, 0)) unnoted_ns_ = next_file_time_ns();
+  if (has_commands_) write_time();
 }
 
 void FinishedFiles::note_command() {
-  has_commands_ = true;
+  has_commands_ = has_turn_commands_ = true;
+  write_time();
+}
+
+void FinishedFiles::end_turn() {
+  if (std::exchange(has_turn_commands_, false))
+    commands_end_ns_ = static_cast<std::int64_t>(unix_seconds() * 1e9);
+}
+
+void FinishedFiles::write_time() {
   if (const std::int64_t at_ns = std::exchange(unnoted_ns_, 0))
     outputs_.add_text(kTimes, Outputs::Mark::kAhead, step_, std::to_string(at_ns));
 }
@@ -41,7 +54,7 @@ std::int64_t FinishedFiles::first_change_ns(Step next) const {
 }
 
 void FinishedFiles::keep(const std::string& name) {
-  if (repeats_start_ns_ == 0) repeats_start_ns_ = file_time_ns();
+  if (repeats_start_ns_ == 0) repeats_start_ns_ = next_file_time_ns();
   if (kept_.contains(name)) return;
   File& file = kept_[name] = {kAbsent, ""};
   const Version version = version_of(name);

@@ -23,6 +23,7 @@ class FinishedFiles {
   void note_turn(Step step);
   /// JOB keeps the times of such turns only from now on.
   void note_command();
+  void end_turn();
 
   /// What changes from now on is the work of a new repeat.
   void begin_repeat() { repeats_start_ns_ = 0; }
@@ -37,10 +38,13 @@ class FinishedFiles {
     std::string bytes;
   };
 
+  void write_time();
   std::int64_t first_change_ns(Step next) const;
 
   Outputs& outputs_;
   bool has_commands_ = false;
+  bool has_turn_commands_ = false;
+  std::int64_t commands_end_ns_ = 0;  ///< Of the last turn that had any.
   Step step_ = 0;
   std::int64_t unnoted_ns_ = 0;  ///< When that turn began, unless JOB has it.
   std::int64_t repeats_start_ns_ = 0;

@@ -218,6 +218,7 @@ void Turns::close_turn() {
     const Step next =
         turn_ == grid::Turn::kReplay ? grid::own_call().value_or(grid::Call()).step : step_ + 1;
     for (const std::string& name : finished_.put_back(next)) loops_.settle(name);
+    finished_.end_turn();
   }
   if (std::exchange(has_changed_, false) && step_ > 0) set_written({last_results_, step_});
   lock_.reset();
