@@ -208,12 +208,13 @@ class SpotChecker {
     constexpr int kMoreRuns = 8;
     const Outcome again = rehearse(real, {}, kWide);
     if (!clean || !again || again == clean) return;
-    if (guard_ != nullptr) guard_->explain(id_, real);
+    const std::string changed = guard_ != nullptr ? guard_->explain(id_, real) : "";
     for (int run = 0; run < kMoreRuns; ++run) {
       const Outcome later = rehearse(real, {}, kWide);
       if (later && later != again) throw grid::unrepeatable(*again, *later);
     }
-    throw Error("its results for the same input changed from one run to the next");
+    throw Error("its results for the same input changed from one run to the next{}",
+                changed.empty() ? "" : ", perhaps because of " + changed);
   }
 
   void accuse_if_noticed(grid::KernelContext& real, const grid::Poison& poison,

@@ -219,9 +219,10 @@ void StateGuard::sample(FunctionId kernel, grid::KernelContext& real, bool is_sp
   function.next_sample = std::max(due, began) + (steady_seconds() - began) / kShareForSamples;
 }
 
-void StateGuard::explain(FunctionId kernel, grid::KernelContext& real) {
+std::string StateGuard::explain(FunctionId kernel, grid::KernelContext& real) {
   changes_.look(real.step);
   if (changes_.has_any()) compare_rehearsal(kernel, real, kToSetUp);
+  return list_of(changes_.changed_variables());
 }
 
 bool StateGuard::is_due(FunctionId kernel, const grid::KernelContext& real) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <semaphore>
+#include <string>
 #include <vector>
 
 #include "grid/slip.hpp"
@@ -74,8 +75,9 @@ class StateGuard {
   /// variable that was set once and has come to matter since, and after a spot check, state on the
   /// heap.
   void sample(FunctionId kernel, grid::KernelContext& real, bool is_spot_check);
-  /// For a kernel that has given two results for one input, so that the variable is named.
-  void explain(FunctionId kernel, grid::KernelContext& real);
+  /// For a kernel that has given two results for one input, so that the variable is named. If that
+  /// does not happen again, gives the names of those that have changed, if any.
+  std::string explain(FunctionId kernel, grid::KernelContext& real);
 
  private:
   /// One call, and what it gave in this process.
