@@ -140,6 +140,9 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [Check mode missed state that the loop kept](check-mode-missed-the-loops-state.md)
+- [A replayed command overwrote the result of the last few milliseconds](a-quick-turns-result-was-overwritten.md)
+- [A spot check stopped a program without naming its variable](a-spot-check-named-no-variable.md)
 - [Nothing ordered a finished copy before the tile's next write](an-expired-pin-ordered-nothing.md)
 - [One node's damaged copies held up every leaver](damaged-copies-held-every-leaver.md)
 - [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)

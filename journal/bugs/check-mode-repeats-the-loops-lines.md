@@ -8,9 +8,9 @@ Found by the developer of [the fix for streams' formats](a-replay-kept-a-passing
 
 **Fix.** The second run of each decision is made in a copy without files, and so are the rehearsals of each superstep's tiles. The fresh process that check mode asks has no files either, unless it disagrees. A loop that makes a folder, which used to fail at the second try, now passes.
 
-**Wrong guess.** That each tile could have a copy of its own. `heat 64 10` then took 4.7 s in check mode. And that the copy could decide after the real run: an independent tester found that its replay then wrote to a log which the last iteration had closed. State that only the real run's last turn changes is thus left to the loop's witness.
+**Wrong guess.** That each tile could have a copy of its own. `heat 64 10` then took 4.7 s in check mode. And that the copy could decide after the real run: an independent tester found that its replay then wrote to a log which the last iteration had closed. And then that it could go first, which [missed the loop's state](check-mode-missed-the-loops-state.md).
 
-**Cost.** Two copies for each superstep: that run went from 0.27 to 0.63 s. Each copy replays the iteration from its top, so long iterations of short supersteps pay far more. On a busy machine an independent tester measured 56 s for 1,500 supersteps that had taken 1.2 s, and 50 s in place of 2.3 s for 100 supersteps after 0.3 s of the loop's own work.
+**Cost.** Three copies for each superstep. These figures are of two: that run went from 0.27 to 0.63 s. Each copy replays the iteration from its top, so long iterations of short supersteps pay far more. On a busy machine an independent tester measured 56 s for 1,500 supersteps that had taken 1.2 s, and 50 s in place of 2.3 s for 100 supersteps after 0.3 s of the loop's own work.
 
 **Still open** for a program that fails in a copy, and so is checked as before. That is one which reads an open file or a command's output. A loop that cannot replay the first part of its iteration, as when that has closed a file, now fails in check mode; that was only read.
 

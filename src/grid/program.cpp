@@ -8,6 +8,7 @@
 #include "grid/loop/time_loop.hpp"
 #include "grid/repeat_watch.hpp"
 #include "grid/skew/skewing.hpp"
+#include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/live_tile.hpp"
 #include "grid/tile/runtime_phases.hpp"
@@ -21,6 +22,15 @@ Findings findings_of(const Decision& decision) {
   std::uint64_t hash = hash_bytes(decision.globals, decision.phase.value_or(~0U));
   for (const std::string& line : decision.output) hash = hash_bytes(line, hash);
   return {hash};
+}
+
+/// A replay that has contradicted itself agrees with no decision.
+template <class Decide>
+Findings findings_of_run(const Decide& decide) try {
+  return findings_of(decide());
+} catch (const ProgramError& error) {
+  if (error.kind() != wire::Fault::IMPURITY) throw;
+  return {};
 }
 
 class ProgramEngine final : public Engine {
@@ -121,14 +131,20 @@ class ProgramEngine final : public Engine {
     const auto decide_again = [&] {
       return second_loop_.decide(step, phase, globals, trail, total, chapters);
     };
-    // A copy goes first, since its replay may need what the real run is about to close.
     const auto in_copy = definition_.is_in_check_mode ? check_in_copy.load() : nullptr;
-    const auto copys =
-        in_copy != nullptr ? in_copy([&] { return findings_of(decide_again()); }) : std::nullopt;
+    const auto ask_a_copy = [&](CopyMay may) -> std::optional<Findings> {
+      if (in_copy == nullptr) return std::nullopt;
+      return in_copy([&] { return findings_of_run(decide_again); }, may);
+    };
+    // Only a later copy sees what the real run has kept, but it may miss a file that that has
+    // closed. So one goes first too.
+    const auto earlier = ask_a_copy(CopyMay::kNotFail);
     begin_decision();
     Decision decision = checked({step, phase, globals, trail, total, chapters},
                                 loop_.decide(step, phase, globals, trail, total, chapters));
-    if (!definition_.is_in_check_mode || copys == findings_of(decision)) return decision;
+    if (!definition_.is_in_check_mode) return decision;
+    const Findings ours = findings_of(decision);
+    if (earlier == ours && ask_a_copy(CopyMay::kFail).value_or(ours) == ours) return decision;
     const Decision again = decide_again();
     if (!is_same_course(again, decision) || again.output != decision.output) {
       throw Error("{}: it is impure: two runs on the same input decided differently",

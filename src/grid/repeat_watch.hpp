@@ -67,14 +67,18 @@ class InRepeat {
 /// A program that runs alone has no RepeatWatch, but this. It runs a check in a copy of the process
 /// that has no files, and gives nothing unless the check has come to its end there.
 using Findings = std::vector<std::uint64_t>;
-inline std::atomic<std::optional<Findings> (*)(const std::function<Findings()>&)> check_in_copy;
+/// After a copy has failed, no more are made, unless that was to be expected.
+enum class CopyMay : bool { kNotFail, kFail };
+inline std::atomic<std::optional<Findings> (*)(const std::function<Findings()>&, CopyMay)>
+    check_in_copy;
 
 /// `check` repeats the program's code, and need leave nothing behind. If it throws, it does so
 /// here.
 template <class Check>
 Findings run_check(const Check& check) {
   const auto in_copy = check_in_copy.load(std::memory_order_acquire);
-  const std::optional<Findings> found = in_copy != nullptr ? in_copy(check) : std::nullopt;
+  const std::optional<Findings> found =
+      in_copy != nullptr ? in_copy(check, CopyMay::kNotFail) : std::nullopt;
   return found ? *found : check();
 }
 

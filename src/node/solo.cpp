@@ -57,7 +57,7 @@ void write_snapshots(const grid::SerialRun& run, const wire::Schema& schema) {
 [[BELLOWS_OWN_DATA]] bool may_copy = true;
 
 /// Once a copy has failed, the program is wrong or needs what no copy has, so no more are made.
-std::optional<Words> check_in_sandbox(const std::function<Words()>& check) {
+std::optional<Words> check_in_sandbox(const std::function<Words()>& check, grid::CopyMay may) {
   if (!found_ahead.empty()) {
     Words found{found_ahead.back()};
     found_ahead.pop_back();
@@ -67,7 +67,7 @@ std::optional<Words> check_in_sandbox(const std::function<Words()>& check) {
   Sandbox sandbox(kLongestCheckInCopy, Sight{.is_only_compared = true});
   if (sandbox.is_inside()) sandbox.leave(check());
   std::optional<Words> found = sandbox.wait(std::numeric_limits<Seconds>::infinity());
-  may_copy = found.has_value();
+  may_copy = found.has_value() || may == grid::CopyMay::kFail;
   return found;
 }
 
@@ -78,7 +78,7 @@ void check_tiles_ahead(grid::SerialRun& run) {
     run.compute_tiles();
     return found_ahead;
   };
-  found_ahead = check_in_sandbox(check).value_or(Words());
+  found_ahead = check_in_sandbox(check, grid::CopyMay::kNotFail).value_or(Words());
   std::ranges::reverse(found_ahead);
 }
 

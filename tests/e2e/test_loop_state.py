@@ -125,6 +125,12 @@ def test_the_loop_writes_each_line_once_in_check_mode():
     assert len(Path("log").read_text().split()) == 10
 
 
+@pytest.mark.parametrize("way", ["emitted-count", "count-at-the-top"])
+def test_check_mode_finds_state_without_the_witness(way):
+    run = alone(program("squirrel", way, 10), BELLOWS_CHECK="1", BELLOWS_UNCHECKED="statics")
+    assert run.returncode == 1 and "superstep 1: it is impure" in run.stderr, run.stderr
+
+
 def test_a_streams_locale_moves_with_the_loop(job):
     job.run(1, program("squirrel", "precise-locale", 10**9), tile=TILE)
     job.events.wait("step", step=10)

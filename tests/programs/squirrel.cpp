@@ -112,6 +112,16 @@ void add_wrong_ways(Ways& ways) {
     run();
     if (++store->back() == 90) ++loop.globals().gain;
   };
+  ways["emitted-count"] = [=](Loop& loop, const auto& run) {
+    run();
+    std::ofstream("log", std::ios::app) << loop.step();
+    loop.emit(std::to_string(++store->back()));
+  };
+  ways["count-at-the-top"] = [=](Loop& loop, const auto& run) {
+    loop.globals().gain = store->back();
+    run();
+    ++store->back();
+  };
   ways["once-more"] = [=](Loop& loop, const auto& run) {
     run();
     if (loop.iteration() == kSetAt) set();
