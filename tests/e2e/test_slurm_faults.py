@@ -145,14 +145,20 @@ def test_a_stopped_allocation_is_cleared_away(job, site):
     wait_for_empty_queue(slurm)
 
 
-def test_an_allocation_that_the_next_core_waits_for_makes_way(job, site):
+@pytest.mark.parametrize("is_named_alone", [False, True])
+def test_an_allocation_that_the_next_core_waits_for_makes_way(job, site, is_named_alone):
     slurm = site(3)
     submit(job, "--hold", extras=0)
     old, other = slurm.queue()
     script = job.path.parent / "batch-script"
     slurm.run("scontrol", "write", "batch_script", old.split("_")[0], script)
     # What a requeue leaves: a task of the old core, beside a next core that depends on it.
-    after = f"--dependency=afterany:{old.split('_')[0]}"
+    awaited = old.split("_")[0]
+    if is_named_alone:  # As by its own script, once it is the last of its array.
+        slurm.run("scontrol", "update", f"JobId={old}", "Comment=apart")  # Gives it an id.
+        assert slurm.show(old)["JobId"] != awaited
+        awaited = slurm.show(old)["JobId"]
+    after = f"--dependency=afterany:{awaited}"
     where = f"--chdir={slurm.show(old)['WorkDir']}"
     slurm.run("sbatch", "--exclusive", "--array=1-2", after, where, script)
     slurm.run("scancel", other)

@@ -59,7 +59,8 @@ Request::Need need_of(const std::string& state, const std::string& reason) {
 
 bool Request::awaits(const Request& other) const {
   const std::string named = "afterany:" + other.array_id();
-  return is_pending && mentions(dependency, {named + "_*", named + "("});
+  const std::string alone = "afterany:" + other.allocation;  // As a script names itself.
+  return is_pending && mentions(dependency, {named + "_*", named + "(", alone + "("});
 }
 
 std::string node_name(const std::string& machine, const std::string& allocation) {
