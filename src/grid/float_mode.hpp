@@ -43,7 +43,11 @@ class FloatModeGuard {
     feclearexcept(program_traps);  // The x87 unit would trap for what the runtime has raised.
     feenableexcept(program_traps);
   }
-  ~FloatModeGuard() { fesetmode(&mode_); }
+  ~FloatModeGuard() {
+    // Within another guard, the x87 unit would trap for what was raised while a trap was lifted.
+    if (const int traps = ~mode_.__control_word & FE_ALL_EXCEPT) feclearexcept(traps);
+    fesetmode(&mode_);
+  }
   FloatModeGuard(const FloatModeGuard&) = delete;
   FloatModeGuard& operator=(const FloatModeGuard&) = delete;
 

@@ -41,5 +41,22 @@ TEST(FloatModeDeathTest, TheTrapForDenormalsIsOnInTheProgramsCalls) {
   EXPECT_EXIT(run(), testing::ExitedWithCode(SIGFPE), "");
 }
 
+TEST(FloatModeDeathTest, WhatWasRaisedWithoutATrapDoesNotTrapLater) {
+  const auto run = [] {
+    feenableexcept(FE_DIVBYZERO);
+    set_traps_aside();
+    const FloatModeGuard in_a_call;
+    volatile long double number = 0;
+    {
+      const FloatModeGuard in_its_kernel;
+      fedisableexcept(FE_DIVBYZERO);
+      number = 1 / number;
+    }
+    number = number + 1;
+    std::_Exit(fegetexcept() == FE_DIVBYZERO ? 0 : 1);
+  };
+  EXPECT_EXIT(run(), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace bellows::grid
