@@ -79,6 +79,7 @@ Nothing is lost.
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
+- [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
@@ -125,7 +126,7 @@ Each departs from promise 5, and costs only time.
 
 - [Slurm's own words to a batch script are in no log](slurms-own-words-are-not-logged.md)
 - [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md), if the kernel reads an open file or a command's output.
-- [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md).
+- [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md). Some correct loops fail there.
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
 - [Three calls of the C interface give live values after a failure](three-calls-give-live-values-after-a-failure.md), not zeros.
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.
@@ -140,6 +141,8 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [Each probe's lines went to another probe's file](sequels-were-mixed-up.md)
+- [A trap that a kernel had lifted fired in the runtime](a-lifted-trap-fired-later.md)
 - [Check mode missed state that the loop kept](check-mode-missed-the-loops-state.md)
 - [A replayed command overwrote the result of the last few milliseconds](a-quick-turns-result-was-overwritten.md)
 - [A spot check stopped a program without naming its variable](a-spot-check-named-no-variable.md)

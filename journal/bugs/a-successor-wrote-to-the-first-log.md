@@ -12,6 +12,6 @@ An independent tester of programs found it.
 
 **Still open** for a log that is rotated by its size, as by Python's `RotatingFileHandler`. A replay finds the file longer than its first run did, and may rotate it again, which loses lines. Rotate by the step's number.
 It is also open for a Fortran unit that `main()` opens with neither `status='replace'` nor a heading. That probably counts as the copy of an input until its first `WRITE`. To follow every noted sequel, output or not, was tried, and did not help.
-Three more cases have no test: a sequel whose name differs by more than numbers; kernels on other nodes, which keep the first file; and a rollback past a change of files, whose repeated lines go to the later one. A tester saw that also with a C++ stream that only the loop opens.
+And for three more cases: a sequel whose name differs by more than numbers; kernels on other nodes, which keep the first file; and a rollback past a change of files, whose repeated lines go to the later one. A tester saw that also with a C++ stream that only the loop opens.
 
-**Tests.** Those with `year` or `rotated` in their names, in `tests/e2e/test_next_process.py`. `test_a_log_may_be_rotated_by_its_size` and `test_a_unit_that_main_has_only_opened_has_a_sequel_too` are expected to fail.
+**Tests.** Those with `year` or `rotated` in their names, in `tests/e2e/test_next_process.py`. Five there that name this page are expected to fail, one for each open case.

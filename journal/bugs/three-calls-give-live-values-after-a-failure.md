@@ -6,6 +6,6 @@
 
 **Cause.** In `src/bindings/in_loop.cpp` they do not go through `ForeignCall::serve()`.
 
-**Not tried.** To send them through it. Python's `loop.globals`, `loop.step` and `loop.iteration` use them unchecked, so a `finally` block would get a null pointer or step 0. A C loop that fetches its globals after a phase, without asking first, would crash at each rollback.
+**Not taken.** To send them through it. Python's `loop.globals`, `loop.step` and `loop.iteration` use them unchecked, so a `finally` block would get a null pointer or step 0. A C loop that fetches its globals after a phase, without asking first, would crash at each rollback.
 
 **Test.** `test_every_call_gives_zeros_after_a_failure`, in `tests/e2e/test_foreign_frames.py`.

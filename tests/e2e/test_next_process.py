@@ -23,6 +23,7 @@ u, total = program.field("u"), program.sum("total")
 @program.phase(updates=u, reduces=total)
 def work(tile):
     time.sleep(0.005 * tile.box.contains(32))
+    {kernel}
 def iterate(loop):
     n, last = loop.iteration + 1, int(sys.argv[1])
     {before}
@@ -36,9 +37,11 @@ finally:
 """
 
 
-def script(main: str = "", before: str = "", after: str = "", end: str = "pass") -> Command:
+def script(
+    main: str = "", before: str = "", after: str = "", end: str = "pass", kernel: str = ""
+) -> Command:
     path = Path("../model.py").resolve()
-    path.write_text(SCRIPT.format(main=main, before=before, after=after, end=end))
+    path.write_text(SCRIPT.format(main=main, before=before, after=after, end=end, kernel=kernel))
     return lambda iterations: (sys.executable, os.fspath(path), str(iterations))
 
 
@@ -75,6 +78,46 @@ def test_also_if_an_earlier_iteration_has_rewound_it(job: Job) -> None:
 def test_a_unit_that_main_has_only_opened_has_a_sequel_too(job: Job) -> None:
     if differences_of_an_extension(job, fortran("yearly", "bare")):
         pytest.fail("lines went to the first year's file")
+
+
+def test_each_probe_goes_on_in_its_own_file(job: Job) -> None:
+    assert not differences_of_an_extension(job, lambda last: program("squirrel", "probes", last))
+
+
+@still_open("a-successor-wrote-to-the-first-log.md")
+def test_a_sequel_may_have_any_name(job: Job) -> None:
+    if differences_of_an_extension(job, lambda last: program("squirrel", "next-month", last)):
+        pytest.fail("lines went to the first month's file")
+
+
+@still_open("a-successor-wrote-to-the-first-log.md")
+def test_kernels_on_other_nodes_go_on_in_the_sequel(job: Job) -> None:
+    opening = "os.open('log%d', os.O_WRONLY | os.O_CREAT | os.O_APPEND)"
+    command = script(
+        main=f"log = {opening % 0}",
+        kernel="os.write(log, b'%d ' % tile.step)",
+        before=f"if n == 5: os.dup2(new := {opening % 1}, log); os.close(new)",
+    )
+    job.run(2, command(10**6), tile=16)
+    job.wait_steady(2)
+    go_on(job, 50)
+    suspend(job)
+    assert numbers("log1")
+    if max(numbers("log0")) > 5:
+        pytest.fail("later lines went to the first file")
+
+
+@still_open("a-successor-wrote-to-the-first-log.md")
+def test_a_rollback_takes_a_stream_back_to_its_earlier_file(job: Job) -> None:
+    job.run(3, program("squirrel", "open-by-year", 10**9), tile=8, save_every=10**8)
+    roll_back_across(job, 30)
+    job.events.wait("step", after=job.events.mark())
+    go_on(job, 30)
+    suspend(job)
+    if min(numbers("log1")) < 20:
+        pytest.fail("the first year's lines were repeated in the second year's file")
+    if len(job.events.all("coordinator")) > 1:
+        pytest.skip("another process has taken the loop over")
 
 
 def test_check_mode_lets_the_last_iteration_close_its_log() -> None:

@@ -238,6 +238,32 @@ void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
   };
 }
 
+/// The loop goes on in other files than it began with.
+void add_ways_with_sequels(Ways& ways, std::ofstream& log, std::vector<std::ofstream>& probes) {
+  ways["next-month"] = [&log](Loop& loop, const auto& run) {
+    if (loop.iteration() == 10) {
+      log.close();
+      log.open("february");
+    }
+    run();
+    log << loop.iteration() << '\n';
+  };
+  ways["open-by-year"] = [&log](Loop& loop, const auto& run) {
+    if (loop.iteration() == kSetAt) log.close();
+    if (!log.is_open()) log.open(loop.iteration() < kSetAt ? "log0" : "log1", std::ios::app);
+    run();
+    log << loop.iteration() << '\n';
+  };
+  ways["probes"] = [&probes](Loop& loop, const auto& run) {
+    for (std::size_t nth = 0; loop.iteration() == 10 && nth < probes.size(); ++nth) {
+      probes[nth].close();
+      probes[nth].open("year1-probe" + std::to_string(nth));
+    }
+    run();
+    for (std::size_t nth = 0; nth < probes.size(); ++nth) probes[nth] << nth << '\n';
+  };
+}
+
 /// Each logs a third with twelve digits in every iteration.
 void add_precise_ways(Ways& ways, std::ofstream& log, OwnLog& own) {
   ways["precise-again"] = [&log](Loop&, const auto& run) {
@@ -348,11 +374,15 @@ int main(int argc, char** argv) {
   if (name == "passing-buffer" || name.starts_with("next-")) log.open("log");
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
+  std::vector<std::ofstream> probes;
+  while (name == "probes" && probes.size() < 12)
+    probes.emplace_back("year0-probe" + std::to_string(probes.size()));
   Ways ways;
   add_wrong_ways(ways);
   add_correct_ways(ways);
   add_precise_ways(ways, log, own);
   add_ways_with_a_log(ways, log);
+  add_ways_with_sequels(ways, log, probes);
   add_correct_ways_with_files(ways);
   const Way way = ways.at(argv[1]);
   const std::uint64_t iterations = std::strtoull(argv[2], nullptr, 10);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <string_view>
 #include <utility>
@@ -31,12 +32,33 @@ std::string relative(const std::string& name) {
   return moved(name, name_of(AT_FDCWD, "."), ".");
 }
 
-/// Zero unless they differ only in their numbers, and then the length of their common beginning.
-std::ptrdiff_t likeness_of(std::string one, std::string other) {
-  const std::ptrdiff_t common = std::ranges::mismatch(one, other).in1 - one.begin();
-  for (std::string* const name : {&one, &other})
-    std::erase_if(*name, [](char letter) { return letter >= '0' && letter <= '9'; });
-  return one == other ? common : 0;
+/// Takes the numbers out of a name.
+std::vector<std::string> take_numbers(std::string& name) {
+  constexpr const char* kDigits = "0123456789";
+  std::vector<std::string> numbers;
+  for (std::size_t at = 0; (at = name.find_first_of(kDigits, at)) != std::string::npos;) {
+    numbers.push_back(name.substr(at, name.find_first_not_of(kDigits, at) - at));
+    name.erase(at, numbers.back().size());
+  }
+  return numbers;
+}
+
+/// Nothing unless their names differ only in numbers. It is judged by how many of those are the
+/// same, then by the names' common beginning, their common end, and the descriptor.
+std::optional<std::array<std::ptrdiff_t, 4>> likeness_of(const Sequels::File& log,
+                                                         const Sequels::File& sequel) {
+  std::string one = log.name;
+  std::string other = sequel.name;
+  const auto beginning = std::ranges::mismatch(one, other).in1 - one.begin();
+  const auto end =
+      std::mismatch(one.rbegin(), one.rend(), other.rbegin(), other.rend()).first - one.rbegin();
+  const std::vector<std::string> ours = take_numbers(one);
+  const std::vector<std::string> theirs = take_numbers(other);
+  if (one != other) return std::nullopt;
+  std::ptrdiff_t same = 0;
+  for (std::size_t nth = 0; nth < std::min(ours.size(), theirs.size()); ++nth)
+    same += ours[nth] == theirs[nth] ? 1 : 0;
+  return {{same, beginning, end, log.descriptor == sequel.descriptor ? 1 : 0}};
 }
 
 }  // namespace
@@ -81,9 +103,9 @@ void Sequels::note_sequels() {
   for (auto& entry : logs_) {
     if (opened_.empty() || !kIsClosed(entry)) continue;
     File& log = entry.second;
-    const auto likeness = [&](const auto& one) { return likeness_of(log.name, one.second.name); };
+    const auto likeness = [&](const auto& one) { return likeness_of(log, one.second); };
     const auto found = std::ranges::max_element(opened_, {}, likeness);
-    if (likeness(*found) == 0) continue;
+    if (!likeness(*found)) continue;
     if (found->second.name != log.name)
       outputs_.add_text(entry.first, kHeld, first_step_.value_or(0), relative(found->second.name));
     log = opened_.extract(found).mapped();
