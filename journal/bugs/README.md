@@ -432,6 +432,7 @@ Each departs from promise 5, and costs only time.
 - [An amended job overwrote the last snapshot of its first run](amend-overwrote-the-last-snapshot.md)
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
+- [A scratch model was half made](a-scratch-model-was-half-made.md)
 - [File times do not follow one clock, so `amend` kept a stale model](file-times-do-not-follow-one-clock.md)
 - [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
 - [After `amend`, the loop was given one reduction's result for another's](amend-swapped-reductions.md)

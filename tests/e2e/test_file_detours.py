@@ -50,10 +50,11 @@ def test_a_script_is_run_again_if_a_folder_that_it_names_is_missing(job):
     assert local.is_dir()
 
 
-def test_so_it_is_if_main_uses_up_what_it_makes(job):
+def test_so_it_is_if_main_uses_up_what_it_makes_and_the_user_insists(job):
     command = steward("table", script("name=tab; echo 3 >${name}le"))
     expected = alone(command)
-    job.run(1, command)
+    assert "/table, which `./prepare` makes" in job.refused("create", "--", *command, nodes=1)
+    job.run(1, command, unchecked="table")
     assert job.digest() == expected
 
 

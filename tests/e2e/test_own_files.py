@@ -393,6 +393,43 @@ def test_amend_refuses_a_new_filter_for_a_mesh_that_has_been_filtered(job, model
     assert "mesh; remove that first" in amended_mesh(job, model, setup)
 
 
+def test_amend_makes_all_of_a_deck_that_only_a_command_reads(job, model):
+    commands = ["cat now/s >t", "cat 1/s >>t", "sort t >mesh"]
+    setup = "".join(f"os.system({text!r}); " for text in commands) + "os.remove('t')"
+    assert amended_mesh(job, model, setup, "ln -sfn 2 now").split() == ["1", "2"]
+
+
+def test_main_may_remove_an_input_before_a_command_makes_it(job, model):
+    setup = "pathlib.Path('m').unlink(True); os.system('echo 7 >m'); assert int(open('m').read())"
+    run_and_extend(job, model(setup))
+    assert logged() == set(range(10))
+
+
+@pytest.mark.parametrize(
+    "making",
+    [
+        "os.system('echo 7 >m')",
+        "os.system('echo 7 >m'); os.system('echo 8 >>m')",
+        "pathlib.Path('m').write_text('7'); os.system('echo 8 >>m')",
+    ],
+)
+def test_a_commands_scratch_file_that_all_nodes_would_share_is_refused(job, model, making):
+    command = model(f"{making}; open('m').read(); os.remove('m')")
+    assert "/m, which `echo" in job.refused("create", "--", *command, "4", nodes=1)
+
+
+@pytest.mark.parametrize("folder", ["tempfile.mkdtemp(dir='..')", "'.'"])
+def test_a_scratch_file_may_be_private_or_unchecked(job, model, folder):
+    setup = f"""
+home = os.getcwd(); os.chdir({folder})
+os.system('echo 7 >m'); os.system('echo 8 >>m')
+assert open('m').read().split() == ['7', '8']
+os.remove('m'); os.chdir(home)"""
+    options = ["--unchecked", "m"] if folder == "'.'" else []
+    job.command("run", *options, "--", *model(setup), "4", nodes=1, threads=1)
+    assert logged() == set(range(5))
+
+
 @still_open("amend-skipped-the-mesher.md")
 @pytest.mark.parametrize(
     "setup, change",

@@ -69,6 +69,10 @@ void Commands::forget(wire::MainFiles& found,
   };
   auto& commands = *found.mutable_commands();
   commands.erase(std::remove_if(commands.begin(), commands.end(), begins_with_one), commands.end());
+  for (Command& command : commands) {
+    auto& scratch = *command.mutable_scratch();
+    scratch.erase(std::remove_if(scratch.begin(), scratch.end(), is_declared), scratch.end());
+  }
 }
 
 void Commands::write(store::Disk& job, const wire::Computation& computation) {
@@ -143,11 +147,14 @@ void Commands::refuse_to_repeat_a_part(const Command& first) {
 
 bool Commands::misses_its_work(const Command& first) const {
   const auto is_missing = [](const std::string& path) { return answer_of(path) == kNotFound; };
+  const auto is_begun = [&](const std::string& path) {
+    return main_.has_begun(name_of(AT_FDCWD, path.c_str()));
+  };
   const auto holds_work = [&](const std::string& path) {
-    return is_in_working_folder(path) && changed_ns(path) > recorded_ns_;
+    return is_in_working_folder(path) && changed_ns(path) > recorded_ns_ && !is_begun(path);
   };
   const auto missing = std::ranges::find_if(first.made(), is_missing);
-  if (missing == first.made().end()) return false;
+  if (missing == first.made().end()) return std::ranges::any_of(first.made(), is_begun);
   const auto at_stake = std::ranges::find_if(first.made(), holds_work);
   if (at_stake == first.made().end()) return true;
   fmt::print(stderr,
@@ -204,6 +211,10 @@ int Commands::run(const std::string& text, System system) {
   const Need need = first != nullptr ? need_of_amendment(*first, system) : Need::kNone;
   const bool is_left_out = first != nullptr && need == Need::kNone && !misses_its_work(*first);
   Run run = is_left_out ? Run{*first} : perform(text, system, first);
+  if (is_left_out) {
+    for (const std::string& path : first->made())
+      main_.left_out_maker_of(name_of(AT_FDCWD, path.c_str()));
+  }
   if (first == nullptr && main_.is_amendment()) refuse_to_repeat_a_part(run.command);
   if (need == Need::kForNewSource && first->status() == 0 && run.command.status() != 0) {
     fmt::print(stderr,
@@ -224,9 +235,26 @@ void Commands::note_use(const std::string& name) {
   }
 }
 
-void Commands::describe(wire::MainFiles& found) {
+void Commands::describe(wire::MainFiles& found, const std::set<std::string>& gone) {
   const std::lock_guard lock(mutex_);
-  for (const Run& run : own_) *found.add_commands() = run.command;
+  for (const Run& run : own_) {
+    Command& command = *found.add_commands() = run.command;
+    command.clear_scratch();
+    for (const std::string& path : command.made()) {
+      if (std::string name = name_of(AT_FDCWD, path.c_str()); gone.contains(name))
+        command.add_scratch(std::move(name));
+    }
+  }
+}
+
+void Commands::refuse_scratch(const std::string& name) const {
+  for (const Command& command : first_.commands()) {
+    if (std::ranges::count(command.scratch(), name) == 0) continue;
+    throw Error(
+        "main() reads {}, which `{}` makes, and then removes it, so nodes would spoil it for each "
+        "other; leave it in place, or give it a name of its own in each process",
+        name, command.text());
+  }
 }
 
 }  // namespace bellows::node

@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,11 @@ class Commands {
   int run(const std::string& text, int (*system)(const char*));
   /// The first main() is about to use a file, which a command may have made without naming it.
   void note_use(const std::string& name);
-  void describe(wire::MainFiles& found);
+  /// `gone` are the files that main() has read, and that are no longer there.
+  void describe(wire::MainFiles& found, const std::set<std::string>& gone);
+  /// For each file that a later main() has read. Throws Error if it is a command's scratch file:
+  /// the job has no copy of that, and nodes that made it again would spoil each other's.
+  void refuse_scratch(const std::string& name) const;
 
  private:
   struct Run {

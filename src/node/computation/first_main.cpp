@@ -117,6 +117,10 @@ void FirstMain::own(const std::string& name) {
   own_.insert(std::move(entry));
 }
 
+bool FirstMain::has_begun(const std::string& name) {
+  return is_later_ && answer_of(name) >= 0 && !was_input(name) && may_change(name);
+}
+
 void FirstMain::own_all_of(FirstMain& other) {
   const std::scoped_lock lock(own_mutex_, other.own_mutex_);
   own_.insert(other.own_.begin(), other.own_.end());
@@ -286,6 +290,13 @@ bool FirstMain::ran_command() {
     has_met_folder = true;
   }
   return has_met_folder;
+}
+
+void FirstMain::left_out_maker_of(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = files_.find(name);
+  if (found != files_.end() && found->second.is_input && found->second.seems_absent())
+    found->second.state = File::State::kMet;
 }
 
 bool FirstMain::has_drafts() {

@@ -56,6 +56,8 @@ class FirstMain {
   /// The same, before it is made. One that is absent is this main()'s own from now on.
   bool claim(const std::string& name);
   void own(const std::string& name);
+  /// Whether this main() has begun that file, where there was none.
+  bool has_begun(const std::string& name);
   void own_all_of(FirstMain& other);
   /// Before a renaming, which unless it `is_real` only seems to succeed.
   void renaming(const std::string& from, const std::string& to, bool is_real);
@@ -75,6 +77,8 @@ class FirstMain {
   bool making(const std::string& name);
   /// The same for all folders, which a command may have made.
   bool ran_command();
+  /// A command that makes it has been left out. An input that main() has removed is back.
+  void left_out_maker_of(const std::string& name);
   bool has_drafts();
   /// Whether the first main() has used that name.
   bool has_met(const std::string& name);

@@ -92,7 +92,11 @@ void refuse_stale_files(Inputs& inputs, const FileUses& uses) {
 void describe_new_files(Inputs& inputs, const FileUses& uses, wire::Computation& found) {
   if (uses.size() > kMaxFiles)
     throw Error("the program uses over {} files before run(); put them into fewer", kMaxFiles);
-  inputs.commands().describe(*found.mutable_main_files());
+  std::set<std::string> gone;
+  for (const auto& [name, use] : uses) {
+    if (use.read && version_of(name) == kAbsent) gone.insert(name);
+  }
+  inputs.commands().describe(*found.mutable_main_files(), gone);
   std::uint64_t room = kMaxKeptBytes;
   refuse_stale_files(inputs, uses);
   for (const auto& [name, use] : uses) {
@@ -138,6 +142,7 @@ void describe_files(Inputs& inputs, const wire::Computation* job, wire::Computat
   }
   std::map<std::string, bool> is_kept;
   for (const auto& [name, use] : uses) {
+    if (use.read) inputs.commands().refuse_scratch(name);
     // Unlike main(), a worker finds what the first one has made, such as a cache.
     const bool is_its_own = use.is_read_by_worker && std::ranges::count(job->outputs(), name) > 0;
     // And one that prints a traceback as it ends reads the sources of modules.

@@ -1,0 +1,22 @@
+# A scratch model was half made
+
+Found by an independent tester of the clients.
+
+**How it showed.** `main()` builds a model in two steps, such as `cat a > m` and `cat b >> m`, reads it and removes it. On one node and with no fault, the job finished with half of the model.
+Two of the five ways were new with 77c475e7, since which a command that appends is run only once.
+
+**Cause.** A later `main()` leaves a command out if all that it made is there. The first command was run, since `m` was missing, and that made the second seem done. The job had no copy of `m` to compare with, since it was gone by `run()`.
+
+**Wrong guess.** That running the second command too would mend it. It does on one node. But all nodes share the name: with four, even a model of one command failed in four runs of four, with a message about a file that is read and changed.
+A node can also read another's half-written file, and nothing tells: the tester then got an empty model in 10 of 30 runs on three nodes. A lock would make 256 nodes run the mesher in turn.
+
+**Fix.**
+
+- `create` and `amend` refuse a file that a command makes, that `main()` reads and removes, and whose name is the same in the next `main()`. The message says to leave it in place or give it a private name.
+- A command is run if this `main()` has itself begun a file that it makes. That is needed for a deck that only the next command reads, from which `amend` made a wrong mesh, and for `--unchecked` files.
+- The same tester showed the reverse: after `remove("m"); system("mesher > m")`, a later `main()` did not find `m`, so no job could be made. An input is now back once its command has been left out.
+
+**Cost.** Such a program is refused even where it worked: on one node, or with the file in `/tmp` and one node to a machine. The changelog has the step.
+
+**Tests.** In `tests/e2e/test_own_files.py`, from `test_amend_makes_all_of_a_deck_that_only_a_command_reads` to `test_a_scratch_file_may_be_private_or_unchecked`.
+`test_so_it_is_if_main_uses_up_what_it_makes` held that such a program runs on one node. It now holds that it is refused, and gives the same digest with `--unchecked`.
