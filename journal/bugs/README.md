@@ -38,7 +38,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A launch script can remove another node's folder or file](a-second-nodes-script-deleted-the-results.md), and a Python job's cannot write over one.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
-- [One small node can leave both copies of a tile on preemptible nodes](one-small-node-leaves-copies-preemptible.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
 - [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
@@ -146,6 +145,7 @@ Each departs from promise 5, and costs only time.
 - [Check mode missed state that the loop kept](check-mode-missed-the-loops-state.md)
 - [A replayed command overwrote the result of the last few milliseconds](a-quick-turns-result-was-overwritten.md)
 - [A spot check stopped a program without naming its variable](a-spot-check-named-no-variable.md)
+- [One small node left both copies of a tile on preemptible nodes](one-small-node-leaves-copies-preemptible.md)
 - [Nothing ordered a finished copy before the tile's next write](an-expired-pin-ordered-nothing.md)
 - [One node's damaged copies held up every leaver](damaged-copies-held-every-leaver.md)
 - [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)

@@ -15,6 +15,25 @@ constexpr double kMostRackOverload = 4.5;
 /// The same, for the sake of keeping preemptible nodes' copies on nodes that are not.
 constexpr double kStableOverload = 1.5;
 
+/// What nodes with so much room hold, if each is filled to `level` or is full.
+double filled_to(double level, const std::vector<double>& rooms) {
+  double bytes = 0;
+  for (const double room : rooms) bytes += std::min(room, level);
+  return bytes;
+}
+
+/// The lowest level at which `held` reaches `bytes`. None is higher than that.
+template <class Held>
+double level_for(double bytes, Held held) {
+  double low = 0;
+  double high = bytes;
+  for (int i = 0; i < 40; ++i) {
+    const double middle = (low + high) / 2;
+    (held(middle) < bytes ? low : high) = middle;
+  }
+  return high;
+}
+
 }  // namespace
 
 KeeperRules KeeperRules::best(const Problem& problem, const Assignment& owners) {
@@ -44,14 +63,19 @@ KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners, bool 
     return std::tuple(nodes_[node].rack, nodes_[node].host, node);
   });
   racks_ = rack_rule(problem.keep_across_racks);
-  avoids_preemptible_ = can_avoid_preemptible();
+  try_to_avoid_preemptible();
   if (!avoids_preemptible_ && racks_ == Racks::kOther) {
     // To outlive a preemption comes first, if only one of the two can be had.
     racks_ = Racks::kAny;
-    avoids_preemptible_ = can_avoid_preemptible();
+    try_to_avoid_preemptible();
     if (!avoids_preemptible_) racks_ = Racks::kOther;
   }
-  for (Owned& owned : owned_) owned.racks = racks_;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    // The stable nodes of its own rack may be the small ones.
+    const bool goes_where_room_is =
+        racks_ == Racks::kSame && !uneven_shares_.empty() && nodes_[node].preemptible;
+    owned_[node].racks = goes_where_room_is ? Racks::kAny : racks_;
+  }
   if (problem.keep_across_racks && racks_ == Racks::kAny) keep_small_racks_elsewhere();
   bool is_at_risk = false;
   for (const NodeIndex owner : ring_) {
@@ -121,22 +145,65 @@ void KeeperRules::keep_small_racks_elsewhere() {
 }
 
 /// All or nothing too, since preemptible nodes are taken together.
-bool KeeperRules::can_avoid_preemptible() const {
-  const auto is_stable = [&](NodeIndex node) {
-    return !nodes_[node].preemptible && !nodes_[node].leaving;
-  };
-  const auto stable = std::ranges::count_if(ring_, is_stable);
+void KeeperRules::try_to_avoid_preemptible() {
+  const auto stable = std::ranges::count_if(ring_, [&](NodeIndex node) { return is_stable(node); });
   double at_risk = 0;
   for (const NodeIndex node : ring_) at_risk += nodes_[node].preemptible ? owned_[node].bytes : 0;
-  if (stable == 0 || at_risk == 0) return false;
+  if (stable == 0 || at_risk == 0) return;
   auto across_racks = at_risk_across_racks();
-  return std::ranges::all_of(ring_, [&](NodeIndex node) {
-    const double bytes = std::max(at_risk / stable, across_racks[nodes_[node].rack]);
-    if (!is_stable(node) || bytes <= share_bytes_) return true;
-    if (bytes <= kStableOverload * share_bytes_)
-      return owned_[node].live_bytes + bytes <= static_cast<double>(nodes_[node].capacity_bytes);
-    return has_memory_to_keep(node, bytes);
+  const bool even_shares_fit = std::ranges::all_of(ring_, [&](NodeIndex node) {
+    return !is_stable(node) ||
+           std::max(at_risk / stable, across_racks[nodes_[node].rack]) <= room_to_keep(node);
   });
+  if (!even_shares_fit) uneven_shares_ = shares_by_room(at_risk);
+  avoids_preemptible_ = even_shares_fit || !uneven_shares_.empty();
+}
+
+/// An even share is asked of any node, and a little more of one that can hold it once.
+double KeeperRules::room_to_keep(NodeIndex node) const {
+  const double spare = static_cast<double>(nodes_[node].capacity_bytes) - owned_[node].live_bytes;
+  return std::max({share_bytes_, std::min(spare, kStableOverload * share_bytes_),
+                   spare / 2 - owned_[node].bytes});
+}
+
+/// All are filled to one level, but for those that are full before it.
+std::vector<double> KeeperRules::shares_by_room(double at_risk) const {
+  // A host, or a rack if copies are to cross racks.
+  struct Place {
+    std::vector<NodeIndex> keepers;
+    std::vector<double> rooms;
+    double at_risk = 0;
+  };
+  std::map<std::uint32_t, Place> places;
+  for (const NodeIndex index : ring_) {
+    const Node& node = nodes_[index];
+    Place& place = places[racks_ == Racks::kOther ? node.rack : node.host];
+    if (node.preemptible) place.at_risk += owned_[index].bytes;
+    if (!is_stable(index)) continue;
+    place.keepers.push_back(index);
+    place.rooms.push_back(room_to_keep(index));
+  }
+  std::erase_if(places, [](const auto& entry) { return entry.second.keepers.empty(); });
+  // A place keeps none of its own tiles, unless no other has a stable node.
+  const auto held_in = [&](const Place& place, double level) {
+    return std::min(filled_to(level, place.rooms), at_risk - (places.size() > 1) * place.at_risk);
+  };
+  const auto held = [&](double level) {
+    double bytes = 0;
+    for (const auto& [id, place] : places) bytes += held_in(place, level);
+    return bytes;
+  };
+  if (held(at_risk) < at_risk) return {};
+  const double level = level_for(at_risk, held);
+  std::vector<double> shares(nodes_.size());
+  for (const auto& entry : places) {
+    const Place& place = entry.second;
+    const double own_level =
+        level_for(held_in(place, level), [&](double to) { return filled_to(to, place.rooms); });
+    for (const NodeIndex node : place.keepers)
+      shares[node] = std::min(room_to_keep(node), own_level);
+  }
+  return shares;
 }
 
 /// While a save is made, the one before it is still held.
@@ -152,10 +219,9 @@ std::map<std::uint32_t, double> KeeperRules::at_risk_across_racks() const {
   double all_stable = 0;
   for (const NodeIndex index : ring_) {
     const Node& node = nodes_[index];
-    const bool is_stable = !node.preemptible && !node.leaving;
     if (node.preemptible) at_risk[node.rack] += owned_[index].bytes;
-    stable[node.rack] += is_stable;
-    all_stable += is_stable;
+    stable[node.rack] += is_stable(index);
+    all_stable += is_stable(index);
   }
   std::map<std::uint32_t, double> shares;
   for (const auto& [from, bytes] : at_risk) {
@@ -185,7 +251,9 @@ std::vector<double> KeeperRules::quotas(bool preemptible_only) const {
     if (nodes_[node].leaving || nodes_[node].preemptible) continue;
     const double room = nodes_[node].capacity_bytes - owned_[node].live_bytes;
     const double wanted = std::max(at_risk / stable, across_racks[nodes_[node].rack]);
-    quotas[node] = std::max(even, std::min({wanted, room, kStableOverload * even}));
+    quotas[node] =
+        std::max(even, uneven_shares_.empty() ? std::min({wanted, room, kStableOverload * even})
+                                              : uneven_shares_[node]);
     rest -= quotas[node];
   }
   for (const NodeIndex node : ring_) {

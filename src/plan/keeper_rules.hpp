@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <vector>
@@ -27,6 +28,11 @@ class KeeperRules {
   /// The bytes that each node should hold once the copies of the preemptible owners are placed,
   /// which go first, or once all are.
   std::vector<double> quotas(bool preemptible_only) const;
+  /// Where shares follow memory: by how much a node that keeps `bytes` would be past its own.
+  double beyond_room(NodeIndex node, double bytes) const {
+    if (uneven_shares_.empty() || !is_stable(node)) return 0;
+    return std::max(0.0, bytes - room_to_keep(node));
+  }
 
  private:
   /// Bits, the worst highest.
@@ -53,7 +59,14 @@ class KeeperRules {
   }
   Racks rack_rule(bool across) const;
   void keep_small_racks_elsewhere();
-  bool can_avoid_preemptible() const;
+  bool is_stable(NodeIndex node) const {
+    return !nodes_[node].preemptible && !nodes_[node].leaving;
+  }
+  void try_to_avoid_preemptible();
+  /// The most bytes of preemptible owners that a stable node may be given.
+  double room_to_keep(NodeIndex node) const;
+  /// By node: its part of those bytes. Empty if the stable nodes together have no room for them.
+  std::vector<double> shares_by_room(double at_risk) const;
   bool has_memory_to_keep(NodeIndex node, double bytes) const;
   /// By rack: the bytes of other racks' preemptible owners that fall to each of its stable nodes.
   /// Empty unless copies must cross racks.
@@ -73,6 +86,7 @@ class KeeperRules {
   double share_bytes_ = 0;  ///< What an owner has, on average.
   Racks racks_;             ///< What holds for every owner.
   bool avoids_preemptible_ = false;
+  std::vector<double> uneven_shares_;  ///< Empty unless that takes shares_by_room().
   Apartness apartness_;
   std::vector<unsigned> least_flaws_;
 };

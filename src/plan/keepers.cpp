@@ -17,6 +17,8 @@ constexpr int kPieces = 5;
 constexpr std::size_t kMostKeepers = 8;
 /// For the sake of costly tiles a keeper may hold this many times its quota, and one tile more.
 constexpr double kCostlyOverload = 1.25;
+/// Racks can force a quota to be passed. A byte past a keeper's memory then counts this much more.
+constexpr double kBeyondRoom = 10;
 
 /// First decides how many of each owner's tiles go to which keeper, and only then which they are.
 class KeeperPlan {
@@ -80,7 +82,10 @@ class KeeperPlan {
     std::vector<NodeIndex> keepers;
   };
 
-  double excess(NodeIndex keeper) const { return kept_[keeper] - quotas_[keeper]; }
+  double excess(NodeIndex keeper) const {
+    return kept_[keeper] - quotas_[keeper] +
+           kBeyondRoom * rules_.beyond_room(keeper, kept_[keeper]);
+  }
   bool uses(NodeIndex owner, NodeIndex keeper) const {
     return std::ranges::count(owners_[owner].keepers, keeper) > 0;
   }

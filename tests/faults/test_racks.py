@@ -67,3 +67,15 @@ def test_uneven_racks_leave_no_tile_only_on_preemptible_nodes(new_job):
     job.start(9, "--no-balancing", prepare=house)
     if any(all(job.nodes[name].options for name in names) for names in job.layout()["holders"]):
         pytest.fail("one preemption would take both copies of a tile")
+
+
+def test_one_small_node_leaves_no_tile_only_on_preemptible_nodes(new_job):
+    job = new_job("kestrel", pace=1)
+    options = iter([(), ("--memory", "20M"), *[("--preemptible",)] * 6])
+
+    def house(name):
+        job.nodes[name].options = next(options)
+
+    job.start(8, "--no-balancing", prepare=house)
+    extras = {name for name, node in job.nodes.items() if "--preemptible" in node.options}
+    assert not [names for names in job.layout()["holders"] if set(names) <= extras]

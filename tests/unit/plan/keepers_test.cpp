@@ -156,8 +156,59 @@ TEST(Keepers, OneSmallStableNodeLeavesNoTileToThePreemptible) {
     if (index == 0) node.capacity_bytes = 8 * std::reduce(bytes.begin(), bytes.end()) / 32;
   });
   const auto both = [](const Node& a, const Node& b) { return a.preemptible && b.preemptible; };
-  ASSERT_GT(part_where(problem, both), 0) << "This passes now: expect zero instead.";
-  GTEST_SKIP() << "Expected to fail (journal/bugs/one-small-node-leaves-copies-preemptible.md)";
+  EXPECT_EQ(part_where(problem, both), 0);
+  const double share = std::reduce(bytes.begin(), bytes.end()) / 32.0;
+  EXPECT_LE(bytes_on(problem, problem.keepers)[0], 2.5 * share * 1.05);
+  EXPECT_LE(peak_bytes(problem, problem.keepers), 21.5 / 7 * 1.05);
+}
+
+TEST(Keepers, StableNodesOfAnySizesKeepThePreemptibleWithinTheirMemory) {
+  const auto both = [](const Node& a, const Node& b) { return a.preemptible && b.preemptible; };
+  int with_room = 0;
+  for (int seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const int stable = 2 + random() % 7;
+    const int nodes = stable + 1 + random() % 24;
+    const int racks = 1 + random() % 3;
+    Problem problem = even_problem(cubes(nodes, 4, 5), nodes);
+    problem.keep_across_racks = random() % 4 > 0;
+    const double share = 20.0 * problem.bytes[0];
+    // In shares. A node holds its live tiles, and two saves of those and of the ones that it keeps.
+    std::vector<double> rooms;
+    for (int index = 0; index < nodes; ++index) {
+      Node& node = problem.nodes[index];
+      node.rack = random() % racks;
+      node.preemptible = index >= stable;
+      if (node.preemptible) continue;
+      rooms.push_back(random() % 2 == 0 ? 2 : 2 + random() % 12);
+      node.capacity_bytes = share * (3 + 2 * rooms.back());
+    }
+    problem = settled(problem);
+    if (std::reduce(rooms.begin(), rooms.end()) < nodes - stable) continue;
+    ++with_room;
+    EXPECT_EQ(part_where(problem, both), 0);
+    EXPECT_TRUE(best_apartness(problem, problem.owners).outlives_preemption);
+    const auto kept = bytes_on(problem, problem.keepers);
+    // Copies that stay in their racks are shared out evenly in each, whatever the memory.
+    if (racks > 1 && !problem.keep_across_racks) continue;
+    for (int index = 0; index < stable; ++index)
+      EXPECT_LE(kept[index] / share, rooms[index] + 0.75);
+  }
+  EXPECT_GT(with_room, 100);
+}
+
+// Node 1 is the only stable node that could keep the copies of the first host.
+TEST(Keepers, RoomOnTheOwnersOwnHostIsNoReasonToOverfillASmallNode) {
+  Problem problem = even_problem(cubes(18, 4, 5), 18);
+  const double share = 20.0 * problem.bytes[0];
+  for (NodeIndex index = 2; index < 18; ++index) {
+    problem.nodes[index].preemptible = true;
+    if (index < 10) problem.nodes[index].host = problem.nodes[0].host;
+  }
+  problem.nodes[1].capacity_bytes = 7 * share;
+  problem = settled(problem);
+  EXPECT_LE(bytes_on(problem, problem.keepers)[1], 2 * share);
 }
 
 TEST(Keepers, APreemptionIsLikelierThanTheLossOfARack) {
