@@ -95,7 +95,7 @@ KeeperRules::KeeperRules(const Problem& problem, const Assignment& owners, bool 
 }
 
 // All or nothing: one tile with both copies in a rack is enough to lose the save with that rack.
-KeeperRules::Racks KeeperRules::rack_rule(bool across) const {
+KeeperRules::Racks KeeperRules::rack_rule(bool across) {
   struct Rack {
     double bytes = 0;
     std::size_t nodes = 0;
@@ -105,15 +105,23 @@ KeeperRules::Racks KeeperRules::rack_rule(bool across) const {
     racks[nodes_[node].rack].bytes += owned_[node].bytes;
     ++racks[nodes_[node].rack].nodes;
   }
+  bool is_uneven = false;
   const bool is_possible = std::ranges::all_of(racks, [&](const auto& entry) {
     const Rack& rack = entry.second;
     const std::size_t keepers = across ? ring_.size() - rack.nodes : rack.nodes;
     if (rack.bytes <= kRackOverload * share_bytes_ * keepers) return true;
     if (!across || rack.bytes > kMostRackOverload * share_bytes_ * keepers) return false;
-    return std::ranges::all_of(ring_, [&](NodeIndex node) {
-      return nodes_[node].rack == entry.first || has_memory_to_keep(node, rack.bytes / keepers);
-    });
+    bool even_shares_fit = true;
+    double room = 0;
+    for (const NodeIndex node : ring_) {
+      if (nodes_[node].rack == entry.first) continue;
+      even_shares_fit = even_shares_fit && rack.bytes / keepers <= memory_to_keep(node);
+      room += std::clamp(memory_to_keep(node), share_bytes_, kMostRackOverload * share_bytes_);
+    }
+    is_uneven = is_uneven || !even_shares_fit;
+    return even_shares_fit || rack.bytes <= room;
   });
+  follows_memory_ = is_possible && is_uneven;
   return !is_possible ? Racks::kAny : across ? Racks::kOther : Racks::kSame;
 }
 
@@ -157,13 +165,14 @@ void KeeperRules::try_to_avoid_preemptible() {
   });
   if (!even_shares_fit) uneven_shares_ = shares_by_room(at_risk);
   avoids_preemptible_ = even_shares_fit || !uneven_shares_.empty();
+  follows_memory_ = follows_memory_ || !uneven_shares_.empty();
 }
 
 /// An even share is asked of any node, and a little more of one that can hold it once.
 double KeeperRules::room_to_keep(NodeIndex node) const {
   const double spare = static_cast<double>(nodes_[node].capacity_bytes) - owned_[node].live_bytes;
-  return std::max({share_bytes_, std::min(spare, kStableOverload * share_bytes_),
-                   spare / 2 - owned_[node].bytes});
+  return std::max(
+      {share_bytes_, std::min(spare, kStableOverload * share_bytes_), memory_to_keep(node)});
 }
 
 /// All are filled to one level, but for those that are full before it.
@@ -207,9 +216,9 @@ std::vector<double> KeeperRules::shares_by_room(double at_risk) const {
 }
 
 /// While a save is made, the one before it is still held.
-bool KeeperRules::has_memory_to_keep(NodeIndex node, double bytes) const {
-  return owned_[node].live_bytes + 2 * (owned_[node].bytes + bytes) <=
-         static_cast<double>(nodes_[node].capacity_bytes);
+double KeeperRules::memory_to_keep(NodeIndex node) const {
+  const double spare = static_cast<double>(nodes_[node].capacity_bytes) - owned_[node].live_bytes;
+  return spare / 2 - owned_[node].bytes;
 }
 
 std::map<std::uint32_t, double> KeeperRules::at_risk_across_racks() const {

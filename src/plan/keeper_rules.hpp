@@ -30,8 +30,7 @@ class KeeperRules {
   std::vector<double> quotas(bool preemptible_only) const;
   /// Where shares follow memory: by how much a node that keeps `bytes` would be past its own.
   double beyond_room(NodeIndex node, double bytes) const {
-    if (uneven_shares_.empty() || !is_stable(node)) return 0;
-    return std::max(0.0, bytes - room_to_keep(node));
+    return follows_memory_ ? std::max(0.0, bytes - room_to_keep(node)) : 0;
   }
 
  private:
@@ -57,17 +56,17 @@ class KeeperRules {
            wrong_rack * kWrongRack | b.leaving * kLeaving | (a.host == b.host) * kSameHost |
            (owner == keeper) * kSelf | (owned_[keeper].is_in_ring ? 0U : kOutside);
   }
-  Racks rack_rule(bool across) const;
+  Racks rack_rule(bool across);
   void keep_small_racks_elsewhere();
   bool is_stable(NodeIndex node) const {
     return !nodes_[node].preemptible && !nodes_[node].leaving;
   }
   void try_to_avoid_preemptible();
-  /// The most bytes of preemptible owners that a stable node may be given.
+  /// The most bytes that a node may be given to keep.
   double room_to_keep(NodeIndex node) const;
   /// By node: its part of those bytes. Empty if the stable nodes together have no room for them.
   std::vector<double> shares_by_room(double at_risk) const;
-  bool has_memory_to_keep(NodeIndex node, double bytes) const;
+  double memory_to_keep(NodeIndex node) const;
   /// By rack: the bytes of other racks' preemptible owners that fall to each of its stable nodes.
   /// Empty unless copies must cross racks.
   std::map<std::uint32_t, double> at_risk_across_racks() const;
@@ -86,6 +85,7 @@ class KeeperRules {
   double share_bytes_ = 0;  ///< What an owner has, on average.
   Racks racks_;             ///< What holds for every owner.
   bool avoids_preemptible_ = false;
+  bool follows_memory_ = false;        ///< Even shares would not fit on some keeper.
   std::vector<double> uneven_shares_;  ///< Empty unless that takes shares_by_room().
   Apartness apartness_;
   std::vector<unsigned> least_flaws_;

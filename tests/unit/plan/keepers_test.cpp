@@ -105,6 +105,18 @@ TEST(Keepers, AreInAnotherRackThoughRacksDifferInSize) {
   }
 }
 
+TEST(Keepers, OneSmallNodeDoesNotLeaveAnotherRackToKeepItself) {
+  for (int large = 5; large <= 12; ++large) {
+    Problem problem = even_problem(cubes(large + 4, 4, 5), large + 4);
+    const double share = 20.0 * problem.bytes[0];
+    for (int index = 0; index < 4; ++index) problem.nodes[index].rack = 1;
+    problem.nodes[0].capacity_bytes = 4 * share;
+    problem = settled(problem);
+    EXPECT_EQ(part_where(problem, same_rack), 0) << large;
+    EXPECT_LE(bytes_on(problem, problem.keepers)[0], 1.8 * share) << large;
+  }
+}
+
 TEST(Keepers, ASmallRackIsNotMadeToKeepALargeOne) {
   const Problem problem = placed(14, [](Node& node, int index) { node.rack = index / 12; });
   EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
