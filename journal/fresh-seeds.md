@@ -63,7 +63,7 @@ All ran with `--last-copy`. The first and last rows have the four mixes above, t
 | `9df7a67f` | 68,000: 30,000 storms, and the rest with frames, sick nodes, slow or failing disks, long iterations, wrong nodes or stuck copies | 1,100,000,000 | 12 |
 | `9c29a73a` | 100,000 | 1,200,000,000 | 20 |
 
-In the first two rows, six seeds showed a step as saved that one more loss would have taken. Three are mended, in [two](bugs/a-save-counts-a-copy-whose-damage-is-unseen.md) of them because saves now read back what they share. In two more only `status` is wrong, which is open. 1100828137 passes now, but was never traced.
+In the first two rows, six seeds showed a step as saved that one more loss would have taken. Three are mended, in [two](bugs/a-save-counts-a-copy-whose-damage-is-unseen.md) of them because saves now read back what they share. In the other three [only `status` is wrong](bugs/a-successor-shows-a-save-that-was-replaced.md), which is open.
 The rows also found [two](bugs/a-checkpoints-cut-was-dropped-as-it-began.md) [aborts](bugs/a-copy-that-had-come-was-pulled-again.md), [a spin](bugs/a-damaged-frame-spun-the-coordinator.md) and [a late leaver](bugs/a-leaver-waited-for-a-checkpoint-that-nobody-ordered.md), which are mended.
 
 The last row has none of those kinds. These are its failures, and one of each kind is a known failure:

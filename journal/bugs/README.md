@@ -83,6 +83,7 @@ Nothing is lost.
 - [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
+- [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.
 - [On a very busy machine, a crash of the program ends more node processes than it should](a-slow-backtrace-costs-nodes.md).
 - [The lock of a machine that lost its power can block a resume](a-node-elsewhere-cannot-be-told-dead-or-alive.md). The message says what to remove.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
@@ -135,6 +136,7 @@ Each departs from promise 5, and costs only time.
 - [SIGTERM in a node's first 10 ms kills it](a-signal-before-a-node-has-begun.md), where it should exit with 0.
 - [`status` in a snapshot of JOB's volume can show the original](a-volumes-snapshot-was-the-original.md), and `release` can reach it.
 - [After two faults, `status` can show a save whose second copy is still being made](a-successor-shows-a-save-that-was-replaced.md).
+- [A repair can put both copies in one rack](a-repair-gives-up-racks-in-silence.md), and the warning comes only with the next save.
 - [A sick node can be named late, or only as lost](a-sick-node-can-go-unnamed.md).
 - [A coordinator that is paused, or whose mount hangs, reports late](a-stuck-coordinator-reports-late.md).
 
@@ -146,6 +148,8 @@ Each departs from promise 5, and costs only time.
 - [A replayed command overwrote the result of the last few milliseconds](a-quick-turns-result-was-overwritten.md)
 - [A spot check stopped a program without naming its variable](a-spot-check-named-no-variable.md)
 - [One small node left both copies of a tile on preemptible nodes](one-small-node-leaves-copies-preemptible.md)
+- [One small node left both copies of a tile in another rack](one-small-node-cost-a-rack-its-save.md)
+- [The loss of one rack or host was blamed on the program](a-dying-rack-was-blamed-on-the-program.md)
 - [Nothing ordered a finished copy before the tile's next write](an-expired-pin-ordered-nothing.md)
 - [One node's damaged copies held up every leaver](damaged-copies-held-every-leaver.md)
 - [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)

@@ -144,7 +144,7 @@ void Coordinator::take_office() {
   if (const auto& sick = context_.order().resignation(); sick.id() != 0)
     retire(office_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
   if (context_.has_view()) office_.changes.bypass(context_.record().coordinator());
-  recovery_.count_setback();
+  recovery_.count_setback(context_.has_view() ? context_.record().coordinator() : 0);
   recovery_.begin("the coordinator was lost");
   for (const auto& member : office_.draft().members()) {
     if (tree_.contacts.is_gone(member.info().id())) detector_.probe(member.info().id());

@@ -477,7 +477,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   const bool is_needed = !recovery_.can_do_without(member);
   if (is_needed) {
     if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
-      recovery_.count_setback();
+      recovery_.count_setback(node);
     recovery_.begin(fmt::format("node {} was lost", name));
   }
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;

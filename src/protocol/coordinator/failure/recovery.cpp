@@ -23,6 +23,14 @@ bool is_working(const wire::Member& member) {
   return member.working();
 }
 
+/// A host or a rack is one fault, even if it dies node by node. A deadly tile is not the cause,
+/// since it went to its copy elsewhere. A node that has joined since may have been given it again.
+bool is_part_of(const wire::Setbacks& first, const wire::Member& lost) {
+  return lost.joined_at() < first.began_at() &&
+         ((first.has_host() && first.host() == lost.info().host()) ||
+          (first.has_rack() && first.rack() == lost.info().rack()));
+}
+
 }  // namespace
 
 void Recovery::learn_saved_step(bool inherits_order) {
@@ -61,7 +69,7 @@ void Recovery::begin(const std::string& why) {
 /// that it comes to one superstep. That can be bad luck too, so at first the job only gets its save
 /// onto the disk. This goes by the order that this node has heard, since the coordinator may be the
 /// one that was lost.
-void Recovery::count_setback() {
+void Recovery::count_setback(NodeId lost) {
   const auto& order = office_.context.order();
   const auto& draft = office_.draft();
   const bool was_stepping = order.has_cursor() && order.era() == draft.era() &&
@@ -74,10 +82,20 @@ void Recovery::count_setback() {
   now.set_last_step(horizon_of(order) + (order.term() < draft.term() ? 1 : 0));
   now.set_count(1);
   const auto& before = draft.setbacks();
+  const wire::Member* victim = find_member(draft, lost);
   if (now.first_step() <= before.last_step() && now.last_step() >= before.first_step()) {
+    // By the published record, since a new term's draft has no restore.
+    const bool went_to_copies =
+        office_.context.has_view() &&
+        office_.context.record().restore().source() == wire::Restore::MEMORY;
+    if (victim != nullptr && went_to_copies && is_part_of(before, *victim)) return;
     now.set_first_step(std::max(now.first_step(), before.first_step()));
     now.set_last_step(std::min(now.last_step(), before.last_step()));
     now.set_count(before.count() + 1);
+  } else if (victim != nullptr) {
+    if (draft.layout().separation() >= wire::SAME_RACK) now.set_host(victim->info().host());
+    if (draft.layout().separation() == wire::RACKS_APART) now.set_rack(victim->info().rack());
+    now.set_began_at(office_.context.job_time());
   }
   const auto why = fmt::format(
       "the job has been set back {} times in or soon after superstep {}; a kernel may be getting "

@@ -39,7 +39,7 @@ class Recovery {
   /// Stops the job, and starts a new era.
   void begin(const std::string& why);
   /// Before that, if the cause may be a kernel that had its process killed.
-  void count_setback();
+  void count_setback(NodeId lost);
 
   /// Ends the job as SUSPENDED or FAILED, once the last save has been written as a checkpoint. No
   /// tile has to compute for that, so it works when kernels hang or crash.

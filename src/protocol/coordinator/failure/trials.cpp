@@ -190,7 +190,15 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
     }
   }
   const int at_once = count_open_trials(record) + static_cast<int>(suspects.size());
-  const int bearable = std::min(toll.well, toll.most);
+  // One host is one fault, however many nodes it has.
+  const std::string& host = suspects[0].node.host();
+  const bool is_one_host =
+      has_another_host(record, host) &&
+      std::ranges::all_of(suspects, [&](const auto& one) { return one.node.host() == host; }) &&
+      std::ranges::all_of(record.retirements(), [&](const auto& one) {
+        return one.host() == host || !(one.has_failed() || one.has_on_trial());
+      });
+  const int bearable = is_one_host ? toll.well : std::min(toll.well, toll.most);
   const bool are_many = at_once > std::max(bearable, toll.well > 0 ? 2 : 1) ||
                         toll.gone > std::max(bearable, tuning::kTrials);
   if (!are_many) return std::nullopt;
