@@ -78,3 +78,8 @@ The last row has none of those kinds. These are its failures, and one of each ki
 In 1100820023, a node crashed just after it was asked back, and its successor of the same name was released as it joined. That is open too.
 
 100,000 seeds take ten to fourteen minutes on 24 cores. Run them after every batch of changes to the protocol: CI's 10,000 met neither abort.
+
+## 20,000 more, after keepers came to follow memory
+
+From 1,300,000,000, all with `--last-copy`: 6,000 mixed, 4,000 rough, 8,000 storms, and 2,000 with several sick nodes. One failed, 1300001121, and did so before that change too.
+The late leaver 1200020389 passes now, only because the record is a few bytes longer. **It does not count as mended.** Seed 92000178 still shows a late leaver.
