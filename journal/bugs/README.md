@@ -235,6 +235,10 @@ Each departs from promise 5, and costs only time.
 - [Under Slurm, a core was not asked for again in four cases](four-ways-in-which-no-core-was-asked-for.md)
 - [A leader whose node had gone missed Slurm's signal](a-leaving-leader-missed-slurms-signal.md)
 - [A leader without a node kept the lease for ten minutes](a-leader-without-a-node-kept-the-lease.md)
+- [Under Slurm, a core that was preempted as its ledger started was not replaced](a-core-preempted-at-its-gate-was-not-replaced.md)
+- [Under Slurm, a suspension whose last node had died held a machine](a-suspension-without-nodes-held-a-machine.md)
+- [Setting snapshots aside left empty files in their name](setting-aside-left-empty-snapshots.md)
+- [Under Slurm, `amend` had the core's machines marked as sick](amend-blamed-the-cores-machines.md)
 - [Under Slurm, a requeued leader blocked the next core](a-requeued-leader-blocked-the-next-core.md)
 - [Under Slurm, a new job's only node was not replaced if it was killed](a-new-jobs-only-node-was-not-replaced.md)
 - [Under Slurm, one core without a checkpoint ended the renewals](one-fruitless-core-ended-the-renewals.md)

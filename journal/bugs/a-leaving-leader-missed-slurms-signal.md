@@ -9,3 +9,5 @@
 **Test.** `test_a_core_that_is_preempted_as_its_nodes_start_is_replaced` now also runs with the node signalled a second earlier. That was seen to fail without the fix. The logs of CI's run were not kept, so its cause is inferred.
 
 **Wrong guess.** A grace time of 3 s does not show it: the script had left before any signal came.
+
+**A second case.** An independent tester then found that a job which had made a superstep still went unreplaced, if its only node died just before the preemption. The script took such a core to have asked already. It now asks unless it has. `test_a_core_that_is_preempted_just_after_its_node_died_is_replaced` was seen to fail without that.

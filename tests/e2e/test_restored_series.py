@@ -172,3 +172,15 @@ def test_a_restore_drops_the_frames_of_a_later_program_that_went_back(job):
     job.command("accept-losses")
     if job.attempt("run", nodes=1, threads=1).returncode == 0 and 3 in steps_in(series):
         pytest.fail("the series has snapshots of both programs")
+
+
+def test_setting_aside_on_another_disk_leaves_no_empty_snapshot(small_disk, job):
+    series, _ = small_disk
+    job.create(1, program("album", 2, 2, 0))
+    (job.path / "snapshots").mkdir(exist_ok=True)
+    (job.path / "snapshots/slice").symlink_to(series)
+    assert job.run(1).wait() == 0
+    abandon_an_amendment(job)
+    assert job.run(1).wait() == 0
+    assert steps_in(series, "before-restore.*/*.h5") == [9, 12, 15, 18]
+    assert not steps_in(job.path, "snapshots/before-restore.*/slice/*.h5")

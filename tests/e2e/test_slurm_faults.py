@@ -15,10 +15,10 @@ from test_slurm import leader_of, story_of, submit, wait_for_empty_queue
 
 @pytest.fixture
 def site(job, tmp_path, monkeypatch):
-    """Starts a cluster. Each keyword is a setting of slurm.conf that names a script."""
+    """Starts a cluster. Each further keyword is a setting of slurm.conf that names a script."""
 
-    def start(machines, **scripts):
-        config = private._CONFIG + "KillWait=5\n"
+    def start(machines, kill_wait_s=5, **scripts):
+        config = private._CONFIG + f"KillWait={kill_wait_s}\n"
         for setting, text in scripts.items():
             (tmp_path / setting).write_text(f"#!/bin/sh\n{text}\n")
             (tmp_path / setting).chmod(0o755)
@@ -397,3 +397,51 @@ def test_a_new_jobs_only_node_is_replaced_if_it_is_killed_as_it_starts(job, site
     job.command("submit", "--", wrapper, *GAUNTLET.command(pace=0.4), nodes=1)
     job.events.wait("step")
     assert "asked Slurm for 1 node" in story_of(job)
+
+
+def test_a_job_that_is_amended_as_its_node_starts_goes_on(job, site):
+    slurm = site(1)
+    job.command("submit", "--hold", "--", *behind_a_gate(job, "recipe", 10), nodes=1)
+    _, let_go = held_at_the_gate(job, lambda: slurm.run("scontrol", "release", *slurm.queue()))
+    job.command("amend", "--", *behind_a_gate(job, "recipe", 20))
+    let_go()
+    assert job.events.wait("finished")["step"] == 20
+    assert not list(job.path.glob("slurm/sick/*"))
+
+
+def test_a_core_that_is_preempted_just_after_its_node_died_is_replaced(job, site, monkeypatch):
+    monkeypatch.setattr(private, "_CONFIG", private._CONFIG.replace("{grace}", "0"))
+    slurm = site(1, kill_wait_s=30)
+    submit(job, "--partition=scavenge", nodes=1, extras=0)
+    (node,) = job.wait_steady(1)["nodes"]
+    job.events.wait("step")
+    os.kill(node["pid"], signal.SIGKILL)
+    time.sleep(1)  # For its script to notice.
+    slurm.sbatch("true", "--partition=urgent")
+    job.events.wait("joined", node=lambda name: name != node["name"])
+
+
+def test_so_is_one_that_is_preempted_as_its_ledger_starts(job, site, tmp_path, monkeypatch):
+    monkeypatch.setattr(private, "_CONFIG", private._CONFIG.replace("{grace}", "0"))
+    slurm = site(1, kill_wait_s=30)
+    held, etcd = tmp_path / "held", tmp_path / "etcd"
+    hold = f'case "$*" in *--data-dir*) /bin/mkdir {held} && exec /bin/sleep 600;; esac'
+    etcd.write_text(f'#!/bin/sh\n{hold}\nexec {shutil.which("etcd")} "$@"\n')
+    etcd.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    submit(job, "--partition=scavenge", nodes=1, extras=0)
+    wait_until(held.exists, "the ledger to start")
+    slurm.sbatch("true", "--partition=urgent")
+    job.events.wait("step")
+
+
+def test_a_machine_is_given_back_if_the_only_node_dies_in_a_suspension(job, site):
+    slurm = site(1)
+    submit(job, "--failure-timeout=2", nodes=1, extras=0)
+    (node,) = job.wait_steady(1)["nodes"]
+    job.events.wait("step")
+    shutil.rmtree(job.path / "checkpoints", ignore_errors=True)
+    (job.path / "checkpoints").touch()
+    job.refused("suspend")
+    os.kill(node["pid"], signal.SIGKILL)
+    wait_until(lambda: not slurm.queue(), "the machine to be given back", 240)

@@ -171,8 +171,10 @@ bool is_damaged(const Job& job, const std::string& file) {
 void take_out(const Job& job, const std::string& file, const std::string& place) {
   node::watchdog::note_sign_of_life();
   store::Snapshots(job.disk).drop_frame(file, std::stoull(file.substr(file.rfind('/') + 1)));
-  job.disk->create(place);  // For the folders above it.
-  store::sync_path(*job.disk, store::Snapshots(job.disk).move_aside(file, place));
+  const bool is_new = job.disk->create(place) != nullptr;  // For the folders above it.
+  const std::string moved = store::Snapshots(job.disk).move_aside(file, place);
+  store::sync_path(*job.disk, moved);
+  if (is_new && moved != place) job.disk->remove(place);
 }
 
 /// Whether `file` is only a way to `place`, by a link of its own or of a folder above it.

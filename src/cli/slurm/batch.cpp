@@ -19,7 +19,8 @@ namespace {
 
 constexpr Seconds kPollGap = 0.25;
 constexpr Seconds kGateGap = 0.5;
-constexpr Seconds kExitPatience = 10;  // For the node to exit by itself once the job has ended.
+constexpr Seconds kExitPatience = 10;    // For the node to exit by itself once the job has ended.
+constexpr Seconds kLeasePatience = 1.5;  // Long enough for one look at it.
 constexpr Seconds kRestAfterFailure = 30;
 constexpr Seconds kLeastReign = 60;
 
@@ -39,12 +40,14 @@ class BatchScript {
  private:
   bool leaves_sick_machine();
   bool wait_for_gate();
+  void replace_core_at_gate();
   bool must_stay();
   bool has_closing_work() const;
   void contend();
   void note_failure_to_lead();
   void step_down(Seconds rest);
   void notice_scancel();
+  bool was_amended() const;
   void blame_machine();
   void see_to_clearing_up();
 
@@ -74,7 +77,7 @@ void BatchScript::run() {
   or_warn([this] { blame_machine(); });
   or_warn([this] {
     if (!leader_) return see_to_clearing_up();
-    leader_->leave(steps_->was_node_killed(), [this] { notice_scancel(); });
+    leader_->leave(steps_->was_node_killed() || was_amended(), [this] { notice_scancel(); });
   });
   if (!is_core_) or_warn([this] { make_way(job_); });
   while (steps_->running() && stop_signal() == 0 && has_closing_work()) sleep_for(kPollGap);
@@ -119,7 +122,21 @@ bool BatchScript::wait_for_gate() {
   }
   if (leader_) or_warn([this] { leader_->stop_gathering(); });
   or_warn([this] { notice_scancel(); });
+  or_warn([this] { replace_core_at_gate(); });
   return false;
+}
+
+/// Slurm may take all of the core back before anybody leads. The lease lets only one script ask.
+void BatchScript::replace_core_at_gate() {
+  if (!is_core_ || is_gate_open(job_) || !is_taken_back_for_good()) return;
+  const Seconds deadline = steady_seconds() + kLeasePatience;
+  for (; !lease_.hold(); sleep_for(kPollGap)) {
+    if (steady_seconds() > deadline) return;
+  }
+  Submission submission = read_submission(job_);
+  if (is_worth_renewing(submission) &&
+      std::ranges::none_of(other_requests(job_), &Request::is_core))
+    ask_for_next_core(job_, submission);
 }
 
 /// The node that has finished the job runs the code after run(), however long that takes.
@@ -186,10 +203,19 @@ void BatchScript::notice_scancel() {
   cancel_pending(others);
 }
 
+/// Since this script began. A node that was still starting then exits with an error.
+bool BatchScript::was_amended() const {
+  bool has_changed = false;
+  or_warn([&] {
+    has_changed = Job::open(job_.name).settings.amendments() != job_.settings.amendments();
+  });
+  return has_changed;
+}
+
 /// A node that was killed, or that ended with the job, says nothing about its machine.
 void BatchScript::blame_machine() {
   if (!steps_->has_node_failed() || stop_signal() != 0) return;
-  if (job_.final_status() || read_submission(job_).together) return;
+  if (job_.final_status() || read_submission(job_).together || was_amended()) return;
   print_line(fmt::format("warning: the node on {} failed, so that machine is not asked for again",
                          machine_name()));
   mark_sick(job_, machine_name());

@@ -306,14 +306,17 @@ void Leader::hand_on() {
 /// It is tried again for as long as it fails, since the disk may recover before the time is up.
 void Leader::suspend() {
   if (suspender_ && (suspender_->running() || steady_seconds() < next_suspension_)) return;
-  if (suspender_ && suspender_->gave_up()) print_line("warning: " + suspender_->last_words());
+  if (suspender_ && suspender_->gave_up()) {
+    print_line("warning: " + suspender_->last_words());
+    or_warn([this] { is_deserted_ = !coordinator_.glance(); });
+  }
   next_suspension_ = steady_seconds() + kSettling;
   suspender_.emplace(Launch{command_for(job_, "suspend"), environment_with("LC_ALL", "C")},
                      log_path(job_, "suspend-" + allocation_id()));
 }
 
 /// For a core that has lost its last node before any superstep. That counts as a renewal in vain.
-bool Leader::may_try_resume_again(bool was_node_killed) {
+bool Leader::may_try_resume_again(bool is_job_blameless) {
   bool is_preempted = false;  // Which is no fault of the job's.
   or_warn([&] { is_preempted = is_taken_back_for_good(); });
   if (is_preempted && is_worth_renewing(submission_) && !store::summarise(*job_.disk).last_step) {
@@ -321,7 +324,7 @@ bool Leader::may_try_resume_again(bool was_node_killed) {
     write_submission(job_, submission_);
     return true;
   }
-  if (!is_wanted(job_) || (!was_node_killed && !store::summarise(*job_.disk).last_step) ||
+  if (!is_wanted(job_) || (!is_job_blameless && !store::summarise(*job_.disk).last_step) ||
       std::ranges::any_of(other_requests(job_), &Request::is_core))
     return false;
   ++submission_.renewals_in_vain;
@@ -338,13 +341,13 @@ bool Leader::goes_on_elsewhere() {
 }
 
 // The node may have exited because the job is ending, a moment before its final status is written.
-void Leader::leave(bool was_node_killed, const std::function<void()>& notice_stop) {
+void Leader::leave(bool is_job_blameless, const std::function<void()>& notice_stop) {
   constexpr Seconds kPollGap = 0.1;
   // Nodes that Slurm ends as they start exit at once, and leave no status to clear up after.
   const auto heed_stop = [&] {
     if (stop_signal() == 0 || job_.final_status()) return;
     notice_stop();
-    if (has_asked_for_next_core_ || has_seen_step_ || is_gate_open(job_)) return;
+    if (has_asked_for_next_core_ || is_gate_open(job_)) return;
     ask_for_next_core(job_, submission_);
     has_asked_for_next_core_ = true;
   };
@@ -358,7 +361,7 @@ void Leader::leave(bool was_node_killed, const std::function<void()>& notice_sto
   }
   // This may be the last script. A job that has failed by itself before any superstep would only
   // fail again.
-  if (stop_signal() == 0 && (has_seen_step_ || may_try_resume_again(was_node_killed)))
+  if (stop_signal() == 0 && (has_seen_step_ || may_try_resume_again(is_job_blameless)))
     ask_for_replacement();
   or_warn(heed_stop);
 }

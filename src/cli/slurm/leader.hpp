@@ -41,11 +41,12 @@ class Leader {
   bool is_out_of_touch();
 
   /// Whether the job is being suspended, so that this script should stay to see it through.
-  bool is_suspending() const { return suspender_.has_value(); }
+  bool is_suspending() const { return suspender_.has_value() && !is_deserted_; }
 
   /// For a script whose node has gone. Leaves the job in good hands, or clears up after it.
   /// Slurm signals the node before the script, so `notice_stop` is called if that comes meanwhile.
-  void leave(bool was_node_killed, const std::function<void()>& notice_stop);
+  /// `is_job_blameless`: the node was ended from outside, so another may well get further.
+  void leave(bool is_job_blameless, const std::function<void()>& notice_stop);
 
  private:
   static constexpr Seconds kNoTimeLimit = std::numeric_limits<Seconds>::max();
@@ -63,7 +64,7 @@ class Leader {
   void drop_idle_machines(const std::vector<Request>& requests);
   void renew();
   void hand_on();
-  bool may_try_resume_again(bool was_node_killed);
+  bool may_try_resume_again(bool is_job_blameless);
   bool goes_on_elsewhere();
   void ask_for_replacement();
   void suspend();
@@ -93,6 +94,7 @@ class Leader {
   bool has_told_more_ = false;  ///< Of the story, since the bookmark was moved.
   bool has_asked_for_next_core_ = false;
   bool has_seen_step_ = false;
+  bool is_deserted_ = false;    ///< A suspension has failed, and then no coordinator answered.
   bool has_node_left_ = false;  ///< This script's own, by the history.
 };
 
