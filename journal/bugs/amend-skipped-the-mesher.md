@@ -25,7 +25,21 @@ And `amend` may not replace a file on the way by itself. After two amendments, a
 
 A third tester found the reverse: `cat extra >> model` counted as harmless, so each `amend` added to the model again. A command that appends is now run once, like one that empties.
 
-**Still open.** The job keeps the old model, silently, if only the command's environment or working folder has changed, or a source that it found by a pattern has gone. Remove the model before `amend`. No fix was tried: `create` would have to record what each command reads, and it does not watch them.
+A fourth found that commands were matched one by one, by their text:
+
+| What went wrong | Fix |
+|---|---|
+| `rm -f model` was left out, and `cat base >> model` run again. So was `sed -i -f edit model`, on its own result | The trial notes what a command reads or adds to without having begun it. `amend` is refused if that is its own old work |
+| New arguments dropped, repeated or reordered a command, and the rest were left out | `amend` is refused if a command is left out and the model's list of commands has changed |
+| After the advised removal of the model, only its first command ran | [A command runs if `main()` has begun its file](a-scratch-model-was-half-made.md) |
+| `mkdir -p out /local 2>> log` refused a node that lacked `/local`, since `>>` made it a danger to `out` | A command of harmless programs alone is run, confined |
+
+The first attempt at the first row failed: the trial of `rm` had left its mark, so that the next trial seemed to begin the file.
+
+**Still open.** `main()` adds its own lines to a command's model once more at each `amend`. And with `cat a > t` and `mv t model` as two commands, every later `main()` leaves a stray `t`, by which a second `amend` misses an edit of `a`.
+Counting `t` as made by `mv` was considered and dropped: nodes would race for it. Use one command for a model.
+
+The job also keeps the old model, silently, if only the command's environment or working folder has changed, or a source that it found by a pattern has gone. Remove the model before `amend`. No fix was tried: `create` would have to record what each command reads, and it does not watch them.
 
 **Tests.** `test_amend_makes_an_input_again_from_an_edited_deck` and those after it, in `tests/e2e/test_own_files.py`.
-`test_amend_sees_any_other_reason_for_a_new_mesh` is expected to fail.
+`test_amend_sees_any_other_reason_for_a_new_mesh` and the two after it are expected to fail.

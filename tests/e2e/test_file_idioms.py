@@ -114,12 +114,14 @@ def test_a_rollback_only_repeats_lines(job, language, victim):
     go_on(job, 40)
     status = job.status()
     is_wanted = {"coordinator": str.__eq__, "worker": str.__ne__}[victim]
-    os.kill(
-        next(n["pid"] for n in status["nodes"] if is_wanted(n["name"], status["coordinator"])), 9
-    )
+    pid = next(n["pid"] for n in status["nodes"] if is_wanted(n["name"], status["coordinator"]))
+    os.kill(pid, 9)
     job.events.wait("rollback")
     go_on(job, 60)
     suspend(job)
+    # Like any process that is killed, it leaves the temporary file that it was writing.
+    for cut_off in list(Path().glob(f"tmp-{pid}-*"))[:1]:
+        cut_off.unlink()
     furthest = max(event["step"] for event in job.events.all("step"))
     last = command(language, furthest // 2 + 10, words)
     job.command("amend", "--", *last)

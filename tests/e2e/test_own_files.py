@@ -399,6 +399,41 @@ def test_amend_makes_all_of_a_deck_that_only_a_command_reads(job, model):
     assert amended_mesh(job, model, setup, "ln -sfn 2 now").split() == ["1", "2"]
 
 
+@pytest.mark.parametrize(
+    "setup, change",
+    [
+        ("os.system('rm -f mesh'); os.system('cat 1/s >>mesh')", "echo 3 >1/s"),
+        ("os.system('cp 1/s mesh'); [os.system('cat 2/s >>mesh') for _ in range(int(ARG))]", ""),
+        ("os.system('cp 1/s mesh'); ARG == '1' and os.system('cat 2/s >>mesh')", ""),
+    ],
+)
+def test_amend_makes_no_mesh_from_a_part_of_its_steps(job, model, setup, change):
+    assert "remove that first" in amended_mesh(job, model, setup, change)
+    os.remove("mesh")
+    job.command("amend", "--", sys.executable, "model.py", "9", "2")
+    made = Path("mesh").read_text()
+    os.remove("mesh")
+    subprocess.run([sys.executable, "model.py", "1", "2"], check=True)
+    assert made == Path("mesh").read_text()
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["rm -f mesh; cat ?/s >>mesh", "cp 1/s mesh; cat 2/s >>mesh", "cat ?/s >mesh && grep . mesh"],
+)
+def test_a_command_may_build_on_what_it_has_just_begun(job, model, text):
+    assert amended_mesh(job, model, f"os.system({text!r})", "echo 3 >1/s").split() == ["3", "2"]
+
+
+def test_a_logged_mkdir_is_repeated_for_a_missing_folder(job, model):
+    command = model("os.system('mkdir -p out ../local 2>>setup.log'); os.listdir('../local')")
+    job.create(1, [*command, "4"])
+    Path("out/result").write_text("1")
+    os.rmdir("../local")
+    job.command("run", nodes=1, threads=1)
+    assert Path("out/result").read_text() == "1"
+
+
 def test_main_may_remove_an_input_before_a_command_makes_it(job, model):
     setup = "pathlib.Path('m').unlink(True); os.system('echo 7 >m'); assert int(open('m').read())"
     run_and_extend(job, model(setup))
@@ -441,6 +476,23 @@ os.remove('m'); os.chdir(home)"""
 )
 def test_amend_sees_any_other_reason_for_a_new_mesh(job, model, setup, change):
     if amended_mesh(job, model, setup, change).startswith("1"):
+        pytest.fail("the job has the old mesh")
+
+
+@still_open("amend-skipped-the-mesher.md")
+def test_amend_adds_nothing_again_to_a_mesh_that_main_finishes(job, model):
+    setup = "os.system('cp 1/s mesh')\nwith open('mesh', 'a') as file: file.write('2\\n')\npass"
+    if amended_mesh(job, model, setup).split() != ["1", "2"]:
+        pytest.fail("the mesh has its end more than once")
+
+
+@still_open("amend-skipped-the-mesher.md")
+def test_a_second_amendment_follows_a_mesh_that_is_moved_into_place(job, model):
+    assert amended_mesh(job, model, "os.system('cat 1/s >t'); os.system('mv t mesh')") == "1"
+    job.command("run", nodes=1, threads=1)
+    Path("1/s").write_text("3")
+    result = job.attempt("amend", "--", sys.executable, "model.py", "12", "2")
+    if result.returncode == 0 and Path("mesh").read_text() != "3":
         pytest.fail("the job has the old mesh")
 
 

@@ -57,7 +57,8 @@ def dump(n):
         os.mkdir(f"folder/{n}")
         Path(f"folder/{n}/dump").write_text(str(n))
     if "atomic" in WORDS:
-        with tempfile.NamedTemporaryFile("w", dir=".", delete=False) as file:
+        own = f"tmp-{os.getpid()}-"
+        with tempfile.NamedTemporaryFile("w", dir=".", prefix=own, delete=False) as file:
             print(n, file=file)
         os.replace(file.name, "atomic")
     if "rotated" in WORDS:

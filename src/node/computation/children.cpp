@@ -80,6 +80,7 @@ struct Withheld {
   std::set<std::string> removed;
   std::set<std::string> lost;
   std::set<std::string> read_by_trials;
+  std::set<std::string> built_on_by_trials;
   bool is_in_main = true;
 };
 [[BELLOWS_OWN_DATA]] std::atomic<bool> has_lost = false;
@@ -207,8 +208,15 @@ class Judge {
     const std::string real = target_of(name);
     pretences::used(real);
     if (errand_ != Errand::kTrial || is_the_machines(name) || main_.may_change(real)) return;
+    building_on(real);
     const std::lock_guard lock(all().mutex);
     all().read_by_trials.insert(name);
+  }
+
+  void building_on(const std::string& real) const {
+    if (errand_ != Errand::kTrial || begun_.contains(real)) return;
+    const std::lock_guard lock(all().mutex);
+    all().built_on_by_trials.insert(real);
   }
 
   /// Whether it is absent for all that the program knows. From now on it is not.
@@ -222,6 +230,7 @@ class Judge {
     const bool is_real = main_.may_change(from) && main_.claim(to);
     main_.renaming(from, to, is_real);
     if (is_real) return std::nullopt;
+    begun_.insert(target_of(to));
     if (!main_.may_change(from)) return seem_to_remove(from);
     withhold(target_of(to));
     std::error_code ignored;
@@ -237,6 +246,8 @@ class Judge {
       return std::nullopt;
     const bool was_removed = (flags & O_EXCL) != 0 ? take_absent(name) : take_removed(name);
     if ((flags & O_EXCL) != 0 && !was_removed) return -EEXIST;
+    if ((flags & O_TRUNC) != 0) begun_.insert(name);
+    if ((flags & O_APPEND) != 0) building_on(name);
     if (errand_ == Errand::kNew && (flags & (O_APPEND | O_TRUNC)) == O_APPEND && !was_removed &&
         !withheld().contains(name))
       return std::nullopt;
@@ -268,7 +279,8 @@ class Judge {
     has_lost = true;
   }
 
-  static int seem_to_remove(const std::string& name) {
+  int seem_to_remove(const std::string& name) {
+    begun_.insert(entry_of(name));
     const std::lock_guard lock(all().mutex);
     all().removed.insert(entry_of(name));
     return 0;
@@ -284,6 +296,7 @@ class Judge {
   const Errand errand_;
   const int listener_;
   seccomp_notif call_{};
+  std::set<std::string> begun_;  ///< The real names of what has seemed to be emptied or replaced.
 };
 
 /// For this thread. Gives the listener, or a negative number.
@@ -371,6 +384,11 @@ bool is_confined() {
 std::set<std::string> take_read_by_trials() {
   const std::lock_guard lock(all().mutex);
   return std::exchange(all().read_by_trials, {});
+}
+
+std::set<std::string> take_built_on_by_trials() {
+  const std::lock_guard lock(all().mutex);
+  return std::exchange(all().built_on_by_trials, {});
 }
 
 std::set<std::string> withheld() {

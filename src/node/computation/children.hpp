@@ -30,6 +30,8 @@ bool is_confined();
 
 /// The names of what trials have read or run since the last call, and had not made.
 std::set<std::string> take_read_by_trials();
+/// The real names of what they have read or added to, without having begun it anew.
+std::set<std::string> take_built_on_by_trials();
 
 /// The real names of the files that children have only seemed to write.
 std::set<std::string> withheld();

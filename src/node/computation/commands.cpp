@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <map>
 #include <sstream>
 #include <string_view>
 #include <vector>
@@ -36,8 +37,7 @@ bool writes_a_file(const std::string& text) {
   return false;
 }
 
-bool may_destroy(std::string text) {
-  if (writes_a_file(text)) return true;
+bool has_unknown_program(std::string text) {
   for (std::size_t at = 0; (at = text.find_first_of("|&;(`", at)) != std::string::npos; ++at) {
     if (at == 0 || text[at - 1] != '>') text[at] = '\n';
   }
@@ -46,6 +46,10 @@ bool may_destroy(std::string text) {
     if (std::ranges::count(kHarmless, program) == 0) return true;
   }
   return false;
+}
+
+bool may_destroy(const std::string& text) {
+  return writes_a_file(text) || has_unknown_program(text);
 }
 
 /// Negative if there is no such file.
@@ -127,7 +131,25 @@ Commands::Need Commands::need_of_amendment(const Command& first, System system) 
   const bool may_be_stale = !inputs.empty() && main_.has_edited_input();
   if ((!is_stale && !may_be_stale) || remakes_.is_overruled(first)) return Need::kNone;
   refuse_to_repeat_a_part(first);
+  if (!is_incomplete) refuse_to_build_on_old_work(first, system);
   return is_stale ? Need::kForNewSource : Need::kPerhaps;
+}
+
+void Commands::refuse_to_build_on_old_work(const Command& first, System system) {
+  std::set<std::string> old = remakes_.inputs_of(first);
+  std::erase_if(old, [&](const std::string& name) { return remakes_.is_fresh(name); });
+  if (old.empty()) return;
+  children::take_built_on_by_trials();
+  reads_of_trial(first.text(), system);
+  const std::set<std::string> built_on = children::take_built_on_by_trials();
+  for (const std::string& name : old) {
+    if (!built_on.contains(target_of(name))) continue;
+    fmt::print(stderr,
+               "bellows: main() needs `{}` again, which would build on its own earlier work in {}; "
+               "remove that first, or put back what the command began with\n",
+               first.text(), name);
+    std::_Exit(EXIT_FAILURE);
+  }
 }
 
 /// It may add to the work of a command that has been left out, and would do so twice.
@@ -156,7 +178,7 @@ bool Commands::misses_its_work(const Command& first) const {
   const auto missing = std::ranges::find_if(first.made(), is_missing);
   if (missing == first.made().end()) return std::ranges::any_of(first.made(), is_begun);
   const auto at_stake = std::ranges::find_if(first.made(), holds_work);
-  if (at_stake == first.made().end()) return true;
+  if (at_stake == first.made().end() || !has_unknown_program(first.text())) return true;
   fmt::print(stderr,
              "bellows: main() needs `{}` again, since {} is missing, but that may undo the job's "
              "work in {}; restore the first, or make it by a command of its own, or give its "
@@ -243,6 +265,27 @@ void Commands::describe(wire::MainFiles& found, const std::set<std::string>& gon
     for (const std::string& path : command.made()) {
       if (std::string name = name_of(AT_FDCWD, path.c_str()); gone.contains(name))
         command.add_scratch(std::move(name));
+    }
+  }
+}
+
+void Commands::refuse_new_recipes() {
+  if (!main_.is_amendment()) return;
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::vector<std::string>> earlier;
+  std::map<std::string, std::vector<std::string>> now;
+  for (const Command& command : first_.commands()) {
+    for (const std::string& name : remakes_.inputs_of(command))
+      earlier[name].push_back(command.text());
+  }
+  for (const Run& run : own_) {
+    for (const std::string& name : remakes_.inputs_of(run.command))
+      now[name].push_back(run.command.text());
+  }
+  for (const Run& run : own_) {
+    for (const std::string& name : remakes_.inputs_of(run.command)) {
+      if (run.began_ns != 0 || now[name] == earlier[name]) continue;
+      throw Error("main() now makes {} by other commands than before; remove that first", name);
     }
   }
 }

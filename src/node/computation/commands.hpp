@@ -40,6 +40,9 @@ class Commands {
   void note_use(const std::string& name);
   /// `gone` are the files that main() has read, and that are no longer there.
   void describe(wire::MainFiles& found, const std::set<std::string>& gone);
+  /// After an amendment's main(). Throws Error if a command has been left out, though the input
+  /// that it makes is now made in other steps.
+  void refuse_new_recipes();
   /// For each file that a later main() has read. Throws Error if it is a command's scratch file:
   /// the job has no copy of that, and nodes that made it again would spoil each other's.
   void refuse_scratch(const std::string& name) const;
@@ -61,6 +64,7 @@ class Commands {
   std::set<std::string> reads_of_trial(const std::string& text, System system);
   Need need_of_amendment(const wire::MainFiles::Command& first, System system);
   void refuse_to_repeat_a_part(const wire::MainFiles::Command& first);
+  void refuse_to_build_on_old_work(const wire::MainFiles::Command& first, System system);
   bool misses_its_work(const wire::MainFiles::Command& first) const;
 
   FirstMain& main_;

@@ -99,6 +99,7 @@ void describe_new_files(Inputs& inputs, const FileUses& uses, wire::Computation&
   inputs.commands().describe(*found.mutable_main_files(), gone);
   std::uint64_t room = kMaxKeptBytes;
   refuse_stale_files(inputs, uses);
+  inputs.commands().refuse_new_recipes();
   for (const auto& [name, use] : uses) {
     const Version now = version_of(name);
     const bool was_output = describe_main_file(inputs, name, use, *found.mutable_main_files());

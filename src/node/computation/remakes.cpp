@@ -140,10 +140,13 @@ bool Remakes::is_as_kept(const std::string& name) const try {
   return false;
 }
 
+bool Remakes::is_fresh(const std::string& name) const {
+  return version_of(name).modified_ns >= began_ns_;
+}
+
 bool Remakes::is_undone(const Command& command) const {
-  return std::ranges::any_of(inputs_of(command), [&](const auto& name) {
-    return is_remade(name) || version_of(name).modified_ns >= began_ns_;
-  });
+  return std::ranges::any_of(inputs_of(command),
+                             [&](const auto& name) { return is_remade(name) || is_fresh(name); });
 }
 
 bool Remakes::is_overruled(const Command& command) const {

@@ -30,6 +30,8 @@ class Remakes {
   /// Whether the user has edited one of those, which is then meant to stay so. Ends the process if
   /// a source has been edited since.
   bool is_overruled(const Command& command) const;
+  /// Whether this amendment has written it.
+  bool is_fresh(const std::string& name) const;
   /// The names of the job's inputs that it has made.
   std::set<std::string> inputs_of(const Command& command) const;
 
