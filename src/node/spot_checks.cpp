@@ -214,7 +214,7 @@ class SpotChecker {
       if (later && later != again) throw grid::unrepeatable(*again, *later);
     }
     throw Error("its results for the same input changed from one run to the next{}",
-                changed.empty() ? "" : ", perhaps because of " + changed);
+                changed.empty() ? "" : ", so it may be impure: it has changed " + changed);
   }
 
   void accuse_if_noticed(grid::KernelContext& real, const grid::Poison& poison,
