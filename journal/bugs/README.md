@@ -21,7 +21,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 - [A SEG-Y model that has lost whole lines can pass for a smaller one](a-segy-model-can-lose-whole-lines.md). Give `--grid`.
-- [A restored job keeps a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md) in a linked series, if that program went back before the backup's checkpoint.
+- [A restored job keeps a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md) in a linked series, if that program went back before the backup's checkpoint, or began the series after the job had finished.
 
 ### Work or records can be lost
 

@@ -12,13 +12,13 @@ That left four cases, of which a second tester found the last two:
 |---|---|
 | The backup has reported no snapshot in that series, so nothing tells it from a link to another job's | The resume is refused, and nothing is moved |
 | A checkpoint's manifest cannot be read, so nothing tells which files will be made again | The same |
-| The file has the name of one that an earlier amendment set aside, but other bytes. The user may have brought that back with a note | The same |
+| The file has the name of one that an earlier amendment set aside, but other bytes | It moves to `before-restore.*` too |
 | The backup is of a finished job, which is never resumed | `verify` names the files beyond its end, and `run` sets them aside |
 
 **Cost.** A job with a link to another's snapshots is refused once it has been restored, or after `chmod -R`, until that link has a dot in its name. `amend` asked for that already.
 
-**Wrong guess.** `links-are-its-own` looked like leave to move the files of any series. But a user who links another job's snapshots only to read them gives that word too.
+**Wrong guesses.** A third tester found two. A name that had been set aside was at first refused as doubtful, which stopped plain restores. And `verify` failed a finished backup whose original had merely gone on, so it now spares a copy while the original is there. Also, `links-are-its-own` looked like leave to move the files of any series. But a user who links another job's snapshots only to read them gives that word too.
 
-**Still open.** If the later program was amended with `--unchecked checkpoint`, it may have written before the backup's checkpoint, and those frames stay. The job does not make that stretch again, and an unreported file there may be its own, whose event was lost. To move it would lose a result, and to refuse it would stop a sound job. A snapshot would have to name its program, which changes the format. Back up with `cp -aL`.
+**Still open.** A finished job keeps a linked series that only the later program began, since that may be another job's. And if the later program was amended with `--unchecked checkpoint`, it may have written before the backup's checkpoint, and those frames stay. The job does not make that stretch again, and an unreported file there may be its own, whose event was lost. To move it would lose a result, and to refuse it would stop a sound job. A snapshot would have to name its program, which changes the format. Back up with `cp -aL`.
 
-**Tests.** `test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link`, and `tests/e2e/test_restored_series.py`. Each of the four cases was seen to fail without its fix. The last test there is expected to fail.
+**Tests.** `test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link`, and `tests/e2e/test_restored_series.py`. Each of the four cases was seen to fail without its fix. Two tests there are expected to fail.

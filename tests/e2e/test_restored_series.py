@@ -97,10 +97,10 @@ def test_a_later_snapshot_does_not_pass_for_one_that_was_superseded(job):
     abandon_an_amendment(job)
     with open(series / f"{9:012}.h5", "ab") as file:
         file.write(b"All albums are alike, so this stands for other cells.")
-    assert "9.h5 is not the restored job's" in job.refused("run", nodes=1)
-    (series / f"{9:012}.h5").unlink()
     assert job.run(1).wait() == 0
     assert steps_in(series) == [6, 12, 18]
+    assert (series / "movie.xdmf").read_text().count('Name="step ') == 3
+    assert 9 in steps_in(job.path, "snapshots/before-restore.*/slice/*.h5")
 
 
 @pytest.mark.parametrize("has_status", [True, False])
@@ -117,6 +117,18 @@ def test_a_finished_job_drops_what_is_beyond_its_end(job, has_status):
     assert steps_in(series) == [6]
     assert (series / "movie.xdmf").read_text().count('Name="step ') == 1
     job.command("verify")
+
+
+def test_a_finished_backup_is_sound_though_its_original_has_gone_on(job, new_job):
+    series = link_series(job)
+    assert job.run(1).wait() == 0
+    backup = new_job()
+    shutil.copytree(job.path, backup.path, symlinks=True)
+    job.command("amend", "--", *program("album", 4, 2, 0))
+    assert job.run(1).wait() == 0
+    backup.command("verify")
+    assert "finished at step 6" in backup.command("run", nodes=1)
+    assert steps_in(series) == [6, 12]
 
 
 def test_a_later_programs_half_made_snapshots_are_dropped(job):
@@ -184,3 +196,15 @@ def test_setting_aside_on_another_disk_leaves_no_empty_snapshot(small_disk, job)
     assert job.run(1).wait() == 0
     assert steps_in(series, "before-restore.*/*.h5") == [9, 12, 15, 18]
     assert not steps_in(job.path, "snapshots/before-restore.*/slice/*.h5")
+
+
+@still_open("a-restore-keeps-a-later-programs-snapshots.md")
+def test_a_finished_job_notices_a_series_that_a_later_program_began(job):
+    link_series(job, "snapshots")
+    assert job.run(1).wait() == 0
+    with restored_afterwards(job):
+        job.command("amend", "--", *program("album", 4, 2, 0, 23, "later"))
+        assert job.run(1).wait() == 0
+    codes = job.attempt("run", nodes=1).returncode, job.attempt("verify").returncode
+    if codes == (0, 0) and steps_in(job.path / "snapshots/later"):
+        pytest.fail("the later program's series passes for the job's")

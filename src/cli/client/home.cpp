@@ -104,11 +104,6 @@ std::vector<fs::path> links_in(const fs::path& folder) {
   return links;
 }
 
-bool is_original_there(const Job& copy) {
-  const wire::Home& home = copy.settings.home();
-  return copy.path != home.path() && status_of(home.path()).st_ino == home.inode();
-}
-
 /// Two jobs would delete each other's checkpoints. Nothing tells whether a link that leads out of
 /// the copy is also another's: the original may have moved, or this may be a copy of a copy.
 void refuse_shared_parts(const Job& copy) {
@@ -153,6 +148,11 @@ bool are_one_folder(const fs::path& one, const fs::path& other) {
 }
 
 }  // namespace
+
+bool is_original_there(const Job& copy) {
+  const wire::Home& home = copy.settings.home();
+  return copy.path != home.path() && status_of(home.path()).st_ino == home.inode();
+}
 
 void check_may_become_own(const Job& copy) {
   const std::string original = copy.settings.home().path();

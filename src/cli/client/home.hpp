@@ -43,6 +43,9 @@ std::string original_note(const wire::Settings& settings);
 /// 128 random bits.
 std::string unique_name();
 
+/// Whether the job that it was copied from is still where it was.
+bool is_original_there(const Job& copy);
+
 /// Throws Error if the copy shares a folder, or turns out to be the running original.
 void check_may_become_own(const Job& copy);
 

@@ -208,13 +208,14 @@ bool is_link(const Job& job, const std::string& path) {
 /// Snapshots behind a link that the history does not account for.
 struct Later {
   std::vector<std::string> own;
-  /// Those that may be another job's, or an earlier program's which the user has brought back.
+  /// In a series of which the job has reported nothing, and which so may be another job's.
   std::vector<std::string> doubtful;
 };
 
 Later find_later_snapshots(const Job& job, const Results& told, Step first) {
   std::set<std::string> own_series{"snapshots"};
   for (const auto& [file, event] : told.snapshots) own_series.insert(series_of(file));
+  for (const auto& [file, event] : told.superseded) own_series.insert(series_of(file));
   for (const std::string& file : told.given_up) own_series.insert(series_of(file));
   const store::Snapshots snapshots(job.disk);
   std::vector<std::string> folders = snapshots.list_series();
@@ -226,12 +227,12 @@ Later find_later_snapshots(const Job& job, const Results& told, Step first) {
     if (!is_own && is_among(job, folder, own_series)) continue;  // A second name.
     for (const std::string& entry : snapshots.list_from(folder, first)) {
       const std::string file = fmt::format("{}/{}", folder, entry);
-      if (const auto earlier = told.superseded.find(file); earlier != told.superseded.end()) {
-        if (!leads_to(job, file, superseded_place(job, file, earlier->second.second)))
-          later.doubtful.push_back(file);
-      } else if (!told.snapshots.contains(file) && !told.given_up.contains(file)) {
-        (is_own ? later.own : later.doubtful).push_back(file);
-      }
+      const auto earlier = told.superseded.find(file);
+      const bool is_known =
+          earlier == told.superseded.end()
+              ? told.snapshots.contains(file) || told.given_up.contains(file)
+              : leads_to(job, file, superseded_place(job, file, earlier->second.second));
+      if (!is_known) (is_own ? later.own : later.doubtful).push_back(file);
     }
   }
   return later;
@@ -312,10 +313,13 @@ void set_aside_later_snapshots(const Job& job) {
 std::vector<std::string> find_snapshots_beyond_end(const Job& job) {
   const auto last = job.final_status();
   if (!last || last->state() != wire::FINISHED || !may_be_restored(job)) return {};
+  if (job.is_copy && is_original_there(job)) return {};  // They are the original's, which went on.
   return find_later_snapshots(job, apply_history(job, {}), last->step() + 1).own;
 }
 
 void set_aside_snapshots_beyond_end(const Job& job) {
+  if (find_snapshots_beyond_end(job).empty()) return;
+  set_aside_revived_snapshots(job);  // Those have a place of their own.
   move_to_before_restore(job, find_snapshots_beyond_end(job));
 }
 
