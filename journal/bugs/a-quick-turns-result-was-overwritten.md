@@ -10,4 +10,6 @@ Found by the developer of the rules for a program's files, who read every compar
 
 **Cost.** Up to two ticks, 8 ms at 250 Hz, after each turn with a command, and only if the superstep between was shorter than that.
 
+**Wrong guess.** That it could wait as `create` does. Where file times are whole seconds, an independent tester found that 40 iterations then took 13 s in place of 1.3 s. So it waits only for the tick. On such a file system a replay can still misjudge the files of the same second, and no test shows that.
+
 **Tests.** `QuickTurns`, in `tests/unit/node/finished_files_test.cpp`.

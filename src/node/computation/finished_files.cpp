@@ -25,7 +25,7 @@ void FinishedFiles::note_turn(Step step) {
   step_ = step;
   unnoted_ns_ = file_time_ns();
   // What the last command has made must not pass for the work of this turn.
-  if (unnoted_ns_ <= std::exchange(commands_end_ns_, 0)) unnoted_ns_ = next_file_time_ns();
+  if (unnoted_ns_ <= std::exchange(commands_end_ns_, 0)) unnoted_ns_ = next_tick_ns();
   if (has_commands_) write_time();
 }
 
@@ -54,7 +54,7 @@ std::int64_t FinishedFiles::first_change_ns(Step next) const {
 }
 
 void FinishedFiles::keep(const std::string& name) {
-  if (repeats_start_ns_ == 0) repeats_start_ns_ = next_file_time_ns();
+  if (repeats_start_ns_ == 0) repeats_start_ns_ = next_tick_ns();
   if (kept_.contains(name)) return;
   File& file = kept_[name] = {kAbsent, ""};
   const Version version = version_of(name);

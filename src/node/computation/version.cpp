@@ -25,6 +25,17 @@ std::int64_t now_ns(clockid_t clock) {
   return nanoseconds(now);
 }
 
+// Linux stamps a file by either clock, and the coarse one can be more than a tick behind.
+std::int64_t wait_for_next(std::int64_t unit_ns) {
+  const auto upcoming = [&] { return (now_ns(CLOCK_REALTIME) / unit_ns + 1) * unit_ns; };
+  std::int64_t next = upcoming();
+  while (file_time_ns() < next) {
+    sleep_for(0.001);
+    next = std::min(next, upcoming());  // The clock may be set back.
+  }
+  return next;
+}
+
 }  // namespace
 
 Version version_of(const struct stat& status) {
@@ -64,17 +75,13 @@ std::int64_t file_time_ns() {
   return now_ns(CLOCK_REALTIME_COARSE);
 }
 
-// Linux stamps a file by either clock, and the coarse one can be more than a tick behind.
 std::int64_t next_file_time_ns() {
   struct stat here{};
-  const std::int64_t unit = stat(".", &here) == 0 && here.st_ctim.tv_nsec == 0 ? kBillion : 1;
-  const auto upcoming = [&] { return (now_ns(CLOCK_REALTIME) / unit + 1) * unit; };
-  std::int64_t next = upcoming();
-  while (file_time_ns() < next) {
-    sleep_for(0.001);
-    next = std::min(next, upcoming());  // The clock may be set back.
-  }
-  return next;
+  return wait_for_next(stat(".", &here) == 0 && here.st_ctim.tv_nsec == 0 ? kBillion : 1);
+}
+
+std::int64_t next_tick_ns() {
+  return wait_for_next(1);
 }
 
 }  // namespace bellows::node

@@ -41,5 +41,7 @@ std::int64_t file_time_ns();
 /// Waits for a time that is also later than that of every change so far. That takes a few
 /// milliseconds, or up to a second if the working folder's file system keeps only whole ones.
 std::int64_t next_file_time_ns();
+/// As that, for a running job: it never waits for a whole second.
+std::int64_t next_tick_ns();
 
 }  // namespace bellows::node
