@@ -129,6 +129,7 @@ Each departs from promise 5, and costs only time.
 - [Slurm's own words to a batch script are in no log](slurms-own-words-are-not-logged.md)
 - [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md), if the kernel reads an open file or a command's output.
 - [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md). Some correct loops fail there.
+- [A heading's lines after a command's are written twice](a-heading-after-a-command-is-doubled.md).
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
 - [Three calls of the C interface give live values after a failure](three-calls-give-live-values-after-a-failure.md), not zeros.
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.

@@ -33,6 +33,18 @@ def test_a_loop_may_keep_only_its_last_dump() -> None:
     assert run.returncode == 0 and os.listdir() == ["d6"]
 
 
+@still_open("check-mode-repeats-the-loops-lines.md")
+def test_a_loop_may_say_that_it_has_closed_its_log() -> None:
+    command = script(
+        "f = open('f', 'w')", after="if n == last: loop.emit(str(f.closed)); f.close()"
+    )
+    checking = os.environ | {"BELLOWS_CHECK": "1"}
+    run = subprocess.run(command(3), env=checking, capture_output=True, text=True)
+    if "decided differently" in run.stderr:
+        pytest.fail("the second run has found the log closed")
+    assert run.returncode == 0
+
+
 @still_open("check-mode-waits-for-mains-threads.md")
 def test_a_kernel_that_waits_for_a_thread_of_main_does_not_hang() -> None:
     command = script(

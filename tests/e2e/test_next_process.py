@@ -120,6 +120,17 @@ def test_a_rollback_takes_a_stream_back_to_its_earlier_file(job: Job) -> None:
         pytest.skip("another process has taken the loop over")
 
 
+@still_open("a-heading-after-a-command-is-doubled.md")
+def test_a_heading_that_a_command_adds_to_is_written_once(job: Job) -> None:
+    command = script(
+        main="f = open('f', 'a', 1); print(1, file=f); os.system('echo 2 >> f'); print(3, file=f)"
+    )
+    job.command("run", "--", *command(3), nodes=1, threads=1)
+    if numbers("f").count(3) > 1:
+        pytest.fail("the line after the command's is repeated")
+    assert numbers("f") == [1, 2, 3]
+
+
 def test_check_mode_lets_the_last_iteration_close_its_log() -> None:
     command = script("f = open('f', 'w')", "print(n, file=f)", "if n == last: f.close()")
     subprocess.run(command(3), env=os.environ | {"BELLOWS_CHECK": "1"}, check=True)

@@ -238,6 +238,11 @@ void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
   };
 }
 
+std::string name_of_probe(std::size_t nth, int year) {
+  if (nth < 2) return (nth == 0 ? "co." : "co2.") + std::to_string(year);
+  return "year" + std::to_string(year) + "-probe" + std::to_string(nth);
+}
+
 /// The loop goes on in other files than it began with.
 void add_ways_with_sequels(Ways& ways, std::ofstream& log, std::vector<std::ofstream>& probes) {
   ways["next-month"] = [&log](Loop& loop, const auto& run) {
@@ -257,7 +262,7 @@ void add_ways_with_sequels(Ways& ways, std::ofstream& log, std::vector<std::ofst
   ways["probes"] = [&probes](Loop& loop, const auto& run) {
     for (std::size_t nth = 0; loop.iteration() == 10 && nth < probes.size(); ++nth) {
       probes[nth].close();
-      probes[nth].open("year1-probe" + std::to_string(nth));
+      probes[nth].open(name_of_probe(nth, 3));
     }
     run();
     for (std::size_t nth = 0; nth < probes.size(); ++nth) probes[nth] << nth << '\n';
@@ -376,7 +381,7 @@ int main(int argc, char** argv) {
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   std::vector<std::ofstream> probes;
   while (name == "probes" && probes.size() < 12)
-    probes.emplace_back("year0-probe" + std::to_string(probes.size()));
+    probes.emplace_back(name_of_probe(probes.size(), 2));
   Ways ways;
   add_wrong_ways(ways);
   add_correct_ways(ways);

@@ -43,8 +43,8 @@ std::vector<std::string> take_numbers(std::string& name) {
   return numbers;
 }
 
-/// Nothing unless their names differ only in numbers. It is judged by how many of those are the
-/// same, then by the names' common beginning, their common end, and the descriptor.
+/// Nothing unless their names differ only in numbers. It is judged by their common beginning, then
+/// by how many numbers are the same, their common end, and the descriptor.
 std::optional<std::array<std::ptrdiff_t, 4>> likeness_of(const Sequels::File& log,
                                                          const Sequels::File& sequel) {
   std::string one = log.name;
@@ -58,7 +58,7 @@ std::optional<std::array<std::ptrdiff_t, 4>> likeness_of(const Sequels::File& lo
   std::ptrdiff_t same = 0;
   for (std::size_t nth = 0; nth < std::min(ours.size(), theirs.size()); ++nth)
     same += ours[nth] == theirs[nth] ? 1 : 0;
-  return {{same, beginning, end, log.descriptor == sequel.descriptor ? 1 : 0}};
+  return {{beginning, same, end, log.descriptor == sequel.descriptor ? 1 : 0}};
 }
 
 }  // namespace
