@@ -11,3 +11,6 @@ Found by an independent tester of the promises, on real processes.
 **Cost.** The roomy nodes keep more, so such a job's saves take longer.
 
 **Test.** `Keepers.OneSmallNodeDoesNotLeaveAnotherRackToKeepItself`.
+
+**A regression,** found by a second reader. The first fix counted a small node's memory to the last byte, and it was dealt up to a third more. With a full scratch disk it was then retired.
+Now only 0.6 of it counts. `Keepers.NorIsItFilledPastItsMemoryForTheSakeOfRacks` shows that.

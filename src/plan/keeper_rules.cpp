@@ -14,6 +14,8 @@ constexpr double kRackOverload = 1.15;
 constexpr double kMostRackOverload = 4.5;
 /// The same, for the sake of keeping preemptible nodes' copies on nodes that are not.
 constexpr double kStableOverload = 1.5;
+/// The part of its memory from which a small keeper is spared. It is dealt somewhat more.
+constexpr double kSmallKeepersFill = 0.6;
 
 /// What nodes with so much room hold, if each is filled to `level` or is full.
 double filled_to(double level, const std::vector<double>& rooms) {
@@ -101,7 +103,9 @@ KeeperRules::Racks KeeperRules::rack_rule(bool across) {
     std::size_t nodes = 0;
   };
   std::map<std::uint32_t, Rack> racks;
+  std::uint64_t most_capacity = 0;
   for (const NodeIndex node : ring_) {
+    most_capacity = std::max(most_capacity, nodes_[node].capacity_bytes);
     racks[nodes_[node].rack].bytes += owned_[node].bytes;
     ++racks[nodes_[node].rack].nodes;
   }
@@ -115,8 +119,14 @@ KeeperRules::Racks KeeperRules::rack_rule(bool across) {
     double room = 0;
     for (const NodeIndex node : ring_) {
       if (nodes_[node].rack == entry.first) continue;
-      even_shares_fit = even_shares_fit && rack.bytes / keepers <= memory_to_keep(node);
-      room += std::clamp(memory_to_keep(node), share_bytes_, kMostRackOverload * share_bytes_);
+      const bool fits = rack.bytes / keepers <= memory_to_keep(node);
+      even_shares_fit = even_shares_fit && fits;
+      if (!fits && nodes_[node].capacity_bytes < most_capacity) {
+        const double memory = std::max(memory_to_keep(node), share_bytes_);
+        owned_[node].fill = kSmallKeepersFill * memory / room_to_keep(node);
+      }
+      room += owned_[node].fill *
+              std::clamp(memory_to_keep(node), share_bytes_, kMostRackOverload * share_bytes_);
     }
     is_uneven = is_uneven || !even_shares_fit;
     return even_shares_fit || rack.bytes <= room;

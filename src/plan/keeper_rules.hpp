@@ -30,7 +30,7 @@ class KeeperRules {
   std::vector<double> quotas(bool preemptible_only) const;
   /// Where shares follow memory: by how much a node that keeps `bytes` would be past its own.
   double beyond_room(NodeIndex node, double bytes) const {
-    return follows_memory_ ? std::max(0.0, bytes - room_to_keep(node)) : 0;
+    return follows_memory_ ? std::max(0.0, bytes - owned_[node].fill * room_to_keep(node)) : 0;
   }
 
  private:
@@ -75,6 +75,7 @@ class KeeperRules {
     std::uint32_t tiles = 0;
     double bytes = 0;
     double live_bytes = 0;
+    double fill = 1;  ///< Of its room. Less if another rack's copies would press it past that.
     bool is_in_ring = false;
     Racks racks = Racks::kAny;  ///< Where its copies belong.
   };

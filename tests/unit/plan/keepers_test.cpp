@@ -117,6 +117,19 @@ TEST(Keepers, OneSmallNodeDoesNotLeaveAnotherRackToKeepItself) {
   }
 }
 
+TEST(Keepers, NorIsItFilledPastItsMemoryForTheSakeOfRacks) {
+  for (int large = 5; large <= 11; ++large) {
+    for (const double room : {1.25, 1.5, 2.0, 2.5}) {
+      Problem problem = even_problem(cubes(large + 3, 4, 5), large + 3);
+      const double share = 20.0 * problem.bytes[0];
+      for (int index = 0; index < 3; ++index) problem.nodes[index].rack = 1;
+      problem.nodes[0].capacity_bytes = (3 + 2 * room) * share;
+      problem = settled(problem);
+      EXPECT_LE(bytes_on(problem, problem.keepers)[0] / share, room) << large;
+    }
+  }
+}
+
 TEST(Keepers, ASmallRackIsNotMadeToKeepALargeOne) {
   const Problem problem = placed(14, [](Node& node, int index) { node.rack = index / 12; });
   EXPECT_LE(peak_bytes(problem, problem.keepers), 1.05);
