@@ -16,7 +16,8 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [A late decision can depend on environment variables that a resume lacks](a-result-can-depend-on-the-environment.md).
-- [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles two ways of making a model in steps.
+- [Nodes share a scratch file that `main()` reads through a pipe](a-scratch-model-was-half-made.md), and can get half a model.
+- [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles three ways of making a model in steps.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
@@ -444,7 +445,6 @@ Each departs from promise 5, and costs only time.
 - [A finished job that was amended to go on repeated its last line, or lost its next](amend-repeated-the-last-line.md)
 - [`amend` rewrote the clock of a finished job](amend-rewrote-the-clock.md)
 - [A test failed when a killed process left its temporary file](a-killed-process-left-its-temporary-file.md)
-- [A scratch model was half made](a-scratch-model-was-half-made.md)
 - [File times do not follow one clock, so `amend` kept a stale model](file-times-do-not-follow-one-clock.md)
 - [`amend` skipped the rest of an iteration](amend-skipped-the-rest-of-an-iteration.md)
 - [After `amend`, the loop was given one reduction's result for another's](amend-swapped-reductions.md)

@@ -16,6 +16,16 @@ A node can also read another's half-written file, and nothing tells: the tester 
 - A command is run if this `main()` has itself begun a file that it makes. That is needed for a deck that only the next command reads, from which `amend` made a wrong mesh, and for `--unchecked` files.
 - The same tester showed the reverse: after `remove("m"); system("mesher > m")`, a later `main()` did not find `m`, so no job could be made. An input is now back once its command has been left out.
 
+**The first fix was too wide,** as another independent tester found. A temporary log that `main()` began and the mesher added to made every node mesh again, and `amend` overwrite a model that the user had edited.
+So a command is still left out if an input that it made is there. The same tester showed three older bugs, now mended:
+
+- An edit was kept by one `amend` and overwritten by the next, if the deck was temporary and so always new. JOB now notes the edit.
+- `amend` wrote a deck afresh, left out its filter, and meshed the raw deck. The filter is now run, or `amend` refused.
+- `mv w/model .` seemed to succeed in its first attempt, which is to replace `.` itself, so the old model stayed.
+
+**Still open.** A scratch file that `main()` reads only through another command, as by `popen("sort m")`, is not refused. Four nodes finished with half a model in 3 runs of 8. No fix was tried: `create` does not watch what commands read.
+`test_a_scratch_file_that_main_reads_through_a_pipe_is_refused` is expected to fail.
+
 **Cost.** Such a program is refused even where it worked: on one node, or with the file in `/tmp` and one node to a machine. The changelog has the step.
 
 **Tests.** In `tests/e2e/test_own_files.py`, from `test_amend_makes_all_of_a_deck_that_only_a_command_reads` to `test_a_scratch_file_may_be_private_or_unchecked`.

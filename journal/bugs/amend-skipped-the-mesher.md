@@ -35,11 +35,14 @@ A fourth found that commands were matched one by one, by their text:
 | `mkdir -p out /local 2>> log` refused a node that lacked `/local`, since `>>` made it a danger to `out` | A command of harmless programs alone is run, confined |
 
 The first attempt at the first row failed: the trial of `rm` had left its mark, so that the next trial seemed to begin the file.
+A fifth tester found two regressions in what landed. The new trial really made files that were absent, and the real run added to them: it now removes them.
+And one text that is run in two folders was counted twice for the first: each run now has its own record.
+One cost stays. A command that only looks at its old result, as `cmp -s a m || cp a m` does, is refused until that is removed.
 
 **Still open.** `main()` adds its own lines to a command's model once more at each `amend`. And with `cat a > t` and `mv t model` as two commands, every later `main()` leaves a stray `t`, by which a second `amend` misses an edit of `a`.
-Counting `t` as made by `mv` was considered and dropped: nodes would race for it. Use one command for a model.
+Counting `t` as made by `mv` was considered and dropped: nodes would race for it. Likewise `mesher deck > model && rm deck` leaves a stray deck on a node, which hides the new one from `amend`.
 
 The job also keeps the old model, silently, if only the command's environment or working folder has changed, or a source that it found by a pattern has gone. Remove the model before `amend`. No fix was tried: `create` would have to record what each command reads, and it does not watch them.
 
 **Tests.** `test_amend_makes_an_input_again_from_an_edited_deck` and those after it, in `tests/e2e/test_own_files.py`.
-`test_amend_sees_any_other_reason_for_a_new_mesh` and the two after it are expected to fail.
+`test_amend_sees_any_other_reason_for_a_new_mesh` and the three after it are expected to fail.

@@ -434,6 +434,56 @@ def test_a_logged_mkdir_is_repeated_for_a_missing_folder(job, model):
     assert Path("out/result").read_text() == "1"
 
 
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "open('log', 'w').close(); os.system('cat 1/s >mesh && date >>log'); os.remove('log')",
+        "pathlib.Path('deck').write_text('1'); os.system('sort deck >mesh'); os.remove('deck')",
+    ],
+)
+def test_an_edited_mesh_outlasts_amendments_beside_a_temporary_file(job, model, setup):
+    assert amended_mesh(job, model, setup, "echo 7 >mesh") == "7"
+    job.command("run", nodes=1, threads=1)
+    job.command("amend", "--", sys.executable, "model.py", "12", "2")
+    assert Path("mesh").read_text() == "7\n"
+
+
+def test_no_node_runs_the_mesher_for_the_sake_of_its_log(job, model):
+    command = model("open('log', 'w').close(); assert os.system('cat s >mesh && date >>log') == 0")
+    text = Path("model.py").read_text()
+    Path("model.py").write_text(text.replace("import bellows", "open('mesh')\nimport bellows"))
+    Path("s").write_text("1")
+    job.create(1, [*command, "4"])
+    os.remove("s")
+    os.remove("log")
+    job.command("run", nodes=1, threads=1)
+    assert logged() == set(range(5))
+
+
+def test_amend_never_meshes_a_deck_without_its_filter(job, model):
+    deck = "pathlib.Path('deck').write_text('X'); os.system('sed -i s/X/5/ deck')"
+    said = amended_mesh(job, model, f"{deck}; os.system('cat deck >mesh')")
+    assert said == "5" or "remove that first" in said
+
+
+def test_amend_follows_a_mesh_that_is_moved_into_a_folder(job, model):
+    setup = "os.system('mkdir -p w; cat 1/s >w/mesh && mv w/mesh .')"
+    assert amended_mesh(job, model, setup, "echo 3 >1/s") == "3"
+
+
+def test_a_trial_of_the_mesher_leaves_nothing_for_the_real_run(job, model):
+    setup = "os.system('n=part$(cat 1/s); cat 1/s >>$n; cp $n mesh')"
+    assert amended_mesh(job, model, setup, "echo 3 >1/s") == "3"
+
+
+def test_one_command_may_make_an_input_in_each_of_two_folders(job, model):
+    setup = """
+for folder in '12':
+    os.chdir(folder); os.system('cp s m'); open('m').read(); os.chdir('..')
+os.system('cp 2/m mesh')"""
+    assert amended_mesh(job, model, setup) == "2"
+
+
 def test_main_may_remove_an_input_before_a_command_makes_it(job, model):
     setup = "pathlib.Path('m').unlink(True); os.system('echo 7 >m'); assert int(open('m').read())"
     run_and_extend(job, model(setup))
@@ -494,6 +544,20 @@ def test_a_second_amendment_follows_a_mesh_that_is_moved_into_place(job, model):
     result = job.attempt("amend", "--", sys.executable, "model.py", "12", "2")
     if result.returncode == 0 and Path("mesh").read_text() != "3":
         pytest.fail("the job has the old mesh")
+
+
+@still_open("amend-skipped-the-mesher.md")
+def test_amend_follows_a_deck_that_the_mesher_removes(job, model):
+    setup = "pathlib.Path('deck').write_text(ARG); os.system('sort deck >mesh && rm deck')"
+    if amended_mesh(job, model, setup) == "1":
+        pytest.fail("the job has the old mesh")
+
+
+@still_open("a-scratch-model-was-half-made.md")
+def test_a_scratch_file_that_main_reads_through_a_pipe_is_refused(job, model):
+    command = model("os.system('echo 7 >m'); os.popen('sort m').read(); os.remove('m')")
+    if job.attempt("create", "--", *command, "4", nodes=1).returncode == 0:
+        pytest.fail("its nodes will share the file")
 
 
 def test_the_closing_code_may_need_a_commands_answer(job, model):

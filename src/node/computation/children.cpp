@@ -227,6 +227,9 @@ class Judge {
 
   Outcome renaming(const std::string& from, const std::string& to) {
     if (to.empty()) return -EPERM;
+    // No file can replace a folder. `mv` tries that first, and must see it fail.
+    std::error_code absent;
+    if (fs::is_directory(fs::symlink_status(to, absent)) && answer_of(from) >= 0) return -EEXIST;
     const bool is_real = main_.may_change(from) && main_.claim(to);
     main_.renaming(from, to, is_real);
     if (is_real) return std::nullopt;

@@ -104,13 +104,17 @@ bool Commands::may_lead_to_a_file(const Command& first) const {
   }
 }
 
-std::set<std::string> Commands::reads_of_trial(const std::string& text, System system) {
+FirstMain& Commands::try_out(const std::string& text, System system) {
   std::unique_lock lock(mutex_);
   FirstMain& trial = trials_.emplace_back(outputs_);
   lock.unlock();
   const std::string quiet = "exec >/dev/null 2>&1\n" + text;
   children::start_confined(trial, children::Errand::kTrial, [&] { system(quiet.c_str()); });
-  main_.own_all_of(trial);
+  return trial;
+}
+
+std::set<std::string> Commands::reads_of_trial(const std::string& text, System system) {
+  main_.own_all_of(try_out(text, system));
   return children::take_read_by_trials();
 }
 
@@ -140,7 +144,8 @@ void Commands::refuse_to_build_on_old_work(const Command& first, System system) 
   std::erase_if(old, [&](const std::string& name) { return remakes_.is_fresh(name); });
   if (old.empty()) return;
   children::take_built_on_by_trials();
-  reads_of_trial(first.text(), system);
+  try_out(first.text(), system).remove_own();
+  children::take_read_by_trials();
   const std::set<std::string> built_on = children::take_built_on_by_trials();
   for (const std::string& name : old) {
     if (!built_on.contains(target_of(name))) continue;
@@ -167,16 +172,30 @@ void Commands::refuse_to_repeat_a_part(const Command& first) {
   }
 }
 
+/// Not if it has made an input that is still there. What main() has begun is then just its log.
+bool Commands::has_work_begun_anew(const Command& first) const {
+  bool has_some = false;
+  for (const std::string& path : first.made()) {
+    const std::string name = name_of(AT_FDCWD, path.c_str());
+    if (main_.has_begun(name)) {
+      has_some = true;
+    } else if (main_.is_input(name)) {
+      return false;
+    } else {
+      has_some |= main_.is_amendment() && answer_of(name) >= 0 && remakes_.is_fresh(name);
+    }
+  }
+  return has_some;
+}
+
 bool Commands::misses_its_work(const Command& first) const {
   const auto is_missing = [](const std::string& path) { return answer_of(path) == kNotFound; };
-  const auto is_begun = [&](const std::string& path) {
-    return main_.has_begun(name_of(AT_FDCWD, path.c_str()));
-  };
   const auto holds_work = [&](const std::string& path) {
-    return is_in_working_folder(path) && changed_ns(path) > recorded_ns_ && !is_begun(path);
+    return is_in_working_folder(path) && changed_ns(path) > recorded_ns_ &&
+           !main_.has_begun(name_of(AT_FDCWD, path.c_str()));
   };
   const auto missing = std::ranges::find_if(first.made(), is_missing);
-  if (missing == first.made().end()) return std::ranges::any_of(first.made(), is_begun);
+  if (missing == first.made().end()) return has_work_begun_anew(first);
   const auto at_stake = std::ranges::find_if(first.made(), holds_work);
   if (at_stake == first.made().end() || !has_unknown_program(first.text())) return true;
   fmt::print(stderr,
@@ -226,10 +245,21 @@ void Commands::note_made(Run& run, const std::string& path) const {
   if (main_.is_amendment() && main_.was_input(name)) remakes_.end({name});
 }
 
+/// One text may be run several times, as in different folders. Null if it is new.
+const Command* Commands::record_of_next(const std::string& text) {
+  const std::lock_guard lock(mutex_);
+  auto earlier =
+      std::ranges::count_if(own_, [&](const Run& run) { return run.command.text() == text; });
+  const Command* record = nullptr;
+  for (const Command& command : first_.commands()) {
+    if (command.text() == text && earlier-- >= 0) record = &command;
+  }
+  return record;
+}
+
 int Commands::run(const std::string& text, System system) {
   if (!may_destroy(text)) return start(text, system, children::Errand::kUsual);
-  const auto found = std::ranges::find(first_.commands(), text, &Command::text);
-  const Command* const first = found == first_.commands().end() ? nullptr : &*found;
+  const Command* const first = record_of_next(text);
   const Need need = first != nullptr ? need_of_amendment(*first, system) : Need::kNone;
   const bool is_left_out = first != nullptr && need == Need::kNone && !misses_its_work(*first);
   Run run = is_left_out ? Run{*first} : perform(text, system, first);

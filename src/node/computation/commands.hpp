@@ -61,10 +61,13 @@ class Commands {
   Run perform(const std::string& text, System system, const wire::MainFiles::Command* first);
   void note_made(Run& run, const std::string& path) const;
   bool may_lead_to_a_file(const wire::MainFiles::Command& first) const;
+  const wire::MainFiles::Command* record_of_next(const std::string& text);
+  FirstMain& try_out(const std::string& text, System system);
   std::set<std::string> reads_of_trial(const std::string& text, System system);
   Need need_of_amendment(const wire::MainFiles::Command& first, System system);
   void refuse_to_repeat_a_part(const wire::MainFiles::Command& first);
   void refuse_to_build_on_old_work(const wire::MainFiles::Command& first, System system);
+  bool has_work_begun_anew(const wire::MainFiles::Command& first) const;
   bool misses_its_work(const wire::MainFiles::Command& first) const;
 
   FirstMain& main_;

@@ -111,6 +111,11 @@ bool FirstMain::was_input(const std::string& name) const {
   return earlier_inputs_.contains(entry_of(name));
 }
 
+bool FirstMain::is_input(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return was_input(name) || (files_.contains(name) && files_.at(name).is_input);
+}
+
 void FirstMain::own(const std::string& name) {
   std::string entry = entry_of(name);
   const std::lock_guard lock(own_mutex_);
@@ -124,6 +129,13 @@ bool FirstMain::has_begun(const std::string& name) {
 void FirstMain::own_all_of(FirstMain& other) {
   const std::scoped_lock lock(own_mutex_, other.own_mutex_);
   own_.insert(other.own_.begin(), other.own_.end());
+}
+
+void FirstMain::remove_own() {
+  const std::lock_guard lock(own_mutex_);
+  std::error_code gone;
+  for (auto name = own_.rbegin(); name != own_.rend(); ++name) fs::remove(*name, gone);
+  own_.clear();
 }
 
 void FirstMain::renaming(const std::string& from, const std::string& to, bool is_real) {

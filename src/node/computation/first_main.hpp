@@ -51,6 +51,8 @@ class FirstMain {
   /// For an amendment: whether an input has changed since the job took it.
   bool has_edited_input() const { return has_edited_input_; }
   bool was_input(const std::string& name) const;
+  /// For any later main().
+  bool is_input(const std::string& name);
   /// Whether it is absent or this main()'s own. A last link is not followed.
   bool may_change(const std::string& name);
   /// The same, before it is made. One that is absent is this main()'s own from now on.
@@ -59,6 +61,8 @@ class FirstMain {
   /// Whether this main() has begun that file, where there was none.
   bool has_begun(const std::string& name);
   void own_all_of(FirstMain& other);
+  /// For a trial: removes the files and folders that it has made.
+  void remove_own();
   /// Before a renaming, which unless it `is_real` only seems to succeed.
   void renaming(const std::string& from, const std::string& to, bool is_real);
   /// A link has been made, or has seemed to be.

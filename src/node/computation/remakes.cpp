@@ -24,6 +24,7 @@ namespace {
 
 constexpr Outputs::Mark kRemade = Outputs::Mark::kRemade;
 constexpr std::uint64_t kInTheMaking = 0;
+constexpr std::uint64_t kEdited = 1;  ///< By the user, which holds until it is made anew.
 constexpr const char* kSourcesFile = "/main-sources";
 constexpr int kMostInAFolder = 1000;
 constexpr Answer kMostNotedBytes = 256 << 20;
@@ -153,8 +154,10 @@ bool Remakes::is_overruled(const Command& command) const {
   bool is_so = false;
   for (const std::string& name : inputs_of(command)) {
     const std::int64_t at_ns = version_of(name).modified_ns;
-    if (at_ns <= recorded_ns_ || at_ns >= began_ns_ || is_remade(name) || is_as_kept(name))
-      continue;
+    if (is_fresh(name) || is_remade(name)) continue;
+    const bool was_edited = outputs_.number_of(name, kRemade) == kEdited && at_ns >= 0;
+    if (!was_edited && (at_ns <= recorded_ns_ || is_as_kept(name))) continue;
+    outputs_.mark(name, kRemade, kEdited);
     is_so = true;
     if (at_ns < last_edit_ns_) {
       fmt::print(stderr,
