@@ -17,7 +17,7 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [A late decision can depend on environment variables that a resume lacks](a-result-can-depend-on-the-environment.md).
 - [Nodes share a scratch file that `main()` reads through a pipe](a-scratch-model-was-half-made.md), and can get half a model.
-- [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles three ways of making a model in steps.
+- [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles several ways of making a model in steps.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).

@@ -26,7 +26,7 @@ So a command is still left out if an input that it made is there. The same teste
 **Still open.** A scratch file that `main()` reads only through another command, as by `popen("sort m")`, is not refused. Four nodes finished with half a model in 3 runs of 8. No fix was tried: `create` does not watch what commands read.
 `test_a_scratch_file_that_main_reads_through_a_pipe_is_refused` is expected to fail.
 
-**Cost.** Such a program is refused even where it worked: on one node, or with the file in `/tmp` and one node to a machine. The changelog has the step.
+**Cost.** Such a program is refused even where it worked: on one node, or with the file in `/tmp` and one node to a machine. So is one that opens the file and then renames it. The changelog has the step.
 
 **Tests.** In `tests/e2e/test_own_files.py`, from `test_amend_makes_all_of_a_deck_that_only_a_command_reads` to `test_a_scratch_file_may_be_private_or_unchecked`.
 `test_so_it_is_if_main_uses_up_what_it_makes` held that such a program runs on one node. It now holds that it is refused, and gives the same digest with `--unchecked`.

@@ -553,6 +553,13 @@ def test_amend_follows_a_deck_that_the_mesher_removes(job, model):
         pytest.fail("the job has the old mesh")
 
 
+@still_open("amend-skipped-the-mesher.md")
+def test_a_new_command_adds_nothing_to_the_old_mesh(job, model):
+    setup = "os.system('rm -f mesh'); os.system(f'echo {ARG} >>mesh')"
+    if amended_mesh(job, model, setup).split() == ["1", "2"]:
+        pytest.fail("the job has the old mesh and the new")
+
+
 @still_open("a-scratch-model-was-half-made.md")
 def test_a_scratch_file_that_main_reads_through_a_pipe_is_refused(job, model):
     command = model("os.system('echo 7 >m'); os.popen('sort m').read(); os.remove('m')")
