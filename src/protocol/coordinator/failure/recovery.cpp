@@ -88,7 +88,12 @@ void Recovery::count_setback(NodeId lost) {
     const bool went_to_copies =
         office_.context.has_view() &&
         office_.context.record().restore().source() == wire::Restore::MEMORY;
-    if (victim != nullptr && went_to_copies && is_part_of(before, *victim)) return;
+    // A resize since then may have moved a deadly tile back.
+    const auto& kept = order.kept();
+    const bool lies_as_restored =
+        is_repair(kept) && !kept.is_moving() && kept.layout() == draft.layout().number();
+    if (victim != nullptr && went_to_copies && lies_as_restored && is_part_of(before, *victim))
+      return;
     now.set_first_step(std::max(now.first_step(), before.first_step()));
     now.set_last_step(std::min(now.last_step(), before.last_step()));
     now.set_count(before.count() + 1);
