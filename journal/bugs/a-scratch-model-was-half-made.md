@@ -17,7 +17,8 @@ A node can also read another's half-written file, and nothing tells: the tester 
 - The same tester showed the reverse: after `remove("m"); system("mesher > m")`, a later `main()` did not find `m`, so no job could be made. An input is now back once its command has been left out.
 
 **The first fix was too wide,** as another independent tester found. A temporary log that `main()` began and the mesher added to made every node mesh again, and `amend` overwrite a model that the user had edited.
-So a command is still left out if an input that it made is there. The same tester showed three older bugs, now mended:
+So a command is still left out if an input that it made is there, unless a later command reads the begun file.
+That last condition came from a third tester, who showed that the narrower rule meshed a raw deck, and took a log that `amend` had written afresh for a deck. The second tester showed three older bugs, now mended:
 
 - An edit was kept by one `amend` and overwritten by the next, if the deck was temporary and so always new. JOB now notes the edit.
 - `amend` wrote a deck afresh, left out its filter, and meshed the raw deck. The filter is now run, or `amend` refused.

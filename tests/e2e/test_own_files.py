@@ -484,6 +484,20 @@ os.system('cp 2/m mesh')"""
     assert amended_mesh(job, model, setup) == "2"
 
 
+def test_amend_filters_a_deck_by_a_command_that_also_makes_an_input(job, model):
+    setup = """
+pathlib.Path('deck').write_text('1\\n')
+os.system('cat 2/s >>deck; wc -l <deck >count'); os.system('sort deck >mesh')
+open('count').read(); os.remove('deck')"""
+    assert amended_mesh(job, model, setup).split() == ["1", "2"]
+
+
+def test_amend_runs_no_command_for_the_sake_of_a_log_that_stays(job, model):
+    commands = ["cat 1/s >mid; echo ok >>log", "sed -i s/1/5/ mid", "cp mid mesh"]
+    calls = "; ".join(f"os.system({text!r})" for text in commands)
+    assert amended_mesh(job, model, f"pathlib.Path('log').write_text('top'); {calls}") == "5"
+
+
 def test_main_may_remove_an_input_before_a_command_makes_it(job, model):
     setup = "pathlib.Path('m').unlink(True); os.system('echo 7 >m'); assert int(open('m').read())"
     run_and_extend(job, model(setup))

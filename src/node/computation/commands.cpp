@@ -172,20 +172,35 @@ void Commands::refuse_to_repeat_a_part(const Command& first) {
   }
 }
 
-/// Not if it has made an input that is still there. What main() has begun is then just its log.
+bool Commands::is_source_of_a_later_command(const Command& first, const std::string& name) const {
+  const auto is_it = [&](const std::string& path) {
+    return name_of(AT_FDCWD, path.c_str()) == name;
+  };
+  for (auto later = first_.commands().rbegin(); &*later != &first; ++later) {
+    if (std::ranges::none_of(later->made(), is_it) &&
+        std::ranges::any_of(all_words_of(later->text()), is_it))
+      return true;
+  }
+  return false;
+}
+
+/// If it has made an input that is still there, a begun file that no later command reads is a log.
 bool Commands::has_work_begun_anew(const Command& first) const {
-  bool has_some = false;
+  bool has_begun_one = false;
+  bool has_input = false;
   for (const std::string& path : first.made()) {
     const std::string name = name_of(AT_FDCWD, path.c_str());
     if (main_.has_begun(name)) {
-      has_some = true;
+      has_begun_one = true;
     } else if (main_.is_input(name)) {
-      return false;
-    } else {
-      has_some |= main_.is_amendment() && answer_of(name) >= 0 && remakes_.is_fresh(name);
+      has_input = true;
+      continue;
+    } else if (!main_.is_amendment() || answer_of(name) < 0 || !remakes_.is_fresh(name)) {
+      continue;
     }
+    if (is_source_of_a_later_command(first, name)) return true;
   }
-  return has_some;
+  return has_begun_one && !has_input;
 }
 
 bool Commands::misses_its_work(const Command& first) const {

@@ -67,6 +67,8 @@ class Commands {
   Need need_of_amendment(const wire::MainFiles::Command& first, System system);
   void refuse_to_repeat_a_part(const wire::MainFiles::Command& first);
   void refuse_to_build_on_old_work(const wire::MainFiles::Command& first, System system);
+  bool is_source_of_a_later_command(const wire::MainFiles::Command& first,
+                                    const std::string& name) const;
   bool has_work_begun_anew(const wire::MainFiles::Command& first) const;
   bool misses_its_work(const wire::MainFiles::Command& first) const;
 
