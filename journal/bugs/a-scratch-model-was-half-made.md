@@ -18,7 +18,9 @@ A node can also read another's half-written file, and nothing tells: the tester 
 
 **The first fix was too wide,** as another independent tester found. A temporary log that `main()` began and the mesher added to made every node mesh again, and `amend` overwrite a model that the user had edited.
 So a command is still left out if an input that it made is there, unless a later command reads the begun file.
-That last condition came from a third tester, who showed that the narrower rule meshed a raw deck, and took a log that `amend` had written afresh for a deck. The second tester showed three older bugs, now mended:
+That last condition came from a third tester, who showed that the narrower rule meshed a raw deck, and took a log that `amend` had written afresh for a deck. That fix in turn ran a mesher past all of `amend`'s checks whenever `grep` looked at its log, which overwrote an edit or doubled a part.
+Such a command now goes through the same checks as any that is stale, and a later command counts only if it may lead to a file.
+The note of an edit never ended either, and froze the model in silence: `amend` now asks the user to choose once a lasting source changes. Each of the first three versions had a regression. The second tester showed three older bugs, now mended:
 
 - An edit was kept by one `amend` and overwritten by the next, if the deck was temporary and so always new. JOB now notes the edit.
 - `amend` wrote a deck afresh, left out its filter, and meshed the raw deck. The filter is now run, or `amend` refused.

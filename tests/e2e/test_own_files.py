@@ -498,6 +498,21 @@ def test_amend_runs_no_command_for_the_sake_of_a_log_that_stays(job, model):
     assert amended_mesh(job, model, f"pathlib.Path('log').write_text('top'); {calls}") == "5"
 
 
+@pytest.mark.parametrize("change, expected", [("", ["1", "2"]), ("echo 7 >mesh", ["7"])])
+def test_a_command_that_checks_the_log_has_no_mesh_made_again(job, model, change, expected):
+    commands = ["cp 1/s mesh", "cat 2/s >>mesh; echo ok >>log", "grep -q ok log"]
+    calls = "; ".join(f"os.system({text!r})" for text in commands)
+    setup = f"pathlib.Path('log').write_text('top'); {calls}"
+    assert amended_mesh(job, model, setup, change).split() == expected
+
+
+def test_amend_does_not_choose_between_an_adopted_edit_and_a_new_deck(job, model):
+    setup = "pathlib.Path('deck').write_text(ARG); os.system('sort deck >mesh')"
+    assert amended_mesh(job, model, setup, "echo 7 >mesh") == "7"
+    newer = [sys.executable, "model.py", "9", "3"]
+    assert "`touch` it to keep it" in job.refused("amend", "--", *newer)
+
+
 def test_main_may_remove_an_input_before_a_command_makes_it(job, model):
     setup = "pathlib.Path('m').unlink(True); os.system('echo 7 >m'); assert int(open('m').read())"
     run_and_extend(job, model(setup))

@@ -129,7 +129,7 @@ Commands::Need Commands::need_of_amendment(const Command& first, System system) 
   // A trial would make what is missing, and so hide that the command is needed.
   const bool is_incomplete = std::ranges::any_of(first.made(), is_missing);
   const bool is_stale =
-      remakes_.has_new_source(first, named) || remakes_.is_undone(first) ||
+      remakes_.has_new_source(first, named) || remakes_.is_undone(first) || has_fresh_deck(first) ||
       (!is_incomplete && remakes_.has_new_source(first, reads_of_trial(first.text(), system)));
   // main() may hand on what it has read by other means than a file.
   const bool may_be_stale = !inputs.empty() && main_.has_edited_input();
@@ -177,30 +177,32 @@ bool Commands::is_source_of_a_later_command(const Command& first, const std::str
     return name_of(AT_FDCWD, path.c_str()) == name;
   };
   for (auto later = first_.commands().rbegin(); &*later != &first; ++later) {
-    if (std::ranges::none_of(later->made(), is_it) &&
+    if (may_lead_to_a_file(*later) && std::ranges::none_of(later->made(), is_it) &&
         std::ranges::any_of(all_words_of(later->text()), is_it))
       return true;
   }
   return false;
 }
 
-/// If it has made an input that is still there, a begun file that no later command reads is a log.
+/// Whether it works on a file that this amendment has written afresh, for a later command.
+bool Commands::has_fresh_deck(const Command& first) const {
+  return std::ranges::any_of(first.made(), [&](const std::string& path) {
+    const std::string name = name_of(AT_FDCWD, path.c_str());
+    return answer_of(name) >= 0 && !main_.was_input(name) && remakes_.is_fresh(name) &&
+           is_source_of_a_later_command(first, name);
+  });
+}
+
+/// Not if it has made an input that is still there. What main() has begun may then be just its log.
 bool Commands::has_work_begun_anew(const Command& first) const {
-  bool has_begun_one = false;
-  bool has_input = false;
+  bool has_some = false;
   for (const std::string& path : first.made()) {
     const std::string name = name_of(AT_FDCWD, path.c_str());
-    if (main_.has_begun(name)) {
-      has_begun_one = true;
-    } else if (main_.is_input(name)) {
-      has_input = true;
-      continue;
-    } else if (!main_.is_amendment() || answer_of(name) < 0 || !remakes_.is_fresh(name)) {
-      continue;
-    }
-    if (is_source_of_a_later_command(first, name)) return true;
+    const bool is_begun = main_.has_begun(name);
+    if (!is_begun && main_.is_input(name)) return false;
+    has_some |= is_begun;
   }
-  return has_begun_one && !has_input;
+  return has_some;
 }
 
 bool Commands::misses_its_work(const Command& first) const {

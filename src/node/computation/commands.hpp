@@ -69,6 +69,7 @@ class Commands {
   void refuse_to_build_on_old_work(const wire::MainFiles::Command& first, System system);
   bool is_source_of_a_later_command(const wire::MainFiles::Command& first,
                                     const std::string& name) const;
+  bool has_fresh_deck(const wire::MainFiles::Command& first) const;
   bool has_work_begun_anew(const wire::MainFiles::Command& first) const;
   bool misses_its_work(const wire::MainFiles::Command& first) const;
 

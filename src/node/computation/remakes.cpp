@@ -84,17 +84,22 @@ void Remakes::note_sources(store::Disk& job, const wire::Computation& computatio
   store::replace_file(job, computation.folder() + kSourcesFile, "new", lines);
 }
 
-bool Remakes::is_new(const std::string& source) const {
-  if (placed_ns(source) < 0) return false;
+std::optional<std::uint64_t> Remakes::noted_fingerprint_of(const std::string& source) const {
   const std::string home = variable(kMovedToVariable);
   const std::uint64_t own = key_of(source, home.empty() ? name_of(AT_FDCWD, ".") : home);
-  const std::int64_t at_ns = version_of(source).modified_ns;
-  const bool is_touched = at_ns > recorded_ns_ && at_ns < began_ns_;
   std::ifstream noted(folder_ + kSourcesFile);
   for (std::uint64_t key = 0, hash = 0; noted >> key >> hash;) {
-    if (key == own) return is_touched || hash != fingerprint_of(source);
+    if (key == own) return hash;
   }
-  return placed_ns(source) > recorded_ns_;
+  return std::nullopt;
+}
+
+bool Remakes::is_new(const std::string& source) const {
+  if (placed_ns(source) < 0) return false;
+  const std::int64_t at_ns = version_of(source).modified_ns;
+  const bool is_touched = at_ns > recorded_ns_ && at_ns < began_ns_;
+  const auto noted = noted_fingerprint_of(source);
+  return noted ? is_touched || noted != fingerprint_of(source) : placed_ns(source) > recorded_ns_;
 }
 
 Remakes::Remakes(std::string folder, std::int64_t recorded_ns, FirstMain& main, Outputs& outputs)
@@ -112,6 +117,7 @@ bool Remakes::has_new_source(const Command& command, const std::set<std::string>
     if (made.contains(name) || is_the_machines(name) || is_installed(name) || !is_new(name))
       continue;
     has_one = true;
+    if (!is_fresh(name) || noted_fingerprint_of(name)) has_changed_source_ = true;
     if (const std::int64_t at_ns = version_of(name).modified_ns; at_ns < began_ns_)
       last_edit_ns_ = std::max<std::int64_t>(last_edit_ns_, at_ns);
   }
@@ -159,7 +165,7 @@ bool Remakes::is_overruled(const Command& command) const {
     if (!was_edited && (at_ns <= recorded_ns_ || is_as_kept(name))) continue;
     outputs_.mark(name, kRemade, kEdited);
     is_so = true;
-    if (at_ns < last_edit_ns_) {
+    if (at_ns < last_edit_ns_ || (at_ns <= recorded_ns_ && has_changed_source_)) {
       fmt::print(stderr,
                  "bellows: {} has been edited, and after it a file from which `{}` makes it; "
                  "remove it to have it made anew, or `touch` it to keep it\n",

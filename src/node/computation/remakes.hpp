@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -41,6 +42,7 @@ class Remakes {
 
  private:
   bool is_remade(const std::string& name) const;
+  std::optional<std::uint64_t> noted_fingerprint_of(const std::string& source) const;
   bool is_new(const std::string& source) const;
   bool is_as_kept(const std::string& name) const;
 
@@ -49,7 +51,8 @@ class Remakes {
   const std::int64_t began_ns_;
   FirstMain& main_;
   Outputs& outputs_;
-  std::atomic<std::int64_t> last_edit_ns_ = 0;  ///< Of any source so far: commands form chains.
+  std::atomic<std::int64_t> last_edit_ns_ = 0;    ///< Of any source so far: commands form chains.
+  std::atomic<bool> has_changed_source_ = false;  ///< A temporary one only seems new.
 };
 
 }  // namespace bellows::node
