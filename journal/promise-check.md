@@ -889,3 +889,29 @@ Each expected failure in `tests/known` at `e834612a` still failed, but for the o
 | The estimate for one leaver, with skewed costs | It is now [expected to fail](bugs/sizing-does-not-know-of-costly-tiles.md) |
 
 **Not exercised by these rounds:** Slurm, strangers, wrong nodes, wrong clocks and most kinds of sickness.
+
+## The check after the last fixes to the protocol
+
+It ran on `dae06b7f`, beside a full CI, at a load of about 200 on 32 cores. So it says little about time. Later commits changed which commands `amend` repeats, and which newcomers an aborted drain keeps.
+
+**42 rounds** of 14 scenes, from seed 2500000, had three racks, Slurm, strangers, wrong nodes and six jobs of 112 nodes. None had a wrong answer or a lost save, and 37 had no breach.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| B14 | All three of `wrong` | As before: the job stops when its results are in doubt |
+| D14 | `strangers` 2500021 | No checkpoint for 133 s: five of the first nodes died within 4 s, and the job waited 120 s for them |
+| D10 | `hosts` 2500017 | **New, and not traced.** The last working node of one host was released while newcomers on that host were being seeded. The next save had both copies of a tile on the other host, until the grow 1 s later. It was seen once, and has no test |
+
+**An independent tester's own checker** judged 65 jobs on `c8634ebc`, two of them of 120 and 130 nodes: 32,476 requests and 863 rollbacks. The 61 that finished had the right digest.
+It held 108 promises, many only in part, broke 15 and did not run 5. The six bugs that repeated have pages. These were seen once, and are not traced:
+
+- With both copies of a frame damaged, the job failed instead of going back to its checkpoint.
+- With every copy of a tile damaged or lost, it tried checkpoints for 45 to 100 s, and leavers were late.
+- A resume waited 140 s for one node that refused connections.
+- A swap of all nodes stalled for 2.9 s on crowded cores, and a release that was estimated at 4.6 s took 17.6 s.
+
+**The reproductions of earlier bugs.** Of 296 that were run, 292 showed their bug gone and none showed it. The 78 on saves, deadlines and timing ran on `95debe71`, and the rest on `dae06b7f`.
+Four could not set their scene: one needs a build of an old commit, one an SFTP server, one exports a job whose edited settings are now refused, and one timed out. The seven that time supersteps need idle cores, and were not run.
+
+**`tests/known`,** three at a time: 15 passed, 25 failed as expected, and two that may go either way passed, among them the job of 1,000 nodes. Two refused to run on busy cores.
+One that used to pass failed: [cut-off leavers](bugs/a-leaver-that-is-cut-off-stays.md) now stay until their save is on disk. It keeps its limits, and is expected to fail.

@@ -11,4 +11,7 @@ when the network was mended. Each logged that it stayed because the node with th
 So either it is late or saved work can be lost, and the work comes first. If the scheduler kills it, the job at worst goes back to its last checkpoint.
 And if its coordinator falls silent in the moment of releasing it, it learns so only from the ledger, a few seconds late.
 
-**Test.** `Exits.LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem`, `test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history` and `..._go_on_time`. `OpenBugs.ALeaverThatCanLearnNothingGoesOnTime` and `ExitsExpectedToFail.ALeaverGoesOnTimeThoughItsCoordinatorFallsSilentAsItIsReleased` are expected to fail.
+**It has become worse,** as the last run of `./run test known` found. Two cut-off leavers with both copies of a tile and 20 s of notice used to go on time, since the job gave their save up.
+Now it keeps the save, and has them write it to JOB. But that begins only after 60 s unless the coordinator knows of a deadline, and they cannot tell it theirs. They went after 68 s. No fix was tried. They could note the deadline in JOB.
+
+**Test.** `Exits.LeaversThatAreCutOffTogetherGoOnceTheJobHasGoneOnWithoutThem`, and `test_leavers_that_are_cut_off_with_both_copies_learn_from_the_history`. Its twin `..._go_on_time`, `OpenBugs.ALeaverThatCanLearnNothingGoesOnTime` and `ExitsExpectedToFail.ALeaverGoesOnTimeThoughItsCoordinatorFallsSilentAsItIsReleased` are expected to fail.

@@ -19,6 +19,8 @@ Every earlier change then has an earlier stamp, and every later one does not. It
 
 **Cost.** Up to 16 ms for each command of `main()` that may change a file, or 2 s with whole seconds, at `create` and `amend` only.
 
+**Not mended.** With whole seconds, `amend` can empty a log if `create` and the whole run fell within one second, and eight tests of the loop's files fail there. They were not all traced.
+
 **Not tried.** A file server whose clock differs from the machine's by more than a command takes.
 
 **Lesson.** A run of CI under load hides the races that need speed. Run the end-to-end tests on an idle machine too.

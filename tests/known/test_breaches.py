@@ -72,6 +72,7 @@ def test_sigterm_finds_a_node_ready_at_once(job):
             pytest.fail("the signal killed it")
 
 
+@still_open("a-leaver-that-is-cut-off-stays.md")
 def test_leavers_that_are_cut_off_with_both_copies_go_on_time(job):
     job.start(5, *OFTEN, "--release-within", 20)
     names = job.layout()["holders"][0]

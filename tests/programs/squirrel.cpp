@@ -240,7 +240,7 @@ void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
 
 std::string name_of_probe(std::size_t nth, int year) {
   if (nth < 2) return (nth == 0 ? "co." : "co2.") + std::to_string(year);
-  return "year" + std::to_string(year) + "-probe" + std::to_string(nth);
+  return "year" + std::to_string(year) + "-probe" + std::to_string(nth - 2);
 }
 
 /// The loop goes on in other files than it began with.
@@ -380,7 +380,7 @@ int main(int argc, char** argv) {
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
   std::vector<std::ofstream> probes;
-  while (name == "probes" && probes.size() < 12)
+  while (name == "probes" && probes.size() < 14)
     probes.emplace_back(name_of_probe(probes.size(), 2));
   Ways ways;
   add_wrong_ways(ways);
