@@ -16,6 +16,6 @@ Calls that fail on one host only do not blame the program by their number, while
 **A wrong guess.** The first version asked the draft how the job had been restored. A new term's draft has no restore, so a rack with the coordinator in it still failed the job.
 
 **A regression,** found by a second reader on real processes. Balancing moved a deadly tile back to its host during each replay, so no death counted, and all nodes died with no checkpoint.
-A loss is now excused only while the job has the layout and the save of its recovery. Only that reader's script shows this.
+A loss is now excused only while the job has the layout and the save of its recovery. `Setbacks.DeathsOnOneHostCountIfTilesHaveMovedBetweenThem` fails without that.
 
 **Test.** `Setbacks`, in `tests/scripted`.

@@ -8,6 +8,7 @@ namespace {
 using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Not;
 
 class Setbacks : public Script {
  protected:
@@ -79,6 +80,29 @@ TEST_P(Setbacks, ADeadlyTileStillCountsInRacks) {
 TEST_P(Setbacks, AndOnFewHosts) {
   begin_in_groups(2, false);
   expect_each_death_of_one_tiles_owner_to_count();
+}
+
+// A resize during the replay may take a deadly tile back to the host that it came from.
+TEST_P(Setbacks, DeathsOnOneHostCountIfTilesHaveMovedBetweenThem) {
+  constexpr int kNodes = 6;
+  constexpr int kDeaths = 3;
+  adjust_ = [](Scenario& scenario) {
+    scenario.settings.set_save_every(60);
+    for (int number = 1; number <= kDeaths + 1; ++number) scenario.machines.at(number).host = 1;
+  };
+  begin(kNodes, kDeaths);
+  const Step deadly = node(0).gauges().step + 40;
+  for (int death = 1; death <= kDeaths; ++death) {
+    require(node(0).gauges().step < deadly, "the resize took longer than the replay");
+    run_until([&] { return node(0).gauges().step >= deadly; });
+    node(death).crash();
+    run_until_event("rollback");
+    if (death == kDeaths) break;
+    start(kNodes + death);
+    run_until_event("resize_commit");
+  }
+  EXPECT_THAT(warnings(), Contains(HasSubstr("set back 3 times")));
+  EXPECT_THAT(events("checkpoint"), Not(IsEmpty()));
 }
 
 }  // namespace
