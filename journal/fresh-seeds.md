@@ -81,5 +81,5 @@ In 1100820023, a node crashed just after it was asked back, and its successor of
 
 ## 20,000 more, after keepers came to follow memory
 
-From 1,300,000,000, all with `--last-copy`: 6,000 mixed, 4,000 rough, 8,000 storms, and 2,000 with several sick nodes. One failed, [1300001121](bugs/a-released-newcomer-had-the-last-copy.md), and did so before that change too.
+From 1,300,000,000, all with `--last-copy`: 6,000 mixed, 4,000 rough, 8,000 storms, and 2,000 with several sick nodes. One failed, [1300001121](bugs/a-released-newcomer-had-the-last-copy.md), and did so before that change too. It has been mended since.
 The late leaver 1200020389 passes now, only because the record is a few bytes longer. **It does not count as mended.** Seed 92000178 still shows a late leaver.

@@ -41,7 +41,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
-- [After two losses, a newcomer with the last copy of a tile can be released](a-released-newcomer-had-the-last-copy.md).
 - [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
 - [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
@@ -189,6 +188,7 @@ Each departs from promise 5, and costs only time.
 - [An export whose end had become zeros was loaded](a-destroyed-seal-passed-for-none.md)
 - [A history that was emptied under its writer passed `verify`](an-emptied-history-passed-verify.md)
 - [A history that was replaced by a copy swallowed all later output](a-replaced-history-swallowed-the-output.md)
+- [After two losses, a newcomer with the last copy of a tile was released](a-released-newcomer-had-the-last-copy.md)
 - [A holder showed no life while it rejoined, and the save was given up](a-rejoining-holder-showed-no-life.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)
 - [After a deep shrink, the first newcomers waited for the last](a-regrow-with-a-crash-is-slow.md)

@@ -177,9 +177,7 @@ bool Holders::enlist_leavers() {
   const auto& record = office_.draft();
   bool has_enlisted = false;
   for (const auto& member : record.members()) {
-    if (!member.has_deadline() || !may_enlist(record, member) ||
-        (!member.has_left_tree() &&
-         std::ranges::count(record.workers(), member.info().name()) == 0))
+    if (!member.has_deadline() || !may_enlist(record, member) || !may_have_copies(record, member))
       continue;
     office_.changes.set_working(member.info().id(), true);
     has_enlisted = true;

@@ -348,7 +348,11 @@ void Draft::abort_resizes(const std::string& why) {
     event.set_resize(resize.id());
     event.set_why(why);
   }
-  edit().clear_resizes();
+  for (auto& member : *edit().mutable_members()) {
+    if (!member.working() && receives_in_drain(record_, member.info().id()))
+      member.set_was_in_drain(true);
+  }
+  record_.clear_resizes();
 }
 
 // ---- Eras, and the end.

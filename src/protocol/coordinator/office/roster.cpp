@@ -84,6 +84,11 @@ bool receives_in_drain(const wire::Record& record, NodeId node) {
   });
 }
 
+bool may_have_copies(const wire::Record& record, const wire::Member& member) {
+  return member.has_left_tree() || member.was_in_drain() ||
+         std::ranges::count(record.workers(), member.info().name()) > 0;
+}
+
 void arrange_tree(wire::Record& record, const wire::Record& previous,
                   const std::set<NodeId>& may_be_dead) {
   // Leavers come late, so that they are leaves, and the tree that is in use outlasts their going.

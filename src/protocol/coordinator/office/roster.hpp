@@ -25,6 +25,9 @@ bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Secon
 
 bool receives_in_drain(const wire::Record& record, NodeId node);
 
+/// For a member that does no work, and so lists none.
+bool may_have_copies(const wire::Record& record, const wire::Member& member);
+
 /// Puts the members in the order of the tree: the coordinator, those who stay, leavers, those
 /// that may be dead, newcomers. As many as can keep their position in `previous`. Counts a new
 /// shape if the working part has changed.

@@ -277,7 +277,7 @@ bool Releaser::waits_for_repair(const wire::Member& leaver) const {
   if (leaver.has_left_tree()) return true;
   if (office_.is_running() && !office_.lacks_second_copies()) return false;
   return office_.context.job_time() < leaver.deadline() - office_.last_moments() &&
-         std::ranges::count(office_.draft().workers(), leaver.info().name()) > 0;
+         may_have_copies(office_.draft(), leaver);
 }
 
 bool Releaser::may_go(const wire::Member& leaver) {
