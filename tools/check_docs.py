@@ -66,7 +66,9 @@ def misplaced_bugs() -> Iterator[str]:
 def complaints() -> Iterator[str]:
     tree = [path for name in FOLDERS for path in (ROOT / name, *(ROOT / name).rglob("*"))]
     for page in [*ROOT.glob("*.md"), *(path for path in tree if path.suffix == ".md")]:
-        for complaint in [*broken_links(page), *stale_paths(page, tree)]:
+        # A page of the journal names files as they were when it was written.
+        stale = [] if BUGS.parent in page.parents else stale_paths(page, tree)
+        for complaint in [*broken_links(page), *stale]:
             yield f"{page.relative_to(ROOT)}: {complaint}"
     yield from unlisted_entries(BUGS.parent)
     yield from unlisted_entries(BUGS)

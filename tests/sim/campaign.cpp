@@ -74,6 +74,8 @@ void work(const Campaign& campaign, Board& board, Board::Worker& worker) {
         run_seed(seed, campaign.overrides, Verbosity::kQuiet).fingerprint != verdict.fingerprint) {
       verdict.failure = "replay: the second run was not like the first";
     }
+    if (campaign.print_fingerprints)
+      fmt::print("fingerprint {} {:016x}\n", seed, verdict.fingerprint);
     if (verdict.is_wrong_unseen) ++board.unseen_wrong_answers;
     worker.simulated_s += verdict.simulated_s;
     add(worker.coverage, verdict.coverage);

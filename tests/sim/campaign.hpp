@@ -15,6 +15,7 @@ struct Campaign {
   unsigned jobs = 1;
   std::uint64_t most_failures = 0;  ///< It stops after about so many.
   bool print_coverage = false;
+  bool print_fingerprints = false;
   /// For each seed that is known to fail, its failure. Any other outcome counts as one.
   std::map<std::uint64_t, std::string> known;
 };

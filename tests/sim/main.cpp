@@ -102,6 +102,7 @@ int simulate(int argc, char** argv) {
   app.add_option("--jobs", campaign.jobs, "Worker processes")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
   app.add_flag("--coverage", campaign.print_coverage, "Print how often each fault met each phase");
+  app.add_flag("--fingerprints", campaign.print_fingerprints, "Print a hash of each seed's run");
   app.add_option_function<std::string>(
       "--known", [&](const auto& mix) { add_known(mix, campaign); },
       "Show, and do not count, what known-failures.txt lists for this mix");
