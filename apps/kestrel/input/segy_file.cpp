@@ -1,8 +1,7 @@
 #include "input/segy_file.hpp"
 
 #include <fmt/core.h>
-
-#include <bellows/hdf5.hpp>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -78,11 +77,10 @@ SegyFile::Header decode_header(Index trace, const SegyBytes& bytes, double unit_
 
 }  // namespace
 
-SegyFile::SegyFile(std::string path) : path_(std::move(path)) {
-  stream_.rdbuf()->pubsetbuf(nullptr, 0);  // Reads are small and far apart.
-  stream_.open(path_, std::ios::binary | std::ios::ate);
-  if (!stream_) refuse("is missing or cannot be read; check the path on every node");
-  file_bytes_ = stream_.tellg();
+SegyFile::SegyFile(std::string path)
+    : path_(std::move(path)), file_(std::fopen(path_.c_str(), "rbe"), std::fclose) {
+  if (!file_) refuse("is missing or cannot be read; check the path on every node");
+  file_bytes_ = lseek(fileno(file_.get()), 0, SEEK_END);
   if (file_bytes_ < kHeadBytes) refuse("is truncated, or is none of HDF5, NetCDF and SEG-Y");
   head_ = bytes_at(0, kHeadBytes);
   find_format();
@@ -164,8 +162,8 @@ bool SegyFile::is_in_feet() const {
 }
 
 double SegyFile::unit_m() const {
-  static const double foot_m = bellows::unit_factor("ft", "m");
-  return is_in_feet() ? foot_m : 1;
+  constexpr double kFootM = 0.3048;
+  return is_in_feet() ? kFootM : 1;
 }
 
 bool SegyFile::is_from_segyio() const {
@@ -223,9 +221,8 @@ std::vector<double> SegyFile::read(const Header& header, Index first, Index last
 
 SegyBytes SegyFile::bytes_at(Index offset, Index count) const {
   SegyBytes result{std::string(count, '\0'), head_.is_little_endian};
-  const std::lock_guard lock(mutex_);
-  stream_.clear();
-  if (!stream_.seekg(offset).read(result.bytes.data(), count)) refuse("cannot be read");
+  if (pread(fileno(file_.get()), result.bytes.data(), count, offset) != count)
+    refuse("cannot be read");
   return result;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
-#include <fstream>
-#include <mutex>
+#include <cstdio>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -72,8 +72,8 @@ class SegyFile {
   [[noreturn]] void refuse(const std::string& complaint) const;
 
   std::string path_;
-  mutable std::mutex mutex_;
-  mutable std::ifstream stream_;
+  /// Read only by pread, since a stream's position would be state that kernels change.
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   Index file_bytes_ = 0;
   SegyBytes head_;  ///< The text header and the binary one.
   int format_ = 0;

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <condition_variable>
-#include <memory>
 #include <mutex>
 #include <vector>
 
@@ -42,7 +41,7 @@ class Load {
   /// Charges a tile's cost over its own lifetime, which real work counts towards.
   class Charge {
    public:
-    Charge(Load& load, const Box& box);
+    Charge(const Load& load, const Box& box);
     Charge(const Charge&) = delete;
     Charge& operator=(const Charge&) = delete;
     ~Charge();
@@ -64,8 +63,7 @@ class Load {
   std::vector<Region> regions_;
   Index rounds_per_cell_;
   double seconds_per_cell_;
-  /// On the heap, since kernels may not keep changing a variable of main().
-  std::unique_ptr<SharedProcessor> processor_ = std::make_unique<SharedProcessor>();
+  SharedProcessor* processor_ = nullptr;  ///< Only with --pace. It lasts as long as the process.
 };
 
 }  // namespace kestrel
