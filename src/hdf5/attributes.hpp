@@ -8,7 +8,7 @@
 
 #include "hdf5/array_file.hpp"
 
-// The attributes of HDF5's objects. The caller holds lock_library().
+// The attributes of HDF5's objects. The caller holds a LibraryLock.
 
 namespace bellows::hdf5 {
 

@@ -6,13 +6,28 @@
 
 namespace bellows::hdf5 {
 
-std::unique_lock<std::mutex> lock_library() {
-  static std::mutex mutex;
-  std::unique_lock lock(mutex);
-  // HDF5 1.10 crashes in its exit handler after a file has failed to close, as on a full disk.
-  H5dont_atexit();
+LibraryLock::LibraryLock() {
+  static std::recursive_mutex mutex;
+  lock_ = std::unique_lock(mutex);
+  void* data = nullptr;
+#ifndef H5_NO_DEPRECATED_SYMBOLS
+  // A handler can be asked for only by the version of the interface that set it.
+  if (unsigned is_v2 = 1; H5Eauto_is_v2(H5E_DEFAULT, &is_v2) >= 0 && is_v2 == 0) {
+    H5E_auto1_t handler = nullptr;
+    H5Eget_auto1(&handler, &data);
+    restore_printing_ = [=] { H5Eset_auto1(handler, data); };
+    H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+    return;
+  }
+#endif
+  H5E_auto2_t handler = nullptr;
+  H5Eget_auto2(H5E_DEFAULT, &handler, &data);
+  restore_printing_ = [=] { H5Eset_auto2(H5E_DEFAULT, handler, data); };
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  return lock;
+}
+
+LibraryLock::~LibraryLock() {
+  restore_printing_();
 }
 
 void throw_last_error() {

@@ -3,14 +3,26 @@
 #include <hdf5.h>
 
 #include <array>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <utility>
 
 namespace bellows::hdf5 {
 
-/// To be held while HDF5 is used: not every site's is built thread-safe.
-std::unique_lock<std::mutex> lock_library();
+/// To be held while HDF5 is used: not every site's is built thread-safe. The program may use HDF5
+/// too, so HDF5 is kept from printing its errors only meanwhile. A thread may hold several.
+class LibraryLock {
+ public:
+  LibraryLock();
+  LibraryLock(const LibraryLock&) = delete;
+  LibraryLock& operator=(const LibraryLock&) = delete;
+  ~LibraryLock();
+
+ private:
+  std::unique_lock<std::recursive_mutex> lock_;
+  std::function<void()> restore_printing_;
+};
 
 /// Throws Error with the innermost reason on HDF5's error stack.
 [[noreturn]] void throw_last_error();

@@ -59,8 +59,12 @@ bool is_as_bellows_left_it(hid_t file) {
 class Hdf5File : public ArrayFile {
  public:
   explicit Hdf5File(const std::string& path) {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+    // HDF5 shares one state among all openings of a file by one driver, and refuses those whose
+    // options differ. This driver is the usual one under another name, as it is told to log
+    // nothing. So the program may open the same file, in any way.
+    checked(H5Pset_fapl_log(*access, nullptr, 0, 0));
     // Parallel file systems often refuse locks, and readers need none.
     checked(H5Pset_file_locking(*access, false, true));
     file_ = checked(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access));
@@ -68,12 +72,12 @@ class Hdf5File : public ArrayFile {
   Hdf5File(const Hdf5File&) = delete;
   Hdf5File& operator=(const Hdf5File&) = delete;
   ~Hdf5File() override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     H5Fclose(file_);
   }
 
   std::vector<std::string> names() const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     std::vector<std::string> names = links_beside(file_);
     std::erase_if(names, [&](const std::string& name) { return !is_variable(name); });
     for (std::string& name : names) {
@@ -84,12 +88,12 @@ class Hdf5File : public ArrayFile {
   }
 
   bool has(const std::string& name) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     return is_variable(stored_name(name));
   }
 
   std::optional<Place> target_of(const std::string& name) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     H5L_info_t link{};
     if (H5Lget_info(file_, name.c_str(), &link, H5P_DEFAULT) < 0) return std::nullopt;
     const Handle object(H5Oopen(file_, name.c_str(), H5P_DEFAULT));
@@ -102,7 +106,7 @@ class Hdf5File : public ArrayFile {
   }
 
   Variable outline(const std::string& name) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     const Handle data = open(name);
     Variable variable{.type = name_of_type(*Handle(H5Dget_type(*data))),
                       .attributes = {{"coordinates", attribute_of(*data, "coordinates")}}};
@@ -111,7 +115,7 @@ class Hdf5File : public ArrayFile {
   }
 
   Variable describe(const std::string& name) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     const Handle data = open(name);
     const std::string type = name_of_type(*Handle(H5Dget_type(*data)));
     return {type, dimensions_of(*data, fs::path("/") / name), attributes_of(*data),
@@ -119,7 +123,7 @@ class Hdf5File : public ArrayFile {
   }
 
   void check_whole(const std::string& name) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     const Handle data = open(name);
     check_filters(*data);
     check_sources(*data);
@@ -127,7 +131,7 @@ class Hdf5File : public ArrayFile {
   }
 
   void verify(const std::string& name) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     for_each_store(*open(name), [](hid_t data) {
       const haddr_t offset = H5Dget_offset(data);
       const Handle home(H5Iget_file_id(data));
@@ -141,7 +145,7 @@ class Hdf5File : public ArrayFile {
 
   std::vector<Number> read(const std::string& name, const std::vector<Index>& first,
                            const std::vector<Index>& size) const override {
-    const auto lock = lock_library();
+    const LibraryLock lock;
     const std::vector<hsize_t> start(first.begin(), first.end()), count(size.begin(), size.end());
     const Handle data = open(name);
     const Handle from(H5Dget_space(*data));
@@ -184,7 +188,7 @@ class Hdf5File : public ArrayFile {
 }  // namespace
 
 bool is_hdf5(const std::string& path) {
-  const auto lock = lock_library();
+  const LibraryLock lock;
   return H5Fis_hdf5(path.c_str()) > 0;
 }
 

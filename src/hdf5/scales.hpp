@@ -7,7 +7,7 @@
 
 #include "hdf5/array_file.hpp"
 
-// HDF5's dimension scales, and how NetCDF-4 uses them. The caller holds lock_library().
+// HDF5's dimension scales, and how NetCDF-4 uses them. The caller holds a LibraryLock.
 
 namespace bellows::hdf5 {
 

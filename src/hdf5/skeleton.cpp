@@ -1,20 +1,15 @@
 #include "hdf5/skeleton.hpp"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <filesystem>
 #include <functional>
 #include <map>
 #include <numeric>
 
 #include "base/check.hpp"
-#include "base/environment.hpp"
 #include "grid/loop/snapshot_request.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
-#include "store/disk/posix_disk.hpp"
+#include "hdf5/sparse_image.hpp"
 
 namespace bellows::hdf5 {
 namespace {
@@ -24,7 +19,6 @@ using Shape = std::vector<hsize_t>;
 /// Large arrays begin on a page.
 constexpr hsize_t kPage = 4096;
 constexpr hsize_t kLarge = 16 * kPage;
-constexpr std::uint64_t kRoomForMetadata = 4 << 20;
 
 /// The slowest dimension first, as HDF5 has it.
 Shape reversed(const Triple& triple, int dimensions) {
@@ -160,84 +154,38 @@ std::uint64_t write_table(hid_t file, const std::string& name, const Table& tabl
   return H5Dget_offset(*dataset);
 }
 
-/// A local file for HDF5 to write in. It takes no room where the cells would be. So the library
-/// never meets a shared disk that is full or hangs, from which it would not recover.
-class SparseFile {
- public:
-  explicit SparseFile(const std::filesystem::path& folder)
-      : path_(folder / "bellows-skeleton-XXXXXX") {
-    const int descriptor = ::mkstemp(path_.data());
-    if (descriptor < 0) throw Error("cannot make a temporary file in {}", folder.native());
-    ::close(descriptor);
+/// `holes` has the end of each by its beginning.
+std::vector<std::pair<std::uint64_t, Bytes>> read_around(const SparseImage& image,
+                                                         std::map<haddr_t, haddr_t> holes) {
+  holes[image.size()] = image.size();
+  std::vector<std::pair<std::uint64_t, Bytes>> pieces;
+  std::uint64_t from = 0;
+  for (const auto& [begin, end] : holes) {
+    if (begin > from) image.read(from, pieces.emplace_back(from, Bytes(begin - from, '\0')).second);
+    from = end;
   }
-  SparseFile(const SparseFile&) = delete;
-  SparseFile& operator=(const SparseFile&) = delete;
-  ~SparseFile() { ::unlink(path_.c_str()); }
-
-  const std::string& path() const { return path_; }
-  std::uint64_t size() const { return store::posix_disk("/")->size(path_.substr(1)).value_or(0); }
-
-  /// `holes` has the end of each by its beginning.
-  std::vector<std::pair<std::uint64_t, Bytes>> read_around(std::map<haddr_t, haddr_t> holes) const {
-    const auto disk = store::posix_disk("/");
-    const std::string file = path_.substr(1);
-    const std::uint64_t size = this->size();
-    holes[size] = size;
-    std::vector<std::pair<std::uint64_t, Bytes>> pieces;
-    std::uint64_t from = 0;
-    for (const auto& [begin, end] : holes) {
-      if (begin > from) pieces.emplace_back(from, disk->read(file, from, begin - from));
-      from = end;
-    }
-    return pieces;
-  }
-
- private:
-  std::string path_;
-};
-
-/// HDF5 does not recover from a write that fails, so it is given only a folder that has room.
-/// It writes little, and /dev/shm comes first because that never hangs.
-std::filesystem::path folder_with_room(std::uint64_t bytes, const std::string& scratch) {
-  std::vector<std::string> folders{"/dev/shm", scratch, variable("TMPDIR"), "/tmp", "/var/tmp"};
-  std::erase(folders, "");
-  for (const std::string& folder : folders) {
-    std::error_code why;
-    const auto space = std::filesystem::space(folder, why);
-    const bool has_room = !why && (space.capacity == 0 || space.available >= bytes);
-    if (has_room && ::access(folder.c_str(), W_OK) == 0) return folder;
-  }
-  throw Error("there is no room for {} bytes in any of {}", bytes, fmt::join(folders, ", "));
+  return pieces;
 }
 
-Handle create_file(const std::string& path) {
+Handle create_file(SparseImage& image) {
   const Handle creation(H5Pcreate(H5P_FILE_CREATE));
   checked(H5Pset_obj_track_times(*creation, false));
   const Handle access(H5Pcreate(H5P_FILE_ACCESS));
   // The oldest format allows no attribute over 64 KiB, and globals can be larger.
   checked(H5Pset_libver_bounds(*access, H5F_LIBVER_V18, H5F_LIBVER_V18));
   checked(H5Pset_alignment(*access, kLarge, kPage));
-  return Handle(H5Fcreate(path.c_str(), H5F_ACC_TRUNC, *creation, *access));
+  return image.create_file(*creation, *access);
 }
 
 }  // namespace
 
 store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells) {
-  return lay_out_with("", manifest, cells);
-}
-
-store::Skeleton lay_out_with(const std::string& scratch, const wire::Manifest& manifest,
-                             const store::Cells& cells) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
   std::map<int, Table> tables;
-  std::uint64_t room = kRoomForMetadata + manifest.cursor().globals().size();
-  for (const int nth : selection.lists()) {
-    tables[nth] = count_items(selection, nth, cells);
-    room += tables[nth].size() * sizeof(std::uint64_t);
-  }
-  const SparseFile sparse(folder_with_room(room, scratch));
-  const auto lock = lock_library();
-  Handle file = create_file(sparse.path());
+  for (const int nth : selection.lists()) tables[nth] = count_items(selection, nth, cells);
+  SparseImage image;
+  const LibraryLock lock;
+  Handle file = create_file(image);
   write_attributes(*file, manifest, selection);
   store::Skeleton skeleton{.offsets = std::vector<std::uint64_t>(selection.field_count())};
   std::map<haddr_t, haddr_t> holes;
@@ -262,8 +210,8 @@ store::Skeleton lay_out_with(const std::string& scratch, const wire::Manifest& m
     if (hole.bytes > 0) holes[hole.offset] = hole.offset + hole.bytes;
   }
   file.close();
-  skeleton.size = std::max(sparse.size(), holes.empty() ? 0 : holes.rbegin()->second);
-  skeleton.pieces = sparse.read_around(std::move(holes));
+  skeleton.size = std::max(image.size(), holes.empty() ? 0 : holes.rbegin()->second);
+  skeleton.pieces = read_around(image, std::move(holes));
   return skeleton;
 }
 

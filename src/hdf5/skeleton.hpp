@@ -16,8 +16,4 @@ namespace bellows::hdf5 {
 /// bytes depend on nothing else, so the same snapshot always gives the same file.
 store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells);
 
-/// The same, with one more folder that its small temporary file may go in.
-store::Skeleton lay_out_with(const std::string& scratch, const wire::Manifest& manifest,
-                             const store::Cells& cells);
-
 }  // namespace bellows::hdf5

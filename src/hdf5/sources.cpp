@@ -265,6 +265,7 @@ void check(hid_t dataset, hid_t wanted, int depth) {
 }  // namespace
 
 void check_sources(hid_t dataset, hid_t wanted) {
+  const LibraryLock lock;
   if (wanted == H5S_ALL) check_closed(dataset);
   check_written(dataset, wanted);
   check(dataset, wanted, 0);

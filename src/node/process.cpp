@@ -178,7 +178,7 @@ class Process {
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
                                 engine_,   folder_.disk(),
                                 shelf_,    transport->carrier()};
-    config.snapshot_format = std::bind_front(hdf5::lay_out_with, options_.scratch);
+    config.snapshot_format = hdf5::lay_out;
     config.resumes_term = options_.resumes_term;
     config.resumes_holds = options_.resumes_holds;
     config.is_rejoining = is_rejoining;

@@ -317,7 +317,7 @@ TEST_F(Export, SaysSoIfTheFileCannotGrow) {
       std::exit(1);
     }
   };
-  EXPECT_EXIT(export_under_limit(), ::testing::ExitedWithCode(1), "out.h5: File too large");
+  EXPECT_EXIT(export_under_limit(), ::testing::ExitedWithCode(1), "out.h5: .*File too large");
   EXPECT_THAT(disk_->list(""), ElementsAre());
 }
 

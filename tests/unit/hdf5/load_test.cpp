@@ -51,6 +51,62 @@ TEST_F(Load, EachTileGetsItsOwnCells) {
   }
 }
 
+TEST_F(Load, TheProgramsOwnFileIsFinishedAtItsExit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process, in which Bellows comes first.
+  const auto leave_open = [&] {
+    // It runs after HDF5's own handler, which is registered later.
+    static const std::string kOwn = dataset.path;
+    static const std::filesystem::path kFolder = folder.path();
+    std::atexit([] {
+      const bool is_whole = datasets_in(kOwn).value_or(DatasetShapes()).contains("v");
+      std::filesystem::remove_all(kFolder);
+      std::_Exit(is_whole ? 0 : 1);
+    });
+    datasets_in("/dev/null");
+    const hsize_t cells = 4;
+    const hid_t file = H5Fcreate(kOwn.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+    H5Dcreate2(file, "v", H5T_NATIVE_INT, H5Screate_simple(1, &cells, nullptr), H5P_DEFAULT,
+               H5P_DEFAULT, H5P_DEFAULT);
+    H5Fclose(file);
+    std::exit(2);
+  };
+  EXPECT_EXIT(leave_open(), ::testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Load, TheProgramsErrorHandlerHearsItsOwnErrorsAlone) {
+  write({4, 4});
+  int heard = 0;
+  const auto expect_only_own = [&] {
+    heard = 0;
+    EXPECT_THAT([&] { extent_of({dataset.path, "absent"}); }, throws_error("doesn't exist"));
+    EXPECT_EQ(heard, 0);
+    H5Fclose(H5I_INVALID_HID);
+    EXPECT_EQ(heard, 1);
+  };
+  H5Eset_auto2(H5E_DEFAULT, [](hid_t, void* count) { return ++*static_cast<int*>(count); }, &heard);
+  expect_only_own();
+#ifndef H5_NO_DEPRECATED_SYMBOLS
+  H5Eset_auto1([](void* count) { return ++*static_cast<int*>(count); }, &heard);
+  expect_only_own();
+#endif
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+}
+
+TEST_F(Load, TheProgramMayHaveTheSameFileOpen) {
+  write({2, 3});
+  const auto open = [&](unsigned how) {
+    return Handle(H5Fopen(dataset.path.c_str(), how, H5P_DEFAULT));
+  };
+  {
+    const Handle own = open(H5F_ACC_RDONLY);
+    EXPECT_EQ(extent_of(dataset), (std::vector<Index>{3, 2}));
+  }
+  const InputArray array(dataset);
+  EXPECT_NO_THROW(open(H5F_ACC_RDONLY));
+  EXPECT_NO_THROW(open(H5F_ACC_RDWR));
+  EXPECT_EQ(array.read({.upper = {2, 1, 1}}), (std::vector<double>{0, 1}));
+}
+
 TEST_F(Load, BadFilesAreRefusedBeforeTheStart) {
   const auto describing = [](auto definition) { return [=] { grid::describe(*definition); }; };
   EXPECT_THAT(describing(loading({30, 20})), throws_error(dataset.path, "No such file"));
