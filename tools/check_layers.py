@@ -16,7 +16,8 @@ ORDER = {
     "src/protocol": "carrier task_clock world copies core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history",
     "src/protocol/work": "tiles save move audit",
-    "src/protocol/coordinator": "office sickness writing save failure resize release",
+    "src/protocol/coordinator": "history record state costs sickness writing save failure audit "
+    "resize release",
     "src/node": "computation state",
     "src/cli": "guard os show client local slurm report commands parse",
 }

@@ -7,13 +7,13 @@ import re
 import sys
 from pathlib import Path
 
-# What writes each kind of shared state. The compiler keeps the rest of the record to office/draft.
+# What writes each kind of shared state. The compiler keeps the rest of the record to record/draft.
 EDITS = {
     "order": r"edit_order\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(\)?(?:->\w+(_extras))?",
     "record": r"changes\.edit_(\w+)\(()",
     "report": r"edit_report\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(()",
     # Anyone may ask for a review.
-    "office": r"office_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
+    "shared state": r"\bstate_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
 }
 # These set the state up before a term or an era has a cursor. Its writers start only after that.
 OPENERS = {"recovery.cpp", "fallback.cpp", "succession.cpp"}

@@ -114,7 +114,7 @@ class Tile {
   /// the tile and the superstep, if the kernel throws.
   virtual Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut = false) = 0;
   /// Says that this is a copy, made to compute another node's superstep again.
-  virtual void mark_as_specimen() {}
+  virtual void mark_as_audit_sample() {}
 
   /// One face for each neighbour, with the fields that changed in the last superstep; or with all
   /// that any phase reads through a halo, if the tile has not computed since it was made.

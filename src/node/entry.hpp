@@ -18,12 +18,14 @@ inline constexpr const char* kParentVariable = "BELLOWS_PARENT";
 /// How it asks whether a node would be let in to the job in this folder. A wire::Candidacy is read
 /// from the descriptor, and the answer is the exit code.
 inline constexpr const char* kVerifyVariable = "BELLOWS_VERIFY";
-/// Beside it: the program also judges the job's deposited specimens, and answers whether it agrees
-/// with them all. A difference is no failure. An older program gives no answer, and deletes them.
+/// Beside it: the program also judges the job's deposited audit samples, and answers whether it
+/// agrees with them all. A difference is no failure. An older program gives no answer, and deletes
+/// them.
 inline constexpr const char* kJudgeVariable = "BELLOWS_JUDGE";
 /// Or else: the program only notes its premise, though its arguments are not the job's.
 inline constexpr const char* kPremiseVariable = "BELLOWS_PREMISE";
-/// Or else: an amended program deposits a specimen in place of the earlier program's at this path.
+/// Or else: an amended program deposits an audit sample in place of the earlier program's at this
+/// path.
 inline constexpr const char* kHandOnVariable = "BELLOWS_HAND_ON";
 /// It may try that very superstep, since its phases seem to be the same.
 inline constexpr const char* kAlikeVariable = "BELLOWS_ALIKE";

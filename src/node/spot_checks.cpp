@@ -57,7 +57,7 @@ class SpotChecker {
     if (Step step = real.step;
         suspect_step_ == step && suspect_step_.compare_exchange_strong(step, kNoStep))
       check(real);
-    if (phase_.any_box && (real.is_specimen || list_rota_.is_due(real))) check_only_boxes(real);
+    if (phase_.any_box && (real.is_audit_sample || list_rota_.is_due(real))) check_only_boxes(real);
     if (!(sampler_.looks_at(real.step) && stands_for_its_tile(real)) && !real.is_debut)
       return run_for_real(real);
     const auto reserved =
@@ -168,8 +168,8 @@ class SpotChecker {
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
 
-  /// Three rehearsals. Specimens get them too: nodes choose their own boxes, so a false any_box()
-  /// makes healthy ones differ, and the audit of that dispute must blame the program.
+  /// Three rehearsals. AuditSamples get them too: nodes choose their own boxes, so a false
+  /// any_box() makes healthy ones differ, and the audit of that dispute must blame the program.
   void check_only_boxes(grid::KernelContext& real) const try {
     grid::run_check([&] {
       check_boxes(definition_, phase_, real, 1, [&](grid::KernelContext& box) {

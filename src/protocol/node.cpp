@@ -20,7 +20,7 @@
 #include "protocol/member/watch.hpp"
 #include "protocol/work/save/chapter_fetcher.hpp"
 #include "protocol/work/save/inventory_reporter.hpp"
-#include "protocol/work/save/summoned_writer.hpp"
+#include "protocol/work/save/requested_writer.hpp"
 #include "protocol/work/work.hpp"
 
 namespace bellows::protocol {
@@ -61,7 +61,7 @@ class Node::Parts {
   bool is_out_of_touch() const;
   void accuse(const wire::Suspicion& suspicion);
   void seek_coordinator();
-  void take_office(wire::Record record, const wire::Succession* succession);
+  void begin_term(wire::Record record, const wire::Succession* succession);
   bool turn_away_if_departed(const wire::Peer& from);
 
   Context context_;
@@ -82,12 +82,12 @@ class Node::Parts {
       }};
   Briefed briefed_{context_};
   InventoryReporter inventory_reporter_{context_, copies_};
-  Specimens::Kept specimen_;
+  AuditSamples::Kept audit_sample_;
   Fingerprints::Kept fingerprints_;
   DiskWork::Checkpoint checkpoint_;
   Exit exit_{context_, [this] { return copies_.inventory(); }};
   Beacon beacon_{context_, [this] { return copies_.inventory(); }};
-  SummonedWriter summoned_writer_{context_, copies_};
+  RequestedWriter requested_writer_{context_, copies_};
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -161,7 +161,7 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       if (!context_.has_view()) context_.stop(Outcome::Kind::kFailed, message.refusal().why());
       return;
     case Kind::kSuccession:
-      return take_office(message.succession().record(), &message.succession());
+      return begin_term(message.succession().record(), &message.succession());
     case Kind::kJoin:
     case Kind::kSuspicion:
     case Kind::kRequest:
@@ -212,14 +212,14 @@ void Node::Parts::follow_view() {
   if (!exit_.is_taken_back()) return;
   if (!previous || previous->record().term() != record.term()) election_.reset();
   if (!work_ || work_->era() != record.era())
-    work_.emplace(context_, copies_, checkpoint_, specimen_, fingerprints_);
+    work_.emplace(context_, copies_, checkpoint_, audit_sample_, fingerprints_);
   contacts_.forget_strangers();
   briefed_.view_changed();
   gather_.view_changed();
   watch_.view_changed();
 }
 
-void Node::Parts::take_office(wire::Record record, const wire::Succession* succession) {
+void Node::Parts::begin_term(wire::Record record, const wire::Succession* succession) {
   if (coordinator_ || (context_.has_view() && !is_newer(record, context_.record()))) return;
   // Without its predecessor's chapters it could not go on, and so it recovers.
   const auto chapters = succession != nullptr ? briefed_.inheritance(*succession) : std::nullopt;
@@ -242,7 +242,7 @@ void Node::Parts::seek_coordinator() {
     election_.emplace(context_, contacts_,
                       Election::Hooks{[this](const auto& record) { exit_.leave(record); },
                                       [this](auto record) { broadcast_.adopt(std::move(record)); },
-                                      [this](auto record) { take_office(std::move(record), {}); }});
+                                      [this](auto record) { begin_term(std::move(record), {}); }});
     if (has_given_way_) election_->let_others_go_first();
   }
   election_->advance();
@@ -280,8 +280,8 @@ void Node::Parts::advance_parts() {
   drop_brought_arrears();
   if (coordinator_ && coordinator_->is_in_touch()) broadcast_.anchor();
   beacon_.advance(is_out_of_touch());
-  summoned_writer_.advance(beacon_.is_in_folder() ||
-                           (context_.has_view() && context_.record().awaits_holders()));
+  requested_writer_.advance(beacon_.is_in_folder() ||
+                            (context_.has_view() && context_.record().awaits_holders()));
   if (exit_.is_holding()) return hold_copies();
   exit_.advance(coordinator_ && !coordinator_->cannot_resume(),
                 election_ && election_->is_awaited());

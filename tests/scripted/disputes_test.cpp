@@ -18,18 +18,19 @@ using ::testing::IsEmpty;
 using ::testing::SizeIs;
 using ::testing::StartsWith;
 
-/// A fault that goes by the values: the machine errs again only if it is given its old specimen.
+/// A fault that goes by the values: the machine errs again only if it is given its old audit
+/// sample.
 struct Relapse : Watcher {
   Relapse(NodeId now, NodeId earlier, int& to_make)
-      : judge(now), specimen("audits/0-" + std::to_string(earlier) + "-"), errors(to_make) {}
+      : judge(now), audit_sample("audits/0-" + std::to_string(earlier) + "-"), errors(to_make) {}
   void on_message(const wire::Message& sent) override {
-    for (const auto& debt : sent.order().audit().debts()) {
-      if (debt.judge() == judge) errors = debt.path().starts_with(specimen) ? 1 : 0;
+    for (const auto& debt : sent.order().audit().pending()) {
+      if (debt.judge() == judge) errors = debt.path().starts_with(audit_sample) ? 1 : 0;
     }
   }
 
   NodeId judge;
-  std::string specimen;
+  std::string audit_sample;
   int& errors;
 };
 
@@ -157,8 +158,8 @@ class Dispute : public Script {
 
   Names deposits() { return cluster().job_disk().list("audits"); }
 
-  /// An earlier process, which may have erred, has left a specimen on the one machine whose mount
-  /// still works. The other node cannot be retired, since half have been. Gives that process.
+  /// An earlier process, which may have erred, has left an audit sample on the one machine whose
+  /// mount still works. The other node cannot be retired, since half have been. Gives that process.
   NodeId hang_the_only_other_judge() {
     make_kernels_long();
     begin_with(0, 4, 0, 2);
@@ -393,7 +394,7 @@ TEST_P(Dispute, NodesOfOneWrongHostDoNotClearEachOther) {
   EXPECT_THAT(run_until_in_doubt(), HasSubstr("n0"));
 }
 
-TEST_P(Dispute, ANodeThatWasLeftAloneKeepsTheSpecimenOfWhenItWasSound) {
+TEST_P(Dispute, ANodeThatWasLeftAloneKeepsTheAuditSampleOfWhenItWasSound) {
   make_kernels_long();
   begin_with(1, 2, 0, 2);
   run_until_event("saved");
@@ -485,7 +486,7 @@ TEST_P(Dispute, ASoundJobThatOwesItsLastAuditFinishesOnceResumed) {
   EXPECT_THAT(deposits(), IsEmpty());
 }
 
-TEST_P(Dispute, ASpecimenThatCannotBeReadKeepsTheJobFromFinishingUntilItIsDeleted) {
+TEST_P(Dispute, AAuditSampleThatCannotBeReadKeepsTheJobFromFinishingUntilItIsDeleted) {
   make_kernels_long();
   begin_with(1, 3, 0);
   const auto path = "audits/0-1-2";
@@ -499,7 +500,7 @@ TEST_P(Dispute, ASpecimenThatCannotBeReadKeepsTheJobFromFinishingUntilItIsDelete
 TEST_P(Dispute, AJudgeWhoseMountHangsDoesNotKeepTheJobFromFinishing) {
   make_kernels_long();
   begin_with(1, 6, 0, 2);
-  // They leave a specimen for each of the others.
+  // They leave an audit sample for each of the others.
   for (const int number : {3, 4, 5}) {
     run_until_event("saved");
     node(number).crash();

@@ -11,7 +11,7 @@ using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
 using ::testing::IsEmpty;
 
-struct Office : Script {
+struct CoordinatorState : Script {
   void kill_all() {
     for (Process* process : cluster().alive()) process->crash();
   }
@@ -24,10 +24,10 @@ struct Office : Script {
     return client().ask(request);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Office, ::testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, CoordinatorState, ::testing::Range(1, 9));
 
 // Between them the seeds take the ledger away before the verdict, and just as it is given.
-TEST_P(Office, NoVerdictWaitsForTheLedgerAndFallsOnOneThatHasRecovered) {
+TEST_P(CoordinatorState, NoVerdictWaitsForTheLedgerAndFallsOnOneThatHasRecovered) {
   begin(4);
   node(2).pause(2 * kTimeout);
   run_for(kTimeout - 0.25 * GetParam());
@@ -36,7 +36,7 @@ TEST_P(Office, NoVerdictWaitsForTheLedgerAndFallsOnOneThatHasRecovered) {
   EXPECT_THAT(events("lost"), IsEmpty());
 }
 
-TEST_P(Office, ARetriedReleaseGetsTheSameNodesFromAJobThatLostItsLedger) {
+TEST_P(CoordinatorState, ARetriedReleaseGetsTheSameNodesFromAJobThatLostItsLedger) {
   begin(4);
   const auto request = release(1);
   run_until_event("released");
@@ -51,7 +51,7 @@ TEST_P(Office, ARetriedReleaseGetsTheSameNodesFromAJobThatLostItsLedger) {
   EXPECT_EQ(events("released").size(), 1);
 }
 
-TEST_P(Office, ARetriedReleaseThatMayHaveLeftNoTraceIsRefused) {
+TEST_P(CoordinatorState, ARetriedReleaseThatMayHaveLeftNoTraceIsRefused) {
   begin(4);
   cluster().job_volume()->set_full(true);
   const auto request = release(1);
@@ -66,7 +66,7 @@ TEST_P(Office, ARetriedReleaseThatMayHaveLeftNoTraceIsRefused) {
   EXPECT_THAT(releases_.back().error(), ::testing::HasSubstr("may have granted it already"));
 }
 
-TEST_P(Office, AReleaseOutlivesTheLedgerAndTheOnlyNodeThatKnewOfIt) {
+TEST_P(CoordinatorState, AReleaseOutlivesTheLedgerAndTheOnlyNodeThatKnewOfIt) {
   begin(4);
   cut({0}, {1, 2, 3}, 1);
   release(0, {"n2"});
@@ -77,7 +77,7 @@ TEST_P(Office, AReleaseOutlivesTheLedgerAndTheOnlyNodeThatKnewOfIt) {
   EXPECT_THAT(events("released"), ElementsAre("n2"));
 }
 
-TEST_P(Office, ANodeWhoseReleaseTheLedgerForgotIsNotCountedAsLost) {
+TEST_P(CoordinatorState, ANodeWhoseReleaseTheLedgerForgotIsNotCountedAsLost) {
   begin(3, 1);
   cut({3}, {1, 2}, 3);
   start(3);
@@ -94,7 +94,7 @@ TEST_P(Office, ANodeWhoseReleaseTheLedgerForgotIsNotCountedAsLost) {
   EXPECT_THAT(events("lost"), ElementsAre("n0"));
 }
 
-TEST_P(Office, OneThatWasLostAndTakesOverThroughAWipedLedgerIsFollowed) {
+TEST_P(CoordinatorState, OneThatWasLostAndTakesOverThroughAWipedLedgerIsFollowed) {
   begin(4);
   cut({1}, {0, 2, 3}, 4.5 * kTimeout);
   ++machine(1).ledger_cuts;
@@ -108,7 +108,7 @@ TEST_P(Office, OneThatWasLostAndTakesOverThroughAWipedLedgerIsFollowed) {
   EXPECT_THAT(events("lost"), Each(AnyOf("n0", "n1")));
 }
 
-TEST_P(Office, ElectionsDoNotHideThatTheLedgerWentBack) {
+TEST_P(CoordinatorState, ElectionsDoNotHideThatTheLedgerWentBack) {
   begin(3, 1);
   std::optional<protocol::LedgerEntry> old;
   cluster().ledger().read(true, [&](auto entry) { old = entry; });
@@ -129,7 +129,7 @@ TEST_P(Office, ElectionsDoNotHideThatTheLedgerWentBack) {
 }
 
 // The check of saves reads the holders in every answer to the client.
-TEST_P(Office, ASuccessorThatIsYoungerThanTheSaveKnowsItsHolders) {
+TEST_P(CoordinatorState, ASuccessorThatIsYoungerThanTheSaveKnowsItsHolders) {
   begin(2, 2);
   start(2);
   start(3);
@@ -138,7 +138,7 @@ TEST_P(Office, ASuccessorThatIsYoungerThanTheSaveKnowsItsHolders) {
   run_until([&] { return events("released").size() == 2; });
 }
 
-TEST_P(Office, ALeaverDoesNotHandOverToTheDead) {
+TEST_P(CoordinatorState, ALeaverDoesNotHandOverToTheDead) {
   begin(3);
   node(1).cut_power();
   node(0).demand_release(120);

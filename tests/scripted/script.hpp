@@ -65,7 +65,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
   /// The job has stopped for a recovery, and has yet to choose what to go on from.
   bool is_taking_stock() const { return !cluster_->record().has_restore(); }
   /// It computes nothing, and only writes its save.
-  bool is_only_writing() const { return cluster_->record().restore().packed(); }
+  bool is_only_writing() const { return cluster_->record().restore().write_only(); }
   wire::Restore::Source restored_from() const { return cluster_->record().restore().source(); }
   Step restored_step() const { return cluster_->record().restore().cursor().step(); }
 
@@ -75,7 +75,7 @@ class Script : public ::testing::TestWithParam<int>, private Watcher {
     sim::refuse(*cluster_, machine(number), ways, lasts);
   }
   void fill_disk(Seconds lasts);
-  /// The disk refuses a summons, so that hidden copies can come back only over the network.
+  /// The disk refuses a write request, so that hidden copies can come back only over the network.
   void prevent_rescue() { cluster_->job_volume()->set_failing("summons"); }
   void take_ledger_away(Seconds lasts);
 

@@ -18,7 +18,7 @@ BUGS = {
     "early release": [
         (
             "protocol/coordinator/release/releaser.cpp",
-            "if (!office_.are_saves_on()) return true;",
+            "if (!state_.are_saves_on()) return true;",
             "return true;",
         )
     ],
@@ -37,7 +37,7 @@ BUGS = {
     "a leaver that takes a second copy": [
         (
             "protocol/coordinator/release/releaser.cpp",
-            "const Cut kept = kept_cut(office_);",
+            "const Cut kept = kept_cut(state_);",
             "const Cut kept;",
         )
     ],
@@ -50,8 +50,8 @@ BUGS = {
         )
     ],
     "no fencing of a deposed coordinator": [
-        ("protocol/coordinator/office/scribe.cpp", "deposed_ = true;", ""),
-        ("protocol/coordinator/office/chronicle.cpp", "deposed_ = *written.value;", ""),
+        ("protocol/coordinator/record/record_writer.cpp", "deposed_ = true;", ""),
+        ("protocol/coordinator/history/event_log.cpp", "deposed_ = *written.value;", ""),
     ],
     "no fencing of tile traffic from an earlier era": [
         ("protocol/node.cpp", "work_ && message.era() == work_->era()", "work_")

@@ -97,7 +97,7 @@ constexpr auto members_of(const T& whole) {
 }
 
 template <class T>
-struct Specimen {
+struct AuditSample {
   static inline const T kValue{};
 };
 
@@ -117,14 +117,17 @@ grid::CellType cell_type();
 
 template <class T, std::size_t kIndex>
 bool add_member(grid::CellType& type) {
-  if constexpr (requires { name_of_member<std::get<kIndex>(members_of(Specimen<T>::kValue))>(); }) {
-    constexpr auto* kMember = std::get<kIndex>(members_of(Specimen<T>::kValue));
+  if constexpr (requires {
+                  name_of_member<std::get<kIndex>(members_of(AuditSample<T>::kValue))>();
+                }) {
+    constexpr auto* kMember = std::get<kIndex>(members_of(AuditSample<T>::kValue));
     auto& member = type.members.emplace_back(
         cell_type<std::remove_cv_t<std::remove_pointer_t<decltype(kMember)>>>());
     member.name = name_of_member<kMember>();
     if (member.name.empty()) member.name.append("f").append(std::to_string(kIndex));
-    member.offset = static_cast<std::size_t>(reinterpret_cast<const char*>(kMember) -
-                                             reinterpret_cast<const char*>(&Specimen<T>::kValue));
+    member.offset =
+        static_cast<std::size_t>(reinterpret_cast<const char*>(kMember) -
+                                 reinterpret_cast<const char*>(&AuditSample<T>::kValue));
     return true;
   }
   return false;

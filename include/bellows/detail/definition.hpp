@@ -63,8 +63,8 @@ class KernelContext {
   std::uint32_t tile = 0;
   std::uint64_t step = 0;
   std::string_view globals;
-  bool is_debut = false;     ///< The job has never run this kernel before. Spot checks ask that.
-  bool is_specimen = false;  ///< An audit is computing it again. They ask that too.
+  bool is_debut = false;  ///< The job has never run this kernel before. Spot checks ask that.
+  bool is_audit_sample = false;  ///< An audit is computing it again. They ask that too.
 
  protected:
   ~KernelContext() = default;

@@ -15,7 +15,7 @@
 #include "cli/client/results.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
-#include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/coordinator/history/event_log.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/history_reader.hpp"
 #include "store/history/segment.hpp"

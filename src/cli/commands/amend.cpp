@@ -307,21 +307,22 @@ void refuse_if_nodes_may_hide(const Job& job) {
       job.name, node::kRunnersFolder);
 }
 
-/// The specimen that stands for them all, if all are of one host, which may be this one.
-std::optional<std::string> specimen_to_hand_on(const protocol::Deposits& deposits) {
-  using Specimen = protocol::Deposits::Specimen;
-  const auto& all = deposits.specimens;
-  const auto is_of_same_host = [&](const Specimen& it) {
+/// The audit sample that stands for them all, if all are of one host, which may be this one.
+std::optional<std::string> audit_sample_to_hand_on(const protocol::Deposits& deposits) {
+  using AuditSample = protocol::Deposits::AuditSample;
+  const auto& all = deposits.audit_samples;
+  const auto is_of_same_host = [&](const AuditSample& it) {
     return it.owners_host == all.front().owners_host;
   };
   if (all.empty() || !std::ranges::all_of(all, is_of_same_host)) return std::nullopt;
-  const auto latest = std::ranges::find(all, Specimen::Kind::kLatest, &Specimen::kind);
-  return (latest != all.end() ? latest : std::ranges::min_element(all, {}, &Specimen::kind))->path;
+  const auto latest = std::ranges::find(all, AuditSample::Kind::kLatest, &AuditSample::kind);
+  return (latest != all.end() ? latest : std::ranges::min_element(all, {}, &AuditSample::kind))
+      ->path;
 }
 
 /// Another program could not repeat what the job still owes an audit for, so this one does it now.
 /// To amend a job that has stopped in doubt is the user's word for all of that. Gives the
-/// specimen that is still to be judged by another machine, if there is one.
+/// audit sample that is still to be judged by another machine, if there is one.
 std::optional<std::string> settle_debts(const Job& job, const JobOptions& options) {
   const auto last = job.final_status();
   if (last && last->cause() == wire::IN_DOUBT) return std::nullopt;
@@ -338,14 +339,14 @@ std::optional<std::string> settle_debts(const Job& job, const JobOptions& option
   // A job that ended in good order has the differences in its history.
   if (!last && std::ranges::any_of(deposits.findings, &wire::Finding::has_difference))
     throw refusal();
-  if (deposits.specimens.empty()) return std::nullopt;
-  const auto left = has_word(options, kAudits) ? std::nullopt : specimen_to_hand_on(deposits);
+  if (deposits.audit_samples.empty()) return std::nullopt;
+  const auto left = has_word(options, kAudits) ? std::nullopt : audit_sample_to_hand_on(deposits);
   try {
     if (judge_deposits(job.folder, job.settings)) return left;
   } catch (const Error& error) {
     // Had it gone on where it was, the job would have finished with no second opinion too.
     if (has_word(options, kAudits) || store::loose_ends(*job.disk).workers.size() == 1 ||
-        std::ranges::all_of(deposits.specimens, &protocol::Deposits::Specimen::is_of_host))
+        std::ranges::all_of(deposits.audit_samples, &protocol::Deposits::AuditSample::is_of_host))
       return left;
     throw Error(
         "some nodes' work has yet to be audited, and the earlier program cannot repeat it ({}); "
@@ -353,17 +354,17 @@ std::optional<std::string> settle_debts(const Job& job, const JobOptions& option
         "that, or if you trust those nodes, pass `--unchecked {}`",
         error.what(), kAudits);
   }
-  if (!list().specimens.empty()) throw refusal();
+  if (!list().audit_samples.empty()) throw refusal();
   return std::nullopt;
 }
 
 /// A program that cannot compute it fails on the nodes too, which say more of that.
-void hand_on(const Job& job, const wire::Settings& amended, const std::string& specimen,
+void hand_on(const Job& job, const wire::Settings& amended, const std::string& audit_sample,
              const wire::Manifest& checkpoint) try {
   const bool is_alike =
       job.settings.binary_hash() == amended.binary_hash() ||
       node::are_phases_alike(job.settings.computation().probe(), amended.computation().probe());
-  hand_on_deposit(job.folder, amended, specimen, checkpoint.name(), is_alike);
+  hand_on_deposit(job.folder, amended, audit_sample, checkpoint.name(), is_alike);
 } catch (const Error& error) {
   complain(
       fmt::format("warning: no other machine can check the job's work so far: {}", error.what()));
@@ -377,7 +378,7 @@ struct Amendment {
 
 /// The settings are the one write that amends the job. `term` is the last in which it ran.
 Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock,
-                 const std::optional<std::string>& specimen) try {
+                 const std::optional<std::string>& audit_sample) try {
   Job amended = job;
   amended.settings = describe_amendment(job, options);
   keep_program(job.folder, amended.settings);
@@ -389,7 +390,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, 
   if (checkpoint) check_program(job.folder, amended.settings, &checkpoint->cursor());
   if (checkpoint) check_premise(job, amended.settings, options);
   protocol::drop_later_deposits(*job.disk, job.settings.amendments());
-  if (checkpoint && specimen) hand_on(job, amended.settings, *specimen, *checkpoint);
+  if (checkpoint && audit_sample) hand_on(job, amended.settings, *audit_sample, *checkpoint);
   amended.settings.set_bygone_term(term_to_go_on_from(job));
   const std::string what = changes(job, amended.settings);
   if (checkpoint && what != kNothingNew) refuse_to_split_iteration(checkpoint->cursor(), options);
@@ -453,11 +454,11 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   refuse_if_nodes_may_hide(job);
   refuse_to_replace_results(job, options);
   refuse_foreign_series(job);
-  const auto specimen = settle_debts(job, options);
+  const auto audit_sample = settle_debts(job, options);
 
   // Once the job is amended, no failure of the disk may say otherwise.
   const std::string resume_command = job.resume_command();
-  const auto [amended, what, hold] = commit(job, options, term, lock, specimen);
+  const auto [amended, what, hold] = commit(job, options, term, lock, audit_sample);
   try {
     tell_of_amendment(amended, lock);
   } catch (const std::exception& error) {

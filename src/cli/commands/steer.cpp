@@ -19,7 +19,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
-#include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/coordinator/history/event_log.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
 

@@ -38,10 +38,10 @@ void check_program(const store::Folder& job, const wire::Settings& settings,
 void note_earlier_premise(const store::Folder& job, const wire::Settings& settings,
                           const wire::Settings& earlier);
 
-/// Has the job's program judge the deposited specimens on this machine. False if one differs.
+/// Has the job's program judge the deposited audit samples on this machine. False if one differs.
 bool judge_deposits(const store::Folder& job, const wire::Settings& settings);
 
-/// Has an amended program leave a specimen in place of the earlier program's at that path.
+/// Has an amended program leave an audit sample in place of the earlier program's at that path.
 void hand_on_deposit(const store::Folder& job, const wire::Settings& amended,
                      const std::string& path, const std::string& checkpoint, bool is_alike);
 

@@ -90,7 +90,7 @@ Partial LiveTile::compute(std::uint32_t phase, std::string_view globals, bool is
   run.step = step_ + 1;
   run.globals = globals;
   run.is_debut = is_debut;
-  run.is_specimen = is_specimen_;
+  run.is_audit_sample = is_audit_sample_;
   Partial partial = run_user_code({"phase", spec.name.c_str(), id_, run.step}, [&] {
     const Blueprint::PhasePlan& plan = blueprint_->phases[phase];
     call_on_tile({definition, spec, plan.access, plan.halos}, run, [&](KernelContext& call) {

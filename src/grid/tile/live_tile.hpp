@@ -36,7 +36,7 @@ class LiveTile final : public Tile {
   void absorb(const Face& face) override;
   bool copy_pinned(std::uint32_t phase) override;
   Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut) override;
-  void mark_as_specimen() override { is_specimen_ = true; }
+  void mark_as_audit_sample() override { is_audit_sample_ = true; }
   std::vector<Face> faces() const override;
   Face face(Side side) const override;
   void fill_halo(Side side, const Tile& neighbour) override;
@@ -92,7 +92,7 @@ class LiveTile final : public Tile {
   Box box_;
   Step step_ = 0;
   bool has_computed_ = false;
-  bool is_specimen_ = false;
+  bool is_audit_sample_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
   FieldSet reused_halos_ = 0;  ///< They have outlived a superstep.

@@ -22,7 +22,7 @@ wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo) {
   wire::Offer offer;
   offer.set_transfer(transfer);
   offer.set_step(cargo.step);
-  offer.set_specimen(cargo.specimen);
+  offer.set_audit_sample(cargo.audit_sample);
   for (const auto& piece : cargo.pieces) {
     auto& listed = *offer.add_pieces();
     listed.set_version(piece.version);
@@ -34,7 +34,7 @@ wire::Offer offer_of(std::uint64_t transfer, const Cargo& cargo) {
 }
 
 Cargo room_for(const wire::Offer& offer) {
-  Cargo cargo{.step = offer.step(), .specimen = offer.specimen()};
+  Cargo cargo{.step = offer.step(), .audit_sample = offer.audit_sample()};
   for (const auto& listed : offer.pieces()) {
     cargo.pieces.push_back({listed.version(), listed.hash(),
                             listed.omitted() ? Buffer() : Buffer::dirty(listed.size())});

@@ -18,7 +18,7 @@ struct Cargo {
   };
   Step step = 0;
   std::vector<Piece> pieces;
-  Bytes specimen;  ///< For an audit: a wire::Specimen, which says what the pieces are.
+  Bytes audit_sample;  ///< For an audit: a wire::AuditSample, which says what the pieces are.
 
   std::vector<Buffer> buffers() const;
   std::uint64_t size() const;

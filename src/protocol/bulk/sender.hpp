@@ -33,8 +33,12 @@ class Supply {
 /// and the queue on its link. The most urgent go first, but each purpose keeps its share.
 class Sender {
  public:
-  Sender(Context& context, Supply& seeds, Supply& saves, Supply& specimens, Supply& samples)
-      : context_(context), seeds_(seeds), saves_(saves), specimens_(specimens), samples_(samples) {}
+  Sender(Context& context, Supply& seeds, Supply& saves, Supply& audit_samples, Supply& samples)
+      : context_(context),
+        seeds_(seeds),
+        saves_(saves),
+        audit_samples_(audit_samples),
+        samples_(samples) {}
 
   void receive(const wire::Peer& from, const wire::Pull& pull);
   void receive(NodeId from, const wire::Grant& grant);
@@ -62,7 +66,7 @@ class Sender {
 
   Supply& supply(const wire::Pull& pull) const {
     if (pull.is_sample()) return samples_;
-    return is_for_seed(pull) ? seeds_ : pull.has_step() ? saves_ : specimens_;
+    return is_for_seed(pull) ? seeds_ : pull.has_step() ? saves_ : audit_samples_;
   }
   Seconds next_slot_for(wire::Purpose purpose, Restraint restraint) const;
   void start(NodeId receiver, const wire::Pull& pull);
@@ -77,7 +81,7 @@ class Sender {
       most_tiles_passing(context_.config().info.memory_bytes(), context_.engine());
   Supply& seeds_;
   Supply& saves_;
-  Supply& specimens_;
+  Supply& audit_samples_;
   Supply& samples_;
   std::list<std::pair<NodeId, wire::Pull>> waiting_;  ///< By urgency. Receivers bound their share.
   std::map<Key, Transfer> transfers_;

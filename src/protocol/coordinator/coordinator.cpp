@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/succession.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/coordinator/state/succession.hpp"
 #include "protocol/coordinator/status.hpp"
 #include "protocol/core/differences.hpp"
 
@@ -53,100 +53,101 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
     : context_(context),
       tree_(tree),
       inherits_order_(succession != nullptr),
-      office_(context, record,
-              succession != nullptr ? inherited_order(*succession) : carried_over(context.order()),
-              arrears_to_begin_with(context, record, inherits_order_),
-              {[this](const auto& written) { committed(written); },
-               [this](auto written) { publish(std::move(written)); }}),
-      survey_(office_),
-      stepper_(office_),
-      saver_(office_, checkpointer_),
-      ending_(office_, checkpointer_, saver_, disputes_),
-      resizer_(office_, survey_),
-      deadline_(office_, survey_),
-      demands_(office_, survey_, resizer_, deadline_),
-      recovery_(office_, survey_, holders_, checkpointer_),
-      last_copy_(office_, survey_, tree.contacts, recovery_),
-      releaser_(office_, tree.contacts, saver_, checkpointer_, recovery_, last_copy_),
-      detector_(office_, tree.contacts, recovery_, last_copy_),
-      desk_({office_, tree.contacts, survey_, detector_, recovery_, resizer_.planning(), demands_,
-             checkpointer_}) {
-  office_.answers = [this](NodeId node) {
+      state_(context, record,
+             succession != nullptr ? inherited_order(*succession) : carried_over(context.order()),
+             arrears_to_begin_with(context, record, inherits_order_),
+             {[this](const auto& written) { committed(written); },
+              [this](auto written) { publish(std::move(written)); }}),
+      survey_(state_),
+      stepper_(state_),
+      saver_(state_, checkpointer_),
+      ending_(state_, checkpointer_, saver_, disputes_),
+      resizer_(state_, survey_),
+      deadline_(state_, survey_),
+      demands_(state_, survey_, resizer_, deadline_),
+      recovery_(state_, survey_, holders_, checkpointer_),
+      last_copy_(state_, survey_, tree.contacts, recovery_),
+      releaser_(state_, tree.contacts, saver_, checkpointer_, recovery_, last_copy_),
+      detector_(state_, tree.contacts, recovery_, last_copy_),
+      client_requests_({state_, tree.contacts, survey_, detector_, recovery_, resizer_.planning(),
+                        demands_, checkpointer_}) {
+  state_.answers = [this](NodeId node) {
     // The ping that it answered in order to join does not count.
-    const Seconds age = context_.job_time() - find_member(office_.draft(), node)->joined_at();
+    const Seconds age = context_.job_time() - find_member(state_.draft(), node)->joined_at();
     if (context_.now() - tree_.contacts.answered_at(node) <=
         std::min(tuning::kLinkTrial, age - tuning::kProbeInterval))
       return true;
-    tree_.contacts.ping(peer_of(*find_member(office_.draft(), node)));
+    tree_.contacts.ping(peer_of(*find_member(state_.draft(), node)));
     return false;
   };
   if (succession != nullptr) {
-    inherit(office_, *succession);
+    inherit(state_, *succession);
     saver_.schedule().inherit(succession->timers());
     lateness_.inherit(succession->timers());
     trials_.inherit(succession->timers());
   }
   checkpointer_.inherit();
   snapshotter_.inherit();
-  auto event = office_.chronicle.event("coordinator");
+  auto event = state_.event_log.event("coordinator");
   event.set_node(context.config().info.name());
-  office_.chronicle.log(std::move(event));
+  state_.event_log.log(std::move(event));
   saver_.inherit();
   if (!inherits_order_) return;
   // A member's claim is made from this record, so it may have no more than the ledger takes.
   record.clear_events();
-  office_.chronicle.entrust(record, tuning::kOutputInLedgerBytes);
+  state_.event_log.entrust(record, tuning::kOutputInLedgerBytes);
   publish(std::move(record));  // Supersteps do not wait for the history.
 }
 
 void Coordinator::take_chapters(ChapterStore inherited,
                                 std::function<grid::Chapters(std::uint64_t)> own) {
-  office_.chapters = std::move(inherited);
-  office_.own_chapters = std::move(own);
+  state_.chapters = std::move(inherited);
+  state_.own_chapters = std::move(own);
 }
 
 bool Coordinator::is_over() const {
-  return stage_ == Stage::kOver || office_.scribe.is_deposed() || office_.chronicle.is_deposed();
+  return role_ == Role::kOver || state_.record_writer.is_deposed() || state_.event_log.is_deposed();
 }
 
 bool Coordinator::may_change_record() const {
-  return stage_ <= Stage::kInOffice && !has_ended(office_.draft());
+  return role_ <= Role::kActive && !has_ended(state_.draft());
 }
 
 bool Coordinator::awaits_handover() const {
-  return stage_ == Stage::kHandingOver && office_.scribe.is_ledger_away() && office_.is_running();
+  return role_ == Role::kHandingOver && state_.record_writer.is_ledger_away() &&
+         state_.is_running();
 }
 
 bool Coordinator::cannot_resume() const {
-  return stage_ == Stage::kOpening && office_.chronicle.has_tried_to_open() &&
-         !office_.chronicle.is_open() && context_.config().resumes_term > 0 &&
-         !context_.has_view() && office_.draft().state() == wire::STARTING;
+  return role_ == Role::kOpening && state_.event_log.has_tried_to_open() &&
+         !state_.event_log.is_open() && context_.config().resumes_term > 0 &&
+         !context_.has_view() && state_.draft().state() == wire::STARTING;
 }
 
 bool Coordinator::blocks_resume() const {
-  return cannot_resume() && office_.draft().members_size() > 1 &&
+  return cannot_resume() && state_.draft().members_size() > 1 &&
          context_.has_passed(opened_at_ + context_.failure_timeout());
 }
 
-void Coordinator::take_office() {
-  stage_ = Stage::kInOffice;
-  const auto& history = office_.chronicle.inherited();
-  if (!inherits_order_ && !context_.has_heard_job_time()) office_.changes.await_by_own_clock();
-  office_.scribe.reconcile(history);
-  demands_.recall(office_.chronicle.loose_ends().receipts);
+void Coordinator::begin_term() {
+  role_ = Role::kActive;
+  const auto& history = state_.event_log.inherited();
+  if (!inherits_order_ && !context_.has_heard_job_time()) state_.changes.await_by_own_clock();
+  state_.record_writer.reconcile(history);
+  demands_.recall(state_.event_log.loose_ends().receipts);
   recovery_.learn_saved_step(inherits_order_);
   if (inherits_order_) return;
-  auto& order = office_.edit_order();
+  auto& order = state_.edit_order();
   order.set_checkpoint_step(std::max(order.checkpoint_step(), history.checkpoint));
-  office_.changes.touch();  // A job that has ended is wound up by this version.
-  if (find_member(office_.draft(), context_.self())->joined_at() == 0)
-    office_.changes.admit(context_.config().info, 0);
+  state_.changes.touch();  // A job that has ended is wound up by this version.
+  if (find_member(state_.draft(), context_.self())->joined_at() == 0)
+    state_.changes.admit(context_.config().info, 0);
   if (const auto& sick = context_.order().resignation(); sick.id() != 0)
-    retire(office_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
-  if (context_.has_view()) office_.changes.bypass(context_.record().coordinator());
+    retire(state_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
+  if (context_.has_view()) state_.changes.bypass(context_.record().coordinator());
   recovery_.count_setback(context_.has_view() ? context_.record().coordinator() : 0);
   recovery_.begin("the coordinator was lost");
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     if (tree_.contacts.is_gone(member.info().id())) detector_.probe(member.info().id());
   }
 }
@@ -154,21 +155,21 @@ void Coordinator::take_office() {
 // ---- The record's way from the ledger to the nodes.
 
 void Coordinator::committed(const wire::Record& record) {
-  office_.needs_review = true;  // A commit may be waiting for its turn.
-  if (record.coordinator() != context_.self()) stage_ = Stage::kHandedOver;
+  state_.needs_review = true;  // A commit may be waiting for its turn.
+  if (record.coordinator() != context_.self()) role_ = Role::kHandedOver;
   if (!has_ended(record)) return;
-  auto status = describe_job(office_, survey_, View(record), true);
+  auto status = describe_job(state_, survey_, View(record), true);
   for (const auto& event : record.events()) {
     status.set_closing_version(std::max(status.closing_version(), event.version()));
   }
-  office_.chronicle.also([status](auto& writer) { writer.write_final_status(status); });
+  state_.event_log.also([status](auto& writer) { writer.write_final_status(status); });
 }
 
 void Coordinator::hand_over(wire::Record record) {
-  BELLOWS_CHECK(stage_ == Stage::kHandedOver && record.term() > term());
+  BELLOWS_CHECK(role_ == Role::kHandedOver && record.term() > term());
   const auto successor = peer_of(*find_member(record, record.coordinator()));
   wire::Message message;
-  *message.mutable_succession() = bequeath(office_, std::move(record));
+  *message.mutable_succession() = bequeath(state_, std::move(record));
   // One that takes stock fetches those that it needs.
   if (message.succession().record().has_restore())
     *message.mutable_succession()->mutable_chapters() = briefing_.rest_for(successor.id);
@@ -177,23 +178,23 @@ void Coordinator::hand_over(wire::Record record) {
   lateness_.bequeath(timers);
   trials_.bequeath(timers);
   context_.send(successor, wire::Lane::kControl, std::move(message));
-  stage_ = Stage::kOver;
+  role_ = Role::kOver;
 }
 
 void Coordinator::publish(wire::Record record) {
   if (record.coordinator() != context_.self()) return hand_over(std::move(record));
-  if (record.era() != office_.order().era()) {
+  if (record.era() != state_.order().era()) {
     checkpointer_.new_era();
     snapshotter_.new_era();
     saver_.new_era();
     stepper_.new_era();
-    office_.edit_order() = carried_over(office_.order());
-    office_.edit_order().set_era(record.era());
+    state_.edit_order() = carried_over(state_.order());
+    state_.edit_order().set_era(record.era());
   }
   has_published_ = true;
-  office_.needs_review = true;
+  state_.needs_review = true;
   tree_.broadcast.adopt(std::move(record));
-  office_.forget_old_reports();
+  state_.forget_old_reports();
 }
 
 // ---- What comes in.
@@ -201,33 +202,33 @@ void Coordinator::publish(wire::Record record) {
 void Coordinator::receive(const wire::Peer& from, const wire::Message& message) {
   // First, since a node that was restarted needs the name of its old self.
   for (const NodeId node : message.join().dead()) {
-    if (stage_ == Stage::kInOffice && may_change_record()) detector_.hear_of_death(node);
+    if (role_ == Role::kActive && may_change_record()) detector_.hear_of_death(node);
   }
-  if (message.has_join() && may_change_record()) desk_.receive(from, message.join());
+  if (message.has_join() && may_change_record()) client_requests_.receive(from, message.join());
   if (message.has_suspicion()) suspect(from.id, message.suspicion());
   if (message.has_briefing() && message.briefing().term() == term()) briefing_.hear_answer(from.id);
-  if (message.has_chapters()) office_.chapters.add(grid::chapters_in(message.chapters()));
+  if (message.has_chapters()) state_.chapters.add(grid::chapters_in(message.chapters()));
   if (message.has_briefing() || message.has_chapters()) look_again();
   if (!message.has_request()) return;
   // After a pause it takes a moment to learn whether another has taken over.
   const Seconds woke_at = tree_.contacts.running_since();
   const bool has_just_woken = message.request().has_status() && woke_at > opened_at_ &&
                               context_.now() < woke_at + tuning::kProbePatience;
-  if (!has_published_ || stage_ >= Stage::kHandedOver || has_just_woken) {
+  if (!has_published_ || role_ >= Role::kHandedOver || has_just_woken) {
     ask_to_retry(context_, from, message.request());
   } else {
-    desk_.receive(from, message.request(), may_change_record());
+    client_requests_.receive(from, message.request(), may_change_record());
   }
 }
 
 void Coordinator::hear_answer(const wire::Peer& from) {
-  if (may_change_record()) desk_.hear_answer(from);
+  if (may_change_record()) client_requests_.hear_answer(from);
   look_again();
 }
 
 void Coordinator::suspect(NodeId accuser, const wire::Suspicion& suspicion) {
   detector_.receive(accuser, suspicion);
-  office_.needs_review = true;
+  state_.needs_review = true;
   context_.again();
 }
 
@@ -236,70 +237,70 @@ void Coordinator::read_reports() {
     if (context_.view().member(node) == nullptr) continue;
     if (report.has_costs()) survey_.observe(node, report.costs());
     report.clear_costs();
-    const bool is_current = report.era() == office_.draft().era() && may_change_record();
+    const bool is_current = report.era() == state_.draft().era() && may_change_record();
     if (is_current && !report.crawl().empty()) detector_.retire_crawler(node, report.crawl());
     if (report.has_difference() && may_change_record()) disputes_.note(node, report.difference());
     // Too late to abort: the tile is about to be, or is already, the real one.
     const auto& seeding = report.seeding();
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
-      office_.chronicle.warn("rolling back, because " + seeding.mismatch());
+      state_.event_log.warn("rolling back, because " + seeding.mismatch());
       recovery_.begin(seeding.mismatch());
     }
-    office_.file(std::move(report));
+    state_.file(std::move(report));
     review_soon();
   }
   for (const auto& [node, inventory] : tree_.relay.take_inventories()) {
     if (context_.view().member(node) == nullptr) continue;
-    office_.catalog.hear(inventory);
-    if (office_.order().release_by() > 0) review_soon();
+    state_.catalog.hear(inventory);
+    if (state_.order().release_by() > 0) review_soon();
   }
 }
 
 void Coordinator::review_soon() {
-  next_review_ = std::min(
-      next_review_, reviewed_at_ + tuning::kReportGapForEach * office_.draft().members_size());
+  next_review_ = std::min(next_review_,
+                          reviewed_at_ + tuning::kReportGapForEach * state_.draft().members_size());
 }
 
 // ---- Acting.
 
 void Coordinator::advance() {
-  if (stage_ == Stage::kOpening && office_.chronicle.has_tried_to_open() && !cannot_resume())
-    take_office();
+  if (role_ == Role::kOpening && state_.event_log.has_tried_to_open() && !cannot_resume())
+    begin_term();
   if (is_over()) return;
-  if (has_published_ && stage_ < Stage::kHandedOver) {
+  if (has_published_ && role_ < Role::kHandedOver) {
     const auto& record = context_.record();
-    office_.total = tree_.gather.total();
-    if (office_.total != nullptr && office_.total->shape() != office_.order().shape()) {
-      office_.edit_order().set_shape(office_.total->shape());
-      office_.needs_review = true;
+    state_.total = tree_.gather.total();
+    if (state_.total != nullptr && state_.total->shape() != state_.order().shape()) {
+      state_.edit_order().set_shape(state_.total->shape());
+      state_.needs_review = true;
     }
     read_reports();
-    if (office_.draft().era() == record.era() && !has_ended(office_.draft())) step();
-    if (stage_ == Stage::kInOffice && may_change_record()) review();
+    if (state_.draft().era() == record.era() && !has_ended(state_.draft())) step();
+    if (role_ == Role::kActive && may_change_record()) review();
     if (awaits_handover()) review_while_handing_over();
-    office_.safekeeping.advance();
-    if (auto order = office_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
-    office_.total = nullptr;
+    state_.safekeeping.advance();
+    if (auto order = state_.take_edited_order()) tree_.broadcast.adopt(std::move(*order));
+    state_.total = nullptr;
   }
-  if (stage_ != Stage::kOpening) office_.scribe.advance();
-  office_.chronicle.advance();
+  if (role_ != Role::kOpening) state_.record_writer.advance();
+  state_.event_log.advance();
 }
 
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
   if (stepper_.must_go_back() && may_change_record()) {
     const std::string why = "a kernel may have read a variable that only another node has set";
-    office_.chronicle.warn("rolling back, because " + why);
-    office_.needs_review = true;
+    state_.event_log.warn("rolling back, because " + why);
+    state_.needs_review = true;
     return recovery_.begin(why);
   }
-  const bool is_restoring = !office_.order().has_cursor();
+  const bool is_restoring = !state_.order().has_cursor();
   const auto needs_every_boundary = [this] {
     return checkpointer_.needs_every_boundary() || recovery_.is_wary();
   };
   if (stepper_.cut_short(needs_every_boundary())) {
     saver_.withdraw_beyond_horizon();
-    office_.needs_review = true;
+    state_.needs_review = true;
   }
   if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) && stepper_.has_decided()) {
     if (is_restoring && may_change_record()) {
@@ -307,57 +308,57 @@ void Coordinator::step() {
       stepper_.end_restoring();
       resizer_.planning().recovered();
       if (context_.record().restore().source() == wire::Restore::MEMORY) {
-        saver_.keep_restored(*office_.next_cursor);
+        saver_.keep_restored(*state_.next_cursor);
       }
     } else if (!is_restoring) {
       stepper_.end_step();
-      survey_.step_ended(office_.total->step());
+      survey_.step_ended(state_.total->step());
     }
-    office_.needs_review = true;
+    state_.needs_review = true;
   }
-  if (office_.next_cursor) {
+  if (state_.next_cursor) {
     if (!is_restoring && (may_change_record() || awaits_handover()) &&
         checkpointer_.is_wanted_at_boundary())
       saver_.review_at_boundary();
     const bool suspends =
         context_.record().suspending() && !checkpointer_.awaits_end_of_iteration();
     const bool is_held =
-        !is_restoring && !office_.next_cursor->finished() &&
+        !is_restoring && !state_.next_cursor->finished() &&
         (suspends || resizer_.pace().holds_the_job() || recovery_.holds_the_job() ||
-         office_.chronicle.is_full() || snapshotter_.holds_the_job() || saver_.holds_the_job());
+         state_.event_log.is_full() || snapshotter_.holds_the_job() || saver_.holds_the_job());
     if (!is_held) {
       // Nodes repair only once they have a cursor, so an era's first is issued all the same.
-      if (!office_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
+      if (!state_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
       stepper_.start_step(needs_every_boundary());
       snapshotter_.begin();
       if (may_change_record()) disputes_.compare_with_first_run();
     }
   }
   if (!recovery_.is_wary()) stepper_.let_go();
-  if (!office_.is_running()) return;
+  if (!state_.is_running()) return;
   saver_.follow();
   survey_.advance();
 }
 
 /// The rest looks at every member, so it is done only when something has changed, or time passed.
 void Coordinator::review() {
-  if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
+  if (!std::exchange(state_.needs_review, false) && !context_.due(next_review_)) return;
   reviewed_at_ = context_.now();
   trials_.review();
   detector_.review();
   recovery_.review([this](Seconds by) { return disputes_.ask_leave_to_halt(by); });
   if (may_change_record()) triage_.review();
-  if (may_change_record() && office_.is_running()) review_disk_work();
-  if (may_change_record() && office_.is_stranded()) write_save_while_stranded();
+  if (may_change_record() && state_.is_running()) review_disk_work();
+  if (may_change_record() && state_.is_stranded()) write_save_while_stranded();
   if (may_change_record()) {
     demands_.review();
     releaser_.review();
     deadline_.review(!resizer_.planning().has_settled());
     hand_over_if_due();
   }
-  if (may_change_record() && office_.is_running()) disputes_.review();
-  if (may_change_record() && office_.is_running()) {
-    if (!office_.draft().restore().packed()) {
+  if (may_change_record() && state_.is_running()) disputes_.review();
+  if (may_change_record() && state_.is_running()) {
+    if (!state_.draft().restore().write_only()) {
       resizer_.review();
       if (!disputes_.holds_the_end()) ending_.review();
     }
@@ -369,7 +370,7 @@ void Coordinator::review() {
 
 /// The successor may be a long time in coming, and saves and checkpoints need no ledger.
 void Coordinator::review_while_handing_over() {
-  if (!std::exchange(office_.needs_review, false) && !context_.due(next_review_)) return;
+  if (!std::exchange(state_.needs_review, false) && !context_.due(next_review_)) return;
   review_disk_work();
   releaser_.prepare_last_resort();
   deadline_.review(false);
@@ -380,12 +381,12 @@ void Coordinator::review_while_handing_over() {
 void Coordinator::review_disk_work() {
   const auto [replay, suspension] = snapshotter_.review();
   checkpointer_.review();
-  if (resizer_.needs_save_on_disk()) checkpointer_.write_kept(office_.last_moments());
+  if (resizer_.needs_save_on_disk()) checkpointer_.write_kept(state_.last_moments());
   lateness_.review();
-  if (office_.draft().restore().packed() || !may_change_record()) return;
+  if (state_.draft().restore().write_only() || !may_change_record()) return;
   if (!suspension.empty()) return recovery_.stop_for_disk(suspension);
   if (replay.empty()) return;
-  office_.chronicle.warn(replay);
+  state_.event_log.warn(replay);
   recovery_.begin(replay);
 }
 
@@ -394,46 +395,46 @@ void Coordinator::review_disk_work() {
 void Coordinator::write_save_while_stranded() {
   saver_.withdraw_new_cuts();
   checkpointer_.review();
-  if (!office_.is_kept_on_disk()) checkpointer_.write_kept(tuning::kExitMargin);
+  if (!state_.is_kept_on_disk()) checkpointer_.write_kept(tuning::kExitMargin);
 }
 
 bool Coordinator::has_business() const {
   const auto is_in_transit = [](const auto& member) {
     return !member.working() || member.has_deadline();
   };
-  return !office_.is_running() || office_.draft().restore().packed() || !detector_.is_idle() ||
-         !office_.draft().resizes().empty() || office_.is_ending() ||
-         !overdue_retirements(office_).empty() || has_open_dispute(office_.draft()) ||
-         std::ranges::any_of(office_.draft().members(), is_in_transit);
+  return !state_.is_running() || state_.draft().restore().write_only() || !detector_.is_idle() ||
+         !state_.draft().resizes().empty() || state_.is_ending() ||
+         !overdue_retirements(state_).empty() || has_open_dispute(state_.draft()) ||
+         std::ranges::any_of(state_.draft().members(), is_in_transit);
 }
 
 /// A successor that holds nothing can join a recovery's barrier only while it takes stock.
 bool Coordinator::is_time_to_hand_over() const {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   const auto& self = *find_member(record, context_.self());
-  if (must_yield(office_) && is_at_a_standstill(office_))
-    return !record.has_restore() || office_.is_running();
-  if (!self.has_deadline() && !must_yield(office_)) return false;
-  const bool is_steady = office_.is_running() && !office_.is_ending() && !office_.next_cursor &&
-                         office_.has_switched();
+  if (must_yield(state_) && is_at_a_standstill(state_))
+    return !record.has_restore() || state_.is_running();
+  if (!self.has_deadline() && !must_yield(state_)) return false;
+  const bool is_steady =
+      state_.is_running() && !state_.is_ending() && !state_.next_cursor && state_.has_switched();
   if (!self.working()) return is_steady || !record.has_restore();
   return is_steady && context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle);
 }
 
 /// This node goes on stepping the job until the ledger has the successor's name.
 void Coordinator::hand_over_if_due() {
-  if (!office_.scribe.has_published_all() || !detector_.is_idle_but_for_newcomers() ||
+  if (!state_.record_writer.has_published_all() || !detector_.is_idle_but_for_newcomers() ||
       !is_time_to_hand_over())
     return;
-  const auto* successor = choose_successor(office_);
+  const auto* successor = choose_successor(state_);
   if (successor == nullptr) return;
   // It may have died unnoticed, and the job would then have to elect another.
   const NodeId id = successor->info().id();
   if (context_.now() > tree_.contacts.answered_at(id) + tuning::kProbePatience)
     return detector_.probe(id);
-  if (office_.draft().has_restore() && !briefing_.prepare(id)) return;
-  office_.changes.name_successor(id);
-  stage_ = Stage::kHandingOver;
+  if (state_.draft().has_restore() && !briefing_.prepare(id)) return;
+  state_.changes.name_successor(id);
+  role_ = Role::kHandingOver;
 }
 
 }  // namespace bellows::protocol

@@ -2,15 +2,13 @@
 
 #include <optional>
 
-#include "protocol/coordinator/desk.hpp"
+#include "protocol/coordinator/audit/disputes.hpp"
+#include "protocol/coordinator/client_requests.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/ending.hpp"
 #include "protocol/coordinator/failure/detector.hpp"
-#include "protocol/coordinator/failure/disputes.hpp"
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/trials.hpp"
-#include "protocol/coordinator/office/briefing.hpp"
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
 #include "protocol/coordinator/release/deadline.hpp"
 #include "protocol/coordinator/release/demands.hpp"
 #include "protocol/coordinator/release/releaser.hpp"
@@ -18,6 +16,8 @@
 #include "protocol/coordinator/save/lateness.hpp"
 #include "protocol/coordinator/save/saver.hpp"
 #include "protocol/coordinator/sickness/triage.hpp"
+#include "protocol/coordinator/state/briefing.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/stepper.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
@@ -48,28 +48,28 @@ class Coordinator {
   void hear_answer(const wire::Peer& from);
   void suspect(NodeId accuser, const wire::Suspicion& suspicion);
   /// A peer has answered, or turned out to be dead.
-  void look_again() { office_.needs_review = true; }
+  void look_again() { state_.needs_review = true; }
   void advance();
 
-  std::uint64_t term() const { return office_.order().term(); }
-  const ChapterStore& chapters() const { return office_.chapters; }
-  const Catalog& catalog() const { return office_.catalog; }
-  const wire::PhaseTimes& phase_times() const { return office_.phase_times; }
+  std::uint64_t term() const { return state_.order().term(); }
+  const ChapterStore& chapters() const { return state_.chapters; }
+  const Catalog& catalog() const { return state_.catalog; }
+  const wire::PhaseTimes& phase_times() const { return state_.phase_times; }
   /// It has been deposed, or has handed over.
   bool is_over() const;
   /// Otherwise the far side of a partition may have taken the job over.
-  bool is_in_touch() const { return office_.silent.empty() && !office_.is_stranded(); }
+  bool is_in_touch() const { return state_.silent.empty() && !state_.is_stranded(); }
   /// A stopped job's final status stands until the history has a later term, so it stays stopped.
   bool cannot_resume() const;
   /// It has long been unable to, and others are waiting who may fare better.
   bool blocks_resume() const;
 
  private:
-  enum class Stage : std::uint8_t { kOpening, kInOffice, kHandingOver, kHandedOver, kOver };
+  enum class Role : std::uint8_t { kOpening, kActive, kHandingOver, kHandedOver, kOver };
 
   bool may_change_record() const;
   bool awaits_handover() const;
-  void take_office();
+  void begin_term();
   void committed(const wire::Record& record);
   void publish(wire::Record record);
   void hand_over(wire::Record record);
@@ -87,28 +87,28 @@ class Coordinator {
   Context& context_;
   Tree tree_;
   const bool inherits_order_;
-  Office office_;
-  Briefing briefing_{context_, office_.chapters, term()};
+  CoordinatorState state_;
+  Briefing briefing_{context_, state_.chapters, term()};
   Survey survey_;
   Stepper stepper_;
-  Triage triage_{office_, survey_};
-  Checkpointer checkpointer_{office_, triage_};
-  Snapshotter snapshotter_{office_, survey_};
-  Lateness lateness_{office_, checkpointer_, snapshotter_};
+  Triage triage_{state_, survey_};
+  Checkpointer checkpointer_{state_, triage_};
+  Snapshotter snapshotter_{state_, survey_};
+  Lateness lateness_{state_, checkpointer_, snapshotter_};
   Saver saver_;
   Ending ending_;
   Resizer resizer_;
   Deadline deadline_;
   Demands demands_;
-  Holders holders_{office_};
+  Holders holders_{state_};
   Recovery recovery_;
   LastCopy last_copy_;
   Releaser releaser_;
-  Trials trials_{office_, tree_.contacts, recovery_};
-  Disputes disputes_{office_, survey_, recovery_};
+  Trials trials_{state_, tree_.contacts, recovery_};
+  Disputes disputes_{state_, survey_, recovery_};
   Detector detector_;
-  Desk desk_;
-  Stage stage_ = Stage::kOpening;
+  ClientRequests client_requests_;
+  Role role_ = Role::kOpening;
   bool has_published_ = false;
   const Seconds opened_at_ = context_.now();
   Seconds reviewed_at_ = 0;

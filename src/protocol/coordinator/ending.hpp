@@ -4,9 +4,9 @@
 #include <optional>
 #include <utility>
 
-#include "protocol/coordinator/failure/disputes.hpp"
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/audit/disputes.hpp"
 #include "protocol/coordinator/save/saver.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
@@ -14,8 +14,9 @@ namespace bellows::protocol {
 /// Sees a job that has finished, or is to be suspended, through its last checkpoint.
 class Ending {
  public:
-  Ending(Office& office, Checkpointer& checkpointer, const Saver& saver, Disputes& disputes)
-      : office_(office), checkpointer_(checkpointer), saver_(saver), disputes_(disputes) {}
+  Ending(CoordinatorState& state, Checkpointer& checkpointer, const Saver& saver,
+         Disputes& disputes)
+      : state_(state), checkpointer_(checkpointer), saver_(saver), disputes_(disputes) {}
 
   void review();
 
@@ -30,7 +31,7 @@ class Ending {
   void try_again(const std::string& error);
   void suspended(const std::string& error);
 
-  Office& office_;
+  CoordinatorState& state_;
   Checkpointer& checkpointer_;
   const Saver& saver_;
   Disputes& disputes_;

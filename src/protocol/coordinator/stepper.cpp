@@ -71,38 +71,38 @@ bool inherit_snapshots(const wire::Cursor& last, std::vector<wire::Snapshot>& as
 }  // namespace
 
 bool Stepper::pass_barrier(Seconds not_before) {
-  const auto* total = office_.total;
-  const auto& record = office_.context.record();
-  if (total == nullptr || !total->has_step() || office_.next_cursor || !record.has_restore()) {
+  const auto* total = state_.total;
+  const auto& record = state_.context.record();
+  if (total == nullptr || !total->has_step() || state_.next_cursor || !record.has_restore()) {
     return false;
   }
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   const Step awaited = order.has_cursor() ? order.cursor().step() + steps_in(order)
                                           : record.restore().cursor().step();
   if (total->step().step() != awaited) return false;
   // Fewer means that an owner has been lost, and the recovery is on its way.
-  BELLOWS_CHECK(total->step().tiles() <= office_.context.tile_count());
-  if (total->step().tiles() < office_.context.tile_count()) return false;
+  BELLOWS_CHECK(total->step().tiles() <= state_.context.tile_count());
+  if (total->step().tiles() < state_.context.tile_count()) return false;
   if (!order.has_cursor()) return true;
-  const Seconds elapsed = office_.context.job_time() - order.cursor().issued_at();
+  const Seconds elapsed = state_.context.job_time() - order.cursor().issued_at();
   if (std::exchange(timed_, order.cursor().issued_at()) != order.cursor().issued_at()) {
-    office_.tempo.barrier_reached(order.cursor().layout(), order.cursor().phase(),
-                                  elapsed / steps_in(order), total->step().busy_max_s());
+    state_.tempo.barrier_reached(order.cursor().layout(), order.cursor().phase(),
+                                 elapsed / steps_in(order), total->step().busy_max_s());
     time_phases(total->step());
   }
   if (deciding_ == std::pair(order.era(), awaited)) return true;
-  return office_.context.due(office_.context.now() + (not_before - office_.context.job_time()));
+  return state_.context.due(state_.context.now() + (not_before - state_.context.job_time()));
 }
 
 void Stepper::time_phases(const wire::StepTally& tally) {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   BELLOWS_CHECK(tally.earlier_size() == order.ahead_size());
   Seconds began_at = order.cursor().issued_at();
-  const Seconds mean_s = (office_.context.job_time() - began_at) / steps_in(order);
+  const Seconds mean_s = (state_.context.job_time() - began_at) / steps_in(order);
   int nth = 0;
   for_each_cursor(order, [&](const wire::Cursor& cursor) {
     const Seconds ended_at =
-        nth < tally.earlier_size() ? tally.earlier(nth++).ended_at() : office_.context.job_time();
+        nth < tally.earlier_size() ? tally.earlier(nth++).ended_at() : state_.context.job_time();
     // Supersteps that are skewed end several at a time.
     const Seconds took = is_long_stretch(order)
                              ? mean_s
@@ -113,12 +113,12 @@ void Stepper::time_phases(const wire::StepTally& tally) {
 
 /// Nothing, unless nodes could gain by skewing supersteps of that phase, which take so long.
 std::optional<Seconds> Stepper::long_stretch_s(std::uint32_t phase, Seconds took) const {
-  const Context& context = office_.context;
+  const Context& context = state_.context;
   const grid::Skewing* skewing = context.engine().skewing();
   if (skewing == nullptr || !skewing->allows(phase) || context.config().skew == Skew::kNever)
     return std::nullopt;
   const Seconds longest = tuning::kLongestLongStretch * stall_budget(context.settings());
-  const auto nodes = context.layout(office_.order().cursor().layout())->nodes_size();
+  const auto nodes = context.layout(state_.order().cursor().layout())->nodes_size();
   const std::uint64_t bytes = context.engine().packed_bytes(0) * context.tile_count() / nodes;
   const bool is_bound_by_memory =
       bytes >= tuning::kLeastBytesToSkew &&
@@ -131,23 +131,23 @@ std::optional<Seconds> Stepper::long_stretch_s(std::uint32_t phase, Seconds took
 /// The decision is the program's own code and may take any time, so it has a thread of its own. A
 /// cursor that was restored has one already, unless the job is new or has been amended since.
 bool Stepper::has_decided() {
-  const auto& tally = office_.total->step();
-  const auto& restore = office_.context.record().restore();
-  const bool is_restoring = !office_.order().has_cursor();
+  const auto& tally = state_.total->step();
+  const auto& restore = state_.context.record().restore();
+  const bool is_restoring = !state_.order().has_cursor();
   if (is_restoring) lookahead_.forget();
   const bool is_new = restore.source() == wire::Restore::START;
-  const bool is_amended = restore.cursor().amendments() != office_.context.settings().amendments();
-  if (is_restoring && (restore.packed() || !(is_new || is_amended))) {
+  const bool is_amended = restore.cursor().amendments() != state_.context.settings().amendments();
+  if (is_restoring && (restore.write_only() || !(is_new || is_amended))) {
     deciding_ = {};  // One that is still being made would bring back what has been forgotten.
     decision_.reset();
     return true;
   }
-  const std::pair superstep(office_.order().era(), tally.step());
+  const std::pair superstep(state_.order().era(), tally.step());
   if (std::exchange(deciding_, superstep) == superstep) return decision_.has_value();
   decision_.reset();
-  const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(office_.order());
-  const auto decide = [engine = office_.context.config().engine, tally, lookahead = lookahead_,
-                       cursor = last, chapters = office_.chapters.find(last.chapters().last()),
+  const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(state_.order());
+  const auto decide = [engine = state_.context.config().engine, tally, lookahead = lookahead_,
+                       cursor = last, chapters = state_.chapters.find(last.chapters().last()),
                        is_restoring, is_new, is_amended] {
     Decided decided{.lookahead = lookahead};
     for (const auto& earlier : tally.earlier())
@@ -172,8 +172,8 @@ bool Stepper::has_decided() {
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
-    if (!result.value) return office_.context.report_fault(result.thrown(), superstep.second);
-    office_.tempo.decided(result.took);
+    if (!result.value) return state_.context.report_fault(result.thrown(), superstep.second);
+    state_.tempo.decided(result.took);
     if (superstep != deciding_ || is_doubted(std::move(result.value->verdict))) return;
     decision_ = std::move(result.value->decision);
     earlier_output_ = std::move(result.value->earlier_output);
@@ -185,14 +185,14 @@ bool Stepper::has_decided() {
 
 /// Only a cursor can tell nodes what to watch for. So start kernels are repeated after the first.
 bool Stepper::is_doubted(grid::MarkVerdict verdict) {
-  if (deciding_.first != office_.order().era()) return true;
-  if (!office_.order().has_cursor()) {
+  if (deciding_.first != state_.order().era()) return true;
+  if (!state_.order().has_cursor()) {
     doubts_start_ = verdict.must_repeat && deciding_.second == 0;
     return false;
   }
   if (!std::exchange(doubts_start_, false) && !verdict.must_repeat) return false;
   doubted_era_ = deciding_.first;
-  setters_to_repeat_with_ = later_of(verdict.setters, office_.order().cursor().setters());
+  setters_to_repeat_with_ = later_of(verdict.setters, state_.order().cursor().setters());
   return true;
 }
 
@@ -204,14 +204,14 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   cursor.set_finished(!decision.phase);
   cursor.set_globals(std::move(decision.globals));
   cursor.set_trail(std::move(decision.trail));
-  office_.chapters.add(decision.chapters);
+  state_.chapters.add(decision.chapters);
   if (decision.chapters) cursor.mutable_chapters()->set_last(decision.chapters->id());
   cursor.set_setters(later_of(decision.setters, before.setters()));
   cursor.set_is_debut(decision.is_debut);
   cursor.set_inside_iteration(decision.is_inside_iteration);
   cursor.mutable_snapshots()->Assign(decision.snapshots.begin(), decision.snapshots.end());
   cursor.set_follows_snapshot(before.follows_snapshot() || !before.snapshots().empty());
-  cursor.set_amendments(office_.context.settings().amendments());
+  cursor.set_amendments(state_.context.settings().amendments());
   for (auto& snapshot : *cursor.mutable_snapshots()) {
     if (!snapshot.has_amendments()) snapshot.set_amendments(cursor.amendments());
   }
@@ -219,66 +219,66 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
 }
 
 void Stepper::new_era() {
-  office_.next_cursor.reset();
+  state_.next_cursor.reset();
 }
 
 void Stepper::end_restoring() {
-  BELLOWS_CHECK(!office_.next_cursor && !office_.order().has_cursor());
-  office_.next_cursor = office_.context.record().restore().cursor();
-  office_.phase_times =
-      fuller_of(office_.phase_times, office_.context.record().restore().phase_times(),
-                office_.context.settings().amendments());
+  BELLOWS_CHECK(!state_.next_cursor && !state_.order().has_cursor());
+  state_.next_cursor = state_.context.record().restore().cursor();
+  state_.phase_times =
+      fuller_of(state_.phase_times, state_.context.record().restore().phase_times(),
+                state_.context.settings().amendments());
   counted_until_.reset();
-  is_resumed_ |= office_.context.record().restore().source() != wire::Restore::MEMORY;
+  is_resumed_ |= state_.context.record().restore().source() != wire::Restore::MEMORY;
   if (!decision_) return;
-  const Step step = office_.next_cursor->step();
+  const Step step = state_.next_cursor->step();
   log_output(step, decision_->output);
-  if (inherit_snapshots(*office_.next_cursor, decision_->snapshots)) {
-    office_.chronicle.warn(fmt::format(
+  if (inherit_snapshots(*state_.next_cursor, decision_->snapshots)) {
+    state_.event_log.warn(fmt::format(
         "a snapshot of step {} stays as the earlier program asked for it; to have the new "
         "program's as well, give that a series of its own",
         step));
   }
-  office_.next_cursor->clear_setters();  // The decision has those that hold for this program.
-  office_.next_cursor =
-      cursor_of(*std::exchange(decision_, std::nullopt), step, *office_.next_cursor);
+  state_.next_cursor->clear_setters();  // The decision has those that hold for this program.
+  state_.next_cursor =
+      cursor_of(*std::exchange(decision_, std::nullopt), step, *state_.next_cursor);
 }
 
 void Stepper::end_step() {
-  const auto& tally = office_.total->step();
-  const auto& cursor = office_.order().cursor();
+  const auto& tally = state_.total->step();
+  const auto& cursor = state_.order().cursor();
   BELLOWS_CHECK(decision_.has_value() && deciding_.second == tally.step());
-  const int steps = steps_in(office_.order());
+  const int steps = steps_in(state_.order());
   for (int nth = 0; nth < tally.earlier_size(); ++nth) {
     const Step step = cursor.step() + 1 + nth;
     log_step(step, share_of(tally.traffic(), steps, false), tally.earlier(nth).ended_at());
     log_output(step, earlier_output_.at(nth));
   }
-  log_step(tally.step(), share_of(tally.traffic(), steps, true), office_.context.job_time());
+  log_step(tally.step(), share_of(tally.traffic(), steps, true), state_.context.job_time());
   log_output(tally.step(), decision_->output);
-  office_.next_cursor =
-      cursor_of(*std::exchange(decision_, std::nullopt), tally.step(), office_.order().cursor());
+  state_.next_cursor =
+      cursor_of(*std::exchange(decision_, std::nullopt), tally.step(), state_.order().cursor());
   count_supersteps(tally);
-  office_.edit_order().clear_handing_over();
-  office_.edit_order().set_step_s((office_.context.job_time() - cursor.issued_at()) / steps);
+  state_.edit_order().clear_handing_over();
+  state_.edit_order().set_step_s((state_.context.job_time() - cursor.issued_at()) / steps);
 }
 
 /// Each lasts from the end of the one before it, so that a wait between the two counts as well.
 void Stepper::count_supersteps(const wire::StepTally& tally) {
-  const auto& order = office_.order();
-  const int nodes = office_.context.layout(order.cursor().layout())->nodes_size();
+  const auto& order = state_.order();
+  const int nodes = state_.context.layout(order.cursor().layout())->nodes_size();
   Seconds began_at = counted_until_.value_or(order.cursor().issued_at());
-  const Seconds mean_s = (office_.context.job_time() - began_at) / steps_in(order);
+  const Seconds mean_s = (state_.context.job_time() - began_at) / steps_in(order);
   Seconds busy_left_s = tally.busy_sum_s() * steps_in(order);
   int nth = 0;
   for_each_cursor(order, [&](const wire::Cursor& cursor) {
     const bool is_last = nth == tally.earlier_size();
     const Seconds ended_at =
-        std::max(began_at, is_last                  ? office_.context.job_time()
+        std::max(began_at, is_last                  ? state_.context.job_time()
                            : is_long_stretch(order) ? began_at + mean_s
                                                     : tally.earlier(nth).ended_at());
     const Seconds busy_s = is_last ? std::max(0.0, busy_left_s) : tally.earlier(nth).busy_sum_s();
-    count_superstep(office_.phase_times, cursor.phase(), ended_at - began_at, busy_s / nodes);
+    count_superstep(state_.phase_times, cursor.phase(), ended_at - began_at, busy_s / nodes);
     began_at = ended_at;
     busy_left_s -= busy_s;
     ++nth;
@@ -287,9 +287,9 @@ void Stepper::count_supersteps(const wire::StepTally& tally) {
 }
 
 void Stepper::log_step(Step step, const wire::Traffic& traffic, Seconds ended_at) {
-  const auto layout = office_.context.layout(office_.order().cursor().layout());
-  auto event = office_.chronicle.event("step");
-  event.set_t(office_.chronicle.backdate(ended_at));
+  const auto layout = state_.context.layout(state_.order().cursor().layout());
+  auto event = state_.event_log.event("step");
+  event.set_t(state_.event_log.backdate(ended_at));
   event.set_step(step);
   event.set_layout(layout->number());
   event.set_nodes(static_cast<std::uint32_t>(owner_count(*layout)));
@@ -297,31 +297,31 @@ void Stepper::log_step(Step step, const wire::Traffic& traffic, Seconds ended_at
   event.set_follow_bytes(traffic.follow_bytes());
   event.set_seed_bytes(traffic.seed_bytes());
   event.set_save_bytes(traffic.save_bytes());
-  office_.chronicle.log(std::move(event));
+  state_.event_log.log(std::move(event));
 }
 
 void Stepper::log_output(Step step, const std::vector<std::string>& output) {
   for (const auto& text : output) {
-    auto line = office_.chronicle.event("output");
-    line.set_t(office_.chronicle.backdate(0));
+    auto line = state_.event_log.event("output");
+    line.set_t(state_.event_log.backdate(0));
     line.set_step(step);
     line.set_text(text);
-    office_.chronicle.log(std::move(line));
+    state_.event_log.log(std::move(line));
   }
 }
 
 bool Stepper::is_at_rest() const {
-  return office_.draft().resizes().empty() && office_.context.record().resizes().empty() &&
-         office_.draft().layout().number() == office_.order().cursor().layout();
+  return state_.draft().resizes().empty() && state_.context.record().resizes().empty() &&
+         state_.draft().layout().number() == state_.order().cursor().layout();
 }
 
 /// Nothing, until every owner has told its own.
 std::optional<Step> Stepper::furthest_reach() const {
-  const auto& cursor = office_.order().cursor();
-  const auto layout = office_.context.layout(cursor.layout());
+  const auto& cursor = state_.order().cursor();
+  const auto layout = state_.context.layout(cursor.layout());
   Step furthest = 0;
   for (const NodeId node : layout->nodes()) {
-    const auto& report = office_.report_under_order(node);
+    const auto& report = state_.report_under_order(node);
     if (!report.has_reach() || report.reach().from() != cursor.step()) return std::nullopt;
     furthest = std::max(furthest, report.reach().step());
   }
@@ -329,27 +329,27 @@ std::optional<Step> Stepper::furthest_reach() const {
 }
 
 bool Stepper::cut_short(bool needs_every_boundary) {
-  const auto& order = office_.order();
-  if (order.ahead().empty() || order.is_held() || office_.next_cursor) return false;
+  const auto& order = state_.order();
+  if (order.ahead().empty() || order.is_held() || state_.next_cursor) return false;
   if (!order.is_braking()) {
     const bool is_wanted = needs_every_boundary || !is_at_rest() || order.release_by() > 0 ||
-                           office_.context.record().suspending();
+                           state_.context.record().suspending();
     const Seconds overlong_s =
         std::min(tuning::kOverlongStretch * expected_s_,
-                 std::max(expected_s_, stall_budget(office_.context.settings())));
+                 std::max(expected_s_, stall_budget(state_.context.settings())));
     const Seconds patience = tuning::kPromptBoundary + (is_wanted ? 0 : overlong_s);
-    const Seconds age = office_.context.job_time() - order.cursor().issued_at();
-    if (has_braked_ || !office_.context.due(office_.context.now() + patience - age)) return false;
+    const Seconds age = state_.context.job_time() - order.cursor().issued_at();
+    if (has_braked_ || !state_.context.due(state_.context.now() + patience - age)) return false;
     has_braked_ = true;
-    office_.edit_order().set_is_braking(true);
+    state_.edit_order().set_is_braking(true);
   }
   const auto reach = furthest_reach();
   if (!reach) return false;
   BELLOWS_CHECK(*reach > order.cursor().step() && *reach <= horizon_of(order));
-  office_.edit_order().set_is_braking(false);
+  state_.edit_order().set_is_braking(false);
   const auto left_out = static_cast<int>(horizon_of(order) - *reach);
   if (left_out == 0) return false;
-  office_.edit_order().mutable_ahead()->DeleteSubrange(order.ahead_size() - left_out, left_out);
+  state_.edit_order().mutable_ahead()->DeleteSubrange(order.ahead_size() - left_out, left_out);
   lookahead_.give_back(left_out);
   return true;
 }
@@ -357,7 +357,7 @@ bool Stepper::cut_short(bool needs_every_boundary) {
 /// A stretch that fails loses all its lines, and skewed boxes fail in no fixed order. So a second
 /// try goes step by step, and so does a job that is resumed, which may have failed just beyond.
 bool Stepper::may_fail_soon(const wire::Cursor& cursor) const {
-  const grid::Skewing* skewing = office_.context.engine().skewing();
+  const grid::Skewing* skewing = state_.context.engine().skewing();
   const bool may_skew = skewing != nullptr && skewing->allows(cursor.phase());
   const auto is_near = [&](Step step) {
     return std::max(step, cursor.step()) - std::min(step, cursor.step()) <=
@@ -366,53 +366,53 @@ bool Stepper::may_fail_soon(const wire::Cursor& cursor) const {
   const auto is_tried_again = [&](const wire::Retirement& one) {
     return one.has_on_trial() && one.has_failed() && is_near(one.on_trial().step());
   };
-  const std::optional<Step> stopped_at = office_.chronicle.inherited().last_step;
+  const std::optional<Step> stopped_at = state_.event_log.inherited().last_step;
   return (stopped_at && is_near(*stopped_at) && is_resumed_) ||
-         std::ranges::any_of(office_.draft().retirements(), is_tried_again);
+         std::ranges::any_of(state_.draft().retirements(), is_tried_again);
 }
 
 /// A resize is steered at every boundary, and a save can be made only at one.
 std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   if (!is_at_rest() || cursor.finished() || may_fail_soon(cursor)) return 1;
-  const Step every = office_.context.settings().save_every();
+  const Step every = state_.context.settings().save_every();
   if (every == 0) return tuning::kStepsInLongStretch;
   const Step due = std::max(order.kept().step(), order.next().step()) + every;
   return due > cursor.step() ? due - cursor.step() : every;
 }
 
 void Stepper::hold() {
-  office_.edit_order().set_is_held(true);
+  state_.edit_order().set_is_held(true);
 }
 
 void Stepper::let_go() {
-  if (!office_.order().is_held()) return;
-  auto& order = office_.edit_order();
+  if (!state_.order().is_held()) return;
+  auto& order = state_.edit_order();
   order.set_is_held(false);
-  if (order.has_cursor()) order.mutable_cursor()->set_issued_at(office_.context.job_time());
+  if (order.has_cursor()) order.mutable_cursor()->set_issued_at(state_.context.job_time());
 }
 
 void Stepper::start_step(bool needs_every_boundary) {
-  BELLOWS_CHECK(office_.next_cursor.has_value());
-  BELLOWS_CHECK(!office_.order().has_cursor() ||
-                office_.next_cursor->step() == horizon_of(office_.order()));
-  auto cursor = *std::exchange(office_.next_cursor, std::nullopt);
+  BELLOWS_CHECK(state_.next_cursor.has_value());
+  BELLOWS_CHECK(!state_.order().has_cursor() ||
+                state_.next_cursor->step() == horizon_of(state_.order()));
+  auto cursor = *std::exchange(state_.next_cursor, std::nullopt);
   cursor.set_setters(later_of(cursor.setters(), std::exchange(setters_to_repeat_with_, {})));
-  const auto in_force = office_.order().cursor().layout();
-  const auto committed = office_.context.record().layout().number();
-  const bool switches = !cursor.finished() && office_.can_switch();
+  const auto in_force = state_.order().cursor().layout();
+  const auto committed = state_.context.record().layout().number();
+  const bool switches = !cursor.finished() && state_.can_switch();
   cursor.set_layout(switches || in_force == 0 ? committed : in_force);
-  cursor.set_issued_at(office_.context.job_time());
+  cursor.set_issued_at(state_.context.job_time());
   if (switches && in_force != 0) {
-    office_.edit_order().set_handing_over(in_force);
-    auto event = office_.chronicle.event("switch");
+    state_.edit_order().set_handing_over(in_force);
+    auto event = state_.event_log.event("switch");
     event.set_step(cursor.step());
     event.set_layout(committed);
-    office_.chronicle.log(std::move(event));
+    state_.event_log.log(std::move(event));
   }
   const std::size_t steps =
       lookahead_.stretch(cursor.phase(), needs_every_boundary ? 1 : most_steps(cursor));
-  auto& order = office_.edit_order();
+  auto& order = state_.edit_order();
   order.clear_ahead();
   lookahead_.begin_stretch();
   order.set_is_braking(has_braked_ = false);
@@ -424,7 +424,7 @@ void Stepper::start_step(bool needs_every_boundary) {
     next.set_issued_at(cursor.issued_at());
   }
   *order.mutable_cursor() = std::move(cursor);
-  if (order.era() == office_.draft().era()) office_.chapters.forget_all_but(order);
+  if (order.era() == state_.draft().era()) state_.chapters.forget_all_but(order);
 }
 
 }  // namespace bellows::protocol

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/coordinator/lookahead.hpp"
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -12,7 +12,7 @@ namespace bellows::protocol {
 /// Ends each superstep and starts the next. It never waits for the ledger or a disk.
 class Stepper {
  public:
-  explicit Stepper(Office& office) : office_(office) {}
+  explicit Stepper(CoordinatorState& state) : state_(state) {}
 
   /// Waits until every tile has done the superstep under way, or has been restored, and then until
   /// `not_before`, in job time. True once both have come.
@@ -21,17 +21,18 @@ class Stepper {
   /// Once the barrier is reached: starts the program's decision, and says whether it has been made.
   bool has_decided();
   /// It will never be made in this era: see grid::MarkVerdict.
-  bool must_go_back() const { return doubted_era_ == office_.draft().era(); }
+  bool must_go_back() const { return doubted_era_ == state_.draft().era(); }
 
   void new_era();
-  /// Leaves the restored cursor in Office::next_cursor, or the decision if one was needed.
+  /// Leaves the restored cursor in CoordinatorState::next_cursor, or the decision if one was
+  /// needed.
   void end_restoring();
 
-  /// Logs the superstep, and leaves the decision in Office::next_cursor.
+  /// Logs the superstep, and leaves the decision in CoordinatorState::next_cursor.
   void end_step();
 
-  /// Issues Office::next_cursor, under the committed layout if all have heard of it. Short
-  /// supersteps go several at a time, unless something `needs_every_boundary`.
+  /// Issues CoordinatorState::next_cursor, under the committed layout if all have heard of it.
+  /// Short supersteps go several at a time, unless something `needs_every_boundary`.
   void start_step(bool needs_every_boundary);
   /// Cuts the stretch under way short, if it has outlasted its time, or something
   /// `needs_every_boundary` and would have to wait. True at the moment that the horizon moves.
@@ -60,8 +61,8 @@ class Stepper {
   void log_step(Step step, const wire::Traffic& traffic, Seconds ended_at);
   void log_output(Step step, const std::vector<std::string>& output);
 
-  Office& office_;
-  Tasks tasks_{office_.context.world()};
+  CoordinatorState& state_;
+  Tasks tasks_{state_.context.world()};
   std::pair<std::uint64_t, Step> deciding_;  ///< The era and the superstep.
   std::optional<grid::Decision> decision_;
   std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.

@@ -28,13 +28,14 @@ std::optional<wire::Finding> read_finding(store::Disk& disk, const std::string& 
   }
 }
 
-Deposits::Specimen specimen_at(const std::string& path, const std::vector<std::uint64_t>& numbers) {
-  Deposits::Specimen specimen{path, numbers[1], numbers[2]};
-  if (numbers.size() < 6) return specimen;
-  specimen.phase = static_cast<std::uint32_t>(numbers[3]);
-  specimen.owners_host = numbers[4];
-  specimen.kind = static_cast<Deposits::Specimen::Kind>(numbers[5]);
-  return specimen;
+Deposits::AuditSample audit_sample_at(const std::string& path,
+                                      const std::vector<std::uint64_t>& numbers) {
+  Deposits::AuditSample audit_sample{path, numbers[1], numbers[2]};
+  if (numbers.size() < 6) return audit_sample;
+  audit_sample.phase = static_cast<std::uint32_t>(numbers[3]);
+  audit_sample.owners_host = numbers[4];
+  audit_sample.kind = static_cast<Deposits::AuditSample::Kind>(numbers[5]);
+  return audit_sample;
 }
 
 }  // namespace
@@ -43,44 +44,44 @@ std::string finding_path(const NodeConfig& finder) {
   return fmt::format("{}/{}-{}", kFolder, finder.settings.amendments(), finder.info.id());
 }
 
-std::string specimen_path(const NodeConfig& owner, std::uint32_t phase,
-                          Deposits::Specimen::Kind kind) {
-  Deposits::Specimen specimen{.owners_host = hash_bytes(owner.info.host()), .kind = kind};
+std::string audit_sample_path(const NodeConfig& owner, std::uint32_t phase,
+                              Deposits::AuditSample::Kind kind) {
+  Deposits::AuditSample audit_sample{.owners_host = hash_bytes(owner.info.host()), .kind = kind};
   // A host has only one, however often the job is resumed there.
-  if (!specimen.is_of_host()) {
-    specimen.owner = owner.info.id();
-    specimen.owners_name = hash_bytes(owner.info.name());
-    specimen.phase = phase;
+  if (!audit_sample.is_of_host()) {
+    audit_sample.owner = owner.info.id();
+    audit_sample.owners_name = hash_bytes(owner.info.name());
+    audit_sample.phase = phase;
   }
-  return specimen.path_under(owner.settings.amendments());
+  return audit_sample.path_under(owner.settings.amendments());
 }
 
-std::string Deposits::Specimen::path_under(std::uint32_t amendments) const {
+std::string Deposits::AuditSample::path_under(std::uint32_t amendments) const {
   return fmt::format("{}/{}-{}-{}-{}-{}-{}", kFolder, amendments, owner, owners_name,
                      phase.value_or(0), owners_host, static_cast<int>(kind));
 }
 
-bool Deposits::Specimen::is_from(const std::string& host) const {
+bool Deposits::AuditSample::is_from(const std::string& host) const {
   return hash_bytes(host) == owners_host;
 }
 
-bool Deposits::Specimen::is_of(const std::string& name) const {
+bool Deposits::AuditSample::is_of(const std::string& name) const {
   return hash_bytes(name) == owners_name;
 }
 
 Deposits list_deposits(store::Disk& disk, const wire::Record& record,
-                       const std::function<bool(const Deposits::Specimen&)>& is_cleared) {
+                       const std::function<bool(const Deposits::AuditSample&)>& is_cleared) {
   Deposits deposits;
   for (const std::string& name : disk.list(std::string(kFolder))) {
     const auto numbers = store::numbers_in(name);
     if (numbers.size() < 2 || numbers[0] > record.amendments()) continue;
     const auto path = fmt::format("{}/{}", kFolder, name);
-    const bool is_specimen = numbers.size() > 2;
+    const bool is_audit_sample = numbers.size() > 2;
     if (numbers[0] < record.amendments() ||
-        (is_specimen && is_cleared(specimen_at(path, numbers)))) {
+        (is_audit_sample && is_cleared(audit_sample_at(path, numbers)))) {
       store::try_remove(disk, path);
-    } else if (is_specimen) {
-      deposits.specimens.push_back(specimen_at(path, numbers));
+    } else if (is_audit_sample) {
+      deposits.audit_samples.push_back(audit_sample_at(path, numbers));
     } else if (auto finding = read_finding(disk, path); finding && is_recorded(record, *finding)) {
       store::try_remove(disk, path);
     } else if (finding) {
@@ -93,7 +94,7 @@ Deposits list_deposits(store::Disk& disk, const wire::Record& record,
 Deposits list_deposits(store::Disk& disk, std::uint32_t amendments) {
   wire::Record record;
   record.set_amendments(amendments);
-  return list_deposits(disk, record, [](const Deposits::Specimen&) { return false; });
+  return list_deposits(disk, record, [](const Deposits::AuditSample&) { return false; });
 }
 
 void drop_later_deposits(store::Disk& disk, std::uint32_t amendments) {

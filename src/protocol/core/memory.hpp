@@ -50,7 +50,7 @@ inline std::uint64_t capacity_beside_frames(const wire::NodeInfo& node,
   return (node.memory_bytes() + node.scratch_bytes()) / each * engine.live_bytes(0);
 }
 
-/// Of what a spare fetches in a tryout, in place of a tile.
+/// Of what a spare fetches in a link test, in place of a tile.
 inline std::uint64_t sample_bytes(const grid::Engine& engine) {
   return std::clamp<std::uint64_t>(engine.packed_bytes(0), 1, tuning::kMostSampleBytes);
 }

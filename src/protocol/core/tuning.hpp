@@ -258,21 +258,21 @@ inline constexpr Seconds kFirstAuditGap = 2;
 inline constexpr Seconds kLongestAuditGap = 600;
 /// An audit costs each node one kernel, so at most a superstep. These many lie between two.
 inline constexpr Step kStepsBetweenAudits = 100;
-/// An owner waits so many supersteps for the phase that it wants a specimen of.
+/// An owner waits so many supersteps for the phase that it wants an audit sample of.
 inline constexpr Step kStepsToAwaitPhase = 8;
 /// What an audit is given beyond those supersteps: a time, and that of so many tiles on a link.
 inline constexpr Seconds kAuditPatience = 30;
-inline constexpr double kTilesAheadOfSpecimen = 16;
+inline constexpr double kTilesAheadOfAuditSample = 16;
 /// Of the stall budget: a kernel that takes longer is judged only at the end, or for a dispute.
 inline constexpr double kLongestUnfeltAudit = 0.1;
-/// Copying a larger tile would be felt too, so its owner keeps to its first specimen.
-inline constexpr std::uint64_t kLargestUnfeltSpecimenBytes = 64 << 20;
-/// In bytes. A larger face of a specimen goes in chunks, as its cells do.
+/// Copying a larger tile would be felt too, so its owner keeps to its first audit sample.
+inline constexpr std::uint64_t kLargestUnfeltAuditSampleBytes = 64 << 20;
+/// In bytes. A larger face of an audit sample goes in chunks, as its cells do.
 inline constexpr std::size_t kLargestFaceInOffer = 64 << 10;
-/// A specimen is read back from the disk in blocks of this size.
-inline constexpr std::uint64_t kSpecimenBlockBytes = 1 << 20;
-/// So many specimens may wait on disk for the end of the job, however few tiles it has.
-inline constexpr std::size_t kFewDebts = 32;
+/// An audit sample is read back from the disk in blocks of this size.
+inline constexpr std::uint64_t kAuditSampleBlockBytes = 1 << 20;
+/// So many audit samples may wait on disk for the end of the job, however few tiles it has.
+inline constexpr std::size_t kFewPendingAudits = 32;
 /// A keeper holds no more fingerprints than this, however long no save is kept.
 inline constexpr std::size_t kMostFingerprints = 1024;
 /// A suspension waits so long for its audit, and then leaves that to the resume.

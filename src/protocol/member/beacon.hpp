@@ -10,7 +10,7 @@ namespace bellows::protocol {
 
 /// Shows that this node lives and has saved copies, for as long as it cannot tell the coordinator:
 /// in the job's folder, and in the ledger while that fails or hangs. No recovery gives those copies
-/// up meanwhile: see Vigil.
+/// up meanwhile: see BeaconWatch.
 class Beacon {
  public:
   Beacon(Context& context, std::function<wire::Inventory()> list_copies)

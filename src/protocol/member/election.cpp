@@ -205,7 +205,7 @@ void Election::judge() {
     unanswered_since_ = knocked_at_ = kNever;
     wait(is_joining() ? 2 * tuning::kElectionRound : 4 * tuning::kElectionRound);
   } else if (is_joining() && contacts_.answered_at(coordinator) >= asked_at_ && !sample_) {
-    wait(tuning::kElectionRound / 10);  // It is about to take office.
+    wait(tuning::kElectionRound / 10);  // It is about to begin its term.
   } else if (!may_depose()) {
     if (context_.due(asked_at_ + tuning::kProbePatience) &&
         context_.due(asked_at_ + tuning::kProbePatience + 0.01)) {

@@ -130,7 +130,7 @@ wire::Record Hearsay::claim() const {
     record.clear_retirements();
     for (auto& dispute : *record.mutable_disputes()) dispute.clear_challenger_id();
   }
-  // One that claimed a stopped job, and never took office, joins again as any other node.
+  // One that claimed a stopped job, and never began its term, joins again as any other node.
   if (context_.config().resumes_term > 0 && !context_.has_view() &&
       record.state() == wire::STARTING && record.members_size() == 1 &&
       record.members(0).joined_at() == 0 && record.term() >= highest_term_)

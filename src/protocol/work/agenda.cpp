@@ -53,21 +53,21 @@ void Agenda::begin() {
 // ---- In what order.
 
 std::optional<Run> Agenda::next_run(const Replica& replica) const {
-  const auto found = duties_.cursors.find(replica.step);
-  if (found == duties_.cursors.end() || found->second->finished()) return std::nullopt;
+  const auto found = compute_.cursors.find(replica.step);
+  if (found == compute_.cursors.end() || found->second->finished()) return std::nullopt;
   const auto& cursor = found->second;
   const TileId tile = replica.id;
   const auto layout = context_.layout(cursor->layout());
   if (!layout || owner_of(*layout, tile) != context_.self()) {
     // The stretch may yet be cut short, and the rest of it be run under another layout.
-    const bool is_tentative = replica.step > duties_.step && replica.step < duties_.horizon;
+    const bool is_tentative = replica.step > compute_.step && replica.step < compute_.horizon;
     if (!shadows_.contains(tile) || shadows_.awaits_boundary(tile) || is_tentative ||
         shadows_.awaits_owner(replica))
       return std::nullopt;
     return Run{.cursor = cursor, .rank = rank_as_shadow(replica), .hashed = true};
   }
   // A forwarded cursor can overtake the order, which may ask for a save of this step.
-  if (replica.step < duties_.step || replica.step >= duties_.reach.value_or(duties_.horizon) ||
+  if (replica.step < compute_.step || replica.step >= compute_.reach.value_or(compute_.horizon) ||
       feeds_.awaits_seeding(tile))
     return std::nullopt;
   return Run{cursor, rank_as_owner(replica), true, feeds_.is_fed(tile)};
@@ -87,7 +87,7 @@ std::int64_t Agenda::rank_as_shadow(const Replica& replica) const {
   // The current superstep may be waiting for it. And with several threads, some would run dry while
   // the faces of an earlier superstep were awaited.
   const bool is_owed =
-      is_owned(replica.id) || (replica.step < duties_.step && context_.threads() > 1);
+      is_owned(replica.id) || (replica.step < compute_.step && context_.threads() > 1);
   const bool is_long = replica.cost >= long_cost_;
   // A shortcut waits until one tile of each leaver has been compared.
   const std::int64_t turn = shadows_.is_owner_tried(replica.id) ? 1 : 0;
@@ -106,7 +106,7 @@ std::int64_t Agenda::place_among_long(const Replica& replica) const {
 // ---- When a tile may take a thread.
 
 Seconds Agenda::earliest_start(const Replica& replica, const Run& run) const {
-  const Seconds until = replica.step >= duties_.step ? yields_until(replica) : 0;
+  const Seconds until = replica.step >= compute_.step ? yields_until(replica) : 0;
   return !context_.has_passed(until) || may_start(replica, run) ? until : kNever;
 }
 
@@ -118,12 +118,12 @@ Seconds Agenda::yields_until(const Replica& replica) const {
   replicas_.for_each([&](const Replica& other) {
     if (other.is_running()) return void(++claims);
     const bool is_due =
-        other.step == duties_.step && (is_owned(other.id) || shadows_.contains(other.id));
+        other.step == compute_.step && (is_owned(other.id) || shadows_.contains(other.id));
     if (!is_due || other.cost < long_cost_ || place_among_long(other) >= place_among_long(replica))
       return;
     const Seconds at_stake = keeps_order_ ? other.cost : other.cost - replica.cost;
-    const Seconds patient_until =
-        std::max(duties_.began_at, other.ran_until) + std::min(at_stake / 4, tuning::kWaitForAFace);
+    const Seconds patient_until = std::max(compute_.began_at, other.ran_until) +
+                                  std::min(at_stake / 4, tuning::kWaitForAFace);
     if (at_stake < tuning::kWorthAThread || context_.now() >= patient_until) return;
     ++claims;
     until = std::min(until, patient_until);
@@ -132,10 +132,10 @@ Seconds Agenda::yields_until(const Replica& replica) const {
 }
 
 bool Agenda::may_start(const Replica& replica, const Run& run) const {
-  if (run.as_owner || duties_.owned.empty() || is_owned(replica.id)) return true;
+  if (run.as_owner || compute_.owned.empty() || is_owned(replica.id)) return true;
   if (replica.cost < tuning::kShortKernel) {
     // Each goes ahead of this node's own tiles only once.
-    return context_.threads() == 1 || replica.step + 1 >= duties_.step || share_.has_all_tiles();
+    return context_.threads() == 1 || replica.step + 1 >= compute_.step || share_.has_all_tiles();
   }
   // A drain's must run sooner or later, though its cost is only a guess until it has.
   Load all(context_.threads());
@@ -151,7 +151,7 @@ bool Agenda::may_start(const Replica& replica, const Run& run) const {
 bool Agenda::leaves_time_for_own_tiles(const Replica& shadow, Seconds step_s) const {
   const Seconds now = context_.now();
   const bool may_end_now = share_.tally().has_value();
-  const Seconds left = may_end_now ? 0 : std::max(0.0, duties_.began_at + step_s - now);
+  const Seconds left = may_end_now ? 0 : std::max(0.0, compute_.began_at + step_s - now);
   Load this_step(context_.threads());
   Load next_step(context_.threads());
   Seconds last_to_end = 0;
@@ -164,10 +164,10 @@ bool Agenda::leaves_time_for_own_tiles(const Replica& shadow, Seconds step_s) co
     if (replica.is_running()) occupy(replica.time_left(now));
   });
   occupy(shadow.cost);
-  for (const TileId tile : duties_.owned) {
+  for (const TileId tile : compute_.owned) {
     const Replica* replica = replicas_.find(tile);
     if (replica == nullptr) continue;
-    if (replica->step == duties_.step && !replica->is_running()) this_step.add(replica->cost);
+    if (replica->step == compute_.step && !replica->is_running()) this_step.add(replica->cost);
     next_step.add(replica->cost);
   }
   return this_step.seconds() <= left && (last_to_end <= left || next_step.seconds() <= step_s);

@@ -11,7 +11,7 @@
 namespace bellows::protocol {
 
 /// What the order has this node compute. Work writes it.
-struct Duties {
+struct ComputeState {
   std::shared_ptr<const wire::Layout> layout;  ///< In force; null if it predates this node.
   std::vector<TileId> owned;
   Step step = kNoStep;        ///< Of the order's cursor.
@@ -26,10 +26,10 @@ struct Duties {
 /// of its cost.
 class Agenda {
  public:
-  Agenda(const Context& context, const Duties& duties, const Replicas& replicas, const Feeds& feeds,
-         const Shadows& shadows, const Share& share)
+  Agenda(const Context& context, const ComputeState& compute, const Replicas& replicas,
+         const Feeds& feeds, const Shadows& shadows, const Share& share)
       : context_(context),
-        duties_(duties),
+        compute_(compute),
         replicas_(replicas),
         feeds_(feeds),
         shadows_(shadows),
@@ -43,7 +43,7 @@ class Agenda {
 
  private:
   bool is_owned(TileId tile) const {
-    return duties_.layout && owner_of(*duties_.layout, tile) == context_.self();
+    return compute_.layout && owner_of(*compute_.layout, tile) == context_.self();
   }
   std::int64_t rank_as_owner(const Replica& replica) const;
   std::int64_t rank_as_shadow(const Replica& replica) const;
@@ -53,7 +53,7 @@ class Agenda {
   bool leaves_time_for_own_tiles(const Replica& shadow, Seconds step_s) const;
 
   const Context& context_;
-  const Duties& duties_;
+  const ComputeState& compute_;
   const Replicas& replicas_;
   const Feeds& feeds_;
   const Shadows& shadows_;

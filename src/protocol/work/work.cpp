@@ -19,7 +19,7 @@ bool is_far_from(std::uint64_t bytes, std::uint64_t known) {
 }  // namespace
 
 Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
-           Specimens::Kept& specimen, Fingerprints::Kept& fingerprints)
+           AuditSamples::Kept& audit_sample, Fingerprints::Kept& fingerprints)
     : context_(context),
       copies_(copies),
       era_(context.record().era()),
@@ -35,9 +35,9 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
                }),
       saves_(context, copies, checkpoint, replicas_, receiver_),
       scrubber_(context, copies),
-      specimens_(context, specimen),
+      audit_samples_(context, audit_sample),
       fingerprints_(context, fingerprints),
-      sender_(context, feeds_, saves_, specimens_, tryout_),
+      sender_(context, feeds_, saves_, audit_samples_, link_test_),
       share_(context),
       tasks_(context.world()) {}
 
@@ -53,10 +53,10 @@ std::optional<wire::Tally> Work::advance() {
   saves_.advance({sender_.transfers() > 0, receiver_.meter().bytes_per_s()});
   scrubber_.advance();
   witness_.advance();
-  tryout_.advance();
+  link_test_.advance();
   restore_.advance();
-  specimens_.advance(is_checking_itself());
-  if (specimens_.shed()) make_room();
+  audit_samples_.advance(rechecks_.is_checking_itself());
+  if (audit_samples_.shed()) make_room();
   make_room_to_judge();
   judge_.advance();
   move_bytes();
@@ -66,8 +66,8 @@ std::optional<wire::Tally> Work::advance() {
   if (share_.can_close()) share_.close();
   if (is_view_put_off_ && !replicas_.is_skewing() && context_.is_stepping()) context_.again();
   if (context_.now() > lists_weighed_at_ + tuning::kListsWeighedEvery) weigh_lists();
-  check_self();
-  recheck_for_checkpoint();
+  rechecks_.check_self();
+  rechecks_.recheck_for_checkpoint();
   if (owes_inventory_ && !context_.record().has_restore()) take_stock();
   report_reach();
   report_costs();
@@ -118,12 +118,12 @@ void Work::follow_record_and_order() {
 }
 
 void Work::follow_cursor(bool new_view) {
-  const bool new_step = context_.order().cursor().step() != duties_.step;
+  const bool new_step = context_.order().cursor().step() != compute_.step;
   if (!new_view && !new_step) return;
   is_view_put_off_ = replicas_.is_skewing() && !is_at_rest();
   if (is_view_put_off_) return;
   if (new_step) {
-    specimens_.choose();
+    audit_samples_.choose();
     fingerprints_.choose();
   }
   if (replicas_.are_all_lent() && !is_at_rest()) {
@@ -131,7 +131,7 @@ void Work::follow_cursor(bool new_view) {
     agenda_.begin();
   }
   const auto in_force = context_.layout_in_force();
-  const bool is_as_before = replicas_.are_all_lent() && !new_view && in_force == duties_.layout;
+  const bool is_as_before = replicas_.are_all_lent() && !new_view && in_force == compute_.layout;
   set_layout(in_force);
   if (new_step) start_step();
   if (!is_as_before) follow_plan();
@@ -143,25 +143,25 @@ void Work::follow_cursor(bool new_view) {
 void Work::follow_brake() {
   const auto& order = context_.order();
   const Step horizon = horizon_of(order);
-  if (horizon < duties_.horizon) {
+  if (horizon < compute_.horizon) {
     forget_cursors_from(horizon);
-    duties_.horizon = horizon;
+    compute_.horizon = horizon;
     share_.cut_short(horizon);
-    specimens_.cut_short();
+    audit_samples_.cut_short();
     fingerprints_.cut_short();
-  } else if (order.is_braking() == duties_.reach.has_value()) {
+  } else if (order.is_braking() == compute_.reach.has_value()) {
     return;
   }
-  if (std::exchange(duties_.reach, std::nullopt)) replicas_.go_on_to(horizon);
+  if (std::exchange(compute_.reach, std::nullopt)) replicas_.go_on_to(horizon);
   if (order.is_braking())
-    duties_.reach = std::max(duties_.step + 1, replicas_.brake(duties_.owned));
+    compute_.reach = std::max(compute_.step + 1, replicas_.brake(compute_.owned));
 }
 
 /// Those of the last stretch, which it has not come to.
 void Work::forget_cursors_from(Step step) {
-  const auto first = duties_.cursors.find(duties_.step);
-  if (first == duties_.cursors.end()) return;
-  std::erase_if(duties_.cursors, [step, at = first->second->issued_at()](const auto& entry) {
+  const auto first = compute_.cursors.find(compute_.step);
+  if (first == compute_.cursors.end()) return;
+  std::erase_if(compute_.cursors, [step, at = first->second->issued_at()](const auto& entry) {
     return entry.first >= step && entry.second->issued_at() == at;
   });
 }
@@ -174,25 +174,25 @@ void Work::follow_plan() {
 }
 
 /// Whether the threads can be left to themselves: no tile is moving, and no kernel is so long that
-/// it takes the Agenda to share the threads out. They are also taken back for a specimen or a
+/// it takes the Agenda to share the threads out. They are also taken back for an audit sample or a
 /// comparison, unless that would keep a long stretch from being skewed.
 bool Work::is_at_rest() const {
   const auto& record = context_.record();
-  const bool is_probed =
-      (specimens_.probe() || fingerprints_.is_comparing()) && !is_long_stretch(context_.order());
+  const bool is_probed = (audit_samples_.probe() || fingerprints_.is_comparing()) &&
+                         !is_long_stretch(context_.order());
   return record.resizes().empty() && !is_probed &&
          record.layout().number() == context_.order().cursor().layout() && feeds_.empty() &&
-         shadows_.size() == 0 && replicas_.size() == duties_.owned.size() &&
+         shadows_.size() == 0 && replicas_.size() == compute_.owned.size() &&
          (context_.threads() <= 1 || replicas_.longest_cost() < tuning::kShortKernel);
 }
 
 void Work::lend_tiles() {
-  if (duties_.horizon == duties_.step || !is_at_rest()) return;
+  if (compute_.horizon == compute_.step || !is_at_rest()) return;
   std::vector<SharedCursor> cursors;
-  for (Step step = duties_.step; step < duties_.horizon; ++step)
-    cursors.push_back(duties_.cursors.at(step));
+  for (Step step = compute_.step; step < compute_.horizon; ++step)
+    cursors.push_back(compute_.cursors.at(step));
   std::vector<Probe> probes = fingerprints_.probes();
-  if (auto probe = specimens_.probe(); probe && probe->step >= duties_.step)
+  if (auto probe = audit_samples_.probe(); probe && probe->step >= compute_.step)
     probes.push_back(std::move(*probe));
   replicas_.lend_all(cursors, std::move(probes));
 }
@@ -202,7 +202,7 @@ void Work::take_stock() {
   const NodeId self = context_.self();
   const bool counts = context_.view().is_working(self) || context_.record().coordinator() == self;
   if (!counts || context_.report().has_inventory()) return;
-  owes_inventory_ = is_checking_itself();
+  owes_inventory_ = rechecks_.is_checking_itself();
   if (owes_inventory_) return;
   auto& inventory = *context_.edit_report().mutable_inventory() = copies_.inventory();
   inventory.set_node(self);
@@ -213,17 +213,17 @@ void Work::take_stock() {
 void Work::restore() {
   set_layout(context_.layout(context_.record().layout().number()));
   const auto& restore = context_.record().restore();
-  share_.begin(restore.cursor().step(), restore.cursor().step(), duties_.owned.size());
-  if (restore.packed()) {
-    for (std::size_t i = 0; i < duties_.owned.size(); ++i)
+  share_.begin(restore.cursor().step(), restore.cursor().step(), compute_.owned.size());
+  if (restore.write_only()) {
+    for (std::size_t i = 0; i < compute_.owned.size(); ++i)
       share_.add(restore.cursor().step(), {}, 0);
     return;
   }
-  if (!duties_.owned.empty()) context_.note_work(restore.cursor().step());
+  if (!compute_.owned.empty()) context_.note_work(restore.cursor().step());
   // Saved copies make way first, or the tiles and they together might not fit.
   reserve_memory();
   make_room([this] {
-    restore_.begin(duties_.owned, [this](Restore::Restored restored) {
+    restore_.begin(compute_.owned, [this](Restore::Restored restored) {
       const grid::Partial start = restored.tile->take_start();
       const auto& replica = replicas_.add(restored.id, std::move(restored.tile));
       share_.add(replica.step, start, 0);
@@ -233,50 +233,50 @@ void Work::restore() {
 }
 
 void Work::set_layout(std::shared_ptr<const wire::Layout> layout) {
-  if (layout == duties_.layout) return;
-  duties_.layout = std::move(layout);
-  duties_.owned.clear();
-  if (!duties_.layout || !takes_part(*duties_.layout, context_.self())) return;
+  if (layout == compute_.layout) return;
+  compute_.layout = std::move(layout);
+  compute_.owned.clear();
+  if (!compute_.layout || !takes_part(*compute_.layout, context_.self())) return;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
-    if (owner_of(*duties_.layout, tile) == context_.self()) duties_.owned.push_back(tile);
+    if (owner_of(*compute_.layout, tile) == context_.self()) compute_.owned.push_back(tile);
   }
 }
 
 void Work::start_step() {
   const auto& cursor = context_.order().cursor();
   // A node with no tiles may have missed the order that cut the last stretch short.
-  BELLOWS_CHECK(duties_.step == kNoStep || cursor.step() > duties_.step);
+  BELLOWS_CHECK(compute_.step == kNoStep || cursor.step() > compute_.step);
   forget_cursors_from(cursor.step());
-  duties_.reach.reset();
-  duties_.step = cursor.step();
-  duties_.horizon = horizon_of(context_.order());
-  duties_.began_at = context_.now();
-  if (!duties_.owned.empty()) context_.note_work(duties_.step);
+  compute_.reach.reset();
+  compute_.step = cursor.step();
+  compute_.horizon = horizon_of(context_.order());
+  compute_.began_at = context_.now();
+  if (!compute_.owned.empty()) context_.note_work(compute_.step);
   if (!replicas_.are_all_lent()) agenda_.begin();
   allowance_.start_step();
-  if (!cursor.finished()) share_.begin(duties_.step + 1, duties_.horizon, duties_.owned.size());
+  if (!cursor.finished()) share_.begin(compute_.step + 1, compute_.horizon, compute_.owned.size());
   for_each_cursor(context_.order(), [&](const wire::Cursor& each) {
     learn(each);
     feeds_.forward(each);
   });
-  duties_.cursors.erase(duties_.cursors.begin(), duties_.cursors.lower_bound(std::min(
-                                                     duties_.step, shadows_.oldest_step())));
+  compute_.cursors.erase(compute_.cursors.begin(), compute_.cursors.lower_bound(std::min(
+                                                       compute_.step, shadows_.oldest_step())));
   inbox_.prune([&](TileId tile) {
-    return shadows_.contains(tile) ? std::min(duties_.step, shadows_.oldest_step(tile))
-                                   : duties_.step;
+    return shadows_.contains(tile) ? std::min(compute_.step, shadows_.oldest_step(tile))
+                                   : compute_.step;
   });
 }
 
 void Work::reserve_memory() {
-  if (context_.record().restore().packed()) return;
+  if (context_.record().restore().write_only()) return;
   std::uint64_t live = shadows_.live_bytes();
-  for (const TileId tile : duties_.owned) {
+  for (const TileId tile : compute_.owned) {
     if (!shadows_.contains(tile)) live += context_.engine().live_bytes(tile);
   }
   std::uint64_t lists = 0;
   replicas_.for_each([&](const Replica& replica) { lists += replicas_.list_bytes(replica.id); });
   if (lists >= tuning::kTrivialListBytes) live += lists;
-  const auto for_audits = specimens_.claim_memory(live);
+  const auto for_audits = audit_samples_.claim_memory(live);
   const auto needed =
       memory_to_pass_frames(context_.config().info.memory_bytes(), context_.engine()) +
       std::max({memory_for(live, shadows_.size() > 0 || !feeds_.empty()), for_audits,
@@ -316,10 +316,10 @@ void Work::make_room_for_seeds() {
 void Work::make_room_to_judge() {
   const bool may_free = context_.is_stepping() && context_.order().audit().frees_tiles();
   const auto tiles = replicas_.size();
-  const bool has_freed = may_free && !specimens_.has_room() && shadows_.size() == 0 &&
+  const bool has_freed = may_free && !audit_samples_.has_room() && shadows_.size() == 0 &&
                          feeds_.empty() && replicas_.remove_all();
   if (replicas_.size() < tiles) make_room();
-  judge_.set_has_room(specimens_.has_room() || has_freed);
+  judge_.set_has_room(audit_samples_.has_room() || has_freed);
 }
 
 // ---- Computing.
@@ -327,7 +327,7 @@ void Work::make_room_to_judge() {
 std::optional<Run> Work::next_run(const Replica& replica) const {
   auto run = agenda_.next_run(replica);
   if (!run || !run->as_owner) return run;
-  if (auto probe = specimens_.probe();
+  if (auto probe = audit_samples_.probe();
       probe && probe->tile == replica.id && probe->step == replica.step)
     run->look = std::move(probe->look);
   run->hashed = run->hashed || run->look || fingerprints_.wants(replica.id, replica.step + 1);
@@ -346,20 +346,21 @@ void Work::computed(const Replica& replica, Computed computed) {
 
 /// Makes what an owned tile has computed a part of the superstep under way.
 void Work::count(TileId tile, const Computed& computed) {
-  BELLOWS_CHECK(owner_of(*duties_.layout, tile) == context_.self());
+  BELLOWS_CHECK(owner_of(*compute_.layout, tile) == context_.self());
   const Step step = computed.run.cursor->step() + 1;
   share_.add(step, computed.partial, computed.took - computed.hashing);
   if (computed.run.hashed) {
     feeds_.forward_hash(tile, step, computed);
     fingerprints_.hashed(tile, *computed.run.cursor, computed.hash);
   }
-  if (computed.run.look) specimens_.computed(*computed.run.cursor, computed.hash, computed.took);
+  if (computed.run.look)
+    audit_samples_.computed(*computed.run.cursor, computed.hash, computed.took);
   route(computed.faces, true);
 }
 
 void Work::hashed(const Dataflow::Hashed& hashed) {
   fingerprints_.hashed(hashed.tile, *hashed.cursor, hashed.hash);
-  if (hashed.was_looked_at) specimens_.computed(*hashed.cursor, hashed.hash, hashed.took);
+  if (hashed.was_looked_at) audit_samples_.computed(*hashed.cursor, hashed.hash, hashed.took);
 }
 
 /// A newcomer is put on trial for a shadow, which costs the job nothing. A working node is not.
@@ -373,14 +374,14 @@ void Work::threw(TileId tile, const Run& run, const grid::Thrown& error) {
 }
 
 void Work::failed(TileId tile, Step step, const grid::Thrown& error) {
-  has_thrown_ = has_thrown_ || !grid::is_slip(error.kind);
+  if (!grid::is_slip(error.kind)) rechecks_.note_thrown_kernel();
   context_.report_fault(error, step, tile);
 }
 
 /// Only owners' faces reach owners, so nothing that is unchecked can touch the answer.
 void Work::route(std::vector<grid::Face> faces, bool as_owner) {
   for (auto& face : faces) {
-    const NodeId owner = as_owner ? owner_of(*duties_.layout, face.tile) : 0;
+    const NodeId owner = as_owner ? owner_of(*compute_.layout, face.tile) : 0;
     if (owner == context_.self() || shadows_.contains(face.tile)) deliver(face);
     if (owner != 0 && owner != context_.self()) outbox_.send_halo(owner, std::move(face));
   }
@@ -392,7 +393,7 @@ void Work::deliver(const grid::Face& face) {
 }
 
 void Work::learn(const wire::Cursor& cursor) {
-  SharedCursor& known = duties_.cursors[cursor.step()];
+  SharedCursor& known = compute_.cursors[cursor.step()];
   if (known && known->issued_at() >= cursor.issued_at()) return;
   known = std::make_shared<const wire::Cursor>(cursor);
   shadows_.new_cursor(cursor);
@@ -432,62 +433,13 @@ void Work::receive(NodeId from, wire::Inputs& inputs) {
   outbox_.receive(from, inputs);
 }
 
-// ---- In place of an audit.
-
-/// The save goes to disk first, since a kernel may crash.
-bool Work::is_ready_to_halt() const {
-  const auto& record = context_.record();
-  if (!record.has_halt() || record.has_restore() || record.halt().cause() == wire::IN_DOUBT)
-    return false;
-  return context_.order().checkpoint_step() >=
-         std::max(context_.order().saved_step(), copies_.inventory().kept_step());
-}
-
-/// What this node has computed wrongly may be the very cause of a halt, or of a kernel's throwing.
-/// A leaver's own superstep goes first.
-bool Work::may_go_unjudged() const {
-  const bool stops_alone =
-      specimens_.is_alone() && context_.is_stepping() && context_.order().audit().wants_deposits();
-  return is_ready_to_halt() || has_thrown_ || stops_alone ||
-         (specimens_.leaves_unchecked() && (self_check_ || !is_computing()));
-}
-
-void Work::check_self() {
-  if (!may_go_unjudged()) {
-    self_check_.reset();
-  } else if (!self_check_) {
-    self_check_.emplace(context_, receiver_, specimens_);
-    context_.again();
-  }
-  const auto state = self_check_ ? self_check_->advance() : wire::Report::NOT_RECHECKED;
-  if (context_.report().self_check() != state) context_.edit_report().set_self_check(state);
-}
-
-/// Nobody is left to compare a fingerprint when a job resumes from a checkpoint. So each node shows
-/// meanwhile that it has not turned wrong since its last audit, if that holds up nobody.
-void Work::recheck_for_checkpoint() {
-  const auto& order = context_.order();
-  const auto& checkpoint = order.checkpoint();
-  if (!context_.is_stepping() || !checkpoint.has_cursor() ||
-      std::exchange(rechecked_for_, checkpoint.name()) == checkpoint.name())
-    return;
-  const bool has_time = !checkpoint.is_last() && order.release_by() == 0 && !self_check_ &&
-                        !context_.record().restore().packed();
-  if (has_time && specimens_.is_quick_to_recheck()) rechecker_.recheck(*specimens_.kept().cargo);
-}
-
-bool Work::is_checking_itself() const {
-  return self_check_ ? context_.report().self_check() == wire::Report::UNDER_WAY
-                     : may_go_unjudged();
-}
-
 // ---- Reporting.
 
 /// They grow and shrink without any plan.
 void Work::weigh_lists() {
   lists_weighed_at_ = context_.now();
   std::uint64_t bytes = 0;
-  for (const TileId tile : duties_.owned) bytes += replicas_.list_bytes(tile);
+  for (const TileId tile : compute_.owned) bytes += replicas_.list_bytes(tile);
   if (bytes < tuning::kTrivialListBytes) bytes = 0;
   if (!is_far_from(bytes, list_bytes_)) return;
   list_bytes_ = bytes;
@@ -496,12 +448,12 @@ void Work::weigh_lists() {
 
 void Work::report_reach() {
   const auto& told = context_.report().reach();
-  if (!duties_.reach || !duties_.layout || !takes_part(*duties_.layout, context_.self())) {
+  if (!compute_.reach || !compute_.layout || !takes_part(*compute_.layout, context_.self())) {
     if (context_.report().has_reach()) context_.edit_report().clear_reach();
-  } else if (told.from() != duties_.step || told.step() != *duties_.reach) {
+  } else if (told.from() != compute_.step || told.step() != *compute_.reach) {
     auto& reach = *context_.edit_report().mutable_reach();
-    reach.set_from(duties_.step);
-    reach.set_step(*duties_.reach);
+    reach.set_from(compute_.step);
+    reach.set_step(*compute_.reach);
   }
 }
 
@@ -509,20 +461,20 @@ void Work::report_costs() {
   if (context_.report().has_costs() &&
       context_.now() > costs_reported_at_ + tuning::kReportDelivery)
     context_.drop_reported_costs();
-  if (context_.order().census() == census_ || duties_.owned.empty() || !context_.is_stepping())
+  if (context_.order().census() == census_ || compute_.owned.empty() || !context_.is_stepping())
     return;
   const auto is_measured = [&](TileId tile) {
     const auto* replica = replicas_.find(tile);
     return replica != nullptr && replica->samples > 0;
   };
-  if (!share_.tally() && !std::ranges::all_of(duties_.owned, is_measured)) return;
+  if (!share_.tally() && !std::ranges::all_of(compute_.owned, is_measured)) return;
   census_ = context_.order().census();
   costs_reported_at_ = context_.now();
   weigh_lists();
   reported_list_bytes_ = list_bytes_;
   wire::Costs costs;
   costs.set_census(census_);
-  for (const TileId tile : duties_.owned) {
+  for (const TileId tile : compute_.owned) {
     if (!is_measured(tile)) continue;
     costs.add_tiles(tile);
     costs.add_seconds(static_cast<float>(replicas_.find(tile)->cost));
@@ -533,9 +485,9 @@ void Work::report_costs() {
 
 void Work::report_idleness() {
   const bool is_idle = context_.view().member(context_.self())->has_deadline() &&
-                       context_.is_stepping() && duties_.owned.empty() && replicas_.size() == 0 &&
+                       context_.is_stepping() && compute_.owned.empty() && replicas_.size() == 0 &&
                        shadows_.size() == 0 && !saves_.is_writing_a_part() &&
-                       !specimens_.wait_for_removal() && !is_checking_itself() &&
+                       !audit_samples_.wait_for_removal() && !rechecks_.is_checking_itself() &&
                        outbox_.confirm_halos();
   if (context_.report().idle() != is_idle) context_.edit_report().set_idle(is_idle);
 }
@@ -558,13 +510,13 @@ std::optional<wire::Tally> Work::tally() {
 
 void Work::fill(NodeGauges& gauges) const {
   gauges.era = era_;
-  gauges.step = duties_.step == kNoStep ? 0 : duties_.step;
+  gauges.step = compute_.step == kNoStep ? 0 : compute_.step;
   gauges.saved_step = context_.order().kept().step();
   gauges.step_s = context_.order().step_s();
   replicas_.for_each([&](const Replica& replica) { gauges.busy_s += replica.cost; });
   gauges.busy_s /= context_.threads();
-  gauges.layout = duties_.layout ? duties_.layout->number() : 0;
-  gauges.tiles = static_cast<std::uint32_t>(duties_.owned.size());
+  gauges.layout = compute_.layout ? compute_.layout->number() : 0;
+  gauges.tiles = static_cast<std::uint32_t>(compute_.owned.size());
   gauges.shadows = static_cast<std::uint32_t>(shadows_.size());
   gauges.transfers = static_cast<std::uint32_t>(sender_.transfers() + receiver_.transfers());
   gauges.window_bytes = receiver_.window_bytes();

@@ -9,18 +9,18 @@
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/agenda.hpp"
 #include "protocol/work/allowance.hpp"
+#include "protocol/work/audit/audit_samples.hpp"
 #include "protocol/work/audit/fingerprints.hpp"
 #include "protocol/work/audit/judge.hpp"
-#include "protocol/work/audit/self_check.hpp"
-#include "protocol/work/audit/specimens.hpp"
+#include "protocol/work/audit/rechecks.hpp"
 #include "protocol/work/move/feeds.hpp"
 #include "protocol/work/move/shadows.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/work/save/disk_witness.hpp"
+#include "protocol/work/save/link_test.hpp"
 #include "protocol/work/save/restore.hpp"
 #include "protocol/work/save/saves.hpp"
 #include "protocol/work/save/scrubber.hpp"
-#include "protocol/work/save/tryout.hpp"
 #include "protocol/work/tiles/inbox.hpp"
 #include "protocol/work/tiles/outbox.hpp"
 #include "protocol/work/tiles/replicas.hpp"
@@ -32,7 +32,7 @@ namespace bellows::protocol {
 class Work : private Replicas::Rules {
  public:
   Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
-       Specimens::Kept& specimen, Fingerprints::Kept& fingerprints);
+       AuditSamples::Kept& audit_sample, Fingerprints::Kept& fingerprints);
 
   std::uint64_t era() const { return era_; }
 
@@ -68,11 +68,6 @@ class Work : private Replicas::Rules {
   bool is_at_rest() const;
   void lend_tiles();
   void take_stock();
-  bool is_ready_to_halt() const;
-  bool may_go_unjudged() const;
-  void check_self();
-  void recheck_for_checkpoint();
-  bool is_checking_itself() const;
   void restore();
   void start_step();
   void set_layout(std::shared_ptr<const wire::Layout> layout);
@@ -108,17 +103,16 @@ class Work : private Replicas::Rules {
   Scrubber scrubber_;
   DiskWitness witness_{context_};
   Restore restore_{context_, copies_, receiver_};
-  Specimens specimens_;
+  AuditSamples audit_samples_;
   Fingerprints fingerprints_;
   Judge judge_{context_, receiver_};
-  std::optional<SelfCheck> self_check_;
-  Judge rechecker_{context_, receiver_};  ///< It takes no part in audits.
-  std::string rechecked_for_;             ///< A checkpoint.
-  Tryout tryout_{context_, receiver_};
+  Rechecks rechecks_{context_, receiver_, copies_, audit_samples_,
+                     [this] { return is_computing(); }};
+  LinkTest link_test_{context_, receiver_};
   Sender sender_;
   Share share_;
-  Duties duties_;
-  Agenda agenda_{context_, duties_, replicas_, feeds_, shadows_, share_};
+  ComputeState compute_;
+  Agenda agenda_{context_, compute_, replicas_, feeds_, shadows_, share_};
   Allowance allowance_{context_, replicas_};
   Tasks tasks_;
 
@@ -129,7 +123,6 @@ class Work : private Replicas::Rules {
   std::string spill_error_;
   bool is_view_put_off_ = false;  ///< It has a resize, which must wait for the end of a sweep.
   bool owes_inventory_ = false;
-  bool has_thrown_ = false;  ///< One of its own tiles' kernels.
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
   std::uint64_t list_bytes_ = 0;  ///< Of owned tiles, unless it is trivial.

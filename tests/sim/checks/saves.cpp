@@ -41,7 +41,7 @@ class SaveCheck : public Watcher {
           cluster_.process(written.layout().nodes(static_cast<int>(owner))).machine().spec.host);
     }
     if (hosts.size() == 1) on_one_host_.insert(written.layout().number());
-    if (written.restore().packed() && overflows(written.layout()))
+    if (written.restore().write_only() && overflows(written.layout()))
       overflowed_.insert(written.restore().cursor().step());
   }
 

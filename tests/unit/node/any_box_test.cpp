@@ -132,7 +132,7 @@ TEST(AnyBox, AnAuditComparesBoxesThoughNoSampleIsDue) {
       engine_of(node::with_spot_checks(repeated(program, 1), [&] { return now; }), Triple{8, 8, 1});
   const auto tile = engine->start(0);
   EXPECT_NO_THROW(tile->compute(0, program.definition()->first_globals));
-  tile->mark_as_specimen();
+  tile->mark_as_audit_sample();
   EXPECT_THAT([&] { tile->compute(0, program.definition()->first_globals); },
               throws_error("superstep 2", "'u'", "any_box()"));
 }

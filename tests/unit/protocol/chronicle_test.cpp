@@ -1,8 +1,8 @@
-#include "protocol/coordinator/office/chronicle.hpp"
+#include "protocol/coordinator/history/event_log.hpp"
 
 #include <gmock/gmock.h>
 
-#include "protocol/coordinator/office/abridgement.hpp"
+#include "protocol/coordinator/history/abridgement.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

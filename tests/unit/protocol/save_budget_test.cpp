@@ -21,7 +21,7 @@ class SaveBudgetTest : public ::testing::Test, public StillWorld {
 
   void run_stretch(Seconds took, bool next_has_save) {
     clock_ += took;
-    wire::Order& order = office_.edit_order();
+    wire::Order& order = state_.edit_order();
     order.mutable_cursor()->set_step(order.cursor().step() + tuning::kStepsInLongStretch);
     order.mutable_cursor()->set_layout(1);
     order.mutable_cursor()->set_issued_at(clock_);
@@ -43,8 +43,8 @@ class SaveBudgetTest : public ::testing::Test, public StillWorld {
   Context context_{
       *this,
       {.engine = grid::engine_of(gauntlet::make_program({}).definition(), Triple{16, 16, 16})}};
-  Office office_{context_, {}, {}, {}, {}};
-  SaveBudget budget_{office_};
+  CoordinatorState state_{context_, {}, {}, {}, {}};
+  SaveBudget budget_{state_};
 };
 
 TEST_F(SaveBudgetTest, SavesHaveACostThoughNoStretchIsWithoutOne) {

@@ -1,4 +1,4 @@
-#include "protocol/work/audit/specimen.hpp"
+#include "protocol/work/audit/audit_sample.hpp"
 
 #include <gmock/gmock.h>
 
@@ -13,36 +13,36 @@ namespace bellows::protocol {
 namespace {
 
 Cargo with_faces(const Bytes& one, const Bytes& other) {
-  return pack_specimen({.step = 7}, {{0, 1, 7, share(Bytes(one))}, {0, 2, 7, share(Bytes(other))}},
-                       {});
+  return pack_audit_sample({.step = 7},
+                           {{0, 1, 7, share(Bytes(one))}, {0, 2, 7, share(Bytes(other))}}, {});
 }
 
-TEST(Specimen, ItsFacesTravelInNoMessageHoweverLargeTheyAre) {
+TEST(AuditSample, ItsFacesTravelInNoMessageHoweverLargeTheyAre) {
   constexpr std::size_t kBytes = 129 << 20;
   const Cargo cargo = with_faces(Bytes(kBytes, 'f'), "");
   EXPECT_EQ(cargo.size(), kBytes);
   EXPECT_LT(offer_of(1, cargo).ByteSizeLong(), 100);
 }
 
-TEST(Specimen, ItComesBackFromTheDisk) {
+TEST(AuditSample, ItComesBackFromTheDisk) {
   testing::FakeDisk disk;
   const Cargo written = with_faces(Bytes(3 << 19, 'f') + "g", "");
-  write_specimen(disk, "audits/s", written);
-  const Cargo read = read_specimen(disk, "audits/s");
+  write_audit_sample(disk, "audits/s", written);
+  const Cargo read = read_audit_sample(disk, "audits/s");
   EXPECT_EQ(offer_of(1, read).SerializeAsString(), offer_of(1, written).SerializeAsString());
   EXPECT_TRUE(read.pieces.at(0).bytes.text() == written.pieces.at(0).bytes.text());
 }
 
-TEST(Specimen, NoDamageToItsFileGoesUnseen) {
+TEST(AuditSample, NoDamageToItsFileGoesUnseen) {
   testing::FakeDisk disk;
-  write_specimen(disk, "s", with_faces("north", Bytes(70 << 10, 's')));
+  write_audit_sample(disk, "s", with_faces("north", Bytes(70 << 10, 's')));
   const Bytes whole = disk.contents("s");
   for (std::size_t at = 0; at < whole.size(); at += at < 200 ? 1 : 997) {
     Bytes flipped = whole;
     flipped[at] ^= 0x40;
     for (const Bytes& damaged : {flipped, whole.substr(0, at)}) {
       store::replace_file(disk, "s", "new", damaged);
-      EXPECT_THROW(read_specimen(disk, "s"), Error) << at;
+      EXPECT_THROW(read_audit_sample(disk, "s"), Error) << at;
     }
   }
 }

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/record/roster.hpp"
 #include "protocol/core/places.hpp"
 #include "protocol/core/view.hpp"
 

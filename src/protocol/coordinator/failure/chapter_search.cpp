@@ -12,10 +12,10 @@ bool comes_with_chapters(const wire::Holding& listed) {
 }
 
 bool ChapterSearch::fetch(std::uint64_t last) {
-  auto& context = office_.context;
-  office_.chapters.add(office_.own_chapters(last));
-  if (const auto chain = office_.chapters.find(last); grid::id_of(chain) == last) {
-    office_.chapters.add(chain);
+  auto& context = state_.context;
+  state_.chapters.add(state_.own_chapters(last));
+  if (const auto chain = state_.chapters.find(last); grid::id_of(chain) == last) {
+    state_.chapters.add(chain);
     wanted_ = 0;
     return true;
   }
@@ -23,10 +23,10 @@ bool ChapterSearch::fetch(std::uint64_t last) {
     return comes_with_chapters(listed) && listed.cursor().chapters().last() == last;
   };
   std::vector<NodeId> holders;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     const NodeId node = member.info().id();
     if (node != context.self() &&
-        std::ranges::any_of(office_.report_of(node).inventory().saves(), has_them))
+        std::ranges::any_of(state_.report_of(node).inventory().saves(), has_them))
       holders.push_back(node);
   }
   if (std::exchange(wanted_, last) != last) asked_.clear();

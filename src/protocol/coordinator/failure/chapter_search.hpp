@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <set>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -14,13 +14,13 @@ bool comes_with_chapters(const wire::Holding& listed);
 /// it. They cross once, since they can take seconds. A second is asked only if the first is slow.
 class ChapterSearch {
  public:
-  explicit ChapterSearch(Office& office) : office_(office) {}
+  explicit ChapterSearch(CoordinatorState& state) : state_(state) {}
 
-  /// To be called until it returns true, when the office has that chain.
+  /// To be called until it returns true, when the coordinator's state has that chain.
   bool fetch(std::uint64_t last);
 
  private:
-  Office& office_;
+  CoordinatorState& state_;
   std::uint64_t wanted_ = 0;
   std::set<NodeId> asked_;
   Seconds next_question_ = 0;

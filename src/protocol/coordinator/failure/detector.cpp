@@ -7,9 +7,9 @@
 #include <functional>
 #include <utility>
 
-#include "protocol/coordinator/office/cover.hpp"
-#include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/coordinator/state/cover.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -20,12 +20,12 @@ constexpr std::array<FailureDomain, 2> kFailureDomains{&wire::NodeInfo::rack,
                                                        &wire::NodeInfo::host};
 
 /// The members that would fail with this node. None if the coordinator would have too.
-std::vector<NodeId> others_in(FailureDomain domain, const Office& office,
+std::vector<NodeId> others_in(FailureDomain domain, const CoordinatorState& state,
                               const wire::NodeInfo& node) {
   const std::string& name = std::invoke(domain, node);
   std::vector<NodeId> others;
-  if (name.empty() || name == std::invoke(domain, office.context.config().info)) return others;
-  for (const auto& member : office.draft().members()) {
+  if (name.empty() || name == std::invoke(domain, state.context.config().info)) return others;
+  for (const auto& member : state.draft().members()) {
     if (member.info().id() != node.id() && std::invoke(domain, member.info()) == name)
       others.push_back(member.info().id());
   }
@@ -34,48 +34,48 @@ std::vector<NodeId> others_in(FailureDomain domain, const Office& office,
 
 /// Whether a node that was set aside can have no save. Of two working nodes,
 /// each has a copy of every saved tile, so this one would have some of a superstep that has ended.
-bool has_nothing_to_bring_back(const Office& office, NodeId node) {
-  const auto& record = office.draft();
-  if (!is_set_aside(record, node) || office.saved_step > 0 || office.order().saved_step() > 0)
+bool has_nothing_to_bring_back(const CoordinatorState& state, NodeId node) {
+  const auto& record = state.draft();
+  if (!is_set_aside(record, node) || state.saved_step > 0 || state.order().saved_step() > 0)
     return false;
   const auto working = std::ranges::count_if(record.members(), &wire::Member::working);
-  if (working == 1) return record.layout().nodes_size() == 1 && office.order().kept().step() == 0;
-  const auto& own = office.report_of(office.context.self());
+  if (working == 1) return record.layout().nodes_size() == 1 && state.order().kept().step() == 0;
+  const auto& own = state.report_of(state.context.self());
   return working == 2 && record.layout().nodes_size() == 2 &&
-         takes_part(record.layout(), office.context.self()) && own.has_inventory() &&
+         takes_part(record.layout(), state.context.self()) && own.has_inventory() &&
          std::ranges::none_of(own.inventory().saves(), &wire::Holding::has_cursor);
 }
 
 }  // namespace
 
 void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
-  const auto& draft = office_.draft();
+  const auto& draft = state_.draft();
   const NodeId node = suspicion.node();
   if (find_member(draft, accuser) == nullptr || find_member(draft, node) == nullptr) return;
   links_.complain(accuser, suspicion);
   // If we are the accused, we know that we are alive; what matters is whether the link works.
-  if (node == office_.context.self()) return probe(accuser);
+  if (node == state_.context.self()) return probe(accuser);
   // Nothing waits for a newcomer, so there is time to tell a full link from a death.
   if (suspicion.sign() == wire::Suspicion::GONE || !find_member(draft, node)->working())
     return probe(node);
   // The accuser has waited already, but so must we if the node has answered us since.
-  const Seconds silence = office_.context.now() - reached_at(node);
-  open(node, std::max(tuning::kProbePatience, office_.context.failure_timeout() - silence));
+  const Seconds silence = state_.context.now() - reached_at(node);
+  open(node, std::max(tuning::kProbePatience, state_.context.failure_timeout() - silence));
 }
 
 /// Its tiles could leave only over that link, so it is not drained but counted as lost. That must
 /// wait while it may hold the only copy of something saved, or soon will. It will say so again.
 void Detector::retire_crawler(NodeId node, const std::string& evidence) {
-  const Seconds a_timeout_ago = office_.context.now() - office_.context.failure_timeout();
+  const Seconds a_timeout_ago = state_.context.now() - state_.context.failure_timeout();
   const auto may_be_dead = [&](const auto& entry) {
     return entry.first != node && contacts_.heard_at(entry.first) < a_timeout_ago;
   };
-  if (std::ranges::any_of(cases_, may_be_dead) || !overdue_retirements(office_).empty()) return;
-  const auto* member = find_member(office_.draft(), node);
+  if (std::ranges::any_of(cases_, may_be_dead) || !overdue_retirements(state_).empty()) return;
+  const auto* member = find_member(state_.draft(), node);
   if (member == nullptr) return;
   const bool may_hold_sole_copy = !last_copy_.is_safe_without(node);
-  if (!may_hold_sole_copy && retire(office_, node, evidence, wire::Retirement::LOSE)) return;
-  office_.chronicle.remind(
+  if (!may_hold_sole_copy && retire(state_, node, evidence, wire::Retirement::LOSE)) return;
+  state_.event_log.remind(
       fmt::format("{} crawls", node),
       fmt::format("node {} slows the job, but stays {}: {}", member->info().name(),
                   may_hold_sole_copy ? "until the last save has two copies again"
@@ -86,35 +86,35 @@ void Detector::retire_crawler(NodeId node, const std::string& evidence) {
 /// The last sign that what this node sends gets there.
 Seconds Detector::reached_at(NodeId node) const {
   return std::max(contacts_.answered_at(node),
-                  office_.context.post().counted_at(node).value_or(-kNever));
+                  state_.context.post().counted_at(node).value_or(-kNever));
 }
 
 /// If this node's own link is poor, its children's heartbeats show it long before anyone is
 /// accused. By then the link may be well again, and only a roll call that has begun in time can
 /// tell.
 bool Detector::is_a_child_overdue() const {
-  auto& context = office_.context;
+  auto& context = state_.context;
   // After an election, a child that has said nothing at all may be on the far side of a partition.
-  const Seconds awaited_since = office_.draft().has_restore() ? kNever : began_at_;
+  const Seconds awaited_since = state_.draft().has_restore() ? kNever : began_at_;
   return std::ranges::any_of(context.view().children(context.self()), [&](NodeId child) {
     return contacts_.is_overdue(context.post().counted_at(child).value_or(awaited_since));
   });
 }
 
 void Detector::probe(NodeId node) {
-  if (node != office_.context.self()) open(node, office_.context.failure_timeout());
+  if (node != state_.context.self()) open(node, state_.context.failure_timeout());
 }
 
 void Detector::hear_of_death(NodeId node) {
-  if (find_member(office_.draft(), node) == nullptr || node == office_.context.self()) return;
+  if (find_member(state_.draft(), node) == nullptr || node == state_.context.self()) return;
   contacts_.found_gone(node);
   evict(node, "it has stopped", wire::Departure::LOST);
-  office_.changes.await(node, 0);
-  office_.needs_review = true;
+  state_.changes.await(node, 0);
+  state_.needs_review = true;
 }
 
 void Detector::open(NodeId node, Seconds patience) {
-  const Seconds now = office_.context.now();
+  const Seconds now = state_.context.now();
   auto& open_case = cases_.try_emplace(node, Case{now, kNever}).first->second;
   open_case.verdict_at = std::min(open_case.verdict_at, now + patience);
 }
@@ -122,15 +122,15 @@ void Detector::open(NodeId node, Seconds patience) {
 /// Nobody suspects a node whose heartbeats pass, though its link may crawl too badly for its
 /// report.
 void Detector::probe_those_awaited() {
-  auto& context = office_.context;
-  const auto& draft = office_.draft();
+  auto& context = state_.context;
+  const auto& draft = state_.draft();
   if (draft.has_restore() || !draft.has_layout()) return void(next_probing_ = kNever);
   next_probing_ = std::min(next_probing_, context.now() + tuning::kProbePatience);
   if (!context.due(next_probing_)) return;
   next_probing_ = context.after(context.failure_timeout());
   for (const auto& member : draft.members()) {
     const NodeId node = member.info().id();
-    if (member.working() && !office_.report_of(node).has_inventory()) probe(node);
+    if (member.working() && !state_.report_of(node).has_inventory()) probe(node);
   }
 }
 
@@ -138,14 +138,14 @@ void Detector::review() {
   probe_those_awaited();
   const auto is_ripe = [&](const auto& entry) {
     return is_refused(entry.first) ||
-           office_.context.due(entry.second.verdict_at - tuning::kProbePatience);
+           state_.context.due(entry.second.verdict_at - tuning::kProbePatience);
   };
   if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe), is_a_child_overdue())) {
     std::set<NodeId> to_ping;
     for (auto& entry : cases_) {
       if (is_ripe(entry)) press(entry.first, entry.second, to_ping);
     }
-    for (const auto& member : office_.draft().members()) {
+    for (const auto& member : state_.draft().members()) {
       if (to_ping.contains(member.info().id())) contacts_.ping(peer_of(member));
     }
   }
@@ -153,13 +153,13 @@ void Detector::review() {
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
-  office_.suspects.clear();
-  for (const auto& [node, open_case] : cases_) office_.suspects.insert(node);
+  state_.suspects.clear();
+  for (const auto& [node, open_case] : cases_) state_.suspects.insert(node);
   if (cases_.empty()) unheard_since_ = kNever;
   note_the_silent();
   bypass_the_unanswering();
   // A wait for some other node is not held against one that is kept for its copies.
-  if (!std::exchange(is_anyone_kept_, false) || office_.is_running() || !office_.silent.empty())
+  if (!std::exchange(is_anyone_kept_, false) || state_.is_running() || !state_.silent.empty())
     stuck_since_ = kNever;
   if (const auto sentence = links_.review(); sentence && may_put_out(sentence->node)) {
     links_.carried_out(*sentence);
@@ -171,7 +171,7 @@ void Detector::review() {
 
 bool Detector::is_idle_but_for_newcomers() const {
   const auto works = [&](const auto& entry) {
-    const auto* member = find_member(office_.draft(), entry.first);
+    const auto* member = find_member(state_.draft(), entry.first);
     return member != nullptr && member->working();
   };
   return std::ranges::none_of(cases_, works) && verdicts_.empty() && links_.is_idle();
@@ -179,11 +179,11 @@ bool Detector::is_idle_but_for_newcomers() const {
 
 /// A verdict may wait for the survivors' inventories, so those must not wait for the verdict.
 void Detector::bypass_the_unanswering() {
-  if (office_.draft().has_restore()) return;
+  if (state_.draft().has_restore()) return;
   for (const auto& [node, open_case] : cases_) {
     if (reached_at(node) <= open_case.opened_at &&
-        office_.context.has_passed(open_case.opened_at + tuning::kProbePatience))
-      office_.changes.bypass(node);
+        state_.context.has_passed(open_case.opened_at + tuning::kProbePatience))
+      state_.changes.bypass(node);
   }
 }
 
@@ -194,7 +194,7 @@ void Detector::review_refusals() {
     if (is_refused(node)) refusing.insert(node);
   }
   if (!refusals_.review(refusing)) return;
-  const Seconds of_late = office_.context.now() - tuning::kProbePatience;
+  const Seconds of_late = state_.context.now() - tuning::kProbePatience;
   last_copy_.ask_everyone(of_late + tuning::kProbeInterval);
   const auto still_refuses = [&](NodeId node) {
     return contacts_.has_refused_since(node, of_late);
@@ -206,16 +206,16 @@ void Detector::review_refusals() {
 }
 
 void Detector::note_the_silent() {
-  office_.silent.clear();
+  state_.silent.clear();
   for (const auto& [node, open_case] : cases_) {
-    if (reached_at(node) <= open_case.opened_at && office_.context.has_passed(open_case.verdict_at))
-      office_.silent.insert(node);
+    if (reached_at(node) <= open_case.opened_at && state_.context.has_passed(open_case.verdict_at))
+      state_.silent.insert(node);
   }
 }
 
 /// Its connections are refused, and this node cannot tell for itself whether it is dead.
 bool Detector::is_refused(NodeId node) const {
-  const auto* member = find_member(office_.draft(), node);
+  const auto* member = find_member(state_.draft(), node);
   return member != nullptr && contacts_.is_gone(node) && !contacts_.is_dead(*member);
 }
 
@@ -226,8 +226,8 @@ const char* Detector::sign_of_loss(NodeId node) const {
 }
 
 bool Detector::review(NodeId node, Case& open_case) {
-  auto& context = office_.context;
-  const auto* member = find_member(office_.draft(), node);
+  auto& context = state_.context;
+  const auto* member = find_member(state_.draft(), node);
   if (member == nullptr) return true;
   const bool is_gone = contacts_.is_gone(node);
   if (is_gone && (!is_refused(node) || may_believe_refusal(*member, open_case))) {
@@ -244,7 +244,7 @@ bool Detector::review(NodeId node, Case& open_case) {
   const auto neighbours = silent_with(node, open_case.pressed_at);
   evict(node, sign_of_loss(node), wire::Departure::LOST);
   for (const NodeId other : neighbours) {
-    if (would_take_the_save_along(*find_member(office_.draft(), other), open_case.pressed_at)) {
+    if (would_take_the_save_along(*find_member(state_.draft(), other), open_case.pressed_at)) {
       probe(other);
     } else {
       evict(other, "its whole host or rack is silent", wire::Departure::LOST);
@@ -268,15 +268,15 @@ LastCopy::Stays Detector::those_heard(Seconds since) const {
     // It may have answered, and fallen silent since.
     const auto own_case = cases_.find(node);
     if (own_case != cases_.end() && reached_at(node) <= own_case->second.opened_at) return false;
-    if (find_member(office_.draft(), node) == nullptr) return false;
-    if (node == office_.context.self() || contacts_.has_answered(node, since)) return true;
+    if (find_member(state_.draft(), node) == nullptr) return false;
+    if (node == state_.context.self() || contacts_.has_answered(node, since)) return true;
     return has_majority && !roll_call_.has_asked(node) && !contacts_.is_gone(node);
   };
 }
 
 /// Any other node can be put out first, since it comes back with its copies.
 bool Detector::would_take_the_save_along(const wire::Member& member, Seconds since) const {
-  return member.has_deadline() && !office_.is_a_leaver_due() &&
+  return member.has_deadline() && !state_.is_a_leaver_due() &&
          last_copy_.may_need(member.info().id(), those_heard(since));
 }
 
@@ -285,8 +285,8 @@ bool Detector::would_take_the_save_along(const wire::Member& member, Seconds sin
 bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_case) {
   const Seconds since = open_case.pressed_at;
   if (!member.working() || contacts_.is_dead(member)) return false;
-  if (has_nothing_to_bring_back(office_, member.info().id())) return false;
-  auto& context = office_.context;
+  if (has_nothing_to_bring_back(state_, member.info().id())) return false;
+  auto& context = state_.context;
   // When a link heals, nodes answer one by one, and the last of them is no more lost than the
   // first.
   const bool has_majority = roll_call_.has_majority(since);
@@ -296,19 +296,19 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
   last_copy_.ask_everyone(since);
   // The other side could go on from the save, and so will never give the role back for its sake.
   if (!has_majority &&
-      office_.catalog.cover(kept_cut(office_), std::not_fn(those_heard(since))) >= Cover::kOne)
+      state_.catalog.cover(kept_cut(state_), std::not_fn(those_heard(since))) >= Cover::kOne)
     roll_call_.give_up_a_tie();
   unheard_since_ = std::max(std::min(unheard_since_, context.now()), contacts_.running_since());
   const Seconds patience = has_majority ? worth_of_save() : tuning::kWaitForLastCopy;
   // A majority that has only just formed finds its shorter wait over before it has begun.
   if (context.due(unheard_since_ + patience) || !recovery_.holders().may_wait(unheard_since_) ||
-      recovery_.holders().should_summon(member.info().id(), unheard_since_))
+      recovery_.holders().should_request_writes(member.info().id(), unheard_since_))
     return has_majority && !context.due(outnumbered_at_ + context.failure_timeout());
   if (!has_majority) outnumbered_at_ = context.now();
   if (context.has_passed(unheard_since_ + tuning::kProbePatience)) {
     last_waited_at_ = context.now();
     recovery_.holders().watch_beacons();
-    office_.chronicle.remind(
+    state_.event_log.remind(
         "most cannot be reached",
         fmt::format("node {} {}, and the others may have "
                     "the only copies of the last save. It waits {:.0f} s for them, and then goes "
@@ -328,8 +328,8 @@ bool Detector::may_put_out(NodeId node) {
   const auto verdict = last_copy_.judge(node);
   if (verdict != LastCopy::Verdict::kMustStay && !last_copy_.is_the_only_partner(node))
     return verdict == LastCopy::Verdict::kMayGo;
-  auto& context = office_.context;
-  const auto* retirement = retirement_of(office_.draft(), node);
+  auto& context = state_.context;
+  const auto* retirement = retirement_of(state_.draft(), node);
   if (retirement != nullptr && retirement->how() == wire::Retirement::DRAIN) return false;
   recovery_.write_save_first(node);
   is_anyone_kept_ = true;
@@ -342,9 +342,9 @@ bool Detector::may_put_out(NodeId node) {
 /// behind if the save can do without it.
 bool Detector::review_the_living(const wire::Member& member, const Case& open_case) {
   const NodeId node = member.info().id();
-  const bool is_quick = office_.context.now() < contacts_.asked_at(node) + tuning::kProbePatience;
-  if (is_quick || office_.is_running() || !member.working()) return true;
-  if (roll_call_.in_touch_for(open_case.pressed_at) < office_.context.failure_timeout() / 2)
+  const bool is_quick = state_.context.now() < contacts_.asked_at(node) + tuning::kProbePatience;
+  if (is_quick || state_.is_running() || !member.working()) return true;
+  if (roll_call_.in_touch_for(open_case.pressed_at) < state_.context.failure_timeout() / 2)
     return false;
   if (last_copy_.judge(node) == LastCopy::Verdict::kMayGo)
     evict(node, "it answers too slowly for the job to recover", wire::Departure::LOST);
@@ -353,12 +353,12 @@ bool Detector::review_the_living(const wire::Member& member, const Case& open_ca
 
 /// The suspect is to be pinged, and so are those that may have failed with it.
 void Detector::press(NodeId node, Case& open_case, std::set<NodeId>& to_ping) {
-  const auto* suspect = find_member(office_.draft(), node);
+  const auto* suspect = find_member(state_.draft(), node);
   if (suspect == nullptr) return;
-  open_case.pressed_at = std::min(open_case.pressed_at, office_.context.now());
+  open_case.pressed_at = std::min(open_case.pressed_at, state_.context.now());
   to_ping.insert(node);
   for (const auto domain : kFailureDomains) {
-    for (const NodeId other : others_in(domain, office_, suspect->info())) to_ping.insert(other);
+    for (const NodeId other : others_in(domain, state_, suspect->info())) to_ping.insert(other);
   }
 }
 
@@ -369,7 +369,7 @@ bool Detector::may_convict(NodeId node, const Case& open_case) const {
   // know of a coordinator that has only just joined, so it waits longer.
   // One that we still hear is alive, and it is we who are not heard. One that we heard of late may
   // need a timeout even to notice.
-  auto& context = office_.context;
+  auto& context = state_.context;
   const Seconds since = std::max({open_case.verdict_at, roll_call_.contested_since(),
                                   contacts_.heard_at(node) + context.failure_timeout()});
   const int timeouts = context.view().is_working(context.self()) ? 1 : 2;
@@ -382,7 +382,7 @@ std::vector<NodeId> Detector::silent_with(NodeId node, Seconds since) const {
   if (!roll_call_.is_in_touch() && !last_copy_.is_safe_with(those_heard(since))) return {};
   const auto is_heard = [&](NodeId other) { return contacts_.heard_at(other) >= since; };
   for (const auto domain : kFailureDomains) {
-    auto others = others_in(domain, office_, find_member(office_.draft(), node)->info());
+    auto others = others_in(domain, state_, find_member(state_.draft(), node)->info());
     if (!others.empty() && std::ranges::none_of(others, is_heard)) return others;
   }
   return {};
@@ -391,11 +391,11 @@ std::vector<NodeId> Detector::silent_with(NodeId node, Seconds since) const {
 void Detector::evict_the_sick() {
   resign_if_cut_from_ledger();
   // A recovery waits for the ledger anyway, and the other holders may be gone when it is back.
-  const bool must_wait = office_.scribe.is_ledger_away() && !office_.is_running();
-  for (const auto& retirement : overdue_retirements(office_)) {
-    if (must_wait && retirement.id() != office_.context.self()) continue;
+  const bool must_wait = state_.record_writer.is_ledger_away() && !state_.is_running();
+  for (const auto& retirement : overdue_retirements(state_)) {
+    if (must_wait && retirement.id() != state_.context.self()) continue;
     if (!may_put_out(retirement.id())) continue;
-    if (retirement.id() == office_.context.self()) {
+    if (retirement.id() == state_.context.self()) {
       stand_down(retirement);
     } else {
       put_out(retirement.id(), retirement.evidence(), wire::Departure::LOST);
@@ -407,12 +407,12 @@ void Detector::evict_the_sick() {
 /// that is retired for its disk may be able to write neither the record nor the history. It tells
 /// the nodes instead, and stops. Whichever of them succeeds it names it.
 void Detector::resign_if_cut_from_ledger() {
-  auto& context = office_.context;
-  const auto* own = retirement_of(office_.draft(), context.self());
-  if (own == nullptr || !office_.scribe.is_ledger_away() || !office_.chronicle.is_in_trouble())
+  auto& context = state_.context;
+  const auto* own = retirement_of(state_.draft(), context.self());
+  if (own == nullptr || !state_.record_writer.is_ledger_away() || !state_.event_log.is_in_trouble())
     return;
-  if (office_.order().resignation().id() != context.self()) {
-    *office_.edit_order().mutable_resignation() = *own;
+  if (state_.order().resignation().id() != context.self()) {
+    *state_.edit_order().mutable_resignation() = *own;
     resigns_at_ = context.now() + context.failure_timeout();
   }
   if (context.due(resigns_at_) && last_copy_.judge(context.self()) == LastCopy::Verdict::kMayGo)
@@ -422,10 +422,10 @@ void Detector::resign_if_cut_from_ledger() {
 /// A coordinator cannot evict itself. It stops once the record says why, and its successor does.
 /// If a link that crawls keeps it from the ledger, it tells the history, and stops all the same.
 void Detector::stand_down(const wire::Retirement& retirement) {
-  auto& context = office_.context;
+  auto& context = state_.context;
   const bool crawls = !context.report().crawl().empty();
   const bool has_waited = context.job_time() > retirement.at() + context.failure_timeout() / 2;
-  if (office_.scribe.is_settled() || (crawls && has_waited)) {
+  if (state_.record_writer.is_settled() || (crawls && has_waited)) {
     // One call of the ledger can outlast the wait, and nothing is taken back during a call.
     if (retirement_of(context.record(), context.self()) == nullptr && !retirement.has_on_trial())
       name_itself_in_history(retirement);
@@ -434,31 +434,32 @@ void Detector::stand_down(const wire::Retirement& retirement) {
     // not see it exit while the job still counts on it.
     const Seconds linger_s =
         crawls && !retirement.is_wanted_back() ? 2 * context.failure_timeout() : 0;
-    const bool may_rejoin = is_set_aside(office_.draft(), context.self());
+    const bool may_rejoin = is_set_aside(state_.draft(), context.self());
     return context.stop(may_rejoin ? Outcome::Kind::kFenced : Outcome::Kind::kFailed,
                         "this node was retired: " + retirement.evidence(), linger_s);
   }
   const auto is_its_sickness = [&](const wire::Event& event) {
     return event.event() == "sick" && event.node() == retirement.name();
   };
-  if (crawls && office_.scribe.is_ledger_away() && office_.scribe.retract(is_its_sickness))
+  if (crawls && state_.record_writer.is_ledger_away() &&
+      state_.record_writer.retract(is_its_sickness))
     name_itself_in_history(retirement);
 }
 
 void Detector::name_itself_in_history(const wire::Retirement& retirement) {
   if (naming_ != Naming::kNotBegun) return;
   naming_ = Naming::kUnderWay;
-  auto event = office_.chronicle.event("sick");
+  auto event = state_.event_log.event("sick");
   event.set_node(retirement.name());
   event.set_why(retirement.evidence());
-  office_.chronicle.log(std::move(event));
-  office_.chronicle.after_writing(false, [this] { naming_ = Naming::kDone; });
+  state_.event_log.log(std::move(event));
+  state_.event_log.after_writing(false, [this] { naming_ = Naming::kDone; });
 }
 
 /// The other holders were heard just now, but they may die before the ledger has taken this, or the
 /// repair has ended. So a node that could not come back by itself is asked to stay meanwhile.
 void Detector::put_out(NodeId node, const std::string& why, wire::Departure::Why how) {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   const wire::Member member = *find_member(record, node);
   const bool may_be_missed = !contacts_.is_gone(node) && !recovery_.can_do_without(member) &&
                              last_copy_.is_left_to_others_by(node);
@@ -469,11 +470,11 @@ void Detector::put_out(NodeId node, const std::string& why, wire::Departure::Why
 }
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {
-  const auto& member = *find_member(office_.draft(), node);
-  const bool is_retired = retirement_of(office_.draft(), node) != nullptr;
-  const bool may_rejoin = is_set_aside(office_.draft(), node);
+  const auto& member = *find_member(state_.draft(), node);
+  const bool is_retired = retirement_of(state_.draft(), node) != nullptr;
+  const bool may_rejoin = is_set_aside(state_.draft(), node);
   const std::string name = member.info().name();
-  office_.changes.announce(may_rejoin ? "set_aside" : "lost", name, why);
+  state_.changes.announce(may_rejoin ? "set_aside" : "lost", name, why);
   const bool is_needed = !recovery_.can_do_without(member);
   if (is_needed) {
     if (contacts_.is_gone(node) || contacts_.is_overdue(contacts_.heard_at(node)))
@@ -483,42 +484,41 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
   if (member.has_deadline()) how = wire::Departure::RECLAIMED;
   if (is_retired && !may_rejoin) how = wire::Departure::REFUSED;
   if (!contacts_.is_gone(node) && (!is_retired || is_needed))
-    verdicts_.push_back({member, office_.context.now()});
+    verdicts_.push_back({member, state_.context.now()});
   const Seconds patience = is_needed && how != wire::Departure::REFUSED ? patience_for(member) : 0;
-  office_.changes.remove(node, how);
+  state_.changes.remove(node, how);
   recovery_.holders().await(node, name, patience);
 }
 
 Seconds Detector::time_waited() const {
-  return std::max(0.0, office_.context.now() - unheard_since_);
+  return std::max(0.0, state_.context.now() - unheard_since_);
 }
 
 /// A majority waits no longer for the save than it would take to do that work again.
 Seconds Detector::worth_of_save() const {
-  const Seconds work =
-      office_.context.job_time() - time_waited() - office_.order().checkpointed_at();
-  return worth_waiting_for(work, office_.context.failure_timeout());
+  const Seconds work = state_.context.job_time() - time_waited() - state_.order().checkpointed_at();
+  return worth_waiting_for(work, state_.context.failure_timeout());
 }
 
 /// How much longer a recovery should wait for its copies. A refusal nearly always means a death.
 Seconds Detector::patience_for(const wire::Member& lost) const {
   if (contacts_.is_dead(lost)) return 0;
   const Seconds in_all =
-      contacts_.is_gone(lost.info().id()) ? 2 * office_.context.failure_timeout() : worth_of_save();
+      contacts_.is_gone(lost.info().id()) ? 2 * state_.context.failure_timeout() : worth_of_save();
   return in_all - time_waited();
 }
 
 /// If the ledger went away just as a verdict was given, it lapses, and the node is tried afresh.
 bool Detector::review(const Verdict& verdict) {
   const auto& info = verdict.member.info();
-  const bool is_replaced = member_named(office_.draft(), info.name()) != nullptr;
-  if (is_replaced || office_.scribe.is_lost(info.id())) return true;
-  if (!office_.context.due(verdict.at + office_.context.failure_timeout() / 2)) return false;
+  const bool is_replaced = member_named(state_.draft(), info.name()) != nullptr;
+  if (is_replaced || state_.record_writer.is_lost(info.id())) return true;
+  if (!state_.context.due(verdict.at + state_.context.failure_timeout() / 2)) return false;
   const auto is_its_loss = [&](const wire::Event& event) {
     return (event.event() == "lost" || event.event() == "set_aside") && event.node() == info.name();
   };
-  if (!office_.scribe.retract(is_its_loss)) return false;
-  office_.changes.reinstate(verdict.member);
+  if (!state_.record_writer.retract(is_its_loss)) return false;
+  state_.changes.reinstate(verdict.member);
   recovery_.holders().forget(info.name());
   probe(info.id());
   return true;

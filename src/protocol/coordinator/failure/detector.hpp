@@ -9,7 +9,7 @@
 #include "protocol/coordinator/failure/recovery.hpp"
 #include "protocol/coordinator/failure/refusals.hpp"
 #include "protocol/coordinator/failure/roll_call.hpp"
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {
@@ -17,8 +17,8 @@ namespace bellows::protocol {
 /// Looks into suspicions, and removes the nodes that are dead or cannot be worked with.
 class Detector {
  public:
-  Detector(Office& office, Contacts& contacts, Recovery& recovery, LastCopy& last_copy)
-      : office_(office), contacts_(contacts), recovery_(recovery), last_copy_(last_copy) {}
+  Detector(CoordinatorState& state, Contacts& contacts, Recovery& recovery, LastCopy& last_copy)
+      : state_(state), contacts_(contacts), recovery_(recovery), last_copy_(last_copy) {}
 
   void receive(NodeId accuser, const wire::Suspicion& suspicion);
 
@@ -81,20 +81,20 @@ class Detector {
   /// Returns whether the verdict is done with.
   bool review(const Verdict& verdict);
 
-  Office& office_;
+  CoordinatorState& state_;
   Contacts& contacts_;
   Recovery& recovery_;
   LastCopy& last_copy_;
-  RollCall roll_call_{office_, contacts_};
-  Refusals refusals_{office_, contacts_};
+  RollCall roll_call_{state_, contacts_};
+  Refusals refusals_{state_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
   Seconds next_probing_ = kNever;
-  Links links_{office_, contacts_};
+  Links links_{state_, contacts_};
   Seconds resigns_at_ = kNever;
   enum class Naming { kNotBegun, kUnderWay, kDone };
   Naming naming_ = Naming::kNotBegun;  ///< Of this node as sick, without the ledger.
-  const Seconds began_at_ = office_.context.now();
+  const Seconds began_at_ = state_.context.now();
   Seconds unheard_since_ = kNever;  ///< Since then, verdicts have waited only for the save's sake.
   Seconds last_waited_at_ = -kNever;
   Seconds outnumbered_at_ = -kNever;  ///< The same, with no majority.

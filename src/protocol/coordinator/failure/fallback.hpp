@@ -7,8 +7,8 @@
 #include <string>
 #include <utility>
 
-#include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/sickness/disk_trial.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
@@ -30,8 +30,8 @@ class Fallback {
   /// Suspends the job, once any save that is in memory has been written.
   using Stop = std::function<void(const std::string& why)>;
 
-  Fallback(Office& office, Stop stop)
-      : office_(office), stop_(std::move(stop)), trial_(office), tasks_(office.context.world()) {}
+  Fallback(CoordinatorState& state, Stop stop)
+      : state_(state), stop_(std::move(stop)), trial_(state), tasks_(state.context.world()) {}
 
   /// To be called again and again, until it gives a choice.
   std::optional<Choice> choose();
@@ -70,7 +70,7 @@ class Fallback {
   bool is_passed_over(const std::string& name) const;
   void try_later(const std::string& why);
 
-  Office& office_;
+  CoordinatorState& state_;
   Stop stop_;
   DiskTrial trial_;
   Tasks tasks_;

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/failure/beacon_watch.hpp"
 #include "protocol/coordinator/failure/rescue.hpp"
-#include "protocol/coordinator/failure/vigil.hpp"
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -15,7 +15,7 @@ namespace bellows::protocol {
 /// been cut off or paused, or be too sick to compute.
 class Holders {
  public:
-  explicit Holders(Office& office) : office_(office) {}
+  explicit Holders(CoordinatorState& state) : state_(state) {}
 
   /// For one that is silent, and would join again by itself.
   void await(NodeId departed, const std::string& name, Seconds patience);
@@ -29,7 +29,7 @@ class Holders {
   void recovery_begins();
   void review();
   /// Ahead of call_back(), so that it need not wait to tell the beacons of the dead.
-  void watch_beacons() { vigil_.watch(); }
+  void watch_beacons() { beacon_watch_.watch(); }
 
   /// Whether leavers' deadlines allow a wait for silent nodes, which began then, to go on.
   bool may_wait(Seconds since) const;
@@ -37,7 +37,7 @@ class Holders {
   bool is_rescue_urgent() const;
   /// Whether it is so, and that member, which has not answered since then, could write its part.
   /// To put it out gives up nothing: the recovery waits for as long as its beacon burns.
-  bool should_summon(NodeId member, Seconds since) const;
+  bool should_request_writes(NodeId member, Seconds since) const;
   /// Whether any may yet bring copies that the save is short of.
   bool are_awaited() const { return !awaited().empty(); }
   /// Whether it is one that has joined again, while the save is short of copies.
@@ -69,10 +69,10 @@ class Holders {
   bool has_stayed(const wire::Departure& departure) const;
   std::vector<wire::Departure> awaited() const;
 
-  Office& office_;
-  Vigil vigil_{office_};
-  Rescue rescue_{office_};
-  Seconds waiting_since_ = office_.context.now();
+  CoordinatorState& state_;
+  BeaconWatch beacon_watch_{state_};
+  Rescue rescue_{state_};
+  Seconds waiting_since_ = state_.context.now();
   Seconds stopped_at_ = waiting_since_;           ///< When the job last ran.
   std::optional<Seconds> waited_in_vain_;         ///< Until the save was given up.
   std::map<std::string, Seconds> awaited_until_;  ///< By name, in this recovery.

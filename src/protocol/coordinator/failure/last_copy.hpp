@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/coordinator/failure/recovery.hpp"
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {
@@ -23,8 +23,9 @@ class LastCopy {
     kMustStay,
   };
 
-  LastCopy(Office& office, const Survey& survey, Contacts& contacts, const Recovery& recovery)
-      : office_(office), survey_(survey), contacts_(contacts), recovery_(recovery) {}
+  LastCopy(CoordinatorState& state, const Survey& survey, Contacts& contacts,
+           const Recovery& recovery)
+      : state_(state), survey_(survey), contacts_(contacts), recovery_(recovery) {}
 
   /// Whether the last save would be no worse off if only these working members were left.
   bool is_safe_with(const Stays& stays) const;
@@ -48,7 +49,7 @@ class LastCopy {
  private:
   bool is_at_stake() const;
 
-  Office& office_;
+  CoordinatorState& state_;
   const Survey& survey_;
   Contacts& contacts_;
   const Recovery& recovery_;

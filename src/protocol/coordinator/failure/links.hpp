@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {
@@ -23,11 +23,11 @@ class Links {
     wire::Departure::Why how = wire::Departure::LOST;
   };
 
-  Links(Office& office, Contacts& contacts) : office_(office), contacts_(contacts) {}
+  Links(CoordinatorState& state, Contacts& contacts) : state_(state), contacts_(contacts) {}
 
   void complain(NodeId accuser, const wire::Suspicion& suspicion);
 
-  /// Keeps the office's list of newcomers who are to be given no tiles for now.
+  /// Keeps the coordinator's state's list of newcomers who are to be given no tiles for now.
   std::optional<Sentence> review();
   /// Just before its node is evicted.
   void carried_out(const Sentence& sentence);
@@ -54,7 +54,7 @@ class Links {
   std::optional<Sentence> sentence(const Ends& ends);
   bool is_working(NodeId node) const;
 
-  Office& office_;
+  CoordinatorState& state_;
   Contacts& contacts_;
   std::map<Ends, Trial> trials_;
   std::map<Ends, Seconds> complaints_;  ///< Of late, of any kind, and when each was last made.

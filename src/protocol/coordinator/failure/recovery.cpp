@@ -5,8 +5,8 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
-#include "protocol/coordinator/office/cover.hpp"
-#include "protocol/coordinator/office/succession.hpp"
+#include "protocol/coordinator/state/cover.hpp"
+#include "protocol/coordinator/state/succession.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/memory.hpp"
 
@@ -34,16 +34,16 @@ bool is_part_of(const wire::Setbacks& first, const wire::Member& lost) {
 }  // namespace
 
 void Recovery::learn_saved_step(bool inherits_order) {
-  const auto& history = office_.chronicle.inherited();
+  const auto& history = state_.event_log.inherited();
   const Step logged = history.saved.value_or(0);
-  office_.saved_step = inherits_order
-                           ? std::max(office_.saved_step, logged)
-                           : history.saved.value_or(history.last_step ? 0 : office_.saved_step);
+  state_.saved_step = inherits_order
+                          ? std::max(state_.saved_step, logged)
+                          : history.saved.value_or(history.last_step ? 0 : state_.saved_step);
 }
 
 void Recovery::stop(const wire::Stop& how) {
-  if (has_ended(office_.draft()) || office_.draft().has_halt()) return;
-  office_.changes.set_halt(how);
+  if (has_ended(state_.draft()) || state_.draft().has_halt()) return;
+  state_.changes.set_halt(how);
   begin(how.why());
 }
 
@@ -54,15 +54,15 @@ void Recovery::stop_for_disk(const std::string& why) {
 }
 
 void Recovery::begin(const std::string& why) {
-  if (has_ended(office_.draft())) return;
-  began_at_ = office_.context.now();
+  if (has_ended(state_.draft())) return;
+  began_at_ = state_.context.now();
   holders_.recovery_begins();
   // Those who were lost before a save have nothing of it to bring back.
-  const auto& order = office_.context.order();
-  if (office_.draft().has_restore() && order.era() == office_.draft().era() && order.has_kept() &&
+  const auto& order = state_.context.order();
+  if (state_.draft().has_restore() && order.era() == state_.draft().era() && order.has_kept() &&
       !is_repair(order.kept()))
-    office_.changes.await_nobody();
-  office_.changes.begin_era(why);
+    state_.changes.await_nobody();
+  state_.changes.begin_era(why);
 }
 
 /// A kernel that gets its process killed leaves no evidence but that the job loses a node each time
@@ -70,11 +70,11 @@ void Recovery::begin(const std::string& why) {
 /// onto the disk. This goes by the order that this node has heard, since the coordinator may be the
 /// one that was lost.
 void Recovery::count_setback(NodeId lost) {
-  const auto& order = office_.context.order();
-  const auto& draft = office_.draft();
+  const auto& order = state_.context.order();
+  const auto& draft = state_.draft();
   const bool was_stepping = order.has_cursor() && order.era() == draft.era() &&
                             !order.cursor().finished() && !order.checkpoint().is_last();
-  if (!was_stepping || has_ended(draft) || draft.restore().packed() || draft.has_halt()) return;
+  if (!was_stepping || has_ended(draft) || draft.restore().write_only() || draft.has_halt()) return;
   // Nodes may have run ahead, or have heard an order of the last coordinator's that this one has
   // not.
   wire::Setbacks now;
@@ -85,9 +85,8 @@ void Recovery::count_setback(NodeId lost) {
   const wire::Member* victim = find_member(draft, lost);
   if (now.first_step() <= before.last_step() && now.last_step() >= before.first_step()) {
     // By the published record, since a new term's draft has no restore.
-    const bool went_to_copies =
-        office_.context.has_view() &&
-        office_.context.record().restore().source() == wire::Restore::MEMORY;
+    const bool went_to_copies = state_.context.has_view() &&
+                                state_.context.record().restore().source() == wire::Restore::MEMORY;
     // A resize since then may have moved a deadly tile back.
     const auto& kept = order.kept();
     const bool lies_as_restored =
@@ -100,7 +99,7 @@ void Recovery::count_setback(NodeId lost) {
   } else if (victim != nullptr) {
     if (draft.layout().separation() >= wire::SAME_RACK) now.set_host(victim->info().host());
     if (draft.layout().separation() == wire::RACKS_APART) now.set_rack(victim->info().rack());
-    now.set_began_at(office_.context.job_time());
+    now.set_began_at(state_.context.job_time());
   }
   const auto why = fmt::format(
       "the job has been set back {} times in or soon after superstep {}; a kernel may be getting "
@@ -108,17 +107,17 @@ void Recovery::count_setback(NodeId lost) {
       "killed, for want of memory say",
       now.count(), now.first_step());
   if (now.count() >= tuning::kSetbacksToStop) {
-    office_.changes.set_halt(make_stop(wire::FAILED, wire::FAULT, why));
+    state_.changes.set_halt(make_stop(wire::FAILED, wire::FAULT, why));
     now.Clear();
   } else if (now.count() >= tuning::kTrials) {
-    office_.chronicle.warn(why);
+    state_.event_log.warn(why);
   }
-  office_.changes.set_setbacks(now);
+  state_.changes.set_setbacks(now);
 }
 
 /// No leaver is kept waiting for the disk on so little evidence.
 bool Recovery::should_write_first(const wire::Restore& restore) const {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   if (restore.source() != wire::Restore::MEMORY || can_be_read_back(restore.cursor())) return false;
   if (writes_first_in_ == record.era()) return true;
   return record.setbacks().count() >= tuning::kTrials && !salvage_.has_long_failed() &&
@@ -128,98 +127,97 @@ bool Recovery::should_write_first(const wire::Restore& restore) const {
 /// The save comes before a resize and a deadline. But a link that crawls is not found without
 /// supersteps.
 bool Recovery::is_wary() const {
-  const auto& order = office_.order();
-  return is_repairing(order) && office_.lacks_second_copies() &&
-         (!office_.is_save_on_disk() ||
-          (office_.draft().resizes().empty() && order.release_by() == 0)) &&
-         !office_.context.has_passed(began_at_ + tuning::kLongestWaitForRepair);
+  const auto& order = state_.order();
+  return is_repairing(order) && state_.lacks_second_copies() &&
+         (!state_.is_save_on_disk() ||
+          (state_.draft().resizes().empty() && order.release_by() == 0)) &&
+         !state_.context.has_passed(began_at_ + tuning::kLongestWaitForRepair);
 }
 
 bool Recovery::holds_the_job() const {
-  const Step next = office_.next_cursor->step() + 1;
-  const auto& setbacks = office_.draft().setbacks();
+  const Step next = state_.next_cursor->step() + 1;
+  const auto& setbacks = state_.draft().setbacks();
   return is_wary() && next >= setbacks.first_step() && next <= setbacks.last_step();
 }
 
 bool Recovery::can_do_without(const wire::Member& member) const {
   const NodeId node = member.info().id();
   if (!member.working()) return true;
-  if (!office_.is_running() || takes_part(office_.draft().layout(), node)) return false;
-  const auto& order = office_.order();
+  if (!state_.is_running() || takes_part(state_.draft().layout(), node)) return false;
+  const auto& order = state_.order();
   const auto in_force = order.cursor().layout();
   const auto& kept = order.kept();
   const bool is_whole = !order.has_kept() || kept.is_met();
   if (!is_whole && is_repair(kept)) return false;
   const auto may_have_a_part = [&](const wire::Writing& snapshot) {
     return !snapshot.has_manifest() &&
-           (office_.may_be_in(snapshot.layout(), node) ||
+           (state_.may_be_in(snapshot.layout(), node) ||
             std::ranges::count(snapshot.extras(), node, &wire::Writing::Extra::node) > 0);
   };
   if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
-  const std::uint64_t layouts[] = {office_.context.record().layout().number(),
+  const std::uint64_t layouts[] = {state_.context.record().layout().number(),
                                    in_force,
                                    order.handing_over(),
                                    kept.layout(),
                                    is_whole ? 0 : kept.source_layout(),
                                    order.next().source_layout(),
                                    order.next().layout() <= in_force ? order.next().layout() : 0};
-  return std::ranges::none_of(layouts,
-                              [&](auto layout) { return office_.may_be_in(layout, node); });
+  return std::ranges::none_of(layouts, [&](auto layout) { return state_.may_be_in(layout, node); });
 }
 
 /// A coordinator can hand over now, or else only once every tile has been restored.
 bool Recovery::is_about_to_hand_over() const {
-  const auto& self = *find_member(office_.draft(), office_.context.self());
-  const bool must_go = (self.has_deadline() && !self.working()) || must_yield(office_);
-  return must_go && choose_successor(office_) != nullptr;
+  const auto& self = *find_member(state_.draft(), state_.context.self());
+  const bool must_go = (self.has_deadline() && !self.working()) || must_yield(state_);
+  return must_go && choose_successor(state_) != nullptr;
 }
 
 /// A repair needs no superstep either, and does without the disk, if the node can still copy. But
 /// it may never end, and the job may be waiting for that node's kernel meanwhile.
 void Recovery::write_save_first(NodeId node) {
-  const auto& record = office_.draft();
-  const auto& name = office_.name_of(node);
-  const bool awaits_repair = office_.is_running() && is_repairing(office_.order()) &&
-                             !office_.report_of(node).cannot_be_drained() &&
-                             !office_.context.has_passed(began_at_ + tuning::kWaitForLastCopy);
-  if (record.has_restore() && !record.restore().packed() && !awaits_repair) {
+  const auto& record = state_.draft();
+  const auto& name = state_.name_of(node);
+  const bool awaits_repair = state_.is_running() && is_repairing(state_.order()) &&
+                             !state_.report_of(node).cannot_be_drained() &&
+                             !state_.context.has_passed(began_at_ + tuning::kWaitForLastCopy);
+  if (record.has_restore() && !record.restore().write_only() && !awaits_repair) {
     const auto why = fmt::format(
         "node {} has to go, but may have the last copy of a saved tile, so "
         "the job stops to write its save",
         name);
-    office_.changes.announce("last_copy", name, why);
+    state_.changes.announce("last_copy", name, why);
     begin(why);
   }
   if (!record.has_restore()) writes_first_in_ = record.era();
 }
 
 void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   holders_.review();
   if (const auto step = holders_.take_rescued()) checkpointer_.report(*step, std::nullopt);
-  if (record.restore().packed() && office_.is_running()) {
+  if (record.restore().write_only() && state_.is_running()) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
-    if (record.halt().is_for_disk() && salvage_.has_seen_mending()) office_.changes.clear_halt();
+    if (record.halt().is_for_disk() && salvage_.has_seen_mending()) state_.changes.clear_halt();
     return begin("the save has been written");
   }
-  if (office_.is_running()) return go_back_for_a_damaged_frame();
+  if (state_.is_running()) return go_back_for_a_damaged_frame();
   if (record.has_restore()) return check_restore();
-  if (busy_ || !office_.scribe.is_settled()) return;
+  if (busy_ || !state_.record_writer.is_settled()) return;
   // With their copies, the job may be able to do without one that it is waiting for.
-  if (!office_.silent.empty()) holders_.enlist_those_who_are_back();
-  if (!office_.scribe.is_settled() || is_about_to_hand_over()) return;
+  if (!state_.silent.empty()) holders_.enlist_those_who_are_back();
+  if (!state_.record_writer.is_settled() || is_about_to_hand_over()) return;
   if (!has_working_members(record) && !record.has_halt()) return start_when_enough_have_joined();
-  if (!has_stock(office_) || !office_.safekeeping.collect() || !knows_the_last_save()) return;
+  if (!has_stock(state_) || !state_.safekeeping.collect() || !knows_the_last_save()) return;
   // Holders that have joined again no longer know which of their cuts was kept.
-  office_.saved_step = std::max(office_.saved_step, office_.safekeeping.take_inherited_save());
+  state_.saved_step = std::max(state_.saved_step, state_.safekeeping.take_inherited_save());
   auto situation = survey_.situation(is_working);
-  auto save = find_save(office_, situation);
-  office_.stock = {record.era(), save ? save->cursor.step() : 0};
-  const bool lacks_save = !save || save->cursor.step() < office_.saved_step;
+  auto save = find_save(state_, situation);
+  state_.stock = {record.era(), save ? save->cursor.step() : 0};
+  const bool lacks_save = !save || save->cursor.step() < state_.saved_step;
   if (lacks_save && holders_.call_back()) return rescue_if_of_use();
   holders_.set_given_up(lacks_save);
-  office_.safekeeping.take_over();
+  state_.safekeeping.take_over();
   if (record.has_halt()) {
     // The nodes have the only copies of the save, so the tries to write it have no time limit.
     if (save && !can_be_read_back(save->cursor)) return restore_from_memory(std::move(*save));
@@ -228,10 +226,10 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   }
   const bool overflows =
       save && overflowed_at_ == save->cursor.step() && can_be_read_back(save->cursor);
-  if (!first_choice_at_) first_choice_at_ = office_.context.now();
+  if (!first_choice_at_) first_choice_at_ = state_.context.now();
   reads_until_ =
       save && !overflows ? *first_choice_at_ + worth_of_disk(save->cursor.step()) : kNever;
-  if (office_.context.has_passed(reads_until_)) {
+  if (state_.context.has_passed(reads_until_)) {
     restore_from_memory(std::move(save.value()));
   } else if (!enlist_everyone()) {
     passed_over_ = save ? save->cut : Cut{};
@@ -241,7 +239,7 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
 
 /// A job that could not go on without the holders' memory had better wait for them.
 void Recovery::rescue_if_of_use() {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   if (holders_.needs_rescue() &&
       (record.suspending() || record.has_halt() || holders_.is_rescue_urgent() ||
        plan::fits(survey_.situation().problem)))
@@ -252,23 +250,23 @@ void Recovery::rescue_if_of_use() {
 /// kernel would fail and bring the keeper's copy in, but a job that is ending has no next, and a
 /// checkpoint should not wait for it.
 void Recovery::go_back_for_a_damaged_frame() {
-  if (!(office_.order().cursor().finished() || checkpointer_.awaits_sound_frames()) ||
-      !office_.has_flawed_save() || office_.context.engine().frame_bytes(0) == 0 ||
-      std::exchange(went_back_for_, office_.flaw.cut()) == office_.flaw.cut())
+  if (!(state_.order().cursor().finished() || checkpointer_.awaits_sound_frames()) ||
+      !state_.has_flawed_save() || state_.context.engine().frame_bytes(0) == 0 ||
+      std::exchange(went_back_for_, state_.flaw.cut()) == state_.flaw.cut())
     return;
-  office_.chronicle.warn("rolling back, because of a bad copy on " + office_.flaw.what());
-  begin(office_.flaw.what());
+  state_.event_log.warn("rolling back, because of a bad copy on " + state_.flaw.what());
+  begin(state_.flaw.what());
 }
 
 /// How long it is worth trying to read a checkpoint that is further on than the save: as long as
 /// the work between them took. Zero if reading, which is taken to last as long as writing, gains
 /// little. A save that the job had long stopped keeping is only the last resort.
 Seconds Recovery::worth_of_disk(Step save) const {
-  const auto& order = office_.order();
-  const auto& record = office_.draft();
+  const auto& order = state_.order();
+  const auto& record = state_.draft();
   if (order.checkpoint_step() <= save || has_read_failed_ || has_open_dispute(record)) return 0;
   const auto keeps_it = [&](const wire::Member& member) {
-    const Step kept = office_.report_of(member.info().id()).inventory().kept_step();
+    const Step kept = state_.report_of(member.info().id()).inventory().kept_step();
     // One that was at work may only not have heard yet that the save was kept.
     return (kept > 0 && kept <= save) || takes_part(record.layout(), member.info().id());
   };
@@ -281,20 +279,20 @@ Seconds Recovery::worth_of_disk(Step save) const {
 
 /// What an earlier coordinator reported may have been found damaged since, or be gone.
 bool Recovery::can_be_read_back(const wire::Cursor& cursor) const {
-  return office_.is_on_disk(cursor.step()) && checkpointer_.last_published() >= cursor.step() &&
+  return state_.is_on_disk(cursor.step()) && checkpointer_.last_published() >= cursor.step() &&
          !has_read_failed_;
 }
 
 void Recovery::halt() {
-  auto halt = office_.draft().halt();
-  const bool was_wanted = office_.draft().suspending() && halt.state() == wire::SUSPENDED;
+  auto halt = state_.draft().halt();
+  const bool was_wanted = state_.draft().suspending() && halt.state() == wire::SUSPENDED;
   if (was_wanted && needs_mending(halt)) halt.set_cause(wire::ORDINARY);
-  office_.end_job(halt);
+  state_.end_job(halt);
 }
 
 void Recovery::start_when_enough_have_joined() {
-  const auto& record = office_.draft();
-  office_.stock = {record.era(), 0};
+  const auto& record = state_.draft();
+  state_.stock = {record.era(), 0};
   std::uint32_t staying = 0;
   Seconds last_arrival = 0;
   for (const auto& member : record.members()) {
@@ -307,63 +305,63 @@ void Recovery::start_when_enough_have_joined() {
   if (would_end) holders_.put_back();
   if (has_working_members(record)) return;
   if (would_end && holders_.call_back()) return record.suspending() ? rescue_if_of_use() : void();
-  if (staying == 0) return office_.end_job(wire::suspension(kAllReleased));
-  if (record.suspending()) return office_.end_job(suspension_of(record));
+  if (staying == 0) return state_.end_job(wire::suspension(kAllReleased));
+  if (record.suspending()) return state_.end_job(suspension_of(record));
   const auto may_work = [&](const wire::Member& member) {
     return !member.has_deadline() && !is_distrusted(record, member);
   };
   if (std::ranges::none_of(record.members(), may_work)) {
-    if (office_.context.job_time() < last_arrival + office_.context.failure_timeout()) return;
+    if (state_.context.job_time() < last_arrival + state_.context.failure_timeout()) return;
     // Other nodes would only come to the same end.
     if (is_answer_in_doubt(record))
-      return office_.end_job(doubt_for(summary(*first_dispute(record))));
-    return office_.end_job(
+      return state_.end_job(doubt_for(summary(*first_dispute(record))));
+    return state_.end_job(
         wire::suspension("its only nodes have computed differently from others; resume it on "
                          "another machine, or once they are mended, under other names"));
   }
   // A job that has run before resumes on any number of nodes that can hold it. So does one for
   // which all have come, if some of them were refused.
-  const bool have_all_come = staying + office_.unfit.size() >= office_.context.settings().nodes();
-  const bool has_run = record.has_layout() || office_.chronicle.inherited().layout > 0;
+  const bool have_all_come = staying + state_.unfit.size() >= state_.context.settings().nodes();
+  const bool has_run = record.has_layout() || state_.event_log.inherited().layout > 0;
   const bool may_resume = (has_run || have_all_come) &&
-                          office_.context.job_time() > last_arrival + tuning::kArrivalsSettle &&
+                          state_.context.job_time() > last_arrival + tuning::kArrivalsSettle &&
                           plan::fits(survey_.situation().problem);
-  if (staying < office_.context.settings().nodes() && !may_resume) {
-    if (office_.context.job_time() > last_arrival + tuning::kGivesWay)
+  if (staying < state_.context.settings().nodes() && !may_resume) {
+    if (state_.context.job_time() > last_arrival + tuning::kGivesWay)
       say_that_it_waits(staying, has_run);
     return;
   }
-  office_.late.clear();
+  state_.late.clear();
   holders_.set_given_up(!holders_.are_awaited());
   begin("the job is starting");
   enlist_everyone();
 }
 
 void Recovery::say_that_it_waits(std::uint32_t nodes, bool has_run) {
-  office_.late = {fmt::format(
-      "the job waits for nodes: it has {} of {}{}; start more, or suspend it", nodes,
-      office_.context.settings().nodes(), has_run ? ", and does not fit on those" : "")};
-  office_.chronicle.remind("waits for nodes", office_.late.front());
+  state_.late = {
+      fmt::format("the job waits for nodes: it has {} of {}{}; start more, or suspend it", nodes,
+                  state_.context.settings().nodes(), has_run ? ", and does not fit on those" : "")};
+  state_.event_log.remind("waits for nodes", state_.late.front());
 }
 
 /// Returns whether there was anyone to enlist.
 bool Recovery::enlist_everyone() {
   // One that has worked before may have copies.
   const auto can_wait = [&](const auto& member) {
-    return awaits_verdict(office_.draft(), member) &&
-           std::ranges::count(office_.draft().workers(), member.info().name()) == 0 &&
+    return awaits_verdict(state_.draft(), member) &&
+           std::ranges::count(state_.draft().workers(), member.info().name()) == 0 &&
            plan::fits(survey_.situation(&wire::Member::working).problem);
   };
   const auto is_wanted = [&](const auto& member) {
-    return !member.has_deadline() && may_enlist(office_.draft(), member) && !can_wait(member);
+    return !member.has_deadline() && may_enlist(state_.draft(), member) && !can_wait(member);
   };
-  if (std::ranges::none_of(office_.draft().members(), is_wanted) ||
-      enlisted_in_ == office_.draft().era()) {
+  if (std::ranges::none_of(state_.draft().members(), is_wanted) ||
+      enlisted_in_ == state_.draft().era()) {
     return false;
   }
-  enlisted_in_ = office_.draft().era();
-  for (const auto& member : office_.draft().members()) {
-    if (is_wanted(member)) office_.changes.set_working(member.info().id(), true);
+  enlisted_in_ = state_.draft().era();
+  for (const auto& member : state_.draft().members()) {
+    if (is_wanted(member)) state_.changes.set_working(member.info().id(), true);
   }
   return true;
 }
@@ -372,34 +370,33 @@ bool Recovery::enlist_everyone() {
 /// can tell, so while a node has a save that nobody knows to be kept, the disk is worth a wait.
 bool Recovery::knows_the_last_save() {
   if (has_restored_) return true;
-  if (office_.chronicle.has_been_read()) {
-    office_.saved_step =
-        std::max(office_.saved_step, office_.chronicle.inherited().saved.value_or(0));
+  if (state_.event_log.has_been_read()) {
+    state_.saved_step = std::max(state_.saved_step, state_.event_log.inherited().saved.value_or(0));
     return true;
   }
-  Step kept = office_.saved_step;
+  Step kept = state_.saved_step;
   Step newest = 0;
-  for (const auto& member : office_.draft().members()) {
-    const auto& inventory = office_.report_of(member.info().id()).inventory();
+  for (const auto& member : state_.draft().members()) {
+    const auto& inventory = state_.report_of(member.info().id()).inventory();
     kept = std::max(kept, inventory.kept_step());
     for (const auto& save : inventory.saves()) newest = std::max(newest, save.step());
   }
-  return newest <= kept || office_.context.has_passed(began_at_ + tuning::kDiskPatience);
+  return newest <= kept || state_.context.has_passed(began_at_ + tuning::kDiskPatience);
 }
 
 template <class Work>
 void Recovery::commit_when_planned(wire::Restore restore, Work work) {
-  BELLOWS_CHECK(!busy_ && !office_.draft().has_restore());
+  BELLOWS_CHECK(!busy_ && !state_.draft().has_restore());
   busy_ = true;
-  const auto done = [this, restore, era = office_.draft().era()](auto planned) mutable {
+  const auto done = [this, restore, era = state_.draft().era()](auto planned) mutable {
     busy_ = false;
-    office_.needs_review = true;
-    if (era != office_.draft().era() || has_ended(office_.draft())) return;
+    state_.needs_review = true;
+    if (era != state_.draft().era() || has_ended(state_.draft())) return;
     RestorePlan& plan = planned.value.value();
     if (!plan.layout) return cannot_fit();
     // A leaver may have been let go meanwhile.
     const auto works = [&](NodeId node) {
-      const auto* member = find_member(office_.draft(), node);
+      const auto* member = find_member(state_.draft(), node);
       return member != nullptr && member->working();
     };
     if (!std::ranges::all_of(plan.layout->nodes(), works) ||
@@ -407,20 +404,20 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
       return;
     const Step step = restore.cursor().step();
     if (!plan.fits && std::exchange(overflowed_at_, step) != step) {
-      office_.chronicle.warn(
+      state_.event_log.warn(
           fmt::format("the save of step {} does not fit in the memory of the nodes that hold it, "
                       "so it goes by way of a checkpoint",
                       step));
     }
-    restore.set_packed(!plan.fits || office_.draft().has_halt() || should_write_first(restore));
+    restore.set_write_only(!plan.fits || state_.draft().has_halt() || should_write_first(restore));
     if (!plan.fits && can_be_read_back(restore.cursor())) return;
     if (!plan.holders.empty()) {
-      if (restore.packed()) return;
+      if (restore.write_only()) return;
       restore.mutable_holders()->Assign(plan.holders.begin(), plan.holders.end());
-      restore.set_fetch_by(office_.context.job_time() + 2 * plan.fetching_s +
-                           office_.context.failure_timeout());
+      restore.set_fetch_by(state_.context.job_time() + 2 * plan.fetching_s +
+                           state_.context.failure_timeout());
     }
-    office_.changes.commit_restore(restore, std::move(*plan.layout));
+    state_.changes.commit_restore(restore, std::move(*plan.layout));
     if (restore.source() == wire::Restore::MEMORY) discharge_the_empty_handed();
   };
   tasks_.run(Pool::kPlan, "plan", {}, std::move(work), done);
@@ -429,26 +426,26 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
 /// Those who came after the save have no tiles now. As newcomers they get some in the next wave; as
 /// working members they would have to wait until no more arrive.
 void Recovery::discharge_the_empty_handed() {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   const auto is_of_save = [&](const wire::Holding& save) {
     return cut_of(save) == cut_of(record.restore()) && !save.runs().empty();
   };
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
-    if (node == office_.context.self() || takes_part(record.layout(), node)) continue;
-    if (std::ranges::none_of(office_.report_of(node).inventory().saves(), is_of_save))
-      office_.changes.set_working(node, false);
+    if (node == state_.context.self() || takes_part(record.layout(), node)) continue;
+    if (std::ranges::none_of(state_.report_of(node).inventory().saves(), is_of_save))
+      state_.changes.set_working(node, false);
   }
 }
 
 std::optional<Notice> Recovery::notice_left() const {
-  const Seconds now = office_.context.job_time();
-  const Seconds in_hand = tuning::kTimeInHand * release_within(office_.context.settings());
+  const Seconds now = state_.context.job_time();
+  const Seconds in_hand = tuning::kTimeInHand * release_within(state_.context.settings());
   Notice notice{.pulse = survey_.pulse()};
   notice.pulse.can_repair = false;
   notice.pulse.step_left_s = notice.pulse.step_s;
-  for (const auto& member : office_.draft().members()) {
-    if (!member.working() || !is_wanted_back(office_.draft(), member)) continue;
+  for (const auto& member : state_.draft().members()) {
+    if (!member.working() || !is_wanted_back(state_.draft(), member)) continue;
     notice.to_drain_s = std::min(notice.to_drain_s, member.deadline() - now - in_hand);
     notice.at_most_s = std::min(notice.at_most_s, member.last_deadline() - now);
   }
@@ -463,11 +460,11 @@ void Recovery::restore_from_memory(Save save) {
   restore.set_cut(save.cut.id);
   *restore.mutable_cursor() = save.cursor;
   std::vector<std::uint64_t> room;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     if (member.working()) room.push_back(capacity_at_a_pinch(member.info().memory_bytes()));
   }
   const bool may_fetch =
-      !has_fetching_failed_ && !office_.draft().has_halt() && !should_write_first(restore);
+      !has_fetching_failed_ && !state_.draft().has_halt() && !should_write_first(restore);
   commit_when_planned(
       restore, [situation = survey_.situation(is_working), holders = std::move(save.holders), room,
                 notice = may_fetch ? notice_left() : std::nullopt] {
@@ -482,16 +479,16 @@ void Recovery::restore_from_disk(Step in_memory) {
   const auto choice = fallback_.choose();
   if (!choice) return;
   const auto restore = choice->restore.value_or(wire::Restore());
-  const Step relied_on = office_.is_save_on_disk() ? office_.saved_step : 0;
+  const Step relied_on = state_.is_save_on_disk() ? state_.saved_step : 0;
   if (restore.cursor().step() < std::max(in_memory, relied_on)) {
-    office_.edit_order().set_checkpoint_step(restore.cursor().step());
-    office_.needs_review = true;
+    state_.edit_order().set_checkpoint_step(restore.cursor().step());
+    state_.needs_review = true;
   } else if (!choice->objection) {
     survey_.assume_lists(choice->list_units);
     lay_out_afresh(restore);
   } else {
-    office_.edit_order().set_checkpoint_step(fallback_.expected_step());
-    office_.end_job(*choice->objection);
+    state_.edit_order().set_checkpoint_step(fallback_.expected_step());
+    state_.end_job(*choice->objection);
   }
 }
 
@@ -502,18 +499,18 @@ void Recovery::lay_out_afresh(wire::Restore restore) {
 }
 
 void Recovery::cannot_fit() {
-  if (std::ranges::all_of(office_.draft().members(), &wire::Member::has_deadline))
-    return office_.end_job(wire::suspension(kAllReleased));
-  office_.end_job(wire::suspension(
+  if (std::ranges::all_of(state_.draft().members(), &wire::Member::has_deadline))
+    return state_.end_job(wire::suspension(kAllReleased));
+  state_.end_job(wire::suspension(
       "it does not fit in the memory of its nodes; start it on more, or raise --memory"));
 }
 
 void Recovery::check_restore() {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   if (record.restore().source() == wire::Restore::CHECKPOINT) {
-    if (office_.context.has_passed(reads_until_)) {
+    if (state_.context.has_passed(reads_until_)) {
       reads_until_ = kNever;
-      if (office_.catalog.cover(passed_over_, working_members(record)) >= Cover::kOne)
+      if (state_.catalog.cover(passed_over_, working_members(record)) >= Cover::kOne)
         return begin("the checkpoint is too slow to read");
     }
     const auto why = fallback_.review_reading();
@@ -522,14 +519,13 @@ void Recovery::check_restore() {
     return;
   }
   for (const NodeId node : record.layout().nodes()) {
-    const auto why = office_.report_of(node).cannot_restore();
+    const auto why = state_.report_of(node).cannot_restore();
     if (why.empty()) continue;
-    office_.chronicle.warn("cannot restore from a damaged copy: " + why);
+    state_.event_log.warn("cannot restore from a damaged copy: " + why);
     has_fetching_failed_ = has_fetching_failed_ || !record.restore().holders().empty();
     return begin(why);
   }
-  if (record.restore().holders().empty() ||
-      office_.context.job_time() < record.restore().fetch_by())
+  if (record.restore().holders().empty() || state_.context.job_time() < record.restore().fetch_by())
     return;
   has_fetching_failed_ = true;
   begin("the saved tiles are too slow in leaving the leavers");
@@ -540,35 +536,35 @@ void Recovery::restored() {
   first_choice_at_.reset();
   has_fetching_failed_ = false;
   fallback_.reset();
-  const auto& record = office_.context.record();
+  const auto& record = state_.context.record();
   const auto& restore = record.restore();
-  if (restore.packed()) return;
+  if (restore.write_only()) return;
   overflowed_at_.reset();
   has_read_failed_ = false;
   const Step step = restore.cursor().step();
-  const auto& history = office_.chronicle.inherited();
-  const bool has_run = office_.order().step_s() > 0 || history.last_step || step > 0 ||
+  const auto& history = state_.event_log.inherited();
+  const bool has_run = state_.order().step_s() > 0 || history.last_step || step > 0 ||
                        record.state() != wire::STARTING;
-  auto event = office_.chronicle.event(has_run ? "rollback" : "started");
+  auto event = state_.event_log.event(has_run ? "rollback" : "started");
   event.set_step(step);
   event.set_layout(record.layout().number());
   event.set_source(restore.source() == wire::Restore::MEMORY       ? "memory"
                    : restore.source() == wire::Restore::CHECKPOINT ? "checkpoint"
                                                                    : "start");
-  office_.chronicle.log(std::move(event));
+  state_.event_log.log(std::move(event));
 
-  const auto spares = record.members_size() - static_cast<int>(office_.context.tile_count());
+  const auto spares = record.members_size() - static_cast<int>(state_.context.tile_count());
   if (record.state() == wire::STARTING && spares > 0) {
-    office_.chronicle.warn(fmt::format("{} nodes are spares: the job has only {} tiles", spares,
-                                       office_.context.tile_count()));
+    state_.event_log.warn(fmt::format("{} nodes are spares: the job has only {} tiles", spares,
+                                      state_.context.tile_count()));
   }
   const bool is_saved = restore.source() == wire::Restore::MEMORY;
-  office_.saved_step = is_saved ? std::min(office_.saved_step, step) : 0;
-  office_.edit_order().set_saved_step(office_.saved_step);
-  if (!is_saved) office_.edit_order().set_checkpoint_step(step);
-  if (restore.first_run().step() > office_.order().first_run().step())
-    *office_.edit_order().mutable_first_run() = restore.first_run();
-  office_.changes.set_running();
+  state_.saved_step = is_saved ? std::min(state_.saved_step, step) : 0;
+  state_.edit_order().set_saved_step(state_.saved_step);
+  if (!is_saved) state_.edit_order().set_checkpoint_step(step);
+  if (restore.first_run().step() > state_.order().first_run().step())
+    *state_.edit_order().mutable_first_run() = restore.first_run();
+  state_.changes.set_running();
 }
 
 }  // namespace bellows::protocol

@@ -5,14 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/failure/chapter_search.hpp"
 #include "protocol/coordinator/failure/fallback.hpp"
 #include "protocol/coordinator/failure/holders.hpp"
 #include "protocol/coordinator/failure/restore_plan.hpp"
 #include "protocol/coordinator/failure/salvage.hpp"
 #include "protocol/coordinator/failure/stock.hpp"
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -21,18 +21,18 @@ namespace bellows::protocol {
 /// nodes hold, picks where to start from, and commits a layout to start under.
 class Recovery {
  public:
-  Recovery(Office& office, Survey& survey, Holders& holders, Checkpointer& checkpointer)
-      : office_(office),
+  Recovery(CoordinatorState& state, Survey& survey, Holders& holders, Checkpointer& checkpointer)
+      : state_(state),
         survey_(survey),
         holders_(holders),
         checkpointer_(checkpointer),
-        fallback_(office,
+        fallback_(state,
                   [this](const std::string& why) {
                     has_read_failed_ = true;
                     stop(make_stop(wire::SUSPENDED, wire::FAULT, why));
                   }),
-        salvage_(office, checkpointer),
-        tasks_(office.context.world()) {}
+        salvage_(state, checkpointer),
+        tasks_(state.context.world()) {}
 
   /// From the history, as a term opens.
   void learn_saved_step(bool inherits_order);
@@ -90,13 +90,13 @@ class Recovery {
   Seconds worth_of_disk(Step save) const;
   void cannot_fit();
 
-  Office& office_;
+  CoordinatorState& state_;
   Survey& survey_;
   Holders& holders_;
   Checkpointer& checkpointer_;
   Fallback fallback_;
   Salvage salvage_;
-  ChapterSearch chapter_search_{office_};
+  ChapterSearch chapter_search_{state_};
   Tasks tasks_;
   bool busy_ = false;
   bool has_restored_ = false;     ///< In this term.

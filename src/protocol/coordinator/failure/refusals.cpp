@@ -5,7 +5,7 @@
 namespace bellows::protocol {
 
 bool Refusals::review(const std::set<NodeId>& refusing) {
-  auto& context = office_.context;
+  auto& context = state_.context;
   if (refusing.empty()) {
     since_ = kNever;
     return false;
@@ -15,14 +15,14 @@ bool Refusals::review(const std::set<NodeId>& refusing) {
   const Seconds lit_by = std::max(since_, contacts_.running_since()) +
                          4 * context.heartbeat_interval() + 1.5 * tuning::kBeaconInterval;
   if (!context.due(lit_by)) return false;
-  vigil_.watch();
+  beacon_watch_.watch();
   context.after(tuning::kProbeInterval);
   const auto is_unheard = [&](NodeId node) {
-    return node != context.self() && find_member(office_.draft(), node) != nullptr &&
+    return node != context.self() && find_member(state_.draft(), node) != nullptr &&
            !contacts_.has_answered(node, since_);
   };
-  const auto lit = vigil_.lit_since(lit_by);
-  return lit && std::ranges::none_of(*lit, is_unheard) && !office_.scribe.is_ledger_away();
+  const auto lit = beacon_watch_.lit_since(lit_by);
+  return lit && std::ranges::none_of(*lit, is_unheard) && !state_.record_writer.is_ledger_away();
 }
 
 }  // namespace bellows::protocol

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/coordinator/failure/vigil.hpp"
+#include "protocol/coordinator/failure/beacon_watch.hpp"
 #include "protocol/core/contacts.hpp"
 
 namespace bellows::protocol {
@@ -12,15 +12,16 @@ namespace bellows::protocol {
 /// now, and light their beacons. So refusals that have lasted with no beacon are deaths.
 class Refusals {
  public:
-  Refusals(Office& office, const Contacts& contacts) : office_(office), contacts_(contacts) {}
+  Refusals(CoordinatorState& state, const Contacts& contacts)
+      : state_(state), contacts_(contacts) {}
 
   /// For each review, with the members that are refusing. Returns whether they are dead.
   bool review(const std::set<NodeId>& refusing);
 
  private:
-  Office& office_;
+  CoordinatorState& state_;
   const Contacts& contacts_;
-  Vigil vigil_{office_};
+  BeaconWatch beacon_watch_{state_};
   Seconds since_ = kNever;  ///< Since then, there has always been one that refuses.
 };
 

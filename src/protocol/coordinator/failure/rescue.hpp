@@ -6,20 +6,21 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 #include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
 
 /// Makes a checkpoint of a save whose holders live, but cannot reach each other. They are told what
-/// to write by a summons in the job's folder. Once it is published, the job can do without them.
+/// to write by a write request in the job's folder. Once it is published, the job can do without
+/// them.
 class Rescue {
  public:
   /// What each living node holds, by its name.
   using Stock = std::map<std::string, const wire::Inventory*>;
 
-  explicit Rescue(Office& office) : office_(office), clean_ups_(office.context.world()) {}
+  explicit Rescue(CoordinatorState& state) : state_(state), clean_ups_(state.context.world()) {}
 
   /// For each review of a recovery that waits for those holders.
   void review(const Stock& stock);
@@ -32,7 +33,7 @@ class Rescue {
   struct Attempt {
     explicit Attempt(World& world) : tasks(world) {}
 
-    wire::Writing summons;
+    wire::Writing request;
     std::map<PartId, wire::Holding> answers;
     Seconds answered_at = 0;  ///< Job time, of the latest.
     bool is_posted = false;
@@ -49,7 +50,7 @@ class Rescue {
   void publish();
   void try_later(const std::string& error);
 
-  Office& office_;
+  CoordinatorState& state_;
   Tasks clean_ups_;
   std::optional<Attempt> attempt_;
   std::optional<Step> published_;

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 
 // The pure part of a recovery, which runs off the protocol's thread: where each tile comes to life.
 namespace bellows::protocol {

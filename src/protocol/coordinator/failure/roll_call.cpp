@@ -6,13 +6,13 @@
 namespace bellows::protocol {
 
 bool RollCall::advance(bool is_needed, bool is_in_doubt) {
-  auto& context = office_.context;
+  auto& context = state_.context;
   const bool has_rested = context.now() > failed_at_ + context.failure_timeout() / 3;
   const bool wanted = is_needed || (is_in_doubt && has_rested);
   // Those who have just been put to work have a say, and need time to use it.
-  const auto working = std::ranges::count_if(office_.draft().members(), &wire::Member::working);
+  const auto working = std::ranges::count_if(state_.draft().members(), &wire::Member::working);
   if (working != working_) recounted_at_ = context.now();
-  if (working > std::exchange(working_, working) || office_.scribe.is_ledger_away())
+  if (working > std::exchange(working_, working) || state_.record_writer.is_ledger_away())
     upset_at_ = context.now();
 
   const bool has_failed = sample_ && context.due(asked_at_ + tuning::kProbePatience);
@@ -20,18 +20,18 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
     first_answered_at_ = std::min(first_answered_at_, context.now());
     last_asked_at_ = asked_at_;
     answered_ = *std::exchange(sample_, std::nullopt);
-    office_.needs_review = true;
+    state_.needs_review = true;
   }
   if (has_failed && asked_at_ > contacts_.running_since()) failed_at_ = context.now();
   // Where no side has a majority, the sides can compare only through the ledger.
   const bool gives_up_tie = std::exchange(gives_up_tie_, false);
   if (wanted && is_tied()) {
     const auto support = contacts_.support(answered_, counted_since());
-    office_.changes.set_support(gives_up_tie && support > 0 ? support - 1 : support);
+    state_.changes.set_support(gives_up_tie && support > 0 ? support - 1 : support);
   } else if (!is_needed || is_in_touch()) {
-    office_.changes.set_support(std::nullopt);
+    state_.changes.set_support(std::nullopt);
   } else if (has_failed && asked_at_ > valid_since()) {
-    office_.changes.set_support(contacts_.support(*sample_, asked_at_));
+    state_.changes.set_support(contacts_.support(*sample_, asked_at_));
   }
   if (!wanted || has_failed) {
     first_answered_at_ = kNever;
@@ -44,15 +44,15 @@ bool RollCall::advance(bool is_needed, bool is_in_doubt) {
 
 void RollCall::begin_round() {
   // A rival may have won already, and a ledger that went back would not say so.
-  office_.chronicle.look_for_successor();
-  asked_at_ = office_.context.now();
-  sample_ = contacts_.ping_sample(office_.draft(), 0);
+  state_.event_log.look_for_successor();
+  asked_at_ = state_.context.now();
+  sample_ = contacts_.ping_sample(state_.draft(), 0);
   if (sample_->nodes.size() > 1) return;
   const auto answered = [this, round = asked_at_](const std::optional<LedgerEntry>& entry) {
     if (entry) witnessed_ = round;
-    office_.needs_review = true;
+    state_.needs_review = true;
   };
-  office_.context.world().read_ledger(tasks_.guard(answered));
+  state_.context.world().read_ledger(tasks_.guard(answered));
 }
 
 /// Of two working nodes, each is half of the job by its own vote, whichever has the poor link. So
@@ -83,7 +83,7 @@ bool RollCall::has_asked(NodeId node) const {
 Seconds RollCall::in_touch_for(Seconds since) const {
   // When a link heals, its connections come back one by one, each as its own back-off ends and its
   // own backlog has crossed. So a suspect's time starts afresh.
-  const Seconds healed_at = failed_at_ + office_.context.failure_timeout();
+  const Seconds healed_at = failed_at_ + state_.context.failure_timeout();
   return last_asked_at_ - std::max({since, first_answered_at_, healed_at, valid_since()});
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -13,8 +13,8 @@ namespace bellows::protocol {
 /// whatever is wrong, and its own link is sound. A suspect's silence proves something only then.
 class RollCall {
  public:
-  RollCall(Office& office, Contacts& contacts)
-      : office_(office), contacts_(contacts), tasks_(office.context.world()) {}
+  RollCall(CoordinatorState& state, Contacts& contacts)
+      : state_(state), contacts_(contacts), tasks_(state.context.world()) {}
 
   /// Returns whether a round has just begun. Rounds go on for as long as they are needed for a
   /// verdict. While this node's link is only in doubt, a round that fails is followed by a rest:
@@ -46,7 +46,7 @@ class RollCall {
   /// Before this the coordinator did not run, or the ledger was away, or some had no vote yet.
   Seconds valid_since() const;
 
-  Office& office_;
+  CoordinatorState& state_;
   Contacts& contacts_;
   Tasks tasks_;
   std::optional<Sample> sample_;  ///< Of a round that is waiting for answers.

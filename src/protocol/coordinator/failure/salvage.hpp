@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
@@ -12,8 +12,8 @@ namespace bellows::protocol {
 /// has a layout, so that each tile has one writer, but no superstep.
 class Salvage {
  public:
-  Salvage(Office& office, Checkpointer& checkpointer)
-      : office_(office), checkpointer_(checkpointer) {}
+  Salvage(CoordinatorState& state, Checkpointer& checkpointer)
+      : state_(state), checkpointer_(checkpointer) {}
 
   /// To be called while a packed era runs. Returns whether that era has had its try, and the next
   /// should begin. After a failure it takes stock afresh, and so passes over a damaged copy.
@@ -26,7 +26,7 @@ class Salvage {
   bool is_failing() const { return failing_since_ != kNever; }
 
  private:
-  Office& office_;
+  CoordinatorState& state_;
   Checkpointer& checkpointer_;
   std::uint64_t asked_in_ = 0;  ///< An era.
   Seconds over_at_ = kNever;

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 
 // What a recovery makes of the copies that the working members have listed.
 namespace bellows::protocol {
@@ -20,16 +20,16 @@ struct Save {
 bool may_enlist(const wire::Record& record, const wire::Member& member);
 
 /// Every working member has listed its copies.
-bool has_stock(const Office& office);
+bool has_stock(const CoordinatorState& state);
 
 /// The last save, if every tile still has a copy of it. A newer one will do if leavers were freed
 /// for it, though the history could not be told that it was kept. Failing those, any that a node
 /// keeps is better than an older checkpoint: a history that lacks a rollback names a save long
 /// gone.
-std::optional<Save> find_save(const Office& office, const Situation& situation);
+std::optional<Save> find_save(const CoordinatorState& state, const Situation& situation);
 
 /// Whether these have between them listed every tile of the last save.
-bool is_save_listed_by(const Office& office, const Survey& survey,
+bool is_save_listed_by(const CoordinatorState& state, const Survey& survey,
                        const std::function<bool(NodeId)>& counts);
 
 }  // namespace bellows::protocol

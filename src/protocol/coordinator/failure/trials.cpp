@@ -57,46 +57,46 @@ int count_open_trials(const wire::Record& record) {
 }  // namespace
 
 void Trials::review() {
-  if (const Seconds busy = office_.tempo.busiest_s(); busy != std::exchange(seen_busy_s_, busy)) {
+  if (const Seconds busy = state_.tempo.busiest_s(); busy != std::exchange(seen_busy_s_, busy)) {
     // A superstep in which the whole job was paused says nothing of how long its kernels take.
-    const Seconds has_run_for = office_.context.now() - contacts_.running_since();
+    const Seconds has_run_for = state_.context.now() - contacts_.running_since();
     if (busy <= has_run_for) busy_before_s_ = std::exchange(busy_s_, busy);
   }
   longest_busy_s_ = std::max(longest_busy_s_, busy_s_);
-  furthest_ = std::max(furthest_, office_.chronicle.inherited().last_step);
-  if (office_.is_running())
-    furthest_ = std::max(furthest_, std::optional(office_.order().cursor().step()));
+  furthest_ = std::max(furthest_, state_.event_log.inherited().last_step);
+  if (state_.is_running())
+    furthest_ = std::max(furthest_, std::optional(state_.order().cursor().step()));
   std::vector<Suspect> failed;
   std::vector<Suspect> slow;
-  for (const auto& member : office_.draft().members()) {
-    const auto& report = office_.report_of(member.info().id());
+  for (const auto& member : state_.draft().members()) {
+    const auto& report = state_.report_of(member.info().id());
     if (!report.has_fault()) continue;
     (report.fault().running_s() > 0 ? slow : failed)
         .push_back({member.info(), report.fault(), member.working()});
   }
   hear_failures(std::move(failed));
   note_standstill(slow);
-  if (!slow.empty() && !office_.draft().has_halt()) hear_long_calls(slow);
+  if (!slow.empty() && !state_.draft().has_halt()) hear_long_calls(slow);
   give_verdicts();
   read_last_words();
 }
 
 /// Of the nodes whose loss began this era. A node that crashed may not have lived to report.
 void Trials::read_last_words() {
-  const auto era = office_.context.record().era();
-  if (!office_.draft().has_restore() || std::exchange(read_in_era_, era) == era) return;
-  if (std::ranges::none_of(office_.draft().departures(), is_unexplained)) return;
-  const auto read = [disk = office_.context.config().job_disk] {
+  const auto era = state_.context.record().era();
+  if (!state_.draft().has_restore() || std::exchange(read_in_era_, era) == era) return;
+  if (std::ranges::none_of(state_.draft().departures(), is_unexplained)) return;
+  const auto read = [disk = state_.context.config().job_disk] {
     return store::read_last_words(*disk);
   };
   tasks_.run(Pool::kCleanUp, "last words", {}, read, [this](auto words) {
     if (!words.value) return;
-    const auto departures = office_.draft().departures();
+    const auto departures = state_.draft().departures();
     std::vector<Suspect> dead;
     for (const auto& gone : departures) {
       if (!is_unexplained(gone) || !words.value->contains(gone.id())) continue;
       // So that no later coordinator, and no later run of the job, hears the same words again.
-      office_.changes.refuse(gone.id());
+      state_.changes.refuse(gone.id());
       Suspect suspect{.fault = words.value->at(gone.id())};
       suspect.node.set_id(gone.id());
       suspect.node.set_name(gone.name());
@@ -108,7 +108,7 @@ void Trials::read_last_words() {
 
 /// Those that are heard together are not each other's second try.
 void Trials::hear_failures(std::vector<Suspect> suspects) {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   for (const Suspect& suspect : suspects) {
     if (grid::is_slip(suspect.fault.kind())) hear_slip(suspect);
   }
@@ -120,7 +120,7 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
   const auto blame = blame_program(suspects);
   // Once it is put out, nothing could show that it had spoilt the save before it failed.
   const auto is_checking_itself = [&](const Suspect& suspect) {
-    return office_.report_of(suspect.node.id()).self_check() == wire::Report::UNDER_WAY;
+    return state_.report_of(suspect.node.id()).self_check() == wire::Report::UNDER_WAY;
   };
   if (!blame &&
       (awaits_more_failures(suspects) || std::ranges::any_of(suspects, is_checking_itself)))
@@ -128,13 +128,13 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
   failures_settle_at_ = kNever;
   for (const auto& [node, fault, is_working] : suspects) {
     heard_.insert(node.id());
-    auto& event = office_.changes.announce("fault", node.name(), fault.what());
+    auto& event = state_.changes.announce("fault", node.name(), fault.what());
     event.set_step(fault.step());
     if (!fault.backtrace().empty()) event.set_backtrace(fault.backtrace());
   }
   if (blame) return stop_for(*blame);
   for (const auto& [node, fault, is_working] : suspects) {
-    if (put_on_trial(office_, node, fault)) continue;
+    if (put_on_trial(state_, node, fault)) continue;
     return stop_for(fmt::format("{} (on {}, and the job has no node to spare for a second try)",
                                 fault.what(), node.name()));
   }
@@ -144,12 +144,12 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
 /// out, the others are given time to say so too.
 bool Trials::awaits_more_failures(const std::vector<Suspect>& suspects) {
   const auto living = std::ranges::count_if(suspects, [&](const Suspect& suspect) {
-    return suspect.is_working && find_member(office_.draft(), suspect.node.id()) != nullptr;
+    return suspect.is_working && find_member(state_.draft(), suspect.node.id()) != nullptr;
   });
-  if (living == 0 || living + count_open_trials(office_.draft()) < 2) return false;
+  if (living == 0 || living + count_open_trials(state_.draft()) < 2) return false;
   failures_settle_at_ =
-      std::min(failures_settle_at_, office_.context.now() + tuning::kFailuresSettle);
-  return !office_.context.due(failures_settle_at_);
+      std::min(failures_settle_at_, state_.context.now() + tuning::kFailuresSettle);
+  return !state_.context.due(failures_settle_at_);
 }
 
 /// Says why, if it has broken a rule, if the same call has failed on another node, or if too many
@@ -168,10 +168,10 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
     return !suspect.is_working || suspect.fault.kind() == wire::Fault::NO_ROOM;
   });
   if (suspects.empty()) return std::nullopt;
-  const auto& record = office_.draft();
-  const grid::Skewing* skewing = office_.context.engine().skewing();
+  const auto& record = state_.draft();
+  const grid::Skewing* skewing = state_.context.engine().skewing();
   const Step ahead = skewing != nullptr && skewing->allows_any() ? tuning::kStepsInLongStretch : 0;
-  auto toll = toll_of(office_, true);
+  auto toll = toll_of(state_, true);
   for (const auto& [node, fault, is_working] : suspects) {
     ++toll.gone;
     if (find_member(record, node.id()) != nullptr && retirement_of(record, node.id()) == nullptr)
@@ -210,7 +210,7 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
 /// By the room that the others had when they started. Once several have run out, their hosts do not
 /// count. Once those are on several hosts, the job's need is in doubt, and no scratch disk does.
 bool Trials::have_others_room(const std::vector<Suspect>& suspects) const {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   std::set<NodeId> full;
   std::set<std::string> hosts;
   for (const auto& [node, fault, is_working] : suspects) {
@@ -223,7 +223,7 @@ bool Trials::have_others_room(const std::vector<Suspect>& suspects) const {
     full.insert(one.id());
     hosts.insert(one.host());
   }
-  const auto& engine = office_.context.engine();
+  const auto& engine = state_.context.engine();
   double room = 0;
   for (const auto& member : record.members()) {
     auto info = member.info();
@@ -233,39 +233,39 @@ bool Trials::have_others_room(const std::vector<Suspect>& suspects) const {
     if (hosts.size() > 1) info.set_scratch_bytes(0);
     room += static_cast<double>(capacity_beside_frames(info, engine));
   }
-  return room >= static_cast<double>(engine.live_bytes(0)) * office_.context.tile_count();
+  return room >= static_cast<double>(engine.live_bytes(0)) * state_.context.tile_count();
 }
 
 /// The copies of those that have yet to be evicted are of use for the last checkpoint.
 void Trials::stop_for(const std::string& why) {
-  const auto retirements = office_.draft().retirements();
+  const auto retirements = state_.draft().retirements();
   for (const auto& retirement : retirements) {
-    if (retirement.has_on_trial()) acquit(office_, retirement.id());
+    if (retirement.has_on_trial()) acquit(state_, retirement.id());
   }
   recovery_.stop(make_stop(wire::FAILED, wire::FAULT, why));
 }
 
 /// It outranks any other reason to halt, after which the job could be resumed as it is.
 void Trials::hear_slip(const Suspect& suspect) {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   if (has_ended(record) || record.halt().cause() == wire::IN_DOUBT) return;
   const std::string& what = suspect.fault.what();
-  office_.changes.announce("fault", suspect.node.name(), what).set_step(suspect.fault.step());
+  state_.changes.announce("fault", suspect.node.name(), what).set_step(suspect.fault.step());
   const auto stop = make_stop(wire::FAILED, wire::IN_DOUBT, what);
-  record.has_halt() ? office_.changes.set_halt(stop) : recovery_.stop(stop);
+  record.has_halt() ? state_.changes.set_halt(stop) : recovery_.stop(stop);
 }
 
 void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   const auto& some = suspects.front();
   // Before the first superstep has ended, nothing says how long one should take.
   const bool is_unusual =
-      longest_busy_s_ > 0 && some.fault.running_s() > 2 * office_.tempo.busiest_s();
+      longest_busy_s_ > 0 && some.fault.running_s() > 2 * state_.tempo.busiest_s();
   if (is_unusual) {
-    office_.chronicle.remind(
+    state_.event_log.remind(
         fmt::format("superstep {} is long", some.fault.step()),
         fmt::format("{} after {:.0f} s on {}; the last superstep took {:.2g} s", some.fault.what(),
-                    some.fault.running_s(), some.node.name(), office_.order().step_s()));
+                    some.fault.running_s(), some.node.name(), state_.order().step_s()));
   }
   compare_long_calls(suspects);
   for (const Suspect& suspect : suspects) {
@@ -281,10 +281,10 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
         known_long_.step == suspect.fault.step() && suspect.fault.running_s() <= known_long_.up_to;
     const bool gives_up = is_given_up(suspect);
     if (!is_overdue || (is_known_long && !gives_up)) continue;
-    if (put_on_trial(office_, suspect.node, suspect.fault, gives_up)) {
+    if (put_on_trial(state_, suspect.node, suspect.fault, gives_up)) {
       seconded_.reset();
     } else {
-      office_.chronicle.remind(
+      state_.event_log.remind(
           fmt::format("superstep {} has no second try", suspect.fault.step()),
           fmt::format(
               "{} on {}, and the job has no node to spare for a second try; it waits, and `bellows "
@@ -296,19 +296,19 @@ void Trials::hear_long_calls(const std::vector<Suspect>& suspects) {
 
 /// The call may be hung, or only long. It is waited for as long as the work at stake took.
 void Trials::suspend_without(const Suspect& suspect) {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   const Step kept = std::max(order.kept().step(), order.checkpoint_step());
   const Step at_stake = order.cursor().step() - std::min(kept, order.cursor().step());
   const Seconds work = static_cast<double>(at_stake) * order.step_s();
   // With saves off, nothing bounds that work, and the last superstep may say little of it.
-  const Seconds least = at_stake > 0 && !office_.are_saves_on() ? 2 * timeout(suspect) : 0;
-  if (office_.is_running() && order.release_by() == 0 &&
+  const Seconds least = at_stake > 0 && !state_.are_saves_on() ? 2 * timeout(suspect) : 0;
+  if (state_.is_running() && order.release_by() == 0 &&
       suspect.fault.running_s() <= timeout(suspect) + std::max(work, least))
     return;
-  office_.changes.announce("warning").set_why(
+  state_.changes.announce("warning").set_why(
       fmt::format("{} on {}, so the job is suspended as of its last save or checkpoint",
                   suspect.fault.what(), suspect.node.name()));
-  recovery_.stop(suspension_of(office_.draft()));
+  recovery_.stop(suspension_of(state_.draft()));
 }
 
 /// Those on trial stay listed, so that to put one out does not look like a call's return.
@@ -321,20 +321,20 @@ void Trials::note_standstill(const std::vector<Suspect>& suspects) {
     ran_for_[call] = fault.running_s();
   }
   std::erase_if(ran_for_, [&](const auto& entry) {
-    return std::get<1>(entry.first) < office_.order().cursor().step();
+    return std::get<1>(entry.first) < state_.order().cursor().step();
   });
   for (const auto& call : long_calls_) {
-    const auto* retirement = retirement_of(office_.draft(), std::get<0>(call));
+    const auto* retirement = retirement_of(state_.draft(), std::get<0>(call));
     if (retirement != nullptr && retirement->has_on_trial()) calls.insert(call);
   }
-  if (std::exchange(long_calls_, calls) != calls) long_calls_since_ = office_.context.now();
+  if (std::exchange(long_calls_, calls) != calls) long_calls_since_ = state_.context.now();
 }
 
 Seconds Trials::longest_returned(Step step) const {
   Seconds longest = 0;
   for (const auto& [call, time] : ran_for_) {
     if (std::get<1>(call) == step && !long_calls_.contains(call) &&
-        find_member(office_.draft(), std::get<0>(call)) != nullptr)
+        find_member(state_.draft(), std::get<0>(call)) != nullptr)
       longest = std::max(longest, time);
   }
   return longest;
@@ -345,24 +345,24 @@ Seconds Trials::longest_returned(Step step) const {
 /// that has. And before a superstep has ended, nothing says that the others have had as much to do.
 bool Trials::is_given_up(const Suspect& suspect) const {
   const Seconds still_for =
-      office_.context.now() - std::max(long_calls_since_, contacts_.running_since());
+      state_.context.now() - std::max(long_calls_since_, contacts_.running_since());
   const auto is_well = [&](const wire::Member& member) {
     const NodeId node = member.info().id();
-    return member.working() && takes_part(office_.draft().layout(), node) &&
-           !office_.report_of(node).has_fault() && retirement_of(office_.draft(), node) == nullptr;
+    return member.working() && takes_part(state_.draft().layout(), node) &&
+           !state_.report_of(node).has_fault() && retirement_of(state_.draft(), node) == nullptr;
   };
   return still_for > tuning::kLongestStandstill &&
          still_for > (1 - tuning::kShareThatAcquits) * suspect.fault.running_s() &&
          tuning::kShareThatAcquits * suspect.fault.running_s() >
              longest_returned(suspect.fault.step()) &&
-         furthest_ > Step{0} && std::ranges::any_of(office_.draft().members(), is_well);
+         furthest_ > Step{0} && std::ranges::any_of(state_.draft().members(), is_well);
 }
 
 /// Many at once are each other's second opinion, but not for a call that far outlasts the others.
 /// One that is on trial has been counted against the bound already.
 void Trials::compare_long_calls(std::vector<Suspect> suspects) {
   std::erase_if(suspects, [&](const Suspect& suspect) {
-    const auto* known = retirement_of(office_.draft(), suspect.node.id());
+    const auto* known = retirement_of(state_.draft(), suspect.node.id());
     return !suspect.is_working || (known != nullptr && known->has_on_trial());
   });
   const auto count = std::ssize(suspects);
@@ -370,10 +370,10 @@ void Trials::compare_long_calls(std::vector<Suspect> suspects) {
   std::ranges::sort(suspects, std::greater(), [](const auto& s) { return s.fault.running_s(); });
   const wire::Fault& second = suspects[1].fault;
   // A node that has been lost since had its part in the superstep too.
-  const int members = office_.draft().members_size();
+  const int members = state_.draft().members_size();
   if (std::exchange(compared_step_, second.step()) != second.step()) members_at_first_ = members;
   const bool are_most = 2 * count > std::max(members, members_at_first_);
-  const bool are_many = are_most || count > retirements_left(office_);
+  const bool are_many = are_most || count > retirements_left(state_);
   if (are_many && known_long_.step != second.step()) known_long_ = {second.step()};
   if (known_long_.step != second.step()) return;
   known_long_.is_programs |= are_most || longest_returned(second.step()) > 0;
@@ -386,14 +386,14 @@ void Trials::compare_long_calls(std::vector<Suspect> suspects) {
 int Trials::hear_second_opinion(const Suspect& suspect) {
   const auto& fault = suspect.fault;
   int earlier = 0;
-  for (const auto& other : office_.draft().retirements()) {
+  for (const auto& other : state_.draft().retirements()) {
     const auto& tried = other.on_trial();
     if (tried.running_s() == 0 || tried.step() != fault.step() || tried.tile() != fault.tile())
       continue;
     ++earlier;
     if (fault.running_s() < tuning::kShareThatAcquits * tried.running_s()) continue;
     if (std::exchange(seconded_, fault.step()) == fault.step()) continue;
-    office_.chronicle.warn(fmt::format(
+    state_.event_log.warn(fmt::format(
         "{} on {} either, so the job waits; if it should not take this long, `bellows suspend` "
         "keeps the work so far",
         fault.what(), suspect.node.name()));
@@ -403,43 +403,43 @@ int Trials::hear_second_opinion(const Suspect& suspect) {
 
 /// A recovery waits for a kernel of the era before it, and until it ends no save can be written.
 bool Trials::holds_up_last_resort(const Suspect& suspect) const {
-  const Seconds soon = office_.context.job_time() + 2 * office_.last_moments();
+  const Seconds soon = state_.context.job_time() + 2 * state_.last_moments();
   const auto is_due = [&](const wire::Member& member) {
     return member.working() && member.has_deadline() && member.last_deadline() < soon;
   };
-  return office_.draft().state() == wire::RECOVERING && suspect.is_working &&
+  return state_.draft().state() == wire::RECOVERING && suspect.is_working &&
          suspect.fault.has_tile() && suspect.fault.step() > 0 &&
-         std::ranges::any_of(office_.draft().members(), is_due);
+         std::ranges::any_of(state_.draft().members(), is_due);
 }
 
 /// Nothing waits for a newcomer, and its machine may be a slower one, so it is given twice as long.
 Seconds Trials::timeout(const Suspect& suspect) const {
-  const Seconds chosen = office_.context.settings().kernel_timeout_s();
+  const Seconds chosen = state_.context.settings().kernel_timeout_s();
   Seconds timeout = chosen > 0 ? chosen : tuning::kKernelTimeout;
-  if (std::ranges::any_of(office_.draft().members(), &wire::Member::has_deadline))
+  if (std::ranges::any_of(state_.draft().members(), &wire::Member::has_deadline))
     timeout *= tuning::kKernelTimeoutForLeavers;
   // One long superstep says little about the next. A new coordinator has seen none.
-  const Seconds last = busy_s_ > 0 ? busy_s_ : office_.order().step_s();
+  const Seconds last = busy_s_ > 0 ? busy_s_ : state_.order().step_s();
   const Seconds usual = busy_before_s_ > 0 ? std::min(last, busy_before_s_) : last;
   const Seconds longest =
-      std::max(longest_busy_s_, suspect.fault.has_tile() ? 0 : office_.tempo.longest_decision_s());
+      std::max(longest_busy_s_, suspect.fault.has_tile() ? 0 : state_.tempo.longest_decision_s());
   if (holds_up_last_resort(suspect) && longest > 0)
-    return std::max(office_.context.failure_timeout(), 2 * longest);
+    return std::max(state_.context.failure_timeout(), 2 * longest);
   return std::max(
       {timeout, (suspect.is_working ? 1 : 2) * tuning::kStepsToDoubtCall * usual, 2 * longest});
 }
 
 void Trials::give_verdicts() {
-  if (!office_.is_running()) return;
-  const auto& cursor = office_.order().cursor();
-  const auto retirements = office_.draft().retirements();
+  if (!state_.is_running()) return;
+  const auto& cursor = state_.order().cursor();
+  const auto retirements = state_.draft().retirements();
   for (const auto& retirement : retirements) {
-    if (!retirement.has_on_trial() || find_member(office_.draft(), retirement.id())) continue;
+    if (!retirement.has_on_trial() || find_member(state_.draft(), retirement.id())) continue;
     const Step step = retirement.on_trial().step();
     const bool was_slow = retirement.on_trial().running_s() > 0;
     // A node joins again only once its call has returned, which shows that the call does.
     // But its process may have been started afresh, so no call is waited for without end.
-    const auto* rejoined = member_named(office_.draft(), retirement.name());
+    const auto* rejoined = member_named(state_.draft(), retirement.name());
     const bool is_back = was_slow && rejoined != nullptr;
     if (is_back) {
       const Seconds took = retirement.on_trial().running_s() +
@@ -451,9 +451,9 @@ void Trials::give_verdicts() {
     // If the job did not have to go back before the call, it did return, and nobody has repeated
     // it.
     const bool has_returned = !retirement.on_trial().has_tile() && step > 0 &&
-                              office_.draft().restore().cursor().step() >= step;
+                              state_.draft().restore().cursor().step() >= step;
     const bool is_well = is_back || (was_slow && (seconded_ == step || has_returned));
-    is_well ? acquit(office_, retirement.id()) : convict(office_, retirement.id());
+    is_well ? acquit(state_, retirement.id()) : convict(state_, retirement.id());
   }
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/coordinator/failure/recovery.hpp"
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -23,8 +23,8 @@ namespace bellows::protocol {
 /// as slow there, it is only a long one. A slip (grid/slip.hpp) needs no second node.
 class Trials {
  public:
-  Trials(Office& office, const Contacts& contacts, Recovery& recovery)
-      : office_(office), contacts_(contacts), recovery_(recovery), tasks_(office.context.world()) {}
+  Trials(CoordinatorState& state, const Contacts& contacts, Recovery& recovery)
+      : state_(state), contacts_(contacts), recovery_(recovery), tasks_(state.context.world()) {}
 
   void review();
 
@@ -65,7 +65,7 @@ class Trials {
   Seconds timeout(const Suspect& suspect) const;
   void give_verdicts();
 
-  Office& office_;
+  CoordinatorState& state_;
   const Contacts& contacts_;
   Recovery& recovery_;
   Tasks tasks_;

@@ -41,14 +41,14 @@ std::optional<Seconds> Deadline::time_to_drain() const {
 Seconds Deadline::time_in_its_turn() const {
   auto situation = survey_.situation();
   auto pulse = survey_.pulse();
-  add_to_waves(situation, office_.draft().resizes());
+  add_to_waves(situation, state_.draft().resizes());
   if (std::ranges::count(situation.problem.owners, plan::kNobody) > 0) return 0;
-  for (const auto& resize : office_.draft().resizes())
+  for (const auto& resize : state_.draft().resizes())
     pulse.step_s = std::max<Seconds>(pulse.step_s, resize.step_s());
   pulse.step_left_s = pulse.step_s / 2;
   pulse.can_repair = true;
   const Seconds wait =
-      expected_at_ ? *expected_at_ - office_.context.job_time() : time_to_drain().value_or(0);
+      expected_at_ ? *expected_at_ - state_.context.job_time() : time_to_drain().value_or(0);
   const auto [switched, released] = plan::estimate_release(situation.problem, pulse);
   if (wait >= 0) return wait + released;
   // Those ahead have outlasted their estimate. They still need a boundary, and a save like ours.
@@ -58,13 +58,13 @@ Seconds Deadline::time_in_its_turn() const {
 void Deadline::estimate(wire::Reply& reply, Seconds within, Seconds spent, bool is_new,
                         bool is_queued) {
   const auto is_working = [&](NodeId node) {
-    const auto* member = find_member(office_.draft(), node);
+    const auto* member = find_member(state_.draft(), node);
     return member != nullptr && member->working();
   };
   if (std::ranges::none_of(reply.ids(), is_working)) return;
   auto drain = time_to_drain();
   if (drain && is_queued) drain = std::max(*drain, time_in_its_turn());
-  reply.set_estimate_s(drain.value_or(2 * office_.order().step_s()));
+  reply.set_estimate_s(drain.value_or(2 * state_.order().step_s()));
   if (!drain) {
     reply.set_warning("the job does not fit on what remains, so it will checkpoint and suspend");
   } else if (!survey_.has_room_for_saves()) {
@@ -79,55 +79,55 @@ void Deadline::estimate(wire::Reply& reply, Seconds within, Seconds spent, bool 
                     within, *drain));
     if (is_new) warned_of_.insert(reply.ids().begin(), reply.ids().end());
   }
-  if (is_new && !reply.warning().empty()) office_.chronicle.warn(reply.warning());
+  if (is_new && !reply.warning().empty()) state_.event_log.warn(reply.warning());
 }
 
 void Deadline::review(bool are_more_coming) {
-  const auto* leaver = first_due(office_.draft());
+  const auto* leaver = first_due(state_.draft());
   if (leaver == nullptr) {
     expected_at_.reset();
     std::erase_if(warned_of_, [&](NodeId node) {
-      return find_member(office_.draft(), node) == nullptr &&
-             office_.context.view().member(node) == nullptr;
+      return find_member(state_.draft(), node) == nullptr &&
+             state_.context.view().member(node) == nullptr;
     });
   } else if (!expected_at_ && !are_more_coming) {
     drain_s_ = time_to_drain().value_or(0);
     seeded_s_ = new_step_s_ = 0;
-    expected_at_ = office_.context.job_time() + drain_s_;
+    expected_at_ = state_.context.job_time() + drain_s_;
   }
   // Signals that were sent together are heard of one by one.
-  if (!are_more_coming) warn_if_at_risk(office_.draft());
+  if (!are_more_coming) warn_if_at_risk(state_.draft());
   // One that is out of the draft still waits for the ledger to take that.
-  if (office_.scribe.is_ledger_away()) warn_if_at_risk(office_.context.record());
-  if (!office_.is_running()) return;
+  if (state_.record_writer.is_ledger_away()) warn_if_at_risk(state_.context.record());
+  if (!state_.is_running()) return;
   const bool hurry = leaver != nullptr && is_at_risk(leaver->deadline());
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
-  if (release_by != office_.order().release_by()) office_.edit_order().set_release_by(release_by);
-  if (hurry != office_.order().hurry()) office_.edit_order().set_hurry(hurry);
+  if (release_by != state_.order().release_by()) state_.edit_order().set_release_by(release_by);
+  if (hurry != state_.order().hurry()) state_.edit_order().set_hurry(hurry);
   review_stalls(leaver);
 }
 
 /// A node that must stall says so while most of the budget is left, so the warning comes first.
 void Deadline::review_stalls(const wire::Member* leaver) {
   if (leaver == nullptr) {
-    if (office_.order().may_stall()) office_.edit_order().set_may_stall(false);
+    if (state_.order().may_stall()) state_.edit_order().set_may_stall(false);
     has_warned_of_stalls_ = false;
     return;
   }
-  if (has_target(office_.draft())) {
-    const auto& drain = office_.draft().resizes(0);
+  if (has_target(state_.draft())) {
+    const auto& drain = state_.draft().resizes(0);
     new_step_s_ = drain.step_s();
-    seeded_s_ = static_cast<double>(office_.bytes_done(drain)) /
+    seeded_s_ = static_cast<double>(state_.bytes_done(drain)) /
                 (std::max(1, drain.nodes_size()) * survey_.pulse().link_bytes_per_s);
   }
   const bool must_end_slowing =
-      !office_.order().may_stall() && !has_time_to_spare(leaver->deadline());
-  for (const auto& member : office_.draft().members()) {
-    const auto& report = office_.report_of(member.info().id());
-    if (must_end_slowing && report.slows_drain()) office_.edit_order().set_may_stall(true);
+      !state_.order().may_stall() && !has_time_to_spare(leaver->deadline());
+  for (const auto& member : state_.draft().members()) {
+    const auto& report = state_.report_of(member.info().id());
+    if (must_end_slowing && report.slows_drain()) state_.edit_order().set_may_stall(true);
     if (report.stall().empty() || std::exchange(has_warned_of_stalls_, true)) continue;
-    office_.chronicle.warn(fmt::format("to meet a deadline, supersteps may stall: node {} {}",
-                                       member.info().name(), report.stall()));
+    state_.event_log.warn(fmt::format("to meet a deadline, supersteps may stall: node {} {}",
+                                      member.info().name(), report.stall()));
   }
 }
 
@@ -135,47 +135,46 @@ void Deadline::review_stalls(const wire::Member* leaver) {
 /// only a little later can put the commit off by whole supersteps.
 bool Deadline::has_time_to_spare(Seconds deadline) const {
   const Seconds needed = std::max(0.0, drain_s_ - seeded_s_) + tuning::kStepsToLeave * new_step_s_ +
-                         tuning::kTimeInHand * release_within(office_.context.settings());
-  return !office_.order().hurry() && office_.context.job_time() + needed < deadline;
+                         tuning::kTimeInHand * release_within(state_.context.settings());
+  return !state_.order().hurry() && state_.context.job_time() + needed < deadline;
 }
 
 void Deadline::warn_if_at_risk(const wire::Record& record) {
   // No leaver at all is released without the ledger, however little it holds.
-  const bool is_ledger_away = office_.scribe.is_ledger_away();
+  const bool is_ledger_away = state_.record_writer.is_ledger_away();
   const auto* leaver = first_due(record, is_ledger_away, warned_of_);
   if (leaver == nullptr) return;
-  const bool is_near = office_.context.job_time() > leaver->deadline() - office_.last_moments();
+  const bool is_near = state_.context.job_time() > leaver->deadline() - state_.last_moments();
   if (is_at_risk(leaver->deadline()) || (is_ledger_away && is_near)) warn(record, *leaver);
 }
 
 /// An estimate that has passed says nothing more.
 bool Deadline::is_at_risk(Seconds deadline) const {
-  const Seconds now = office_.context.job_time();
-  const auto& record = office_.context.record();
-  if (has_target(record) && office_.seeded_at(record.resizes(0)).value_or(0) > deadline)
-    return true;
+  const Seconds now = state_.context.job_time();
+  const auto& record = state_.context.record();
+  if (has_target(record) && state_.seeded_at(record.resizes(0)).value_or(0) > deadline) return true;
   return expected_at_ && (*expected_at_ > deadline ||
-                          (now > *expected_at_ && now > deadline - office_.last_moments()));
+                          (now > *expected_at_ && now > deadline - state_.last_moments()));
 }
 
 /// Once for all who are in the same danger, and naming each.
 void Deadline::warn(const wire::Record& record, const wire::Member& leaver) {
   std::string others;
   for (const auto& member : record.members()) {
-    if (!member.has_deadline() || member.deadline() >= leaver.deadline() + office_.last_moments())
+    if (!member.has_deadline() || member.deadline() >= leaver.deadline() + state_.last_moments())
       continue;
     if (warned_of_.insert(member.info().id()).second && &member != &leaver)
       others += (others.empty() ? ", and so may " : ", ") + member.info().name();
   }
-  auto event = office_.chronicle.event("warning");
+  auto event = state_.event_log.event("warning");
   event.set_node(leaver.info().name());
   event.set_deadline(leaver.deadline());
   event.set_why(fmt::format(
       "node {} is due back in {:.0f} s, and may be late{}. The job will hurry, write its last save "
       "to disk, and let go of the nodes as soon as that is safe",
-      leaver.info().name(), std::max(0.0, leaver.deadline() - office_.context.job_time()), others));
-  office_.context.world().log(event.why());
-  office_.chronicle.log(std::move(event));
+      leaver.info().name(), std::max(0.0, leaver.deadline() - state_.context.job_time()), others));
+  state_.context.world().log(event.why());
+  state_.event_log.log(std::move(event));
 }
 
 }  // namespace bellows::protocol

@@ -4,15 +4,15 @@
 #include <set>
 #include <string>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
 /// Watches the earliest deadline. If that is at risk, it says so and has the job hurry.
 class Deadline {
  public:
-  Deadline(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+  Deadline(CoordinatorState& state, Survey& survey) : state_(state), survey_(survey) {}
 
   /// For all leavers, from the beginning. Nothing if the job does not fit on those that stay.
   std::optional<Seconds> time_to_drain() const;
@@ -34,7 +34,7 @@ class Deadline {
   void review_stalls(const wire::Member* leaver);
   bool has_time_to_spare(Seconds deadline) const;
 
-  Office& office_;
+  CoordinatorState& state_;
   Survey& survey_;
   std::optional<Seconds> expected_at_;  ///< When the last leaver should be free, in job time.
   Seconds drain_s_ = 0;                 ///< What all of the drain was then expected to take.

@@ -7,7 +7,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
-#include "protocol/coordinator/office/roster.hpp"
+#include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/tuning.hpp"
 #include "wire/record_codec.hpp"
@@ -19,14 +19,14 @@ namespace bellows::protocol {
 wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& release) {
   wire::Reply reply;
   const Seconds within = release.within_s();
-  const Seconds now = office_.context.job_time();
-  const auto& receipts = office_.draft().receipts();
+  const Seconds now = state_.context.job_time();
+  const auto& receipts = state_.draft().receipts();
   const auto earlier = std::ranges::find(receipts, id, &wire::Receipt::request);
   const bool is_new = earlier == receipts.end();
   wire::Receipt receipt;
   try {
     if (!std::isfinite(within) || within < 0) throw Error("the deadline must not be negative");
-    if (is_new && release.first_term() < office_.draft().receipts_since()) {
+    if (is_new && release.first_term() < state_.draft().receipts_since()) {
       throw Error(
           "the job lost its nodes or its ledger while this request was open, and may have "
           "granted it already; see `bellows status`, and ask again if need be");
@@ -44,12 +44,12 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
   *reply.mutable_names() = receipt.names();
   *reply.mutable_ids() = receipt.ids();
   for (int i = 0; i < receipt.ids_size(); ++i) {
-    if (why_departed(office_.draft(), receipt.ids(i)) == wire::Departure::RELEASED) {
+    if (why_departed(state_.draft(), receipt.ids(i)) == wire::Departure::RELEASED) {
       reply.add_released(receipt.names(i));
     }
   }
   const auto is_queued = [&](NodeId node) {
-    const auto* member = find_member(office_.draft(), node);
+    const auto* member = find_member(state_.draft(), node);
     return member != nullptr && member->queued();
   };
   const bool waits =
@@ -60,13 +60,13 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
 
 void Demands::grant(wire::Receipt receipt, Seconds deadline) {
   for (int i = 0; i < receipt.ids_size(); ++i) {
-    auto& event = office_.changes.announce("receipt", receipt.names(i));
+    auto& event = state_.changes.announce("receipt", receipt.names(i));
     event.set_request(receipt.request());
     event.set_id(receipt.ids(i));
     event.set_deadline(deadline);
     mark(receipt.ids(i), deadline, receipt.at());
   }
-  office_.changes.keep(std::move(receipt));
+  state_.changes.keep(std::move(receipt));
 }
 
 void Demands::recall(const std::vector<wire::Event>& events) {
@@ -76,13 +76,13 @@ void Demands::recall(const std::vector<wire::Event>& events) {
     receipt.set_request(granted.request());
     receipt.add_names(granted.node());
     receipt.add_ids(granted.id());
-    office_.changes.keep(receipt);
+    state_.changes.keep(receipt);
     mark(granted.id(), granted.deadline(), granted.t());
   }
 }
 
 wire::Receipt Demands::choose(const wire::Request::Release& release) const {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   wire::Receipt receipt;
   const auto add = [&](NodeId id, const std::string& name) {
     receipt.add_ids(id);
@@ -106,7 +106,7 @@ wire::Receipt Demands::choose(const wire::Request::Release& release) const {
   }
   // While a recovery is under way, the layout names nodes that are lost.
   if (std::ranges::count(problem.owners, plan::kNobody) > 0) problem.owners.clear();
-  const auto spared = situation.index_of(office_.context.self());
+  const auto spared = situation.index_of(state_.context.self());
   for (const auto index : plan::choose_leavers(problem, release.any(), spared)) {
     add(situation.ids[index], record.members(static_cast<int>(index)).info().name());
   }
@@ -116,70 +116,70 @@ wire::Receipt Demands::choose(const wire::Request::Release& release) const {
 // ---- Leavers.
 
 void Demands::review() {
-  for (const auto& member : office_.context.record().members()) {
-    const auto& report = office_.report_of(member.info().id());
+  for (const auto& member : state_.context.record().members()) {
+    const auto& report = state_.report_of(member.info().id());
     if (report.has_leave_by()) mark(member.info().id(), report.leave_by(), report.asked_at());
   }
-  for (const auto& retirement : office_.draft().retirements()) {
+  for (const auto& retirement : state_.draft().retirements()) {
     if (retirement.how() == wire::Retirement::DRAIN)
-      set_deadline(retirement.id(), retirement.at() + release_within(office_.context.settings()),
+      set_deadline(retirement.id(), retirement.at() + release_within(state_.context.settings()),
                    retirement.at());
   }
   review_queue();
 }
 
 void Demands::mark(NodeId node, Seconds deadline, Seconds asked_at) {
-  const auto* member = find_member(office_.draft(), node);
+  const auto* member = find_member(state_.draft(), node);
   if (member == nullptr) return;
-  const bool is_new = !is_wanted_back(office_.draft(), *member);
+  const bool is_new = !is_wanted_back(state_.draft(), *member);
   set_deadline(node, deadline, asked_at);
   if (!is_new) return;
-  note_wanted_back(office_, node);
-  office_.changes.announce("release_requested", *member);
+  note_wanted_back(state_, node);
+  state_.changes.announce("release_requested", *member);
 }
 
 void Demands::set_deadline(NodeId node, Seconds deadline, Seconds asked_at) {
-  const auto* known = find_member(office_.draft(), node);
+  const auto* known = find_member(state_.draft(), node);
   if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
   const bool is_new = !known->has_deadline();
   const bool was_draining = is_draining(*known);
   const bool queues = is_new && can_queue(*known, deadline);
-  const Seconds last = std::max(deadline, asked_at + release_within(office_.context.settings()));
-  office_.changes.set_deadline(node, deadline, last, queues);
+  const Seconds last = std::max(deadline, asked_at + release_within(state_.context.settings()));
+  state_.changes.set_deadline(node, deadline, last, queues);
   if (queues) return;
   deadline_.leavers_changed();
   if (was_draining) return;
-  last_made_at_ = office_.context.now();
+  last_made_at_ = state_.context.now();
   planning_.nodes_changed();
 }
 
 /// A new leaver that owns tiles, or is to receive some, replaces the drain under way. So in a
 /// trickle of them none would ever end.
 bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
-  const Seconds within = release_within(office_.context.settings());
+  const Seconds within = release_within(state_.context.settings());
   // To join the drain is quickest for the leavers, but puts off the newcomers that it is to employ.
   const auto is_newcomer = [&](const wire::Member& member) {
     return !member.working() && !member.has_deadline();
   };
   const Seconds lead =
-      leaver.working() && std::ranges::any_of(office_.draft().members(), is_newcomer)
-          ? stall_budget(office_.context.settings())
+      leaver.working() && std::ranges::any_of(state_.draft().members(), is_newcomer)
+          ? stall_budget(state_.context.settings())
           : tuning::kTimeToTell * within;
   const auto is_well_ahead = [&](const wire::Member& member) {
-    return is_ahead(office_.draft(), member) && member.deadline() < deadline - lead;
+    return is_ahead(state_.draft(), member) && member.deadline() < deadline - lead;
   };
   // A sick node may be the very reason that those before it cannot go.
-  if (retirement_of(office_.draft(), leaver.info().id()) != nullptr) return false;
-  if (!leaver.working() && !receives_in_drain(office_.draft(), leaver.info().id())) return false;
+  if (retirement_of(state_.draft(), leaver.info().id()) != nullptr) return false;
+  if (!leaver.working() && !receives_in_drain(state_.draft(), leaver.info().id())) return false;
   return pace_.holds_the_job() ||
-         (deadline > office_.context.job_time() + tuning::kLeastTimeToDrain * within &&
-          std::ranges::any_of(office_.draft().members(), is_well_ahead));
+         (deadline > state_.context.job_time() + tuning::kLeastTimeToDrain * within &&
+          std::ranges::any_of(state_.draft().members(), is_well_ahead));
 }
 
 /// It is no use waiting for a drain that will still be seeding when the queue must be called. And
 /// that drain is the best guide to how long the next will take.
 bool Demands::can_wait_until(Seconds deadline) {
-  const auto& record = office_.context.record();
+  const auto& record = state_.context.record();
   const auto busiest_link = [](double tiles, double senders, double receivers) {
     return tiles / std::max(1.0, std::min(senders, receivers));
   };
@@ -188,11 +188,11 @@ bool Demands::can_wait_until(Seconds deadline) {
   for (const auto& member : record.members()) {
     if (member.has_deadline()) (member.queued() ? queued : leavers).insert(member.info().id());
   }
-  Seconds free_at = office_.context.job_time();
+  Seconds free_at = state_.context.job_time();
   if (has_target(record)) {
     const auto& drain = record.resizes(0);
-    if (const auto seeded_at = office_.seeded_at(drain);
-        seeded_at && office_.bytes_done(drain) < drain.bytes()) {
+    if (const auto seeded_at = state_.seeded_at(drain);
+        seeded_at && state_.bytes_done(drain) < drain.bytes()) {
       free_at = std::max(free_at, *seeded_at);
       seed_s_ = (*seeded_at - drain.began_at()) /
                 busiest_link(drain.tiles_size(), leavers.size(), drain.nodes_size());
@@ -206,7 +206,7 @@ bool Demands::can_wait_until(Seconds deadline) {
   const Seconds by_the_last =
       seed_s_ *
       busiest_link(std::ranges::count_if(layout.owners(), is_queued), queued.size(), staying);
-  const Seconds least = tuning::kLeastTimeToDrain * release_within(office_.context.settings());
+  const Seconds least = tuning::kLeastTimeToDrain * release_within(state_.context.settings());
   const Seconds expected = std::max(by_the_last, deadline_.time_to_drain().value_or(kNever));
   return free_at + std::max(least, 2 * expected) < deadline;
 }
@@ -216,19 +216,19 @@ bool Demands::can_wait_until(Seconds deadline) {
 void Demands::review_queue() {
   Seconds earliest = kNever;
   bool is_anyone_ahead = false;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     if (member.queued()) earliest = std::min(earliest, member.deadline());
-    is_anyone_ahead = is_anyone_ahead || is_ahead(office_.draft(), member);
+    is_anyone_ahead = is_anyone_ahead || is_ahead(state_.draft(), member);
   }
   if (earliest == kNever) return;
   is_anyone_ahead =
-      is_anyone_ahead || std::ranges::any_of(office_.draft().resizes(), &wire::Resize::wave);
-  if (is_anyone_ahead && office_.is_running()) {
+      is_anyone_ahead || std::ranges::any_of(state_.draft().resizes(), &wire::Resize::wave);
+  if (is_anyone_ahead && state_.is_running()) {
     // A job that stands still for a drain would go on standing for all that were added to it.
     if (pace_.holds_the_job()) return;
-    if (!office_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)) return;
+    if (!state_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)) return;
   }
-  office_.changes.call_up_queue();
+  state_.changes.call_up_queue();
   deadline_.leavers_changed();
   planning_.nodes_changed();
 }

@@ -2,18 +2,18 @@
 
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/release/deadline.hpp"
 #include "protocol/coordinator/resize/resizer.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
 /// Turns clients' requests and nodes' signals into leavers, and says when each is to be drained.
 class Demands {
  public:
-  Demands(Office& office, Survey& survey, Resizer& resizer, Deadline& deadline)
-      : office_(office),
+  Demands(CoordinatorState& state, Survey& survey, Resizer& resizer, Deadline& deadline)
+      : state_(state),
         survey_(survey),
         planning_(resizer.planning()),
         pace_(resizer.pace()),
@@ -39,7 +39,7 @@ class Demands {
   bool can_wait_until(Seconds deadline);
   void review_queue();
 
-  Office& office_;
+  CoordinatorState& state_;
   Survey& survey_;
   Planning& planning_;
   const Pace& pace_;

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "protocol/coordinator/failure/last_copy.hpp"
-#include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/saver.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
@@ -14,9 +14,9 @@ namespace bellows::protocol {
 /// save is on disk. Otherwise the leaver stays, however late.
 class Releaser {
  public:
-  Releaser(Office& office, const Contacts& contacts, Saver& saver, Checkpointer& checkpointer,
-           Recovery& recovery, LastCopy& last_copy)
-      : office_(office),
+  Releaser(CoordinatorState& state, const Contacts& contacts, Saver& saver,
+           Checkpointer& checkpointer, Recovery& recovery, LastCopy& last_copy)
+      : state_(state),
         contacts_(contacts),
         saver_(saver),
         checkpointer_(checkpointer),
@@ -58,7 +58,7 @@ class Releaser {
   bool release_exposed(const wire::Member& leaver);
   void stop_writing(NodeId leaver);
 
-  Office& office_;
+  CoordinatorState& state_;
   const Contacts& contacts_;
   Saver& saver_;
   Checkpointer& checkpointer_;

@@ -7,17 +7,17 @@
 namespace bellows::protocol {
 
 bool Balancing::is_due() const {
-  const auto& record = office_.draft();
+  const auto& record = state_.draft();
   const auto workers = std::ranges::count_if(record.members(), [](const auto& member) {
     return member.working() && !member.has_deadline();
   });
   const bool has_reason =
-      workers > owner_count(record.layout()) || !office_.context.settings().no_balancing();
+      workers > owner_count(record.layout()) || !state_.context.settings().no_balancing();
   // Its seeds would take the links from a save that leavers are waiting for.
-  const bool may_balance = has_reason && office_.order().release_by() == 0 &&
-                           record.resizes().empty() && office_.has_switched() &&
+  const bool may_balance = has_reason && state_.order().release_by() == 0 &&
+                           record.resizes().empty() && state_.has_switched() &&
                            survey_.is_current();
-  return may_balance && survey_.censuses() != census_ && office_.context.has_passed(next_);
+  return may_balance && survey_.censuses() != census_ && state_.context.has_passed(next_);
 }
 
 /// A move costs time too, and what looks uneven may be noise. So it is made only once the time that
@@ -25,7 +25,7 @@ bool Balancing::is_due() const {
 bool Balancing::accept(const Proposal& proposal) {
   const auto& resize = proposal.resize;
   // The model may find fault with a layout that does well enough.
-  const Seconds measured = std::max(office_.tempo.usual_s(), office_.tempo.mean_busiest_s());
+  const Seconds measured = std::max(state_.tempo.usual_s(), state_.tempo.mean_busiest_s());
   const Seconds before = std::min(proposal.step_before, measured);
   const Seconds gain = before - proposal.step_after;
   // Whoever granted a node expects to see it used, and costs are only estimates.
@@ -34,11 +34,11 @@ bool Balancing::accept(const Proposal& proposal) {
     uneven_since_.reset();
     return false;
   }
-  const Step step = office_.order().cursor().step();
+  const Step step = state_.order().cursor().step();
   if (!uneven_since_ || *uneven_since_ > step) uneven_since_ = step;
   const Seconds lost = gain * static_cast<double>(step - *uneven_since_ + 1);
   const Seconds cost =
-      stall_budget(office_.context.settings()) +
+      stall_budget(state_.context.settings()) +
       static_cast<double>(resize.bytes()) / resize.nodes_size() / survey_.link_bytes_per_s();
   if (!employs && lost < cost) return false;
 

@@ -2,23 +2,23 @@
 
 #include <optional>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
 /// Says when to even out the load among the working members, and keeps that from thrashing.
 class Balancing {
  public:
-  Balancing(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+  Balancing(CoordinatorState& state, const Survey& survey) : state_(state), survey_(survey) {}
 
   /// The nodes have changed, so what was learnt of noise no longer holds.
   void start_afresh() {
     pause_ = next_ = 0;
     uneven_since_.reset();
   }
-  void put_off() { next_ = office_.context.now() + pause_; }
+  void put_off() { next_ = state_.context.now() + pause_; }
 
   bool is_due() const;
   /// Each census is planned for once.
@@ -26,7 +26,7 @@ class Balancing {
   bool accept(const Proposal& proposal);
 
  private:
-  Office& office_;
+  CoordinatorState& state_;
   const Survey& survey_;
   std::uint64_t census_ = 0;
   std::optional<Step> uneven_since_;

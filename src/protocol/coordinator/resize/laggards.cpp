@@ -16,8 +16,8 @@ namespace bellows::protocol {
 
 std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ruling& ruling) {
   BELLOWS_CHECK(std::ssize(ruling.followers) == resize.nodes_size());
-  const auto& view = office_.context.view();
-  const Seconds now = office_.context.job_time();
+  const auto& view = state_.context.view();
+  const Seconds now = state_.context.job_time();
   const double due_bytes = bytes_due(resize, ruling);
   const auto stuck = find_stuck(resize, ruling);
   const auto hindrances = find_hindrances(resize, ruling);
@@ -26,7 +26,7 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
     const NodeId node = resize.nodes(i);
     const auto& name = view.member(node)->info().name();
     const auto& ruled = ruling.followers[i];
-    const auto& seeding = office_.seeding_of(resize, node);
+    const auto& seeding = state_.seeding_of(resize, node);
     if (stays_too_slow(resize, node, ruled) || node == stuck) {
       if (!view.is_working(node)) give_less_to(node, resize, ruling);
       why = fmt::format("node {} cannot keep up with its share", name);
@@ -52,31 +52,31 @@ std::optional<std::string> Laggards::review(const wire::Resize& resize, const Ru
 /// Machines are noisy, and a shadow's first kernel meets cold memory. So the verdict must outlast
 /// the timings that first led to it, which each superstep renews.
 bool Laggards::stays_too_slow(const wire::Resize& resize, NodeId node, const Ruling::Each& ruled) {
-  const Seconds now = office_.context.job_time();
+  const Seconds now = state_.context.job_time();
   auto& doubt = races_[resize.id()].doubts.try_emplace(node, Doubt{0, now}).first->second;
   const Seconds passed = now - std::exchange(doubt.as_of, now);
   const bool is_too_slow = ruled.verdict == Verdict::kTooSlow;
   doubt.slow_for_s = std::max(0.0, doubt.slow_for_s + (is_too_slow ? passed : -passed));
-  const Seconds steps_s = tuning::kStepsToConvict * office_.tempo.usual_s();
+  const Seconds steps_s = tuning::kStepsToConvict * state_.tempo.usual_s();
   return is_too_slow &&
-         doubt.slow_for_s > std::max(steps_s, stall_budget(office_.context.settings()));
+         doubt.slow_for_s > std::max(steps_s, stall_budget(state_.context.settings()));
 }
 
 /// All seeds have come, the rule waits as long as it may, and yet the deepest debt does not fall.
 /// Gives the future owner who has it. To be ready for a moment is no gain, unless all are at once.
 std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Ruling& ruling) {
-  const Seconds now = office_.context.job_time();
-  const Seconds budget = stall_budget(office_.context.settings());
+  const Seconds now = state_.context.job_time();
+  const Seconds budget = stall_budget(state_.context.settings());
   auto& race = races_[resize.id()];
   // Only the race's own supersteps: an earlier one, or a ruling, may be of a node that crawled.
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   if (order.cursor().issued_at() - order.step_s() > resize.began_at())
     race.longest_step_s = std::max(race.longest_step_s, order.step_s());
   auto& best = race.best;
   // Nobody can catch up while the job waits for a silent worker, so that time does not count.
   const Seconds passed = now - std::exchange(race.reviewed_at, now);
-  const auto works = [&](NodeId node) { return office_.context.view().is_working(node); };
-  if (best.at > 0 && std::ranges::any_of(office_.suspects, works)) best.at += passed;
+  const auto works = [&](NodeId node) { return state_.context.view().is_working(node); };
+  if (best.at > 0 && std::ranges::any_of(state_.suspects, works)) best.at += passed;
   const auto& all = ruling.followers;
   if (std::ranges::count(all, Verdict::kSeeding, &Ruling::Each::verdict) > 0) best = {kNever, now};
   const auto worst = std::ranges::max_element(all, {}, [](const Ruling::Each& it) {
@@ -85,7 +85,7 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
   if (worst->verdict != Verdict::kBehind) return std::nullopt;
   const NodeId node = resize.nodes(static_cast<int>(worst - all.begin()));
   // Its debt is known only once its shadows have been timed.
-  const bool is_timed = office_.seeding_of(resize, node).checked();
+  const bool is_timed = state_.seeding_of(resize, node).checked();
   if (best.at == 0 || (is_timed && worst->debt_s < best.debt_s - tuning::kUnnoticed * budget))
     best = {is_timed ? worst->debt_s : kNever, now};
   const Seconds step_s = std::max({order.step_s(), ruling.longest_step_s, race.longest_step_s});
@@ -96,13 +96,13 @@ std::optional<NodeId> Laggards::find_stuck(const wire::Resize& resize, const Rul
 /// In job time, at its rate so far. Never, if it has been silent for as long as it takes to tell.
 Seconds Laggards::seeded_at(const wire::Resize& resize, int index, const Ruling::Each& ruled) {
   const NodeId node = resize.nodes(index);
-  const Seconds now = office_.context.job_time();
+  const Seconds now = state_.context.job_time();
   Seconds& heard_at = races_[resize.id()].heard_at.try_emplace(node, now).first->second;
   if (ruled.verdict != Verdict::kSilent) heard_at = now;
   const Seconds long_enough =
-      std::max(office_.last_moments(), 3 * office_.context.heartbeat_interval());
+      std::max(state_.last_moments(), 3 * state_.context.heartbeat_interval());
   if (now > heard_at + long_enough) return kNever;
-  const auto& seeding = office_.seeding_of(resize, node);
+  const auto& seeding = state_.seeding_of(resize, node);
   const Seconds age = now - resize.began_at();
   if (seeding.seeded() || age < long_enough) return now;
   const double each = static_cast<double>(resize.bytes()) / resize.tiles_size();
@@ -116,7 +116,7 @@ Seconds Laggards::seeded_at(const wire::Resize& resize, int index, const Ruling:
 /// That needs no other receiver to compare with. The fault may be the leavers', so it is tried
 /// once.
 std::set<NodeId> Laggards::find_hindrances(const wire::Resize& resize, const Ruling& ruling) {
-  auto& context = office_.context;
+  auto& context = state_.context;
   const Seconds deadline = first_deadline(context.view(), context.record().layout());
   if (resize.wave() || deadline == kNever || deadline == tried_for_) return {};
   const Seconds now = context.job_time();
@@ -152,13 +152,13 @@ double Laggards::bytes_due(const wire::Resize& resize, const Ruling& ruling) {
   for (int i = 0; i < resize.nodes_size(); ++i) {
     if (ruling.followers[i].verdict != Verdict::kReady) continue;
     ++ready;
-    bytes += static_cast<double>(office_.seeding_of(resize, resize.nodes(i)).bytes_done());
+    bytes += static_cast<double>(state_.seeding_of(resize, resize.nodes(i)).bytes_done());
   }
   if (2 * ready < resize.nodes_size() + split_off) return 0;
-  const Seconds age = office_.context.job_time() - resize.began_at();
+  const Seconds age = state_.context.job_time() - resize.began_at();
   auto& half_ready_after = races_[resize.id()].half_ready_after;
   if (!half_ready_after) seeding_s_ = std::max(seeding_s_, half_ready_after.emplace(age));
-  const Seconds a_step = office_.order().step_s() + stall_budget(office_.context.settings());
+  const Seconds a_step = state_.order().step_s() + stall_budget(state_.context.settings());
   const Seconds allowed = *half_ready_after + 2 * seeding_s_ + a_step;
   return age > allowed ? bytes / ready * age / allowed : 0;
 }
@@ -167,7 +167,7 @@ void Laggards::split_off(const wire::Resize& wave, const std::set<NodeId>& ready
   auto& race = races_[wave.id()];
   race.split_off += ready.size();
   for (const NodeId node : ready)
-    race.split_off_bytes += static_cast<double>(office_.seeding_of(wave, node).bytes_done());
+    race.split_off_bytes += static_cast<double>(state_.seeding_of(wave, node).bytes_done());
 }
 
 // ---- Dealing with them.
@@ -175,7 +175,7 @@ void Laggards::split_off(const wire::Resize& wave, const std::set<NodeId>& ready
 /// A slow machine is tried with smaller shares, until the planner finds one that suits. A drain has
 /// time for only one more try.
 void Laggards::give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling) {
-  const auto& seeding = office_.seeding_of(resize, node);
+  const auto& seeding = state_.seeding_of(resize, node);
   const double planned_speed = survey_.handicap_of(node);
   // The measured slowdown is exact, where the plan's share is only what fitted.
   const double surprise = seeding.slowdown() * planned_speed;
@@ -196,16 +196,16 @@ bool Laggards::try_again_later(NodeId node) {
 
 void Laggards::set_aside(NodeId node) {
   const Seconds longest =
-      tuning::kAsideAtMost + tuning::kStepsWithoutGain * office_.order().step_s();
+      tuning::kAsideAtMost + tuning::kStepsWithoutGain * state_.order().step_s();
   auto& aside = aside_[node];
   const Seconds time = tuning::kAsideAtFirst * std::pow(tuning::kAsideGrowth, aside.times++);
-  aside.until = office_.context.now() + std::min(time, longest);
+  aside.until = state_.context.now() + std::min(time, longest);
 }
 
 bool Laggards::is_set_aside(NodeId node) const {
   const auto found = aside_.find(node);
-  return office_.cut_off.contains(node) ||
-         (found != aside_.end() && office_.context.now() < found->second.until);
+  return state_.cut_off.contains(node) ||
+         (found != aside_.end() && state_.context.now() < found->second.until);
 }
 
 bool Laggards::is_known_slow(NodeId node) const {
@@ -213,13 +213,13 @@ bool Laggards::is_known_slow(NodeId node) const {
 }
 
 void Laggards::forget_old() {
-  const auto& resizes = office_.draft().resizes();
+  const auto& resizes = state_.draft().resizes();
   if (resizes.empty()) seeding_s_ = 0;
   std::erase_if(races_, [&](const auto& entry) {
     return std::ranges::find(resizes, entry.first, &wire::Resize::id) == resizes.end();
   });
   std::erase_if(aside_, [&](const auto& entry) {
-    return office_.context.view().member(entry.first) == nullptr;
+    return state_.context.view().member(entry.first) == nullptr;
   });
 }
 

@@ -5,16 +5,16 @@
 #include <set>
 #include <string>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/controller.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
 /// Sets aside the newcomers that hold up a resize, for a while, so that the others can join.
 class Laggards {
  public:
-  Laggards(Office& office, Survey& survey) : office_(office), survey_(survey) {}
+  Laggards(CoordinatorState& state, Survey& survey) : state_(state), survey_(survey) {}
 
   /// Gives the reason, if the resize should be planned again.
   std::optional<std::string> review(const wire::Resize& resize, const Ruling& ruling);
@@ -65,7 +65,7 @@ class Laggards {
   double bytes_due(const wire::Resize& resize, const Ruling& ruling);
   void give_less_to(NodeId node, const wire::Resize& resize, const Ruling& ruling);
 
-  Office& office_;
+  CoordinatorState& state_;
   Survey& survey_;
   std::map<std::uint64_t, Race> races_;  ///< For each resize.
   /// The longest that half of a resize's nodes have needed to be ready. It outlasts a plan, as

@@ -19,12 +19,12 @@ constexpr const char* kStandsStill =
 }  // namespace
 
 void Pace::review() {
-  const auto& resizes = office_.context.record().resizes();
-  const auto& order = office_.order();
+  const auto& resizes = state_.context.record().resizes();
+  const auto& order = state_.order();
   std::erase_if(courses_, [&](const auto& entry) {
     return std::ranges::find(resizes, entry.first, &wire::Resize::id) == resizes.end();
   });
-  if (order.cursor().layout() == office_.draft().layout().number()) promise_ = {};
+  if (order.cursor().layout() == state_.draft().layout().number()) promise_ = {};
   if (stop_ && stop_->layout != order.cursor().layout()) stop_.reset();
   stand_again_if_replaced();
   renew_promise();
@@ -33,15 +33,15 @@ void Pace::review() {
   bool wants_stop = false;
   for (const auto& resize : resizes) {
     const Ruling& ruling = rule_on(resize);
-    if (is_behind_a_drain(office_.context.record(), resize)) continue;
+    if (is_behind_a_drain(state_.context.record(), resize)) continue;
     if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
     if (ruling.needs_a_step && !resize.wave()) let_one_step_pass(resize);
-    wants_stop |= ruling.stands_still && office_.has_switched();
+    wants_stop |= ruling.stands_still && state_.has_switched();
   }
   const Seconds not_before = order.cursor().issued_at() + waited;
-  if (std::exchange(not_before_, not_before) > not_before) office_.context.again();
+  if (std::exchange(not_before_, not_before) > not_before) state_.context.again();
   // The job has stopped if it was asked to when its superstep ended.
-  if (std::exchange(wants_stop_, wants_stop) && office_.next_cursor && !stop_) stand_still();
+  if (std::exchange(wants_stop_, wants_stop) && state_.next_cursor && !stop_) stand_still();
   tell_the_nodes();
 }
 
@@ -49,9 +49,9 @@ void Pace::review() {
 void Pace::tell_the_nodes() {
   wire::Steering next;
   next.set_longest_step_s(promise_.longest_work_s);
-  for (const auto& resize : office_.context.record().resizes()) {
+  for (const auto& resize : state_.context.record().resizes()) {
     const Ruling& ruling = ruling_on(resize);
-    if (!is_behind_a_drain(office_.context.record(), resize))
+    if (!is_behind_a_drain(state_.context.record(), resize))
       next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_work_s));
     next.set_seed_age_s(std::max(next.seed_age_s(), ruling.seed_age_s));
     next.set_seeds_first_s(std::max(next.seeds_first_s(), ruling.seeds_first_s));
@@ -61,11 +61,11 @@ void Pace::tell_the_nodes() {
       if (ruling.followers[i].starts_afresh) next.add_start_afresh(resize.nodes(i));
     }
   }
-  const Seconds grain = tuning::kLeastLeftOver * stall_budget(office_.context.settings());
+  const Seconds grain = tuning::kLeastLeftOver * stall_budget(state_.context.settings());
   const auto differs = [&](Seconds time, Seconds told) {
     return time < told || time > told + 2 * grain;
   };
-  const auto& told = office_.order().steering();
+  const auto& told = state_.order().steering();
   if (!differs(next.longest_step_s(), told.longest_step_s()) &&
       !differs(next.seeds_first_s(), told.seeds_first_s()) &&
       next.seed_age_s() == told.seed_age_s() &&
@@ -75,7 +75,7 @@ void Pace::tell_the_nodes() {
     return;
   next.set_longest_step_s(grain * std::floor(next.longest_step_s() / grain));
   next.set_seeds_first_s(grain * std::floor(next.seeds_first_s() / grain));
-  *office_.edit_order().mutable_steering() = std::move(next);
+  *state_.edit_order().mutable_steering() = std::move(next);
 }
 
 // ---- What the rule needs to know.
@@ -83,25 +83,25 @@ void Pace::tell_the_nodes() {
 const Ruling& Pace::rule_on(const wire::Resize& resize) {
   std::vector<Follower> followers;
   for (const NodeId node : resize.nodes())
-    followers.push_back(follower_of(node, office_.seeding_of(resize, node)));
+    followers.push_back(follower_of(node, state_.seeding_of(resize, node)));
   auto& course = courses_[resize.id()];
-  const Seconds now = office_.context.now();
+  const Seconds now = state_.context.now();
   if (std::ranges::all_of(followers, &Follower::is_seeded))
     course.seeded_at = std::min(course.seeded_at, now);
   Conditions conditions = conditions_of(resize);
   // A boundary may pass between the plan and the moment when nodes are told of it.
-  const Seconds job_time = office_.context.job_time();
+  const Seconds job_time = state_.context.job_time();
   course.published_at =
       std::min({course.published_at, job_time, resize.began_at() + tuning::kReportLife});
   conditions.age_s = job_time - course.published_at;
   // Short supersteps outrun the reports, so a lag that has just gone is forgotten only by degrees.
-  const Step step = office_.order().cursor().step();
+  const Step step = state_.order().cursor().step();
   if (std::exchange(course.step, step) != step) {
     course.lag_s *= 1 - 1 / (tuning::kStepsOfLag + 1);
     // What a wave queues while leavers wait is in the way of their drain too.
-    if (!resize.wave() || office_.order().release_by() > 0)
+    if (!resize.wave() || state_.order().release_by() > 0)
       course.lag_s = std::max(course.lag_s, overdue_word(resize, course.issued_at));
-    course.issued_at = office_.order().cursor().issued_at();
+    course.issued_at = state_.order().cursor().issued_at();
   }
   for (const auto& follower : followers) {
     if (follower.is_heard) course.lag_s = std::max(course.lag_s, follower.lag_s);
@@ -111,7 +111,7 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
   conditions.seeding_left_s =
       now >= course.seeded_at
           ? 0
-          : std::max(0.0, office_.seeded_at(resize).value_or(kNever) - office_.context.job_time());
+          : std::max(0.0, state_.seeded_at(resize).value_or(kNever) - state_.context.job_time());
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
   if (!resize.wave()) consider_shortcut(conditions, followers, course);
@@ -120,7 +120,7 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
     const auto can_spare = [&] { return can_spare_newcomers(course); };
     await_a_kernel(conditions, followers, heaviest_step_after(resize), can_spare, course.ruling);
   } else if (!course.has_matched) {
-    warn_unchecked_leavers(office_.order().cursor().layout());
+    warn_unchecked_leavers(state_.order().cursor().layout());
   }
   return course.ruling;
 }
@@ -128,11 +128,11 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
 /// A deadline that is shorter than the job's own is not worth leaving shadows unchecked for.
 void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
                              Course& course) const {
-  const auto& context = office_.context;
+  const auto& context = state_.context;
   conditions.time_left_s =
       first_last_deadline(context.view(), context.record().layout()) - context.job_time();
   // A coordinator that has just taken over has timed nothing yet.
-  if (conditions.busiest_s == 0) conditions.busiest_s = office_.order().step_s();
+  if (conditions.busiest_s == 0) conditions.busiest_s = state_.order().step_s();
   const auto can_spare = [&] { return can_spare_newcomers(course); };
   course.shortcut = may_stand_still() ? choose_shortcut(conditions, followers, course.ruling,
                                                         course.shortcut, can_spare)
@@ -143,15 +143,14 @@ void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>&
 
 /// Those who own tiles in that layout then check themselves.
 void Pace::warn_unchecked_leavers(std::uint64_t layout) {
-  if (office_.order().unchecked_layout() < layout)
-    office_.edit_order().set_unchecked_layout(layout);
+  if (state_.order().unchecked_layout() < layout) state_.edit_order().set_unchecked_layout(layout);
 }
 
 /// A full link holds up orders and reports too, and a node that hears of no superstep sees no lag.
 Seconds Pace::overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const {
   Seconds oldest = previous_issued_at;
   for (const NodeId node : resize.nodes()) {
-    const auto& seeding = office_.seeding_of(resize, node);
+    const auto& seeding = state_.seeding_of(resize, node);
     if (seeding.as_of() > 0) oldest = std::min(oldest, seeding.as_of());
   }
   return previous_issued_at - oldest;
@@ -163,14 +162,14 @@ const Ruling& Pace::ruling_on(const wire::Resize& resize) const {
 }
 
 Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
-  const Seconds issued_at = office_.order().cursor().issued_at();
+  const Seconds issued_at = state_.order().cursor().issued_at();
   // A node that wakes from a pause repeats what it said before, until it has caught up on news.
   const bool is_informed = seeding.as_of() > issued_at - tuning::kReportLife;
-  const bool is_heard = seeding.resize() != 0 && office_.has_just_reported(node);
+  const bool is_heard = seeding.resize() != 0 && state_.has_just_reported(node);
   std::optional<StepTimes> this_step;
   if (seeding.as_of() == issued_at && seeding.has_step_load_s())
     this_step = {seeding.step_load_s(), seeding.step_settled_s()};
-  return {.is_newcomer = !office_.context.view().is_working(node),
+  return {.is_newcomer = !state_.context.view().is_working(node),
           .is_heard = is_heard,
           .is_current = seeding.as_of() == issued_at,
           .is_seeded = seeding.seeded(),
@@ -190,19 +189,19 @@ Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
 }
 
 Conditions Pace::conditions_of(const wire::Resize& resize) const {
-  const auto& context = office_.context;
-  const auto& order = office_.order();
+  const auto& context = state_.context;
+  const auto& order = state_.order();
   const auto bytes_left =
-      static_cast<double>(resize.bytes() - std::min(resize.bytes(), office_.bytes_done(resize)));
+      static_cast<double>(resize.bytes() - std::min(resize.bytes(), state_.bytes_done(resize)));
   const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
   const Seconds due_at =
       resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
-  const auto phase = office_.tempo.of_phase(order.cursor().phase());
+  const auto phase = state_.tempo.of_phase(order.cursor().phase());
   return {.stall_budget_s = stall_budget(context.settings()),
           .release_within_s = release_within(context.settings()),
-          .step_s = office_.tempo.usual_s(),
-          .busiest_s = office_.tempo.busiest_s(),
-          .mean_busiest_s = office_.tempo.mean_busiest_s(),
+          .step_s = state_.tempo.usual_s(),
+          .busiest_s = state_.tempo.busiest_s(),
+          .mean_busiest_s = state_.tempo.mean_busiest_s(),
           .is_layout_new = order.handing_over() != 0,
           .elapsed_s = context.job_time() - order.cursor().issued_at(),
           .is_wave = resize.wave(),
@@ -212,7 +211,7 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
           .least_seeding_left_s = bytes_left / bytes_per_s,
           .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
           .time_left_s = due_at - context.job_time(),
-          .stands_still = stop_ && office_.next_cursor && holds_the_job(),
+          .stands_still = stop_ && state_.next_cursor && holds_the_job(),
           .this_phase = StepTimes{phase.usual_s, phase.busiest_s},
           .phase_weight = phase.weight};
 }
@@ -227,7 +226,7 @@ void Pace::mark_the_needed(const wire::Resize& drain, Course& course,
   }
   if (suspects.empty()) return;
   std::set<NodeId> nodes;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     const NodeId node = member.info().id();
     if (!is_draining(member) && (member.working() || !laggards_.has_a_past(node)))
       nodes.insert(node);
@@ -244,9 +243,9 @@ void Pace::mark_the_needed(const wire::Resize& drain, Course& course,
 }
 
 Seconds Pace::heaviest_step_after(const wire::Resize& resize) const {
-  const double before = office_.context.record().layout().nodes_size();
+  const double before = state_.context.record().layout().nodes_size();
   const double after = resize.wave() ? before : std::max(1, resize.target().nodes_size());
-  return office_.tempo.heaviest_s() * std::max(1.0, before / after);
+  return state_.tempo.heaviest_s() * std::max(1.0, before / after);
 }
 
 bool Pace::can_spare_newcomers(Course& course) const {
@@ -256,7 +255,7 @@ bool Pace::can_spare_newcomers(Course& course) const {
 
 bool Pace::do_tiles_fit_without_newcomers() const {
   std::set<NodeId> nodes;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     if (member.working() && !is_draining(member)) nodes.insert(member.info().id());
   }
   return !nodes.empty() && do_tiles_fit_on(nodes);
@@ -278,26 +277,26 @@ void Pace::committed(const wire::Resize& resize) {
   const Ruling& ruling = ruling_on(resize);
   promise_.longest_step_s =
       std::max({promise_.longest_step_s, ruling.longest_step_s, ruling.to_commit_s});
-  not_before_ = std::max(not_before_, office_.order().cursor().issued_at() + ruling.to_commit_s);
+  not_before_ = std::max(not_before_, state_.order().cursor().issued_at() + ruling.to_commit_s);
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
-  promise_.step = office_.order().cursor().step();
+  promise_.step = state_.order().cursor().step();
   promise_.resizes.push_back(resize);
   if (!courses_.at(resize.id()).has_matched)
-    warn_unchecked_leavers(office_.context.record().layout().number());
+    warn_unchecked_leavers(state_.context.record().layout().number());
   if (!stop_) return;
-  auto& event = office_.changes.announce("warning");
-  event.set_layout(office_.draft().layout().number());
+  auto& event = state_.changes.announce("warning");
+  event.set_layout(state_.draft().layout().number());
   event.set_why("a deadline cannot be met gently, so the next superstep may stall");
 }
 
 /// A commit may miss its boundary, and the next superstep may be of a far heavier or lighter phase.
 void Pace::renew_promise() {
-  if (promise_.step == office_.order().cursor().step()) return;
+  if (promise_.step == state_.order().cursor().step()) return;
   promise_.longest_step_s = promise_.longest_work_s = 0;
   for (const auto& resize : promise_.resizes) {
     std::vector<Follower> followers;
     for (const NodeId node : resize.nodes())
-      followers.push_back(follower_of(node, office_.report_of(node).seeding()));
+      followers.push_back(follower_of(node, state_.report_of(node).seeding()));
     Conditions conditions = conditions_of(resize);
     conditions.seeded_for_s = kNever;  // No later superstep is left to pay a debt in.
     const Ruling ruling = rule(conditions, followers);
@@ -308,53 +307,53 @@ void Pace::renew_promise() {
 
 bool Pace::is_promise_open() const {
   const auto is_done = [&](NodeId node) {
-    const auto follower = follower_of(node, office_.report_of(node).seeding());
+    const auto follower = follower_of(node, state_.report_of(node).seeding());
     return follower.is_current && follower.is_caught_up;
   };
   return std::ranges::any_of(promise_.resizes, [&](const wire::Resize& resize) {
-    return !office_.can_switch() || !std::ranges::all_of(resize.nodes(), is_done);
+    return !state_.can_switch() || !std::ranges::all_of(resize.nodes(), is_done);
   });
 }
 
 // ---- When the budget and the deadline cannot both be kept.
 
 bool Pace::may_stand_still() const {
-  return !office_.scribe.is_ledger_away() && (!stop_ || office_.context.now() < stop_->until);
+  return !state_.record_writer.is_ledger_away() && (!stop_ || state_.context.now() < stop_->until);
 }
 
 /// A leaver that misses its deadline is killed with its tiles, which is worse than any stall.
 void Pace::stand_still() {
   // Seeds that never come must not end the job.
-  const Seconds until = office_.context.after(release_within(office_.context.settings()));
-  stop_ = {office_.order().cursor().layout(), until};
-  office_.chronicle.warn(kStandsStill);
+  const Seconds until = state_.context.after(release_within(state_.context.settings()));
+  stop_ = {state_.order().cursor().layout(), until};
+  state_.event_log.warn(kStandsStill);
 }
 
 void Pace::let_one_step_pass(const wire::Resize& drain) {
-  stop_.value().passes_after = office_.order().cursor().step();
+  stop_.value().passes_after = state_.order().cursor().step();
   stop_.value().checked = drain.id();
-  office_.context.again();
+  state_.context.again();
 }
 
 /// A stop that goes on for another plan, after a superstep, is a second stall.
 void Pace::stand_again_if_replaced() {
-  const auto& record = office_.context.record();
+  const auto& record = state_.context.record();
   if (!stop_ || stop_->checked == 0 || !has_target(record) ||
-      record.resizes(0).id() == stop_->checked || !office_.next_cursor || !holds_the_job())
+      record.resizes(0).id() == stop_->checked || !state_.next_cursor || !holds_the_job())
     return;
   stop_->checked = 0;
-  office_.chronicle.warn(kStandsStill);
+  state_.event_log.warn(kStandsStill);
 }
 
 bool Pace::holds_the_job() const {
   if (!may_stand_still()) return false;
   if (!stop_) return wants_stop_;
-  if (stop_->passes_after == office_.order().cursor().step()) return false;
-  if (stop_->layout != office_.order().cursor().layout()) return false;
+  if (stop_->passes_after == state_.order().cursor().step()) return false;
+  if (stop_->layout != state_.order().cursor().layout()) return false;
   // The plan may be replaced meanwhile, but a drain that has come to nothing must not hold it.
   const bool is_on_its_way =
-      !office_.draft().resizes().empty() || office_.draft().layout().number() != stop_->layout;
-  return office_.has_switched() ? is_on_its_way : !office_.do_all_know_the_layouts();
+      !state_.draft().resizes().empty() || state_.draft().layout().number() != stop_->layout;
+  return state_.has_switched() ? is_on_its_way : !state_.do_all_know_the_layouts();
 }
 
 }  // namespace bellows::protocol

@@ -5,11 +5,11 @@
 #include <set>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/controller.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
 #include "protocol/coordinator/resize/shortcut.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -17,8 +17,8 @@ namespace bellows::protocol {
 /// each resize, and holds the boundary for as long as the rule says.
 class Pace {
  public:
-  Pace(Office& office, const Survey& survey, const Laggards& laggards)
-      : office_(office), survey_(survey), laggards_(laggards) {}
+  Pace(CoordinatorState& state, const Survey& survey, const Laggards& laggards)
+      : state_(state), survey_(survey), laggards_(laggards) {}
 
   void review();
   /// As of the last review.
@@ -32,7 +32,7 @@ class Pace {
   /// Whether the next one is not to begin yet. Only a deadline brings that about.
   bool holds_the_job() const;
   /// A stall was announced for a layout, so that must be the one which comes into force.
-  bool awaits_its_switch() const { return stop_ && !office_.has_switched(); }
+  bool awaits_its_switch() const { return stop_ && !state_.has_switched(); }
 
  private:
   /// Of a resize under way.
@@ -83,7 +83,7 @@ class Pace {
   void let_one_step_pass(const wire::Resize& drain);
   void stand_again_if_replaced();
 
-  Office& office_;
+  CoordinatorState& state_;
   const Survey& survey_;
   const Laggards& laggards_;
   std::map<std::uint64_t, Course> courses_;

@@ -5,14 +5,14 @@
 #include <set>
 #include <string>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/balancing.hpp"
+#include "protocol/coordinator/resize/keeper_placement.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
-#include "protocol/coordinator/resize/parting.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
 #include "protocol/coordinator/resize/uplinks.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -20,12 +20,12 @@ namespace bellows::protocol {
 /// Chooses the next resize, has it planned, and begins it.
 class Planning {
  public:
-  Planning(Office& office, Survey& survey, Laggards& laggards, Uplinks& uplinks)
-      : office_(office),
+  Planning(CoordinatorState& state, Survey& survey, Laggards& laggards, Uplinks& uplinks)
+      : state_(state),
         survey_(survey),
         laggards_(laggards),
         uplinks_(uplinks),
-        tasks_(office.context.world()) {}
+        tasks_(state.context.world()) {}
 
   /// A node has come, or been asked to leave. Those that follow closely go into the same resize.
   void nodes_changed();
@@ -48,7 +48,7 @@ class Planning {
   /// A drain that was planned before any costs were known, and that they now show to be uneven.
   bool was_misjudged(const wire::Resize& resize);
 
-  void review_keepers() { parting_.review(); }
+  void review_keepers() { keeper_placement_.review(); }
   std::optional<Aim> choose_aim();
   void plan(Aim aim);
   bool is_busy() const { return busy_; }
@@ -64,7 +64,7 @@ class Planning {
   };
 
   Standing standing() const {
-    return {Premise(office_.draft()), office_.order().cursor().layout(), survey_.censuses()};
+    return {Premise(state_.draft()), state_.order().cursor().layout(), survey_.censuses()};
   }
   bool is_outgrown(const wire::Resize& wave) const;
   bool wants_newcomers(const wire::Resize& resize) const;
@@ -76,12 +76,12 @@ class Planning {
   void change_keepers(Aim aim, wire::Resize resize);
   void planned(Aim aim, std::optional<Proposal> proposal);
 
-  Office& office_;
+  CoordinatorState& state_;
   Survey& survey_;
   Laggards& laggards_;
   Uplinks& uplinks_;
-  Balancing balancing_{office_, survey_};
-  Parting parting_{office_, survey_, laggards_};
+  Balancing balancing_{state_, survey_};
+  KeeperPlacement keeper_placement_{state_, survey_, laggards_};
   Tasks tasks_;
   bool busy_ = false;
   std::optional<std::string> flaw_;

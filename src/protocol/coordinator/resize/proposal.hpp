@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "plan/uplinks.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/turns.hpp"
 #include "wire/promises.hpp"
 

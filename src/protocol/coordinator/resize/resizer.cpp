@@ -21,25 +21,25 @@ const wire::Dispute* dispute_of(const wire::Record& record, NodeId node) {
 
 }  // namespace
 
-Resizer::Resizer(Office& office, Survey& survey)
-    : office_(office), survey_(survey), tasks_(office.context.world()) {}
+Resizer::Resizer(CoordinatorState& state, Survey& survey)
+    : state_(state), survey_(survey), tasks_(state.context.world()) {}
 
 void Resizer::review() {
   pace_.review();
   // A suspension that the disk refuses is given up, and the next is not to follow at once.
-  if (office_.is_ending()) return planning_.pause(tuning::kPause);
+  if (state_.is_ending()) return planning_.pause(tuning::kPause);
   planning_.review_keepers();
   uplinks_.review();
   review_memory();
   // From here on the view can stand for the draft.
-  if (is_busy() || !office_.scribe.is_settled()) return;
-  if (abort_on_mismatch() || is_answer_in_doubt(office_.draft())) return;
+  if (is_busy() || !state_.record_writer.is_settled()) return;
+  if (abort_on_mismatch() || is_answer_in_doubt(state_.draft())) return;
   laggards_.forget_old();
   if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
   if (!planning_.is_replacing()) commit_if_ready();
-  if (is_busy() || !office_.scribe.is_settled()) return;
+  if (is_busy() || !state_.record_writer.is_settled()) return;
   if (!planning_.is_replacing()) split_off_the_ready();
-  if (!office_.scribe.is_settled()) return;
+  if (!state_.record_writer.is_settled()) return;
 
   if (const auto aim = planning_.choose_aim()) planning_.plan(*aim);
 }
@@ -47,21 +47,21 @@ void Resizer::review() {
 // ---- Resizes under way.
 
 bool Resizer::needs_save_on_disk() const {
-  const auto& order = office_.order();
-  if (!has_target(office_.draft()) || order.release_by() == 0 || office_.is_kept_on_disk())
+  const auto& order = state_.order();
+  if (!has_target(state_.draft()) || order.release_by() == 0 || state_.is_kept_on_disk())
     return false;
-  const Seconds longest = tuning::kMostWait * stall_budget(office_.context.settings());
+  const Seconds longest = tuning::kMostWait * stall_budget(state_.context.settings());
   bool is_any_too_long = false;
-  for_each_move(office_.draft().resizes(0), [&](TileId tile, NodeId to) {
-    is_any_too_long |= survey_.kernel_s(tile) > longest && office_.context.view().is_working(to);
+  for_each_move(state_.draft().resizes(0), [&](TileId tile, NodeId to) {
+    is_any_too_long |= survey_.kernel_s(tile) > longest && state_.context.view().is_working(to);
   });
   return is_any_too_long;
 }
 
 /// A node whose results differ is in dispute. A working node whose shadow threw is tried again.
 bool Resizer::abort_on_mismatch() {
-  const auto& record = office_.draft();
-  for (const auto& resize : office_.context.record().resizes()) {
+  const auto& record = state_.draft();
+  for (const auto& resize : state_.context.record().resizes()) {
     for (const NodeId node : resize.nodes()) {
       const auto* member = find_member(record, node);
       if (const auto* dispute = dispute_of(record, node)) {
@@ -69,7 +69,7 @@ bool Resizer::abort_on_mismatch() {
         if (member != nullptr && member->working()) planning_.pause(tuning::kPause);
         return true;
       }
-      const auto& mismatch = office_.seeding_of(resize, node).mismatch();
+      const auto& mismatch = state_.seeding_of(resize, node).mismatch();
       if (mismatch.empty()) continue;
       abort_for(mismatch);
       try_again_later();
@@ -80,8 +80,8 @@ bool Resizer::abort_on_mismatch() {
 }
 
 void Resizer::abort_for(const std::string& mismatch) {
-  office_.chronicle.warn("a resize was aborted: " + mismatch);
-  office_.changes.abort_resizes(mismatch);
+  state_.event_log.warn("a resize was aborted: " + mismatch);
+  state_.changes.abort_resizes(mismatch);
   planning_.replace_resizes_for(std::nullopt);
 }
 
@@ -89,35 +89,35 @@ void Resizer::try_again_later() {
   planning_.pause(std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
   // Leavers cannot wait for ever, and a checkpoint needs no replay.
   if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles())
-    office_.suspend(wire::suspension("its tiles cannot be moved, as the kernel is impure"));
+    state_.suspend(wire::suspension("its tiles cannot be moved, as the kernel is impure"));
 }
 
 /// A receiver whose saved copies cannot make way takes no more seeds. If its disk alone fails, it
 /// is retired meanwhile. Otherwise the resize does not fit.
 void Resizer::review_memory() {
   std::string lack;
-  for (const auto& resize : office_.draft().resizes()) {
+  for (const auto& resize : state_.draft().resizes()) {
     for (const NodeId node : resize.nodes()) {
-      const auto& why = office_.report_of(node).lacks_memory();
-      if (why.empty() || find_member(office_.draft(), node) == nullptr) continue;
+      const auto& why = state_.report_of(node).lacks_memory();
+      if (why.empty() || find_member(state_.draft(), node) == nullptr) continue;
       lack = fmt::format("node {} has no room for more tiles beside its saved copies: {}",
-                         office_.name_of(node), why);
+                         state_.name_of(node), why);
     }
   }
-  const Seconds now = office_.context.now();
+  const Seconds now = state_.context.now();
   lacks_memory_since_ = lack.empty() ? kNever : std::min(lacks_memory_since_, now);
-  if (!office_.context.due(lacks_memory_since_ + office_.last_moments())) return;
-  const bool is_drain = has_tiles_on_leavers(office_.context.view(), office_.draft().layout());
-  office_.changes.abort_resizes(lack);
+  if (!state_.context.due(lacks_memory_since_ + state_.last_moments())) return;
+  const bool is_drain = has_tiles_on_leavers(state_.context.view(), state_.draft().layout());
+  state_.changes.abort_resizes(lack);
   planning_.replace_resizes_for(std::nullopt);
   if (is_drain)
-    return office_.suspend(wire::suspension("it does not fit on the nodes that remain; " + lack));
-  office_.chronicle.warn("a resize was aborted: " + lack);
+    return state_.suspend(wire::suspension("it does not fit on the nodes that remain; " + lack));
+  state_.event_log.warn("a resize was aborted: " + lack);
   planning_.pause(tuning::kAsideAtMost);
 }
 
 std::optional<std::string> Resizer::find_flaw() {
-  const auto& view = office_.context.view();
+  const auto& view = state_.context.view();
   for (const auto& resize : view.record().resizes()) {
     if (is_behind_a_drain(view.record(), resize)) break;
     for (const NodeId node : resize.nodes()) {
@@ -125,7 +125,7 @@ std::optional<std::string> Resizer::find_flaw() {
       if (member == nullptr) return "a node that was to receive tiles has gone";
       const auto& name = member->info().name();
       if (is_draining(*member)) return fmt::format("node {} was reclaimed", name);
-      if (office_.cut_off.contains(node)) return fmt::format("a link of node {} fails", name);
+      if (state_.cut_off.contains(node)) return fmt::format("a link of node {} fails", name);
     }
     if (auto flaw = laggards_.review(resize, pace_.ruling_on(resize))) return flaw;
     // A better plan is not worth a longer stop.
@@ -139,28 +139,28 @@ std::optional<std::string> Resizer::find_flaw() {
 /// To lose a newcomer costs nothing until the commit, and a rollback after it.
 bool Resizer::is_ready(const wire::Resize& resize) const {
   return pace_.ruling_on(resize).commits && std::ranges::none_of(resize.nodes(), [&](NodeId node) {
-           return office_.suspects.contains(node) && !office_.context.view().is_working(node);
+           return state_.suspects.contains(node) && !state_.context.view().is_working(node);
          });
 }
 
 /// A drain's save is to be of a superstep that the leavers compute too, so that a new owner with no
 /// room for a copy can take theirs at its leisure. They could go no sooner than that save anyway.
 bool Resizer::awaits_its_save(const wire::Resize& drain) const {
-  const auto slows = [&](NodeId node) { return office_.report_of(node).slows_drain(); };
-  const auto& order = office_.order();
-  return office_.total != nullptr && office_.total->lacks_room() && order.save_is_near() &&
+  const auto slows = [&](NodeId node) { return state_.report_of(node).slows_drain(); };
+  const auto& order = state_.order();
+  return state_.total != nullptr && state_.total->lacks_room() && order.save_is_near() &&
          !order.may_stall() && !pace_.holds_the_job() && std::ranges::any_of(drain.nodes(), slows);
 }
 
 void Resizer::commit_if_ready() {
   // A commit changes the tree, and a switch needs it to hold still for a moment.
-  if (!office_.has_tree_formed()) return;
+  if (!state_.has_tree_formed()) return;
   // A commit that waited behind a write would make a rollback of any loss in the meantime.
-  if (office_.scribe.is_writing()) return;
+  if (state_.record_writer.is_writing()) return;
   if (pace_.awaits_its_switch()) return;
   if (prepared_) return commit_prepared_wave();
-  for (const auto& resize : office_.context.record().resizes()) {
-    if (!is_ready(resize) || is_behind_a_drain(office_.draft(), resize)) continue;
+  for (const auto& resize : state_.context.record().resizes()) {
+    if (!is_ready(resize) || is_behind_a_drain(state_.draft(), resize)) continue;
     if (!resize.wave() && awaits_its_save(resize)) return;
     if (!resize.wave()) return commit(resize, resize.target());
     busy_ = true;
@@ -168,10 +168,10 @@ void Resizer::commit_if_ready() {
       return layout_after(situation, resize);
     };
     tasks_.run(Pool::kPlan, "plan", {}, work,
-               [this, resize, made_for = Premise(office_.draft())](auto layout) {
+               [this, resize, made_for = Premise(state_.draft())](auto layout) {
                  busy_ = false;
                  prepared_ = {resize, made_for, std::move(layout.value.value())};
-                 office_.needs_review = true;
+                 state_.needs_review = true;
                });
     return;
   }
@@ -179,7 +179,7 @@ void Resizer::commit_if_ready() {
 
 /// Waves that are planned again become one, in which the first to come would wait for the last.
 void Resizer::split_off_the_ready() {
-  const auto& context = office_.context;
+  const auto& context = state_.context;
   if (has_target(context.record()) || !context.has_passed(split_at_ + tuning::kBetweenSplits))
     return;
   // One at a time, so that their number has a bound.
@@ -194,7 +194,7 @@ void Resizer::split_off_the_ready() {
       const Seconds joined_at = context.view().member(node)->joined_at();
       if (followers[i].verdict == Verdict::kSeeding)
         last_seeding_at = std::max(last_seeding_at, joined_at);
-      if (followers[i].verdict != Verdict::kReady || office_.suspects.contains(node)) continue;
+      if (followers[i].verdict != Verdict::kReady || state_.suspects.contains(node)) continue;
       ready.insert(node);
       first_ready_at = std::min(first_ready_at, joined_at);
     }
@@ -203,9 +203,9 @@ void Resizer::split_off_the_ready() {
         context.job_time() < first_ready_at + tuning::kWaitForWave)
       continue;
     laggards_.split_off(wave, ready);
-    office_.changes.split_wave(wave.id(), ready);
+    state_.changes.split_wave(wave.id(), ready);
     split_at_ = context.now();
-    split_off_ = office_.draft().last_resize();
+    split_off_ = state_.draft().last_resize();
     return;
   }
 }
@@ -214,14 +214,14 @@ void Resizer::split_off_the_ready() {
 /// write would cost a rollback.
 void Resizer::commit_prepared_wave() {
   auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
-  if (made_for != Premise(office_.draft()) || !are_receivers_staying(office_.draft(), resize) ||
+  if (made_for != Premise(state_.draft()) || !are_receivers_staying(state_.draft(), resize) ||
       !is_ready(resize))
     return;
   commit(resize, std::move(layout));
 }
 
 void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
-  office_.changes.commit_resize(resize, std::move(layout), office_.order().cursor().step());
+  state_.changes.commit_resize(resize, std::move(layout), state_.order().cursor().step());
   mismatches_ = 0;
   pace_.committed(resize);
 }

@@ -3,13 +3,13 @@
 #include <optional>
 #include <string>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/laggards.hpp"
 #include "protocol/coordinator/resize/pace.hpp"
 #include "protocol/coordinator/resize/planning.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/resize/uplinks.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -17,7 +17,7 @@ namespace bellows::protocol {
 /// Sees each resize through to its commit, or has it replaced.
 class Resizer {
  public:
-  Resizer(Office& office, Survey& survey);
+  Resizer(CoordinatorState& state, Survey& survey);
 
   Planning& planning() { return planning_; }
 
@@ -49,12 +49,12 @@ class Resizer {
   void commit_prepared_wave();
   void commit(const wire::Resize& resize, wire::Layout layout);
 
-  Office& office_;
+  CoordinatorState& state_;
   Survey& survey_;
-  Laggards laggards_{office_, survey_};
-  Pace pace_{office_, survey_, laggards_};
-  Uplinks uplinks_{office_};
-  Planning planning_{office_, survey_, laggards_, uplinks_};
+  Laggards laggards_{state_, survey_};
+  Pace pace_{state_, survey_, laggards_};
+  Uplinks uplinks_{state_};
+  Planning planning_{state_, survey_, laggards_, uplinks_};
   Tasks tasks_;
   std::uint64_t split_off_ = 0;  ///< The last wave that was, and when.
   Seconds split_at_ = -kNever;

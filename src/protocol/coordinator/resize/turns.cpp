@@ -12,8 +12,8 @@ namespace bellows::protocol {
 
 using plan::NodeIndex;
 
-Turns turns_in(const Office& office, const Situation& situation) {
-  const auto& record = office.draft();
+Turns turns_in(const CoordinatorState& state, const Situation& situation) {
+  const auto& record = state.draft();
   std::set<NodeId> seeding;
   for (const auto& resize : record.resizes())
     seeding.insert(resize.nodes().begin(), resize.nodes().end());
@@ -27,8 +27,8 @@ Turns turns_in(const Office& office, const Situation& situation) {
     return {};
   Turns turns{.repair_bytes = std::vector<double>(situation.ids.size())};
   for (const auto& [joined_at, node] : by_age) turns.oldest_first.push_back(node);
-  if (!is_repairing(office.order())) return turns;
-  const auto holders = office.catalog.holders(cut_of(office.order().kept()));
+  if (!is_repairing(state.order())) return turns;
+  const auto holders = state.catalog.holders(cut_of(state.order().kept()));
   for (TileId tile = 0; tile < holders.size(); ++tile) {
     const NodeIndex node =
         holders[tile].size() == 1 ? situation.index_of(holders[tile][0]) : plan::kNobody;

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 
 // An owner seeds the newcomer that has waited longest first. So those that have waited longest
 // should not all need the same owner.
@@ -14,7 +14,7 @@ struct Turns {
   std::vector<double> repair_bytes;  ///< What each node has to send before any seed.
 };
 
-Turns turns_in(const Office& office, const Situation& situation);
+Turns turns_in(const CoordinatorState& state, const Situation& situation);
 
 /// Has newcomers of one kind swap their shares in `target`, so that the oldest get those which can
 /// be fetched soonest. This is pure.

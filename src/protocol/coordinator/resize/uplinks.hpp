@@ -4,9 +4,9 @@
 #include <set>
 
 #include "plan/uplinks.hpp"
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -17,13 +17,13 @@ namespace bellows::protocol {
 /// last seeds. So the grow is planned whole, and most of it is put off.
 class Uplinks {
  public:
-  explicit Uplinks(Office& office) : office_(office) {}
+  explicit Uplinks(CoordinatorState& state) : state_(state) {}
 
   /// Finds out how many newcomers an uplink can serve at once.
   void review();
 
   /// False for a while after a plan has found the uplinks full.
-  bool may_have_room() const { return office_.context.has_passed(next_try_); }
+  bool may_have_room() const { return state_.context.has_passed(next_try_); }
 
   /// Has a wave's plan carry on with what was put off. False if nothing was, or others have come.
   bool recall_plan(Situation& situation, const std::set<NodeId>& waiting) const;
@@ -43,7 +43,7 @@ class Uplinks {
 
   double mean_rate() const;
 
-  Office& office_;
+  CoordinatorState& state_;
   Search search_;
   Moves put_off_;
   Seconds next_try_ = 0;

@@ -3,45 +3,45 @@
 #include <algorithm>
 
 #include <set>
-#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
+#include "protocol/coordinator/state/cover.hpp"
 
 namespace bellows::protocol {
 namespace {
 
-bool has_leavers(const Office& office, std::uint64_t number) {
-  const auto layout = office.context.layout(number);
+bool has_leavers(const CoordinatorState& state, std::uint64_t number) {
+  const auto layout = state.context.layout(number);
   return !layout || std::ranges::any_of(layout->nodes(), [&](NodeId node) {
-    const auto* member = office.context.view().member(node);
+    const auto* member = state.context.view().member(node);
     return member == nullptr || is_draining(*member);
   });
 }
 
 /// The layout that takes the leavers' tiles, as soon as its seeds have crossed.
-std::optional<std::uint64_t> layout_to_drain_into(const Office& office) {
-  const auto& record = office.context.record();
-  if (!office.do_all_know_the_layouts()) return std::nullopt;
-  if (!office.has_switched()) {
+std::optional<std::uint64_t> layout_to_drain_into(const CoordinatorState& state) {
+  const auto& record = state.context.record();
+  if (!state.do_all_know_the_layouts()) return std::nullopt;
+  if (!state.has_switched()) {
     const auto committed = record.layout().number();
-    return has_leavers(office, committed) ? std::nullopt : std::optional(committed);
+    return has_leavers(state, committed) ? std::nullopt : std::optional(committed);
   }
   if (!has_target(record)) return std::nullopt;
   const auto& resize = record.resizes(0);
   const bool is_seeded = std::ranges::all_of(
-      resize.nodes(), [&](NodeId node) { return office.seeding_of(resize, node).seeded(); });
+      resize.nodes(), [&](NodeId node) { return state.seeding_of(resize, node).seeded(); });
   return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
 }
 
 /// Those that come in to the busiest node, if each holder in `to` gets the tiles that it lacks in
 /// `from`. Without `from`, a new cut: only keepers get any.
-std::uint64_t most_bytes_in(const Office& office, const wire::Layout* from,
+std::uint64_t most_bytes_in(const CoordinatorState& state, const wire::Layout* from,
                             const wire::Layout& to) {
   std::vector<std::uint64_t> bytes(to.nodes_size());
-  for (TileId tile = 0; tile < office.context.tile_count(); ++tile) {
+  for (TileId tile = 0; tile < state.context.tile_count(); ++tile) {
     const auto lacks = [&](NodeId node) {
       return from == nullptr || (node != owner_of(*from, tile) && node != keeper_of(*from, tile));
     };
-    const auto size = office.context.engine().packed_bytes(tile);
+    const auto size = state.context.engine().packed_bytes(tile);
     const int index = static_cast<int>(tile);
     if (from != nullptr && lacks(owner_of(to, tile))) bytes[to.owners(index)] += size;
     if (lacks(keeper_of(to, tile))) bytes[to.keepers(index)] += size;
@@ -49,16 +49,16 @@ std::uint64_t most_bytes_in(const Office& office, const wire::Layout* from,
   return std::ranges::max(bytes);
 }
 
-std::optional<std::uint64_t> layout_to_repair_into(const Office& office) {
-  const auto& record = office.context.record();
-  const auto& kept = office.order().kept();
-  const bool is_aborted = is_aborted_plan(office, kept.layout());
-  if (!office.do_all_know_the_layouts() || !office.has_switched() || !has_target(record) ||
+std::optional<std::uint64_t> layout_to_repair_into(const CoordinatorState& state) {
+  const auto& record = state.context.record();
+  const auto& kept = state.order().kept();
+  const bool is_aborted = is_aborted_plan(state, kept.layout());
+  if (!state.do_all_know_the_layouts() || !state.has_switched() || !has_target(record) ||
       !(kept.is_met() || is_aborted))
     return std::nullopt;
   const auto& to = record.resizes(0).target();
-  const auto from = office.context.layout(is_aborted ? kept.source_layout() : kept.layout());
-  if (!from || has_leavers(office, to.number())) return std::nullopt;
+  const auto from = state.context.layout(is_aborted ? kept.source_layout() : kept.layout());
+  if (!from || has_leavers(state, to.number())) return std::nullopt;
   // A spare may be about to take the leavers' place as a keeper.
   if (apartness_of(to) < apartness_of(*from) &&
       !std::ranges::all_of(record.members(), &wire::Member::working))
@@ -68,71 +68,71 @@ std::optional<std::uint64_t> layout_to_repair_into(const Office& office) {
   const bool do_all_know_it =
       from->number() == record.layout().number() ||
       std::ranges::all_of(to.nodes(), [&](NodeId node) { return holders.contains(node); });
-  const auto for_new_cut = static_cast<double>(most_bytes_in(office, nullptr, to));
-  if (!do_all_know_it || static_cast<double>(most_bytes_in(office, from.get(), to)) >
+  const auto for_new_cut = static_cast<double>(most_bytes_in(state, nullptr, to));
+  if (!do_all_know_it || static_cast<double>(most_bytes_in(state, from.get(), to)) >
                              tuning::kRepairWorth * for_new_cut)
     return std::nullopt;
   return to.number();
 }
 
 /// Those of an earlier drain, who wait only for a save.
-bool are_earlier_leavers_due(const Office& office) {
-  const auto& order = office.order();
+bool are_earlier_leavers_due(const CoordinatorState& state) {
+  const auto& order = state.order();
   Seconds drained = kNever;
   Seconds draining = kNever;
-  for (const auto& member : office.draft().members()) {
+  for (const auto& member : state.draft().members()) {
     if (!member.working() || !member.has_deadline()) continue;
     const NodeId node = member.info().id();
-    if (office.may_be_in(order.cursor().layout(), node)) {
+    if (state.may_be_in(order.cursor().layout(), node)) {
       draining = std::min(draining, member.deadline());
-    } else if (!order.has_kept() || office.may_be_in(order.kept().layout(), node)) {
+    } else if (!order.has_kept() || state.may_be_in(order.kept().layout(), node)) {
       drained = std::min(drained, member.deadline());
     }
   }
-  return drained + order.step_s() < draining && is_last_chance_to_save(office, drained);
+  return drained + order.step_s() < draining && is_last_chance_to_save(state, drained);
 }
 
 }  // namespace
 
-bool is_aborted_plan(const Office& office, std::uint64_t layout) {
-  const auto& record = office.context.record();
-  return layout > office.order().cursor().layout() && layout != record.layout().number() &&
+bool is_aborted_plan(const CoordinatorState& state, std::uint64_t layout) {
+  const auto& record = state.context.record();
+  return layout > state.order().cursor().layout() && layout != record.layout().number() &&
          std::ranges::none_of(record.resizes(), [&](const wire::Resize& resize) {
            return resize.target().number() == layout;
          });
 }
 
-Facts facts_of(const Office& office) {
-  const auto& order = office.order();
-  const auto& record = office.context.record();
+Facts facts_of(const CoordinatorState& state) {
+  const auto& order = state.order();
+  const auto& record = state.context.record();
   Facts facts;
-  facts.now = office.context.job_time();
+  facts.now = state.context.job_time();
   facts.in_force = order.cursor().layout();
-  facts.has_live_tiles = !record.restore().packed();
+  facts.has_live_tiles = !record.restore().write_only();
   facts.horizon = facts.has_live_tiles ? horizon_of(order) : order.cursor().step();
   facts.has_stopped = order.cursor().finished() || record.suspending() || !facts.has_live_tiles;
   facts.is_resizing = !record.resizes().empty();
-  facts.saves.are_on = office.are_saves_on();
-  facts.saves.is_kept_flawed = office.has_flawed_save();
-  facts.saves.is_kept_outgrown = office.has_outgrown_save();
-  facts.saves.is_exposed = office.is_exposed();
-  if (const auto saving = office.context.layout(order.next().layout())) {
-    facts.saves.is_next_outrun = office.context.layout_in_force()->nodes_size() >=
+  facts.saves.are_on = state.are_saves_on();
+  facts.saves.is_kept_flawed = state.has_flawed_save();
+  facts.saves.is_kept_outgrown = state.has_outgrown_save();
+  facts.saves.is_exposed = state.is_exposed();
+  if (const auto saving = state.context.layout(order.next().layout())) {
+    facts.saves.is_next_outrun = state.context.layout_in_force()->nodes_size() >=
                                  tuning::kGrowthThatOutrunsASave * saving->nodes_size();
   }
 
-  const auto works = working_members(office.draft());
+  const auto works = working_members(state.draft());
   const auto describe = [&](std::uint64_t number) {
     if (number == 0 || facts.layouts.contains(number)) return;
-    const auto layout = office.context.layout(number);
+    const auto layout = state.context.layout(number);
     // The receivers of a plan may be newcomers.
     const bool is_in_use = layout && number <= facts.in_force;
     facts.layouts[number] = {
-        .is_aborted = is_aborted_plan(office, number),
+        .is_aborted = is_aborted_plan(state, number),
         .has_lost_a_node = is_in_use && !std::ranges::all_of(layout->nodes(), works),
-        .has_leavers = has_leavers(office, number),
-        .has_one_node = !is_on_two_nodes(office, number),
-        .would_expose = would_expose_needlessly(office, number)};
+        .has_leavers = has_leavers(state, number),
+        .has_one_node = !is_on_two_nodes(state, number),
+        .would_expose = would_expose_needlessly(state, number)};
   };
   describe(facts.in_force);
   for (const auto* goal : goals_of(order)) {
@@ -140,10 +140,10 @@ Facts facts_of(const Office& office) {
     describe(goal->source_layout());
   }
   if (facts.layouts.at(facts.in_force).has_leavers) {
-    facts.drain = {.target = layout_to_drain_into(office),
-                   .cheaper_by_repair = layout_to_repair_into(office),
-                   .cannot_commit = office.scribe.is_ledger_away() && office.has_switched(),
-                   .are_earlier_leavers_due = are_earlier_leavers_due(office)};
+    facts.drain = {.target = layout_to_drain_into(state),
+                   .cheaper_by_repair = layout_to_repair_into(state),
+                   .cannot_commit = state.record_writer.is_ledger_away() && state.has_switched(),
+                   .are_earlier_leavers_due = are_earlier_leavers_due(state)};
     describe(facts.drain.target.value_or(0));
     describe(facts.drain.cheaper_by_repair.value_or(0));
   }

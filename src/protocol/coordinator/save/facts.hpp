@@ -1,14 +1,14 @@
 #pragma once
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/copies/reconciler.hpp"
 
 namespace bellows::protocol {
 
 /// It was planned, and will never be in force.
-bool is_aborted_plan(const Office& office, std::uint64_t layout);
+bool is_aborted_plan(const CoordinatorState& state, std::uint64_t layout);
 
 /// What the reconciler needs to know of the job, its layouts and its leavers.
-Facts facts_of(const Office& office);
+Facts facts_of(const CoordinatorState& state);
 
 }  // namespace bellows::protocol

@@ -12,10 +12,10 @@
 namespace bellows::protocol {
 
 void FrameRoom::watch() {
-  const auto& order = office_.order();
-  const grid::Engine& engine = office_.context.engine();
-  if (!order.has_cursor() || !office_.are_saves_on() || order.cursor().finished()) return;
-  if (const auto layout = office_.context.layout_in_force();
+  const auto& order = state_.order();
+  const grid::Engine& engine = state_.context.engine();
+  if (!order.has_cursor() || !state_.are_saves_on() || order.cursor().finished()) return;
+  if (const auto layout = state_.context.layout_in_force();
       layout && std::exchange(measured_layout_, layout->number()) != layout->number())
     measure(*layout);
   if (!spare_) return stored_.clear();
@@ -44,7 +44,7 @@ void FrameRoom::watch() {
 
 void FrameRoom::measure(const wire::Layout& layout) {
   spare_.reset();
-  const grid::Engine& engine = office_.context.engine();
+  const grid::Engine& engine = state_.context.engine();
   if (engine.frame_bytes(0) == 0) return;
   struct Load {
     std::uint64_t live = 0;
@@ -64,7 +64,7 @@ void FrameRoom::measure(const wire::Layout& layout) {
   double least = tuning::kPlentyOfRoomForFrames;
   std::string tightest;
   for (int nth = 0; nth < layout.nodes_size(); ++nth) {
-    const auto* member = find_member(office_.draft(), layout.nodes(nth));
+    const auto* member = find_member(state_.draft(), layout.nodes(nth));
     const auto& [live, copies, frames] = loads[nth];
     if (member == nullptr || frames == 0) continue;
     const wire::NodeInfo& node = member->info();
@@ -82,7 +82,7 @@ void FrameRoom::measure(const wire::Layout& layout) {
   if (least >= tuning::kLeastRoomForFrames) {
     spare_ = least;
   } else if (!std::exchange(has_warned_, true)) {
-    office_.chronicle.warn(fmt::format(
+    state_.event_log.warn(fmt::format(
         "{} has no room to spare beside its frames, so saves will fail if the program stores them "
         "again: give the job more nodes, --memory or --scratch",
         tightest));
@@ -99,7 +99,7 @@ double FrameRoom::stored_since_save() const {
 // A new coordinator cannot tell what was stored before its time.
 bool FrameRoom::wants_a_save() const {
   if (!spare_ || stored_.empty()) return false;
-  return stored_.begin()->first > office_.order().kept().step() ||
+  return stored_.begin()->first > state_.order().kept().step() ||
          stored_since_save() >= tuning::kFrameRoomThatWantsASave * *spare_;
 }
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -16,7 +16,7 @@ namespace bellows::protocol {
 /// that one if they take the rest. A *share* is of all the bytes of the frames.
 class FrameRoom {
  public:
-  explicit FrameRoom(Office& office) : office_(office) {}
+  explicit FrameRoom(CoordinatorState& state) : state_(state) {}
 
   /// To be called whenever the order may have changed.
   void watch();
@@ -28,7 +28,7 @@ class FrameRoom {
   void measure(const wire::Layout& layout);
   double stored_since_save() const;
 
-  Office& office_;
+  CoordinatorState& state_;
   std::uint64_t measured_layout_ = 0;
   /// The share that fits twice on every node. None if there is plenty, or too little to work with.
   std::optional<double> spare_;

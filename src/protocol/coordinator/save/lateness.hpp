@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/coordinator/writing/snapshotter.hpp"
 
@@ -13,8 +13,9 @@ namespace bellows::protocol {
 /// be kept across the job's racks.
 class Lateness {
  public:
-  Lateness(Office& office, const Checkpointer& checkpointer, const Snapshotter& snapshotter)
-      : office_(office), checkpointer_(checkpointer), snapshotter_(snapshotter) {}
+  Lateness(CoordinatorState& state, const Checkpointer& checkpointer,
+           const Snapshotter& snapshotter)
+      : state_(state), checkpointer_(checkpointer), snapshotter_(snapshotter) {}
 
   void review();
 
@@ -28,7 +29,7 @@ class Lateness {
   void review_racks();
   void note(const char* topic, const std::string& sentence);
 
-  Office& office_;
+  CoordinatorState& state_;
   const Checkpointer& checkpointer_;
   const Snapshotter& snapshotter_;
   Step kept_step_ = kNoStep;

@@ -6,7 +6,7 @@
 namespace bellows::protocol {
 
 void SaveBudget::watch() {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   const auto& cursor = order.cursor();
   if (cursor.issued_at() != cursor_.issued_at()) {
     // Supersteps on other nodes, or before a rollback, say nothing of these.
@@ -16,7 +16,7 @@ void SaveBudget::watch() {
       superstep_ended(cursor_.phase(), cursor.issued_at() - cursor_.issued_at(),
                       static_cast<double>(cursor.step() - cursor_.step()));
     }
-    if (office_.total != nullptr) sent_bytes_ += office_.total->step().traffic().save_bytes();
+    if (state_.total != nullptr) sent_bytes_ += state_.total->step().traffic().save_bytes();
     cursor_.set_step(cursor.step());
     cursor_.set_phase(cursor.phase());
     cursor_.set_layout(cursor.layout());
@@ -24,7 +24,7 @@ void SaveBudget::watch() {
     is_saving_ = is_moving_ = false;
   }
   is_saving_ = is_saving_ || has_open_goal(order) || order.save_is_near();
-  is_moving_ = is_moving_ || !office_.context.record().resizes().empty();
+  is_moving_ = is_moving_ || !state_.context.record().resizes().empty();
 }
 
 void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double supersteps) {
@@ -38,14 +38,14 @@ void SaveBudget::superstep_ended(std::uint32_t phase, Seconds took, double super
   if (usual == undisturbed_.end()) {
     if (!is_saving_) undisturbed_[phase] = took / supersteps;
   } else if (is_saving_) {
-    (office_.order().save_is_near() ? lost_ahead_ : lost_[0]) += took - supersteps * usual->second;
+    (state_.order().save_is_near() ? lost_ahead_ : lost_[0]) += took - supersteps * usual->second;
   } else {
     usual->second += (took / supersteps - usual->second) / tuning::kUndisturbedSteps;
   }
 }
 
 void SaveBudget::began(Seconds waited) {
-  began_at_ = office_.context.now() - waited;
+  began_at_ = state_.context.now() - waited;
   sent_bytes_ = 0;
   lost_ = {std::exchange(lost_ahead_, 0), lost_[0], lost_[1]};
 }
@@ -53,10 +53,9 @@ void SaveBudget::began(Seconds waited) {
 void SaveBudget::succeeded() {
   if (began_at_ == -kNever) {
     // A predecessor ordered it.
-    const auto& order = office_.order();
+    const auto& order = state_.order();
     const auto& goal = order.has_next() ? order.next() : order.kept();
-    began_at_ =
-        office_.context.now() - std::max(0.0, office_.context.job_time() - goal.ordered_at());
+    began_at_ = state_.context.now() - std::max(0.0, state_.context.job_time() - goal.ordered_at());
   }
   took_ = since_last();
   at_risk_since_ = began_at_;
@@ -66,7 +65,7 @@ void SaveBudget::succeeded() {
 /// also hide a cost, so it is never taken for less than the processor time that the bytes needed.
 Seconds SaveBudget::cost() const {
   double threads = 0;
-  for (const auto& member : office_.context.record().members()) {
+  for (const auto& member : state_.context.record().members()) {
     if (member.working()) threads += member.info().threads();
   }
   auto lost = lost_;
@@ -77,11 +76,11 @@ Seconds SaveBudget::cost() const {
 
 /// Even saves that cost this job nothing leave the network to others for half of the time.
 Seconds SaveBudget::interval() const {
-  const auto& settings = office_.context.settings();
+  const auto& settings = state_.context.settings();
   const double percent = settings.save_budget_percent() > 0 ? settings.save_budget_percent()
                                                             : tuning::kSaveBudgetPercent;
   const Seconds wanted = std::max({cost() * 100 / percent, 2 * took_,
-                                   tuning::kLeastStepsBetweenSaves * office_.order().step_s(),
+                                   tuning::kLeastStepsBetweenSaves * state_.order().step_s(),
                                    tuning::kLeastSaveInterval});
   // What a save cost is not known until the superstep that it ended in is over.
   return std::min(is_saving_ ? kNever : wanted, longest_interval());
@@ -93,17 +92,17 @@ Seconds SaveBudget::interval() const {
 Seconds SaveBudget::longest_interval() const {
   const Seconds at_rest = tuning::kMostAtRisk - took_;
   const Seconds drain = tuning::kSavesInADrain * std::max(0.0, took_ - cost());
-  const Seconds file = office_.order().cursor().follows_snapshot() ? tuning::kSavesWaitForFile : 0;
+  const Seconds file = state_.order().cursor().follows_snapshot() ? tuning::kSavesWaitForFile : 0;
   return std::min(at_rest, std::max(at_rest - std::max(drain, file), 2 * took_));
 }
 
 void SaveBudget::bequeath(wire::Timers& timers) const {
-  timers.set_at_risk_for(office_.context.now() - at_risk_since_);
+  timers.set_at_risk_for(state_.context.now() - at_risk_since_);
   timers.set_save_took(took_);
 }
 
 void SaveBudget::inherit(const wire::Timers& timers) {
-  at_risk_since_ = office_.context.now() - timers.at_risk_for();
+  at_risk_since_ = state_.context.now() - timers.at_risk_for();
   took_ = timers.save_took();
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include <algorithm>
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/phase_times.hpp"
 
 namespace bellows::protocol {
@@ -15,7 +15,7 @@ namespace bellows::protocol {
 /// price is the work that a loss would take back, and that has a ceiling.
 class SaveBudget {
  public:
-  explicit SaveBudget(const Office& office) : office_(office) {}
+  explicit SaveBudget(const CoordinatorState& state) : state_(state) {}
 
   /// To be called whenever the order may have changed.
   void watch();
@@ -26,11 +26,11 @@ class SaveBudget {
   void gave_up() { took_ = std::max(took_, since_last()); }
   /// From the order of one save to that of the next.
   Seconds interval() const;
-  Seconds since_last() const { return office_.context.now() - began_at_; }
+  Seconds since_last() const { return state_.context.now() - began_at_; }
   Seconds last_took() const { return took_; }
   /// Resizes may put a save off until half of the ceiling is at risk.
   bool is_overdue() const {
-    return office_.context.now() > at_risk_since_ + tuning::kMostAtRisk / 2;
+    return state_.context.now() > at_risk_since_ + tuning::kMostAtRisk / 2;
   }
 
   void bequeath(wire::Timers& timers) const;
@@ -41,7 +41,7 @@ class SaveBudget {
   Seconds cost() const;
   Seconds longest_interval() const;
 
-  const Office& office_;
+  const CoordinatorState& state_;
   wire::Cursor cursor_;
   bool is_saving_ = false;  ///< At any time in the superstep under way.
   bool is_moving_ = false;
@@ -49,7 +49,7 @@ class SaveBudget {
   Seconds began_at_ = -kNever;
   /// When the last good save was ordered, which may have been in an earlier term.
   Seconds at_risk_since_ =
-      office_.context.now() - save_age(office_.context, office_.context.order()).value_or(0);
+      state_.context.now() - save_age(state_.context, state_.context.order()).value_or(0);
   Seconds took_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::array<Seconds, 3> lost_{};  ///< To each of the last saves, the latest first.

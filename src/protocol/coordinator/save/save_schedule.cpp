@@ -7,9 +7,9 @@ namespace bellows::protocol {
 namespace {
 
 /// The job has doubled since its save, most members are at work, and all the rest are seeding.
-bool is_regrow_nearly_over(const Office& office) {
-  const auto& record = office.context.record();
-  const auto saved = office.context.layout(office.order().kept().layout());
+bool is_regrow_nearly_over(const CoordinatorState& state) {
+  const auto& record = state.context.record();
+  const auto saved = state.context.layout(state.order().kept().layout());
   const int nodes = record.layout().nodes_size();
   if (!saved || nodes < tuning::kGrowthThatOutrunsASave * saved->nodes_size() || has_target(record))
     return false;
@@ -23,11 +23,11 @@ bool is_regrow_nearly_over(const Office& office) {
 void SaveSchedule::watch() {
   budget_.watch();
   frame_room_.watch();
-  if (!office_.context.record().resizes().empty())
-    resizing_since_ = std::min(resizing_since_, office_.context.now());
-  const bool lacks_room = office_.total != nullptr && office_.total->lacks_room();
-  if (std::exchange(lacks_room_, lacks_room) && !lacks_room && office_.order().save_is_near())
-    office_.needs_review = true;
+  if (!state_.context.record().resizes().empty())
+    resizing_since_ = std::min(resizing_since_, state_.context.now());
+  const bool lacks_room = state_.total != nullptr && state_.total->lacks_room();
+  if (std::exchange(lacks_room_, lacks_room) && !lacks_room && state_.order().save_is_near())
+    state_.needs_review = true;
 }
 
 void SaveSchedule::describe(Facts& facts) const {
@@ -39,16 +39,16 @@ void SaveSchedule::describe(Facts& facts) const {
 }
 
 void SaveSchedule::note(const Facts& facts, const Reconciled& result) {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   const auto& next = result.goals.next;
   const bool is_draining = facts.layouts.at(facts.in_force).has_leavers && !facts.has_stopped;
-  if (is_draining) gives_way_since_ = std::min(gives_way_since_, office_.context.now());
+  if (is_draining) gives_way_since_ = std::min(gives_way_since_, state_.context.now());
   if ((next ? next->cut() : 0) != order.next().cut()) {
     if (order.has_next() && gives_way_since_ != kNever) ++given_up_for_drains_;
-    if (order.has_next() && office_.context.settings().has_save_every()) budget_.gave_up();
+    if (order.has_next() && state_.context.settings().has_save_every()) budget_.gave_up();
     if (next) budget_.began(waited_for_room() + facts.now - next->ordered_at());
   }
-  if (result.wants_room != order.save_is_near()) near_since_ = office_.context.now();
+  if (result.wants_room != order.save_is_near()) near_since_ = state_.context.now();
 }
 
 void SaveSchedule::succeeded() {
@@ -63,27 +63,27 @@ void SaveSchedule::stop_giving_way() {
 }
 
 bool SaveSchedule::are_saves_too_slow_to_spare() const {
-  const Seconds so_far = office_.order().has_next() ? budget_.since_last() : 0;
-  return office_.context.settings().has_save_every() &&
+  const Seconds so_far = state_.order().has_next() ? budget_.since_last() : 0;
+  return state_.context.settings().has_save_every() &&
          std::max(budget_.last_took(), so_far) > tuning::kLongestWaitForCopies;
 }
 
 bool SaveSchedule::needs_the_room() const {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   return frame_room_.is_used_up() && order.has_next() && order.release_by() == 0 &&
-         office_.draft().resizes().empty() && office_.has_switched();
+         state_.draft().resizes().empty() && state_.has_switched();
 }
 
 bool SaveSchedule::is_time_for_one() const {
-  const auto& order = office_.order();
-  const auto& settings = office_.context.settings();
+  const auto& order = state_.order();
+  const auto& settings = state_.context.settings();
   if (frame_room_.wants_a_save()) return true;
   if (settings.has_save_every())
     return horizon_of(order) - order.kept().step() >= settings.save_every();
   if (order.save_is_near()) return true;
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
-  const bool is_moving = !office_.context.record().resizes().empty() || !office_.has_switched();
+  const bool is_moving = !state_.context.record().resizes().empty() || !state_.has_switched();
   if (!is_moving && would_a_loss_undo_a_grow()) return true;
   if (is_moving && !have_seeds_had_their_turn()) return false;
   return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
@@ -95,14 +95,14 @@ bool SaveSchedule::is_time_for_one() const {
 /// it is sooner done after those.
 bool SaveSchedule::have_seeds_had_their_turn() const {
   Seconds turn = budget_.last_took();
-  if (is_regrow_nearly_over(office_))
+  if (is_regrow_nearly_over(state_))
     turn = std::max(turn, std::min(2 * turn, tuning::kMostAtRisk - tuning::kGivesWay));
-  return !office_.order().has_kept() || office_.context.has_passed(resizing_since_ + turn);
+  return !state_.order().has_kept() || state_.context.has_passed(resizing_since_ + turn);
 }
 
 bool SaveSchedule::would_a_loss_undo_a_grow() const {
-  const auto saved = office_.context.layout(office_.order().kept().layout());
-  const auto in_force = office_.context.layout_in_force();
+  const auto saved = state_.context.layout(state_.order().kept().layout());
+  const auto in_force = state_.context.layout_in_force();
   return saved && in_force &&
          in_force->nodes_size() >= tuning::kGrowthWorthASave * saved->nodes_size();
 }
@@ -112,23 +112,23 @@ bool SaveSchedule::would_a_loss_undo_a_grow() const {
 bool SaveSchedule::is_starved() const {
   return budget_.is_overdue() &&
          (given_up_for_drains_ >= tuning::kTrials ||
-          office_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
+          state_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
 }
 
 Seconds SaveSchedule::waited_for_room() const {
-  return office_.order().save_is_near() ? office_.context.now() - near_since_ : 0;
+  return state_.order().save_is_near() ? state_.context.now() - near_since_ : 0;
 }
 
 bool SaveSchedule::should_wait_for_room() const {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   if (!lacks_room_ || order.hurry() || frame_room_.wants_a_save()) return false;
-  const Seconds left = order.release_by() > 0 ? order.release_by() - office_.context.job_time()
-                                              : release_within(office_.context.settings());
+  const Seconds left = order.release_by() > 0 ? order.release_by() - state_.context.job_time()
+                                              : release_within(state_.context.settings());
   return waited_for_room() < tuning::kTimeToMakeRoom * left;
 }
 
 void SaveSchedule::bequeath(wire::Timers& timers) const {
-  const Seconds now = office_.context.now();
+  const Seconds now = state_.context.now();
   budget_.bequeath(timers);
   if (resizing_since_ != kNever) timers.set_resizing_for(now - resizing_since_);
   if (gives_way_since_ != kNever) timers.set_giving_way_for(now - gives_way_since_);
@@ -136,7 +136,7 @@ void SaveSchedule::bequeath(wire::Timers& timers) const {
 }
 
 void SaveSchedule::inherit(const wire::Timers& timers) {
-  const Seconds now = office_.context.now();
+  const Seconds now = state_.context.now();
   budget_.inherit(timers);
   if (timers.has_resizing_for()) resizing_since_ = now - timers.resizing_for();
   if (timers.has_giving_way_for()) gives_way_since_ = now - timers.giving_way_for();

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/frame_room.hpp"
 #include "protocol/coordinator/save/save_budget.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/copies/reconciler.hpp"
 
 namespace bellows::protocol {
@@ -10,7 +10,7 @@ namespace bellows::protocol {
 /// Keeps the clocks that say when a save is due, and how long it may be put off.
 class SaveSchedule {
  public:
-  explicit SaveSchedule(Office& office) : office_(office) {}
+  explicit SaveSchedule(CoordinatorState& state) : state_(state) {}
 
   /// To be called whenever the order or the tally may have changed.
   void watch();
@@ -44,12 +44,12 @@ class SaveSchedule {
   bool should_wait_for_room() const;
   void stop_giving_way();
 
-  Office& office_;
-  SaveBudget budget_{office_};
-  FrameRoom frame_room_{office_};
+  CoordinatorState& state_;
+  SaveBudget budget_{state_};
+  FrameRoom frame_room_{state_};
   bool lacks_room_ = false;
   /// A successor may find a save waiting for room already.
-  Seconds near_since_ = office_.context.now();
+  Seconds near_since_ = state_.context.now();
   Seconds resizing_since_ = kNever;   ///< The first resize since the last save.
   Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
   int given_up_for_drains_ = 0;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/coordinator/office/cover.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/facts.hpp"
+#include "protocol/coordinator/state/cover.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/tuning.hpp"
 
@@ -24,18 +24,18 @@ bool is_same(const std::optional<wire::Goal>& wanted, const wire::Goal& ordered)
   return key(wanted ? *wanted : wire::Goal::default_instance()) == key(ordered);
 }
 
-const wire::GoalTally* tally_for(const Office& office, const wire::Goal& goal) {
-  if (office.total == nullptr) return nullptr;
-  for (const auto& tally : office.total->goals()) {
+const wire::GoalTally* tally_for(const CoordinatorState& state, const wire::Goal& goal) {
+  if (state.total == nullptr) return nullptr;
+  for (const auto& tally : state.total->goals()) {
     if (tally.cut() == goal.cut() && tally.revision() == goal.revision()) return &tally;
   }
   return nullptr;
 }
 
-bool has_lost_a_node(const Office& office, std::uint64_t number) {
-  const auto layout = office.context.layout(number);
+bool has_lost_a_node(const CoordinatorState& state, std::uint64_t number) {
+  const auto layout = state.context.layout(number);
   return !layout || std::ranges::any_of(layout->nodes(), [&](NodeId node) {
-    return !office.context.view().is_working(node);
+    return !state.context.view().is_working(node);
   });
 }
 
@@ -47,45 +47,45 @@ void Saver::new_era() {
   failed_.clear();
   in_catalog_.clear();
   retry_at_ = 0;
-  office_.flaw.clear_cut();
+  state_.flaw.clear_cut();
 }
 
 void Saver::keep_restored(const wire::Cursor& cursor) {
-  const auto& record = office_.context.record();
-  wire::Goal& kept = *office_.edit_order().mutable_kept();
+  const auto& record = state_.context.record();
+  wire::Goal& kept = *state_.edit_order().mutable_kept();
   kept.set_cut(record.restore().cut());
   kept.set_step(cursor.step());
   kept.set_layout(record.layout().number());
   kept.set_source_layout(kept.layout());
   kept.set_keepers_too(true);
   kept.set_purpose(wire::REPAIR);
-  kept.set_is_open(!record.restore().packed());
+  kept.set_is_open(!record.restore().write_only());
   *kept.mutable_cursor() = cursor;
 }
 
 void Saver::inherit() {
-  if (office_.order().next().is_reported()) accept_next(true);
+  if (state_.order().next().is_reported()) accept_next(true);
 }
 
 std::optional<std::uint64_t> Saver::final_digest() const {
-  const auto& kept = office_.order().kept();
+  const auto& kept = state_.order().kept();
   return kept.cursor().finished() && kept.has_digest() ? kept.digest() : final_digest_;
 }
 
 // ---- Which cuts are wanted.
 
 Facts Saver::gather_facts() {
-  const auto& order = office_.order();
-  Facts facts = facts_of(office_);
+  const auto& order = state_.order();
+  Facts facts = facts_of(state_);
   schedule_.describe(facts);
-  facts.unused_ids = {office_.next_id(), office_.next_id()};
+  facts.unused_ids = {state_.next_id(), state_.next_id()};
   facts.saves.keep_failing = failures_ >= tuning::kSavesToRetire;
   facts.saves.is_next_accepted = is_accepting_ && order.has_next();
   facts.is_held_back = held_back_until_ && !facts.has_stopped &&
                        (facts.now < *held_back_until_ || !facts.saves.is_overdue);
   // A goal that has failed stands for a moment, so that every node has its try, and the first to
   // fail is not taken for the only one.
-  facts.is_pausing = !office_.context.due(retry_at_) || (is_accepting_ && !order.has_next());
+  facts.is_pausing = !state_.context.due(retry_at_) || (is_accepting_ && !order.has_next());
   for (const auto* goal : goals_of(order)) {
     if (!failed_.contains(goal->cut())) continue;
     if (!goal->has_cursor()) facts.is_pausing = true;
@@ -96,7 +96,7 @@ Facts Saver::gather_facts() {
   // save may be due for long, but not so often that a node would be retired for it.
   const bool may_risk_keepers = failures_ == 0 || (failures_ + 1 < tuning::kTrials &&
                                                    order.checkpoint_step() >= failed_step_);
-  const bool is_ending = order.cursor().finished() || office_.context.record().suspending();
+  const bool is_ending = order.cursor().finished() || state_.context.record().suspending();
   facts.checkpoint = {
       .is_wanted = checkpointer_.is_wanted(),
       .cut = order.checkpoint().cut(),
@@ -106,15 +106,15 @@ Facts Saver::gather_facts() {
       // Without a halt, an era with no live tiles is about to give way to one that repairs.
       .has_failed = facts.has_live_tiles
                         ? checkpointer_.has_last_failed()
-                        : office_.draft().has_halt() && (checkpointer_.has_last_failed() ||
-                                                         order.checkpoint().is_carried_over()),
+                        : state_.draft().has_halt() && (checkpointer_.has_last_failed() ||
+                                                        order.checkpoint().is_carried_over()),
       // If no node can be blamed for the failures, the last one must do without the shelves.
       .must_be_in_place = is_ending && facts.saves.keep_failing};
   return facts;
 }
 
 void Saver::reconcile_goals(bool may_wait) {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   Facts facts = gather_facts();
   facts.should_wait_for_room = facts.should_wait_for_room && may_wait;
   const Reconciled result = reconcile(
@@ -122,7 +122,7 @@ void Saver::reconcile_goals(bool may_wait) {
   schedule_.note(facts, result);
   set_goals(result.goals);
   if (result.wants_room != order.save_is_near())
-    office_.edit_order().set_save_is_near(result.wants_room);
+    state_.edit_order().set_save_is_near(result.wants_room);
   for (const auto* goal : goals_of(order)) {
     if (goal->cut() == result.checkpoints_cut) checkpointer_.begin(*goal);
   }
@@ -130,15 +130,15 @@ void Saver::reconcile_goals(bool may_wait) {
 }
 
 void Saver::set_goals(const Goals& goals) {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   if (is_same(goals.kept, order.kept()) && is_same(goals.next, order.next()) &&
       is_same(goals.for_disk, order.for_disk()))
     return;
-  if (goals.kept) *office_.edit_order().mutable_kept() = *goals.kept;
-  office_.edit_order().clear_next();
-  office_.edit_order().clear_for_disk();
-  if (goals.next) *office_.edit_order().mutable_next() = *goals.next;
-  if (goals.for_disk) *office_.edit_order().mutable_for_disk() = *goals.for_disk;
+  if (goals.kept) *state_.edit_order().mutable_kept() = *goals.kept;
+  state_.edit_order().clear_next();
+  state_.edit_order().clear_for_disk();
+  if (goals.next) *state_.edit_order().mutable_next() = *goals.next;
+  if (goals.for_disk) *state_.edit_order().mutable_for_disk() = *goals.for_disk;
   const auto is_closed = [&](std::uint64_t cut) {
     return std::ranges::none_of(goals_of(order), [&](const wire::Goal* goal) {
       return goal->cut() == cut && goal->is_open();
@@ -147,18 +147,18 @@ void Saver::set_goals(const Goals& goals) {
   std::erase_if(failed_, is_closed);
   std::erase_if(in_catalog_, [&](const auto& heard) { return is_closed(heard.first); });
   checkpointer_.goals_changed();
-  office_.needs_review = true;
-  office_.context.again();
+  state_.needs_review = true;
+  state_.context.again();
 }
 
 void Saver::withdraw_new_cuts() {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   set_goals({.kept = goal_if_any(order.kept()),
              .next = is_accepting_ ? goal_if_any(order.next()) : std::nullopt});
 }
 
 void Saver::withdraw_beyond_horizon() {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   const auto if_in_reach = [&](const wire::Goal& goal) {
     return goal.step() <= horizon_of(order) ? goal_if_any(goal) : std::nullopt;
   };
@@ -166,7 +166,7 @@ void Saver::withdraw_beyond_horizon() {
 }
 
 wire::Goal& Saver::edit(const wire::Goal& goal) {
-  auto& order = office_.edit_order();
+  auto& order = state_.edit_order();
   if (&goal == &order.kept()) return *order.mutable_kept();
   return &goal == &order.next() ? *order.mutable_next() : *order.mutable_for_disk();
 }
@@ -174,13 +174,13 @@ wire::Goal& Saver::edit(const wire::Goal& goal) {
 // ---- How they are getting on.
 
 void Saver::follow() {
-  const auto& order = office_.order();
+  const auto& order = state_.order();
   schedule_.watch();
-  if (office_.total != nullptr && office_.total->has_flaw()) note_flaw(office_.total->flaw());
+  if (state_.total != nullptr && state_.total->has_flaw()) note_flaw(state_.total->flaw());
   // Its copies of shadows will never be checked, so it may not wait for a review.
-  if (order.has_next() && is_aborted_plan(office_, order.next().layout()))
+  if (order.has_next() && is_aborted_plan(state_, order.next().layout()))
     set_goals({.kept = goal_if_any(order.kept()), .for_disk = goal_if_any(order.for_disk())});
-  if (!failed_.empty() && office_.context.due(retry_at_)) office_.needs_review = true;
+  if (!failed_.empty() && state_.context.due(retry_at_)) state_.needs_review = true;
   if (order.for_disk().is_open()) follow(order.for_disk());
   if (order.kept().is_open()) follow(order.kept());
   if (order.has_next()) follow(order.next());
@@ -188,24 +188,24 @@ void Saver::follow() {
 
 /// The next save mends it, since the node builds on none of its copies any more.
 void Saver::note_flaw(const wire::Flaw& flaw) {
-  if (flaw.cut() != office_.order().kept().cut() || flaw.cut() == office_.flaw.cut()) return;
-  if (flaw.what() != office_.flaw.what())
-    office_.chronicle.warn("saving again, because of a bad copy on " + flaw.what());
-  office_.flaw = flaw;
-  office_.needs_review = true;
+  if (flaw.cut() != state_.order().kept().cut() || flaw.cut() == state_.flaw.cut()) return;
+  if (flaw.what() != state_.flaw.what())
+    state_.event_log.warn("saving again, because of a bad copy on " + flaw.what());
+  state_.flaw = flaw;
+  state_.needs_review = true;
 }
 
 void Saver::follow(const wire::Goal& goal) {
-  const auto& order = office_.order();
-  const auto& latest = office_.next_cursor ? *office_.next_cursor : order.cursor();
+  const auto& order = state_.order();
+  const auto& latest = state_.next_cursor ? *state_.next_cursor : order.cursor();
   if (!goal.has_cursor() && latest.step() == goal.step()) *edit(goal).mutable_cursor() = latest;
-  const auto* tally = tally_for(office_, goal);
+  const auto* tally = tally_for(state_, goal);
   if (tally == nullptr) return;
   if (!tally->error().empty() && failed_.insert(goal.cut()).second) failed(goal, tally->error());
   // Until the switch, some holders may be outside the tally, and the plan may yet be aborted. And
   // the tally says nothing of what went with a leaver.
   if (!goal.has_cursor() || goal.layout() > order.cursor().layout() ||
-      has_lost_a_node(office_, goal.layout()))
+      has_lost_a_node(state_, goal.layout()))
     return;
   limit_waiting(goal, *tally);
   if (!tally->owners_hold()) return;
@@ -217,15 +217,15 @@ void Saver::follow(const wire::Goal& goal) {
     report_saved(goal);
     edit(goal).set_is_open(false);
     edit(goal).set_is_met(true);
-    office_.needs_review = true;
-    office_.context.again();
+    state_.needs_review = true;
+    state_.context.again();
   }
 }
 
 /// One that has its copies may wait for other reasons, which have limits of their own.
 void Saver::limit_waiting(const wire::Goal& goal, const wire::GoalTally& tally) {
   if (!goal.keepers_too() || is_accepting_ || failed_.contains(goal.cut()) ||
-      !is_on_two_nodes(office_, goal.layout()) ||
+      !is_on_two_nodes(state_, goal.layout()) ||
       (tally.all_hold() && (!is_itemised(goal) || has_its_copies(goal, tally))))
     return;
   if (const auto error = standstill_.review(goal, tally)) {
@@ -237,16 +237,16 @@ void Saver::limit_waiting(const wire::Goal& goal, const wire::GoalTally& tally) 
 /// A checkpoint of that cut waits for the next, for as long as there is hope: the node at fault may
 /// yet mend, or be retired.
 void Saver::failed(const wire::Goal& goal, const std::string& error) {
-  office_.chronicle.warn("a save failed on " + error);
-  const auto& record = office_.draft();
+  state_.event_log.warn("a save failed on " + error);
+  const auto& record = state_.draft();
   const bool is_retiring = std::ranges::any_of(record.members(), [&](const wire::Member& member) {
     return retirement_of(record, member.info().id()) != nullptr;
   });
   const bool is_hopeless = ++failures_ > tuning::kSavesToRetire && !is_retiring;
-  const auto& checkpoint = office_.order().checkpoint();
+  const auto& checkpoint = state_.order().checkpoint();
   if (is_hopeless && checkpoint.cut() == goal.cut() && !checkpoint.has_cursor())
     checkpointer_.fail(error);
-  retry_at_ = office_.context.after(tuning::kRetry);
+  retry_at_ = state_.context.after(tuning::kRetry);
   failed_step_ = goal.step();
 }
 
@@ -255,52 +255,52 @@ void Saver::owners_hold(const wire::Goal& goal, const wire::GoalTally& tally) {
   // While the tree changes, a tally by one shape can be older than the last by the other.
   if (!is_itemised(goal) && !in_catalog_.contains({goal.cut(), true}) &&
       in_catalog_.emplace(goal.cut(), keepers_too).second)
-    office_.catalog.hear_tally(cut_of(goal), *office_.context.layout(goal.layout()), keepers_too);
+    state_.catalog.hear_tally(cut_of(goal), *state_.context.layout(goal.layout()), keepers_too);
   if (goal.has_digest()) return;
   edit(goal).set_digest(tally.digest());
   if (goal.cursor().finished()) final_digest_ = tally.digest();
-  if (!office_.are_saves_on() && tally.error().empty()) failures_ = 0;
+  if (!state_.are_saves_on() && tally.error().empty()) failures_ = 0;
   checkpointer_.goals_changed();
-  office_.needs_review = true;
-  office_.context.again();
+  state_.needs_review = true;
+  state_.context.again();
 }
 
 bool Saver::is_in_catalog(const wire::Goal& goal, Cover needed) const {
-  return office_.catalog.cover(cut_of(goal)) >= needed &&
-         office_.catalog.cover(cut_of(goal), working_members(office_.draft())) >= needed;
+  return state_.catalog.cover(cut_of(goal)) >= needed &&
+         state_.catalog.cover(cut_of(goal), working_members(state_.draft())) >= needed;
 }
 
 /// Two of every tile, as far apart as the layout's. In a job of one node, one. In a drain, the old
 /// owners' copies count until the keepers have theirs.
 bool Saver::has_its_copies(const wire::Goal& goal, const wire::GoalTally& tally) const {
-  if (!is_on_two_nodes(office_, goal.layout()))
+  if (!is_on_two_nodes(state_, goal.layout()))
     return tally.all_hold() && is_in_catalog(goal, Cover::kOne);
   if (!is_in_catalog(goal, Cover::kTwo)) return false;
-  return tally.all_hold() || are_copies_apart(office_, cut_of(goal),
-                                              apartness_of(*office_.context.layout(goal.layout())));
+  return tally.all_hold() || are_copies_apart(state_, cut_of(goal),
+                                              apartness_of(*state_.context.layout(goal.layout())));
 }
 
 // ---- From the next cut to the kept one.
 
 bool Saver::is_held_up() const {
-  return office_.order().has_next() && office_.order().next().cut() == held_up_;
+  return state_.order().has_next() && state_.order().next().cut() == held_up_;
 }
 
 void Saver::review_next(const wire::GoalTally& tally) {
-  const auto& next = office_.order().next();
-  if (would_expose_needlessly(office_, next.layout())) return;
-  const bool is_disputed = next.step() >= first_step_to_repeat(office_.draft());
+  const auto& next = state_.order().next();
+  if (would_expose_needlessly(state_, next.layout())) return;
+  const bool is_disputed = next.step() >= first_step_to_repeat(state_.draft());
   const bool must_wait =
-      next.step() > std::min(office_.first_unsafe_snapshot, office_.first_unpublished_snapshot) ||
-      (is_disputed && office_.has_time_for_audits());
+      next.step() > std::min(state_.first_unsafe_snapshot, state_.first_unpublished_snapshot) ||
+      (is_disputed && state_.has_time_for_audits());
   held_up_ = must_wait ? next.cut() : 0;
   if (must_wait) return;
   pinned_ = next.cut();
   const bool has_copies = has_its_copies(next, tally);
-  if (has_copies && !awaits_checkpoint(office_, next.layout())) return accept_next(true);
+  if (has_copies && !awaits_checkpoint(state_, next.layout())) return accept_next(true);
   if (one_copy_will_do_ == next.cut() && is_in_catalog(next, Cover::kOne))
     return accept_next(has_copies);
-  if (office_.order().hurry()) vouch_for(next);
+  if (state_.order().hurry()) vouch_for(next);
 }
 
 /// A leaver that is late may be killed, with the kept cut. This one would then do, though it has
@@ -308,14 +308,14 @@ void Saver::review_next(const wire::GoalTally& tally) {
 void Saver::vouch_for(const wire::Goal& goal) {
   if (vouched_for_ == goal.cut() || !is_in_catalog(goal, Cover::kOne)) return;
   vouched_for_ = goal.cut();
-  office_.safekeeping.when_safe([this, cut = cut_of(goal)] {
-    if (cut_of(office_.order().next()) == cut && office_.is_running())
-      office_.changes.vouch_for_save(cut.step);
+  state_.safekeeping.when_safe([this, cut = cut_of(goal)] {
+    if (cut_of(state_.order().next()) == cut && state_.is_running())
+      state_.changes.vouch_for_save(cut.step);
   });
 }
 
 bool Saver::accept_one_copy() {
-  const auto& next = office_.order().next();
+  const auto& next = state_.order().next();
   one_copy_will_do_ = next.cut();
   return is_accepting_ || (next.cut() != 0 && pinned_ == next.cut() && !failed_.contains(pinned_));
 }
@@ -323,49 +323,49 @@ bool Saver::accept_one_copy() {
 /// Nodes drop the old cut when they hear of this, so a successor must be able to find it out, and
 /// the output up to it must outlive this node, as no replay will give it again.
 void Saver::accept_next(bool has_its_copies) {
-  const auto& next = office_.order().next();
+  const auto& next = state_.order().next();
   BELLOWS_CHECK(!is_accepting_ && next.has_cursor() && next.keepers_too());
   if (has_its_copies) report_saved(next);
   failures_ = 0;
   is_accepting_ = true;
   const auto replace_kept = [this, cut = cut_of(next)] {
     is_accepting_ = false;
-    office_.needs_review = true;
-    if (cut_of(office_.order().next()) != cut) return;
-    *office_.edit_order().mutable_kept() = office_.order().next();
-    office_.edit_order().clear_next();
-    office_.edit_order().set_saved_step(office_.saved_step);
+    state_.needs_review = true;
+    if (cut_of(state_.order().next()) != cut) return;
+    *state_.edit_order().mutable_kept() = state_.order().next();
+    state_.edit_order().clear_next();
+    state_.edit_order().set_saved_step(state_.saved_step);
   };
-  const auto secure_output = [this, replace_kept] { office_.safekeeping.when_safe(replace_kept); };
-  const bool has_two = has_its_copies && is_on_two_nodes(office_, next.layout());
-  const bool exposes = office_.saved_step > 0 && !has_two && report_exposed(office_, next.step());
-  exposes ? office_.scribe.when_published(secure_output) : secure_output();
+  const auto secure_output = [this, replace_kept] { state_.safekeeping.when_safe(replace_kept); };
+  const bool has_two = has_its_copies && is_on_two_nodes(state_, next.layout());
+  const bool exposes = state_.saved_step > 0 && !has_two && report_exposed(state_, next.step());
+  exposes ? state_.record_writer.when_published(secure_output) : secure_output();
 }
 
 void Saver::report_saved(const wire::Goal& goal) {
   if (goal.is_reported()) return;
   is_repair(goal) ? schedule_.repaired() : schedule_.succeeded();
   edit(goal).set_is_reported(true);
-  if (!is_on_two_nodes(office_, goal.layout())) return;
-  if (goal.step() <= office_.saved_step) {
+  if (!is_on_two_nodes(state_, goal.layout())) return;
+  if (goal.step() <= state_.saved_step) {
     if (!is_repair(goal)) return;
     // A leaver that is cut off has no other way to learn that its copies can be spared.
-    auto event = office_.chronicle.event("repaired");
+    auto event = state_.event_log.event("repaired");
     event.set_step(goal.step());
-    return office_.chronicle.log(std::move(event));
+    return state_.event_log.log(std::move(event));
   }
   // One that was kept with one copy may get its second only after a grow. The next is due at once.
-  if (&goal == &office_.order().kept() && office_.has_outgrown_save()) return;
-  BELLOWS_CHECK(goal.has_cursor() && goal.layout() <= office_.order().cursor().layout());
+  if (&goal == &state_.order().kept() && state_.has_outgrown_save()) return;
+  BELLOWS_CHECK(goal.has_cursor() && goal.layout() <= state_.order().cursor().layout());
   BELLOWS_CHECK(is_in_catalog(goal, Cover::kTwo));
-  office_.saved_step = goal.step();
-  auto event = office_.chronicle.event("saved");
+  state_.saved_step = goal.step();
+  auto event = state_.event_log.event("saved");
   event.set_step(goal.step());
-  office_.chronicle.log(std::move(event));
-  if (&goal != &office_.order().kept()) return;
-  office_.safekeeping.when_safe([this, step = goal.step()] {
-    if (office_.saved_step == step && office_.order().kept().step() == step)
-      office_.edit_order().set_saved_step(step);
+  state_.event_log.log(std::move(event));
+  if (&goal != &state_.order().kept()) return;
+  state_.safekeeping.when_safe([this, step = goal.step()] {
+    if (state_.saved_step == step && state_.order().kept().step() == step)
+      state_.edit_order().set_saved_step(step);
   });
 }
 

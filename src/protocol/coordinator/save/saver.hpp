@@ -5,9 +5,9 @@
 #include <set>
 #include <tuple>
 
-#include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/save/save_schedule.hpp"
 #include "protocol/coordinator/save/standstill.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 
 namespace bellows::protocol {
@@ -16,8 +16,8 @@ namespace bellows::protocol {
 /// when the catalog knows of two copies of every tile.
 class Saver {
  public:
-  Saver(Office& office, Checkpointer& checkpointer)
-      : office_(office), checkpointer_(checkpointer) {}
+  Saver(CoordinatorState& state, Checkpointer& checkpointer)
+      : state_(state), checkpointer_(checkpointer) {}
 
   void new_era();
   /// After a recovery from memory: the cut that was restored is the kept one.
@@ -71,10 +71,10 @@ class Saver {
   void accept_next(bool has_its_copies);
   void report_saved(const wire::Goal& goal);
 
-  Office& office_;
+  CoordinatorState& state_;
   Checkpointer& checkpointer_;
-  SaveSchedule schedule_{office_};
-  Standstill standstill_{office_};
+  SaveSchedule schedule_{state_};
+  Standstill standstill_{state_};
   std::optional<Seconds> held_back_until_;
   bool is_accepting_ =
       false;  ///< The next cut's events are being made safe, so that it can be kept.

@@ -12,9 +12,9 @@ namespace bellows::protocol {
 
 std::optional<std::string> Standstill::review(const wire::Goal& goal,
                                               const wire::GoalTally& tally) {
-  const auto& context = office_.context;
-  const auto& order = office_.order();
-  if (office_.total->step().traffic().save_bytes() > 0) sent_at_ = context.now();
+  const auto& context = state_.context;
+  const auto& order = state_.order();
+  if (state_.total->step().traffic().save_bytes() > 0) sent_at_ = context.now();
   // Once all nodes have their copies, only their inventories are awaited, and those are repeated.
   const Seconds patience = std::ldexp(tuning::kTrials * context.failure_timeout() +
                                           (tally.all_hold() ? 0 : tuning::kMostAtRisk / 2),
@@ -30,7 +30,7 @@ std::optional<std::string> Standstill::review(const wire::Goal& goal,
 
   std::size_t copies = 0;
   if (is_itemised(goal)) {
-    for (const auto& holders : office_.catalog.holders(cut_of(goal))) copies += holders.size();
+    for (const auto& holders : state_.catalog.holders(cut_of(goal))) copies += holders.size();
   }
   std::erase_if(looks_, [&](const auto& look) {
     return look.first != order.kept().cut() && look.first != order.next().cut();
@@ -47,11 +47,11 @@ std::optional<std::string> Standstill::review(const wire::Goal& goal,
 }
 
 std::string Standstill::describe(const wire::Goal& goal, const wire::GoalTally& tally) const {
-  const auto layout = office_.context.layout(goal.layout());
-  const auto holders = office_.catalog.holders(cut_of(goal));
+  const auto layout = state_.context.layout(goal.layout());
+  const auto holders = state_.catalog.holders(cut_of(goal));
   for (TileId tile = 0; layout && is_itemised(goal) && tile < holders.size(); ++tile) {
     for (const NodeId node : {owner_of(*layout, tile), keeper_of(*layout, tile)}) {
-      const auto* member = office_.context.view().member(node);
+      const auto* member = state_.context.view().member(node);
       if (member != nullptr && std::ranges::count(holders[tile], node) == 0)
         return fmt::format("node {} has not listed tile {}", member->info().name(), tile);
     }

@@ -6,7 +6,7 @@
 #include <string>
 #include <tuple>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -15,7 +15,7 @@ namespace bellows::protocol {
 /// tell that the catalog has not heard of what it holds.
 class Standstill {
  public:
-  explicit Standstill(Office& office) : office_(office) {}
+  explicit Standstill(CoordinatorState& state) : state_(state) {}
 
   /// To be called often for an open goal. Says what it lacks, once it should be given up.
   std::optional<std::string> review(const wire::Goal& goal, const wire::GoalTally& tally);
@@ -30,7 +30,7 @@ class Standstill {
 
   std::string describe(const wire::Goal& goal, const wire::GoalTally& tally) const;
 
-  Office& office_;
+  CoordinatorState& state_;
   std::map<std::uint64_t, Look> looks_;  ///< The last at each cut.
   Seconds sent_at_ = -kNever;            ///< When a superstep last carried bytes of a save.
   int times_ = 0;  ///< Each doubles the patience, in case the job is only very slow.

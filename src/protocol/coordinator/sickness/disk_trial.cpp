@@ -8,8 +8,8 @@
 namespace bellows::protocol {
 
 void DiskTrial::open(wire::DiskTrial task, NodeId accused, std::string complaint) {
-  BELLOWS_CHECK(!office_.order().has_trial());
-  *office_.edit_order().mutable_trial() = std::move(task);
+  BELLOWS_CHECK(!state_.order().has_trial());
+  *state_.edit_order().mutable_trial() = std::move(task);
   accused_ = accused;
   complaint_ = std::move(complaint);
   times_alone_ = 0;
@@ -17,16 +17,16 @@ void DiskTrial::open(wire::DiskTrial task, NodeId accused, std::string complaint
 }
 
 void DiskTrial::begin_round() {
-  id_ = office_.next_id();
-  office_.edit_order().mutable_trial()->set_id(id_);
+  id_ = state_.next_id();
+  state_.edit_order().mutable_trial()->set_id(id_);
   // A node whose disk hangs says so in good time. One that says nothing is the detector's business.
-  round_ends_ = office_.context.after(1.5 * office_.context.shared_disk().hang_time());
+  round_ends_ = state_.context.after(1.5 * state_.context.shared_disk().hang_time());
 }
 
 DiskTrial::Round DiskTrial::count() const {
   Round round;
-  for (const auto& member : office_.draft().members()) {
-    const auto& answer = office_.report_of(member.info().id()).trial();
+  for (const auto& member : state_.draft().members()) {
+    const auto& answer = state_.report_of(member.info().id()).trial();
     if (answer.id() != id_) {
       round.is_whole = false;
       continue;
@@ -51,7 +51,7 @@ bool DiskTrial::has_failed_alone(const Round& round) const {
   // On a disk that is all but full, one file fits and the others do not.
   if (round.succeeded == nullptr || round.accused->is_out_of_room()) return false;
   if (!round.accused->hangs()) return true;
-  const Seconds hang_time = office_.context.shared_disk().hang_time();
+  const Seconds hang_time = state_.context.shared_disk().hang_time();
   const Seconds silent = round.accused->took_s();
   // On a disk that is slow for all, some are just in time and some just too late.
   if (round.took >= hang_time / 4 || silent <= 2 * round.slowest_call) return false;
@@ -59,10 +59,10 @@ bool DiskTrial::has_failed_alone(const Round& round) const {
   // And one that has no part to write finds it quick. That is no evidence against several who have.
   const auto hangs_too = [&](const wire::Member& member) {
     return member.info().id() != accused_ &&
-           !office_.report_of(member.info().id()).disk_trouble().empty();
+           !state_.report_of(member.info().id()).disk_trouble().empty();
   };
-  return office_.order().trial().task() != wire::DiskTrial::WRITE || round.since_part < silent ||
-         std::ranges::none_of(office_.draft().members(), hangs_too);
+  return state_.order().trial().task() != wire::DiskTrial::WRITE || round.since_part < silent ||
+         std::ranges::none_of(state_.draft().members(), hangs_too);
 }
 
 std::optional<DiskTrial::Verdict> DiskTrial::review() {
@@ -70,7 +70,7 @@ std::optional<DiskTrial::Verdict> DiskTrial::review() {
   const Round round = count();
   const bool has_failed = round.accused != nullptr && !round.accused->error().empty();
   const bool is_clear = round.accused != nullptr && (!has_failed || round.succeeded != nullptr);
-  if (!is_clear && !round.is_whole && !office_.context.due(round_ends_)) return std::nullopt;
+  if (!is_clear && !round.is_whole && !state_.context.due(round_ends_)) return std::nullopt;
 
   Verdict verdict{.accused = accused_, .found_damage = round.found_damage};
   if (round.succeeded != nullptr) verdict.witness = round.succeeded->info().id();
@@ -87,7 +87,7 @@ std::optional<DiskTrial::Verdict> DiskTrial::review() {
   } else if (has_failed) {
     verdict.finding = Finding::kFailsEverywhere;
   }
-  office_.edit_order().clear_trial();
+  state_.edit_order().clear_trial();
   return verdict;
 }
 

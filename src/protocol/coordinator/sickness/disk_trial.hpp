@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
 
@@ -26,11 +26,11 @@ class DiskTrial {
     int found_damage = 0;  ///< By so many nodes.
   };
 
-  explicit DiskTrial(Office& office) : office_(office) {}
+  explicit DiskTrial(CoordinatorState& state) : state_(state) {}
 
   void open(wire::DiskTrial task, NodeId accused, std::string complaint);
   /// A new era closes it.
-  bool is_open() const { return id_ != 0 && office_.order().trial().id() == id_; }
+  bool is_open() const { return id_ != 0 && state_.order().trial().id() == id_; }
   /// Gives the verdict once, and that closes the trial.
   std::optional<Verdict> review();
 
@@ -49,7 +49,7 @@ class DiskTrial {
   Round count() const;
   bool has_failed_alone(const Round& round) const;
 
-  Office& office_;
+  CoordinatorState& state_;
   std::uint64_t id_ = 0;
   NodeId accused_ = 0;
   std::string complaint_;

@@ -12,13 +12,13 @@ namespace bellows::protocol {
 namespace {
 
 /// Job time may jump when a job has lost all its nodes, so one from the future is as good as old.
-bool is_remembered(const Office& office, const wire::Retirement& retirement) {
-  return std::abs(office.context.job_time() - retirement.at()) < tuning::kRetirementMemory ||
-         retirement.has_on_trial() || find_member(office.draft(), retirement.id()) != nullptr;
+bool is_remembered(const CoordinatorState& state, const wire::Retirement& retirement) {
+  return std::abs(state.context.job_time() - retirement.at()) < tuning::kRetirementMemory ||
+         retirement.has_on_trial() || find_member(state.draft(), retirement.id()) != nullptr;
 }
 
-wire::Retirement& edit_retirement(Office& office, NodeId node) {
-  auto& all = office.changes.edit_retirements();
+wire::Retirement& edit_retirement(CoordinatorState& state, NodeId node) {
+  auto& all = state.changes.edit_retirements();
   const auto found =
       std::find_if(all.begin(), all.end(), [&](const auto& one) { return one.id() == node; });
   BELLOWS_CHECK(found != all.end());
@@ -38,26 +38,26 @@ int half_left(const Toll& toll) {
 
 /// The bound on retirements is for naming nodes sick. A second try at one call at a time costs a
 /// job that has nodes to spare no more than a rollback.
-bool may_try_past_bound(const Office& office) {
-  const auto& all = office.draft().retirements();
-  Toll toll = toll_of(office, false);
+bool may_try_past_bound(const CoordinatorState& state) {
+  const auto& all = state.draft().retirements();
+  Toll toll = toll_of(state, false);
   toll.gone += static_cast<int>(std::ranges::count_if(
-      all, [&](const auto& one) { return one.is_past_bound() && is_remembered(office, one); }));
+      all, [&](const auto& one) { return one.is_past_bound() && is_remembered(state, one); }));
   return half_left(toll) > 0 && std::ranges::none_of(all, &wire::Retirement::has_on_trial);
 }
 
 /// Null if no more may be retired.
-wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node,
+wire::Retirement* add_retirement(CoordinatorState& state, const wire::NodeInfo& node,
                                  bool is_of_no_use = false) {
-  const auto* member = find_member(office.draft(), node.id());
+  const auto* member = find_member(state.draft(), node.id());
   // However many newcomers are turned away, the job keeps the nodes that it has.
   const bool is_working = member == nullptr || member->working();
-  const bool is_past_bound = is_working && retirements_left(office) == 0;
+  const bool is_past_bound = is_working && retirements_left(state) == 0;
   if (is_past_bound && !is_of_no_use) return nullptr;
-  const int others = count_well_besides(office.draft(), node.id());
-  if (others == 0 && (is_working || office.draft().members_size() == 1)) return nullptr;
-  auto& all = office.changes.edit_retirements();
-  erase_if(all, [&](const auto& one) { return !is_remembered(office, one); });
+  const int others = count_well_besides(state.draft(), node.id());
+  if (others == 0 && (is_working || state.draft().members_size() == 1)) return nullptr;
+  auto& all = state.changes.edit_retirements();
+  erase_if(all, [&](const auto& one) { return !is_remembered(state, one); });
   auto* retirement = all.Add();
   retirement->set_id(node.id());
   retirement->set_name(node.name());
@@ -65,36 +65,37 @@ wire::Retirement* add_retirement(Office& office, const wire::NodeInfo& node,
   retirement->set_was_working(is_working);
   retirement->set_is_past_bound(is_past_bound);
   retirement->set_members_before(others + 1);
-  retirement->set_at(office.context.job_time());
+  retirement->set_at(state.context.job_time());
   retirement->set_is_wanted_back(member != nullptr && member->has_deadline());
-  office.needs_review = true;
+  state.needs_review = true;
   return retirement;
 }
 
 }  // namespace
 
-bool retire(Office& office, NodeId node, const std::string& evidence, wire::Retirement::How how) {
-  const auto* member = find_member(office.draft(), node);
+bool retire(CoordinatorState& state, NodeId node, const std::string& evidence,
+            wire::Retirement::How how) {
+  const auto* member = find_member(state.draft(), node);
   if (member == nullptr) return true;
-  if (const auto* known = retirement_of(office.draft(), node)) {
-    if (how > known->how()) edit_retirement(office, node).set_how(how);
+  if (const auto* known = retirement_of(state.draft(), node)) {
+    if (how > known->how()) edit_retirement(state, node).set_how(how);
     return true;
   }
-  auto* retirement = add_retirement(office, member->info());
+  auto* retirement = add_retirement(state, member->info());
   if (retirement == nullptr) return false;
   retirement->set_evidence(evidence);
   retirement->set_how(how);
-  office.changes.announce("sick", retirement->name(), evidence);
+  state.changes.announce("sick", retirement->name(), evidence);
   return true;
 }
 
-bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault& fault,
+bool put_on_trial(CoordinatorState& state, const wire::NodeInfo& node, const wire::Fault& fault,
                   bool is_given_up) {
-  const bool is_known = retirement_of(office.draft(), node.id()) != nullptr;
+  const bool is_known = retirement_of(state.draft(), node.id()) != nullptr;
   const bool has_failed = fault.running_s() == 0;
-  const bool goes_anyway = has_failed || is_given_up || may_try_past_bound(office);
+  const bool goes_anyway = has_failed || is_given_up || may_try_past_bound(state);
   auto* retirement =
-      is_known ? &edit_retirement(office, node.id()) : add_retirement(office, node, goes_anyway);
+      is_known ? &edit_retirement(state, node.id()) : add_retirement(state, node, goes_anyway);
   if (retirement == nullptr) return false;
   retirement->set_has_failed(has_failed);
   retirement->set_evidence(fault.running_s() > 0
@@ -106,20 +107,20 @@ bool put_on_trial(Office& office, const wire::NodeInfo& node, const wire::Fault&
   return true;
 }
 
-void convict(Office& office, NodeId node) {
-  const bool was_set_aside = is_set_aside(office.draft(), node);
-  auto& retirement = edit_retirement(office, node);
+void convict(CoordinatorState& state, NodeId node) {
+  const bool was_set_aside = is_set_aside(state.draft(), node);
+  auto& retirement = edit_retirement(state, node);
   BELLOWS_CHECK(retirement.has_on_trial());
   retirement.clear_on_trial();
-  retirement.set_at(office.context.job_time());
+  retirement.set_at(state.context.job_time());
   retirement.set_evidence(retirement.evidence() + ", which did not happen on another node");
   if (!retirement.is_past_bound())
-    office.changes.announce("sick", retirement.name(), retirement.evidence());
-  if (was_set_aside) office.changes.announce("lost", retirement.name(), retirement.evidence());
+    state.changes.announce("sick", retirement.name(), retirement.evidence());
+  if (was_set_aside) state.changes.announce("lost", retirement.name(), retirement.evidence());
 }
 
-void acquit(Office& office, NodeId node) {
-  erase_if(office.changes.edit_retirements(), [&](const auto& one) { return one.id() == node; });
+void acquit(CoordinatorState& state, NodeId node) {
+  erase_if(state.changes.edit_retirements(), [&](const auto& one) { return one.id() == node; });
 }
 
 bool is_set_aside(const wire::Record& record, NodeId node) {
@@ -128,14 +129,14 @@ bool is_set_aside(const wire::Record& record, NodeId node) {
          !retirement->is_wanted_back();
 }
 
-Toll toll_of(const Office& office, bool only_failures) {
-  const auto& record = office.draft();
+Toll toll_of(const CoordinatorState& state, bool only_failures) {
+  const auto& record = state.draft();
   Toll toll;
   Seconds first_at = kNever;
   int largest = 0;
   for (const auto& one : record.retirements()) {
     const bool counts = only_failures ? one.has_failed() : !one.is_past_bound();
-    if (!counts || !one.was_working() || !is_remembered(office, one)) continue;
+    if (!counts || !one.was_working() || !is_remembered(state, one)) continue;
     ++toll.retired;
     first_at = std::min(first_at, one.at());
     largest = std::max(largest, static_cast<int>(one.members_before()));
@@ -152,32 +153,32 @@ Toll toll_of(const Office& office, bool only_failures) {
   return toll;
 }
 
-int retirements_left(const Office& office) {
-  const Toll toll = toll_of(office, false);
+int retirements_left(const CoordinatorState& state) {
+  const Toll toll = toll_of(state, false);
   return std::max(0, std::min(toll.most - toll.retired, half_left(toll)));
 }
 
-std::vector<wire::Retirement> overdue_retirements(const Office& office) {
+std::vector<wire::Retirement> overdue_retirements(const CoordinatorState& state) {
   std::vector<wire::Retirement> overdue;
-  for (const auto& retirement : office.draft().retirements()) {
-    const Seconds age = office.context.job_time() - retirement.at();
+  for (const auto& retirement : state.draft().retirements()) {
+    const Seconds age = state.context.job_time() - retirement.at();
     const bool is_due = retirement.how() == wire::Retirement::LOSE ||
-                        age > tuning::kSickDrain * release_within(office.context.settings());
-    if (is_due && find_member(office.draft(), retirement.id()) != nullptr)
+                        age > tuning::kSickDrain * release_within(state.context.settings());
+    if (is_due && find_member(state.draft(), retirement.id()) != nullptr)
       overdue.push_back(retirement);
   }
   return overdue;
 }
 
-void note_wanted_back(Office& office, NodeId node) {
-  if (retirement_of(office.draft(), node) != nullptr)
-    edit_retirement(office, node).set_is_wanted_back(true);
+void note_wanted_back(CoordinatorState& state, NodeId node) {
+  if (retirement_of(state.draft(), node) != nullptr)
+    edit_retirement(state, node).set_is_wanted_back(true);
 }
 
-std::optional<std::string> why_unwelcome(const Office& office, const std::string& name) {
-  for (const auto& retirement : office.draft().retirements()) {
+std::optional<std::string> why_unwelcome(const CoordinatorState& state, const std::string& name) {
+  for (const auto& retirement : state.draft().retirements()) {
     if (retirement.name() != name || retirement.has_on_trial()) continue;
-    if (!is_remembered(office, retirement)) continue;
+    if (!is_remembered(state, retirement)) continue;
     return fmt::format(
         "a node named '{}' was just retired as sick ({}); mend that, then start it under another "
         "--name or wait ten minutes",

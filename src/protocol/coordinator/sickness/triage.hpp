@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/sickness/disk_trial.hpp"
 
 namespace bellows::protocol {
@@ -16,7 +16,7 @@ namespace bellows::protocol {
 /// opinion is that the others report none. For the shared disk it takes a trial.
 class Triage {
  public:
-  Triage(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+  Triage(CoordinatorState& state, const Survey& survey) : state_(state), survey_(survey) {}
 
   void review();
 
@@ -31,13 +31,13 @@ class Triage {
   void retire_writer(NodeId node, const std::string& evidence);
   void keep(NodeId node, const std::string& evidence);
 
-  Office& office_;
+  CoordinatorState& state_;
   const Survey& survey_;
   std::vector<NodeId> failing_;  ///< At chores.
   Seconds failing_since_ = kNever;
-  DiskTrial trial_{office_};
+  DiskTrial trial_{state_};
   std::map<NodeId, Seconds> next_trial_;
-  Seconds history_was_well_at_ = office_.context.now();
+  Seconds history_was_well_at_ = state_.context.now();
   bool was_in_trouble_ = false;  ///< The history, at the last review.
 };
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
 #include "protocol/coordinator/sickness/triage.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/parts.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -19,8 +19,8 @@ class Checkpointer {
  public:
   using Done = std::function<void(Step step, const std::string& error)>;
 
-  Checkpointer(Office& office, Triage& triage)
-      : office_(office), triage_(triage), tasks_(office.context.world()) {}
+  Checkpointer(CoordinatorState& state, Triage& triage)
+      : state_(state), triage_(triage), tasks_(state.context.world()) {}
 
   /// `done` hears of a checkpoint that begins after this call.
   void request(Done done, bool between_iterations = false);
@@ -59,9 +59,7 @@ class Checkpointer {
   /// Gives up the one under way. Whoever waits for it waits for the next.
   void abandon();
   void fail(const std::string& error);
-  bool has_just_failed() const {
-    return office_.context.now() < failed_at_ + tuning::kLongestRetry;
-  }
+  bool has_just_failed() const { return state_.context.now() < failed_at_ + tuning::kLongestRetry; }
   bool has_last_failed() const { return has_last_failed_; }
   bool is_written_by(NodeId node) const;
 
@@ -77,7 +75,7 @@ class Checkpointer {
 
  private:
   struct Attempt {
-    Attempt(Office& office, const wire::Writing& order);
+    Attempt(CoordinatorState& state, const wire::Writing& order);
 
     wire::Manifest manifest;
     Parts parts;
@@ -90,7 +88,7 @@ class Checkpointer {
     Seconds written_at = kNever;  ///< When its last part was.
   };
 
-  bool is_stopping() const { return office_.is_ending() || office_.draft().restore().packed(); }
+  bool is_stopping() const { return state_.is_ending() || state_.draft().restore().write_only(); }
   bool is_due() const;
   bool awaits_room() const { return room_ == Room::kBeingMade || room_ == Room::kBeingJudged; }
   bool is_between_iterations() const;
@@ -109,7 +107,7 @@ class Checkpointer {
   void finish(const std::vector<Step>& others_kept);
   void clear_attempt();
 
-  Office& office_;
+  CoordinatorState& state_;
   Triage& triage_;
   Tasks tasks_;
   std::vector<Done> waiting_;

@@ -3,7 +3,7 @@
 #include <string>
 #include <utility>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 
 namespace bellows::protocol {
@@ -12,7 +12,7 @@ namespace bellows::protocol {
 /// at every review, until it has succeeded.
 class DiskTask {
  public:
-  explicit DiskTask(Office& office) : office_(office) {}
+  explicit DiskTask(CoordinatorState& state) : state_(state) {}
 
   /// Of the last try.
   const std::string& error() const { return error_; }
@@ -22,10 +22,10 @@ class DiskTask {
   /// Does nothing during a try, or soon after one that failed. `done` is given what `work` returns.
   template <class Work, class Done>
   void run(const char* name, Work work, Done done) {
-    if (is_busy_ || !office_.context.due(next_try_)) return;
+    if (is_busy_ || !state_.context.due(next_try_)) return;
     is_busy_ = true;
-    const auto warily = [work = std::move(work), self = office_.context.self(),
-                         disk = office_.context.config().job_disk] {
+    const auto warily = [work = std::move(work), self = state_.context.self(),
+                         disk = state_.context.config().job_disk] {
       try {
         return work();
       } catch (const Damage&) {
@@ -33,20 +33,20 @@ class DiskTask {
         throw;
       }
     };
-    office_.context.shared_disk().use(tasks_, name, warily, [this, done](auto result) {
+    state_.context.shared_disk().use(tasks_, name, warily, [this, done](auto result) {
       is_busy_ = false;
-      office_.needs_review = true;
+      state_.needs_review = true;
       error_ = result.error;
       if (result.is_damage) ++times_damaged_;
       if (result.value) return done(std::move(*result.value));
       ++failures_;
-      next_try_ = office_.context.after(tuning::kRetry);
+      next_try_ = state_.context.after(tuning::kRetry);
     });
   }
 
  private:
-  Office& office_;
-  Tasks tasks_{office_.context.world()};
+  CoordinatorState& state_;
+  Tasks tasks_{state_.context.world()};
   bool is_busy_ = false;
   Seconds next_try_ = 0;
   std::string error_;

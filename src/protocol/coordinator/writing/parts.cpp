@@ -16,13 +16,13 @@ using Report = wire::PartReport;
 
 /// For a successor, an owner's part is written if that node has been let off work and no extra has
 /// its tiles. But since an earlier era it may have been lost.
-Parts::Parts(Office& office, std::string name)
-    : office_(office),
+Parts::Parts(CoordinatorState& state, std::string name)
+    : state_(state),
       name_(std::move(name)),
-      owners_(tiles_of_owners(office.context, order())),
+      owners_(tiles_of_owners(state.context, order())),
       owner_count_(owners_.size()),
-      owner_of_(office.context.tile_count()),
-      is_written_(office.context.tile_count()) {
+      owner_of_(state.context.tile_count()),
+      is_written_(state.context.tile_count()) {
   std::vector<bool> has_extra(owner_of_.size());
   for (const auto& extra : order().extras()) {
     for (const TileId tile : extra.tiles()) {
@@ -32,7 +32,7 @@ Parts::Parts(Office& office, std::string name)
   }
   for (const auto& [owner, tiles] : owners_) {
     largest_part_ = std::max(largest_part_, tiles.size());
-    const auto* member = find_member(office.draft(), owner);
+    const auto* member = find_member(state.draft(), owner);
     const bool was_let_off = !order().is_carried_over() && !order().is_of_kept_save() &&
                              (member == nullptr || !member->working()) &&
                              std::ranges::none_of(tiles, [&](TileId it) { return has_extra[it]; });
@@ -45,16 +45,16 @@ Parts::Parts(Office& office, std::string name)
   index_extras();
 }
 
-void Parts::begin_again(Office& office, const std::string& name) {
-  for (auto& extra : *writing_named(&office.edit_order(), name).mutable_extras()) {
-    if (find_member(office.draft(), extra.node()) != nullptr) extra.set_stage(Extra::HOLDS);
+void Parts::begin_again(CoordinatorState& state, const std::string& name) {
+  for (auto& extra : *writing_named(&state.edit_order(), name).mutable_extras()) {
+    if (find_member(state.draft(), extra.node()) != nullptr) extra.set_stage(Extra::HOLDS);
   }
 }
 
 // ---- The parts, and who has what.
 
 const Report& Parts::report_of(NodeId node, PartId part) const {
-  for (const auto& report : office_.report_under_order(node).parts()) {
+  for (const auto& report : state_.report_under_order(node).parts()) {
     if (report.part() == part && report.checkpoint() == name_ &&
         report.rewrites() == order().rewrites())
       return report;
@@ -138,7 +138,7 @@ void Parts::hear_reports() {
   for (const Part& part : open_parts()) {
     const auto& report = report_of(part);
     if (report.state() != Report::BUSY || last_words_.contains(part.id)) {
-      if (const auto* member = find_member(office_.draft(), part.node))
+      if (const auto* member = find_member(state_.draft(), part.node))
         last_words_[part.id] = {member->info().name(), report};
     }
     if (part.is_owners() && report.state() == Report::FAILED) refused_.insert(part.node);
@@ -152,7 +152,7 @@ void Parts::hear_reports() {
 }
 
 std::vector<std::uint32_t> Parts::list_units() const {
-  auto units = office_.measured_lists;
+  auto units = state_.measured_lists;
   units.resize(is_written_.size());
   for (const auto& [tile, written] : list_units_) units[tile] = written;
   if (std::ranges::none_of(units, std::identity())) units.clear();
@@ -170,8 +170,8 @@ void Parts::note_written(const Part& part) {
   } else if (order().keepers_stay()) {
     edit_order().add_written_by(part.node);
   }
-  last_written_at_ = office_.context.job_time();
-  office_.outdone.erase(part.node);
+  last_written_at_ = state_.context.job_time();
+  state_.outdone.erase(part.node);
   last_words_.erase(part.id);
 }
 
@@ -182,7 +182,7 @@ bool Parts::is_of_use(const Extra& extra) {
   const auto& report = report_of(extra.node(), extra.part());
   const bool is_fetching = extra.stage() == Extra::FETCHES;
   if ((!report.holds() && report.state() != Report::BUSY) ||
-      (is_fetching && office_.report_under_order(extra.node()).cannot_be_drained())) {
+      (is_fetching && state_.report_under_order(extra.node()).cannot_be_drained())) {
     unfit_.insert(extra.node());
     return false;
   }
@@ -218,15 +218,15 @@ void Parts::note_outdone(const Part& part) {
   if (!last || last.mapped().report.trouble().empty()) return;
   const auto& [name, report] = last.mapped();
   unfit_.insert(part.node);
-  office_.chronicle.remind(
+  state_.event_log.remind(
       fmt::format("{} was outdone", part.node),
       fmt::format("another node has written node {}'s part of a checkpoint or a snapshot: {}", name,
                   report.trouble()));
   if (report.state() != Report::FAILED || report.is_out_of_room() ||
       2 * refused_.size() > owner_count_ || !is_member(part.node))
     return;
-  auto& outdone = office_.outdone[part.node];
-  outdone.last_at = office_.context.now();
+  auto& outdone = state_.outdone[part.node];
+  outdone.last_at = state_.context.now();
   if (outdone.times++ == 0) outdone.first_at = outdone.last_at;
   outdone.trouble = report.trouble();
 }
@@ -240,7 +240,7 @@ Headway Parts::review() {
   first_new_extra_ = order().extras_size();
   if (owners_.empty()) return {Headway::kWritten};
   if (2 * owners_.size() <= owner_count_)
-    half_written_at_ = std::min(half_written_at_, office_.context.job_time());
+    half_written_at_ = std::min(half_written_at_, state_.context.job_time());
   // Two nodes that find no room are opinions enough, and no tiles need be fetched for a third.
   int out_of_room = 0;
   for (const auto& [owner, tiles] : owners_) {
@@ -260,7 +260,7 @@ Headway Parts::review() {
 }
 
 Headway Parts::review(const Part& part) {
-  const auto* writer = find_member(office_.draft(), part.node);
+  const auto* writer = find_member(state_.draft(), part.node);
   if (!has_its_tiles(part)) {
     const Tiles left = left_to(part, Extra::FETCHES);
     if (std::ranges::all_of(left, [&](TileId tile) { return source_of(tile) != 0; })) {
@@ -271,10 +271,10 @@ Headway Parts::review(const Part& part) {
     return {Headway::kSpoilt,
             fmt::format("node {}: {}", writer->info().name(), report_of(part).trouble())};
   }
-  if (office_.silent.contains(part.node)) give_to_holders(left_to(part, Extra::FETCHES), Who::kFit);
+  if (state_.silent.contains(part.node)) give_to_holders(left_to(part, Extra::FETCHES), Who::kFit);
   if (!part.is_owners() && order().extras(part.index).stage() == Extra::FETCHES) {
     const Seconds since = order().extras(part.index).since();
-    if (office_.context.job_time() < since + tuning::kLongestWriting) return {};
+    if (state_.context.job_time() < since + tuning::kLongestWriting) return {};
     const bool is_last_hope =
         has_an_earlier_failed(part) ||
         std::ranges::none_of(parts_with(first_unwritten(part)), [&](const Part& it) {
@@ -312,19 +312,19 @@ Headway Parts::review_trouble(const Part& part, const wire::Member& writer) {
 /// telling.
 bool Parts::is_far_behind() const {
   const Seconds began = order().began_at();
-  return owner_count_ == 1 || office_.context.job_time() - began > 2 * (half_written_at_ - began);
+  return owner_count_ == 1 || state_.context.job_time() - began > 2 * (half_written_at_ - began);
 }
 
 /// Some were written, and then none for long. The mounts of most nodes may hang, or an extra's too.
 bool Parts::have_all_stopped() const {
   const Seconds patience = std::max(tuning::kDiskPatience, last_written_at_ - order().began_at());
-  return office_.context.job_time() > last_written_at_ + patience;
+  return state_.context.job_time() > last_written_at_ + patience;
 }
 
 /// So that losses cannot keep a checkpoint off for ever: for each tile that has one writer, and has
 /// had to be begun again already, or has no other holder and gets none from a repair.
 void Parts::give_second_writers(const std::vector<Part>& parts) {
-  const bool is_kept = office_.order().kept().cut() == order().cut();
+  const bool is_kept = state_.order().kept().cut() == order().cut();
   Tiles at_risk;
   for (const Part& part : parts) {
     if (!has_its_tiles(part) || !report_of(part).holds() || (part.is_owners() && is_kept)) continue;
@@ -343,19 +343,19 @@ void Parts::give_second_writers(const std::vector<Part>& parts) {
 
 /// Keepers drop a cut that is no goal any more, unless they are to stay.
 bool Parts::do_keepers_hold() const {
-  return order().keepers_stay() || goal_for(office_.order(), cut_of(order())) != nullptr;
+  return order().keepers_stay() || goal_for(state_.order(), cut_of(order())) != nullptr;
 }
 
 const std::vector<NodeId>& Parts::holders_of(TileId tile) {
   if (holders_.empty())
-    holders_ = office_.catalog.holders(do_keepers_hold() ? cut_of(order()) : Cut{});
+    holders_ = state_.catalog.holders(do_keepers_hold() ? cut_of(order()) : Cut{});
   return holders_[tile];
 }
 
 /// A node to fetch the tile from, or zero. Its writer may be the one in trouble, and so comes last.
 NodeId Parts::source_of(TileId tile) {
   for (const NodeId holder : holders_of(tile)) {
-    if (!is_writer(holder, tile) && is_member(holder) && !office_.silent.contains(holder) &&
+    if (!is_writer(holder, tile) && is_member(holder) && !state_.silent.contains(holder) &&
         !unfit_.contains(holder))
       return holder;
   }
@@ -384,7 +384,7 @@ bool Parts::relieve(const Tiles& tiles, const wire::Member& writer) {
     return !is_writer(node, rest.front()) && is_fit(member) &&
            report_of(node, node).trouble().empty();
   };
-  if (std::ranges::any_of(office_.draft().members(), may_come)) return true;
+  if (std::ranges::any_of(state_.draft().members(), may_come)) return true;
   // Leavers wait for the kept cut to be written, so they may as well write it.
   return order().is_of_kept_save() && give_to_holders(rest, Who::kAny).empty();
 }
@@ -398,10 +398,10 @@ Parts::Tiles Parts::give_to_holders(const Tiles& tiles, Who who) {
     const auto& holders = holders_of(tile);
     const auto holder = std::ranges::find_if(holders, [&](NodeId node) {
       if (!may_take.contains(node)) {
-        const auto* member = find_member(office_.draft(), node);
+        const auto* member = find_member(state_.draft(), node);
         may_take[node] =
             member != nullptr && (who == Who::kAny ? !unfit_.contains(node) : is_fit(*member)) &&
-            (who != Who::kUntroubled || office_.report_under_order(node).disk_trouble().empty());
+            (who != Who::kUntroubled || state_.report_under_order(node).disk_trouble().empty());
       }
       return may_take[node] && !is_writer(node, tile);
     });
@@ -426,11 +426,11 @@ bool Parts::hand_over(const Tiles& tiles, bool cannot_wait) {
   }
   const auto rank = [&](NodeId node) {
     return std::tuple(written_there[node], owners_.contains(node),
-                      !office_.report_under_order(node).disk_trouble().empty(),
+                      !state_.report_under_order(node).disk_trouble().empty(),
                       report_of(node, node).state() == Report::SLOW, fetched[node]);
   };
   NodeId best = 0;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     const NodeId node = member.info().id();
     const bool is_free = (cannot_wait || !owners_.contains(node)) &&
                          (fetched[node] == 0 || fetched[node] + tiles.size() <= largest_part_);
@@ -465,10 +465,10 @@ void Parts::add_extra(const Tiles& tiles, NodeId node, const std::set<NodeId>& f
   while (index < order().extras_size() && !can_take_them(index)) ++index;
   if (index == order().extras_size()) {
     Extra& extra = *edit_order().add_extras();
-    extra.set_part(office_.next_id());
+    extra.set_part(state_.next_id());
     extra.set_node(node);
     extra.mutable_from()->Assign(from.begin(), from.end());
-    extra.set_since(office_.context.job_time());
+    extra.set_since(state_.context.job_time());
   }
   for (const TileId tile : tiles) {
     extras_with_[tile].push_back(index);
@@ -485,13 +485,13 @@ bool Parts::is_fit(const wire::Member& member) const {
   // A job that is stopping needs its coordinator and its working nodes until the checkpoint is
   // whole.
   const bool stays =
-      office_.is_ending() || office_.draft().restore().packed()
-          ? member.working() || !member.has_deadline() || node == office_.context.self()
+      state_.is_ending() || state_.draft().restore().write_only()
+          ? member.working() || !member.has_deadline() || node == state_.context.self()
           : member.working() && !is_draining(member);
-  const bool is_sick = member.cannot_write() || office_.silent.contains(node) ||
-                       office_.report_under_order(node).cannot_be_drained();
+  const bool is_sick = member.cannot_write() || state_.silent.contains(node) ||
+                       state_.report_under_order(node).cannot_be_drained();
   return stays && !is_sick && !unfit_.contains(node) &&
-         std::ranges::none_of(office_.report_under_order(node).parts(), has_failed);
+         std::ranges::none_of(state_.report_under_order(node).parts(), has_failed);
 }
 
 }  // namespace bellows::protocol

@@ -7,7 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/writings.hpp"
 
 namespace bellows::protocol {
@@ -39,10 +39,10 @@ struct Headway {
 class Parts {
  public:
   /// The order must have one of that name.
-  Parts(Office& office, std::string name);
+  Parts(CoordinatorState& state, std::string name);
 
   /// The disk has spoilt the parts, so the extras are to be written again too.
-  static void begin_again(Office& office, const std::string& name);
+  static void begin_again(CoordinatorState& state, const std::string& name);
 
   Headway review();
   int count_unwritten() const { return static_cast<int>(owners_.size()); }
@@ -73,8 +73,8 @@ class Parts {
     wire::PartReport report;
   };
 
-  const wire::Writing& order() const { return writing_named(office_.order(), name_); }
-  wire::Writing& edit_order() { return writing_named(&office_.edit_order(), name_); }
+  const wire::Writing& order() const { return writing_named(state_.order(), name_); }
+  wire::Writing& edit_order() { return writing_named(&state_.edit_order(), name_); }
   const wire::PartReport& report_of(NodeId node, PartId part) const;
   const wire::PartReport& report_of(const Part& part) const {
     return report_of(part.node, part.id);
@@ -104,7 +104,7 @@ class Parts {
   const std::vector<NodeId>& holders_of(TileId tile);
   NodeId source_of(TileId tile);
   bool is_writer(NodeId node, TileId tile) const;
-  bool is_member(NodeId node) const { return find_member(office_.draft(), node) != nullptr; }
+  bool is_member(NodeId node) const { return find_member(state_.draft(), node) != nullptr; }
   bool relieve(const Tiles& tiles, const wire::Member& writer);
   enum class Who : std::uint8_t { kAny, kFit, kUntroubled };  ///< The last: by the disk, as well.
   Tiles give_to_holders(const Tiles& tiles, Who who);
@@ -112,7 +112,7 @@ class Parts {
   void add_extra(const Tiles& tiles, NodeId node, const std::set<NodeId>& from);
   bool is_fit(const wire::Member& member) const;
 
-  Office& office_;
+  CoordinatorState& state_;
   std::string name_;
   std::map<NodeId, Tiles> owners_;  ///< Those whose parts are open.
   std::size_t owner_count_ = 0;

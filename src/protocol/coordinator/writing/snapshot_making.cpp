@@ -13,9 +13,9 @@ using Report = wire::PartReport;
 
 }  // namespace
 
-SnapshotMaking::SnapshotMaking(Office& office, std::string name)
-    : office_(office), name_(std::move(name)) {
-  if (!order().has_manifest()) parts_.emplace(office, name_);
+SnapshotMaking::SnapshotMaking(CoordinatorState& state, std::string name)
+    : state_(state), name_(std::move(name)) {
+  if (!order().has_manifest()) parts_.emplace(state, name_);
 }
 
 Headway SnapshotMaking::review() {
@@ -33,9 +33,9 @@ int SnapshotMaking::stage() const {
 }
 
 void SnapshotMaking::lay_out() {
-  auto& context = office_.context;
+  auto& context = state_.context;
   const auto work = [snapshots = store::Snapshots(context.config().job_disk), name = name_,
-                     format = context.config().snapshot_format, term = office_.order().term(),
+                     format = context.config().snapshot_format, term = state_.order().term(),
                      number = context.unique_number()] {
     return snapshots.lay_out(name, format, term, number);
   };
@@ -54,11 +54,11 @@ void SnapshotMaking::drop_draft() {
   edit_order().clear_assembly();
   edit_order().set_drafts_dropped(order().drafts_dropped() + 1);
   shared_at_ = kNever;
-  office_.needs_review = true;
+  state_.needs_review = true;
 }
 
 bool SnapshotMaking::can_rewrite_parts() const {
-  return order().has_manifest() && layout_of(office_.context, order()) != nullptr &&
+  return order().has_manifest() && layout_of(state_.context, order()) != nullptr &&
          std::cmp_less(order().rewrites(), tuning::kTrials);
 }
 
@@ -66,7 +66,7 @@ void SnapshotMaking::rewrite_parts() {
   drop_draft();
   edit_order().set_has_manifest(false);
   edit_order().set_rewrites(order().rewrites() + 1);
-  Parts::begin_again(office_, name_);
+  Parts::begin_again(state_, name_);
 }
 
 Headway SnapshotMaking::follow_parts() {
@@ -74,7 +74,7 @@ Headway SnapshotMaking::follow_parts() {
     if (auto parts = parts_->review(); parts.kind != Headway::kWritten) return parts;
     parts_.reset();
   }
-  const auto& context = office_.context;
+  const auto& context = state_.context;
   const auto write = [parts = parts_of(context, order()), manifest = manifest_of(context, order()),
                       self = context.self()] { parts.write_manifest(manifest, self); };
   task_.run("snapshot's manifest", write, [this](auto) { edit_order().set_has_manifest(true); });
@@ -91,10 +91,10 @@ Headway SnapshotMaking::headway() const {
 /// Once all have been passed over, they take turns to try alone.
 std::vector<NodeId> SnapshotMaking::assemblers() const {
   std::vector<NodeId> nodes;
-  for (const auto& member : office_.draft().members()) {
+  for (const auto& member : state_.draft().members()) {
     if (member.working() && !member.has_deadline()) nodes.push_back(member.info().id());
   }
-  if (nodes.empty()) return {office_.context.self()};
+  if (nodes.empty()) return {state_.context.self()};
   const NodeId in_turn = nodes[order().drafts_dropped() % nodes.size()];
   std::erase_if(nodes,
                 [&](NodeId node) { return std::ranges::count(order().passed_over(), node); });
@@ -103,7 +103,7 @@ std::vector<NodeId> SnapshotMaking::assemblers() const {
 
 void SnapshotMaking::share_out(wire::Assembly assembly, std::uint64_t most_shares) {
   BELLOWS_CHECK(order().has_manifest() && !order().has_assembly());
-  auto& context = office_.context;
+  auto& context = state_.context;
   const auto nodes = assemblers();
   const auto count = std::min<std::uint64_t>({most_shares, nodes.size(), context.tile_count()});
   const auto first = context.unique_number();
@@ -115,7 +115,7 @@ void SnapshotMaking::share_out(wire::Assembly assembly, std::uint64_t most_share
 /// A writer that is given up may still write, and wrongly. So its share never goes to another in
 /// the same file: the snapshot is laid out again, for those who have not failed.
 Headway SnapshotMaking::follow_shares() {
-  shared_at_ = std::min(shared_at_, office_.context.now());
+  shared_at_ = std::min(shared_at_, state_.context.now());
   Headway all{Headway::kWritten};
   bool is_given_up = false;
   for (int index = 0; index < order().assembly().shares_size(); ++index) {
@@ -144,7 +144,7 @@ Headway SnapshotMaking::begin_check() {
 }
 
 const Report& SnapshotMaking::report_of_share(int index) const {
-  for (const auto& report : office_.report_of(order().assembly().shares(index).node()).parts()) {
+  for (const auto& report : state_.report_of(order().assembly().shares(index).node()).parts()) {
     if (report.checkpoint() == name_ && report.part() == share_id(order(), index)) return report;
   }
   return Report::default_instance();
@@ -153,7 +153,7 @@ const Report& SnapshotMaking::report_of_share(int index) const {
 Headway SnapshotMaking::follow_share(int index) {
   const NodeId node = order().assembly().shares(index).node();
   if (node == 0) return {Headway::kWritten};
-  const auto* member = find_member(office_.draft(), node);
+  const auto* member = find_member(state_.draft(), node);
   const auto& report = report_of_share(index);
   if (member == nullptr || report.state() == Report::BUSY) return headway();
   if (report.state() == Report::WRITTEN) {
@@ -171,15 +171,15 @@ Headway SnapshotMaking::follow_share(int index) {
 /// For a share that is not done. Notes who is to be passed over.
 bool SnapshotMaking::gives_up_on(int index) {
   const NodeId node = order().assembly().shares(index).node();
-  if (find_member(office_.draft(), node) == nullptr) return true;
+  if (find_member(state_.draft(), node) == nullptr) return true;
   const auto state = report_of_share(index).state();
   if (state == Report::BUSY) return false;
   // On a disk that is slow for all, some try must be given long enough.
   const Seconds patience = state == Report::SLOW
-                               ? std::ldexp(office_.context.shared_disk().hang_time(),
+                               ? std::ldexp(state_.context.shared_disk().hang_time(),
                                             static_cast<int>(stalled_in_.size()))
                                : tuning::kRetry;
-  if (!office_.context.due(shared_at_ + patience)) return false;
+  if (!state_.context.due(shared_at_ + patience)) return false;
   if (state == Report::SLOW) stalled_in_.insert(order().drafts_dropped());
   if (state == Report::SPOILT) damaged_in_.insert(order().drafts_dropped());
   if (std::ranges::count(order().passed_over(), node) == 0) edit_order().add_passed_over(node);

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/disk_task.hpp"
 #include "protocol/coordinator/writing/parts.hpp"
 #include "protocol/core/tasks.hpp"
@@ -17,7 +17,7 @@ namespace bellows::protocol {
 /// into it. How far it has come is all in the order, so a successor can go on.
 class SnapshotMaking {
  public:
-  SnapshotMaking(Office& office, std::string name);
+  SnapshotMaking(CoordinatorState& state, std::string name);
 
   Headway review();
   /// It rises with each part that is written, with the manifest, and with the file.
@@ -31,10 +31,10 @@ class SnapshotMaking {
   /// For parts that the disk has spoilt. A new SnapshotMaking must then take this one's place.
   void rewrite_parts();
 
-  const wire::Writing& order() const { return writing_named(office_.order(), name_); }
+  const wire::Writing& order() const { return writing_named(state_.order(), name_); }
 
  private:
-  wire::Writing& edit_order() { return writing_named(&office_.edit_order(), name_); }
+  wire::Writing& edit_order() { return writing_named(&state_.edit_order(), name_); }
   Headway follow_parts();
   Headway headway() const;
   void lay_out();
@@ -46,9 +46,9 @@ class SnapshotMaking {
   Headway follow_share(int index);
   bool gives_up_on(int index);
 
-  Office& office_;
+  CoordinatorState& state_;
   const std::string name_;
-  DiskTask task_{office_};
+  DiskTask task_{state_};
   std::optional<Parts> parts_;
   std::string error_;  ///< The last with a share, until all have gone well.
   Seconds shared_at_ = kNever;

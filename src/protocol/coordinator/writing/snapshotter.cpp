@@ -19,25 +19,25 @@ std::optional<store::SnapshotMark> mark_of(const wire::Order& order) {
 }  // namespace
 
 void Snapshotter::inherit() {
-  for (const auto& snapshot : office_.order().snapshots())
-    makings_.emplace_back(office_, snapshot.name());
-  tell_office();
+  for (const auto& snapshot : state_.order().snapshots())
+    makings_.emplace_back(state_, snapshot.name());
+  update_shared_state();
 }
 
 void Snapshotter::new_era() {
   makings_.clear();
   spares_.clear();
-  task_.emplace(office_);
+  task_.emplace(state_);
   has_looked_ = false;
   trouble_.clear();
-  office_.first_unsafe_snapshot = office_.first_unpublished_snapshot = kNoStep;
-  office_.has_snapshots_to_finish = false;
+  state_.first_unsafe_snapshot = state_.first_unpublished_snapshot = kNoStep;
+  state_.has_snapshots_to_finish = false;
 }
 
 // ---- Beginning.
 
 std::optional<store::SnapshotMark> Snapshotter::last_done() const {
-  return std::max({mark_of(office_.order()), published_, office_.chronicle.inherited().snapshot});
+  return std::max({mark_of(state_.order()), published_, state_.event_log.inherited().snapshot});
 }
 
 bool Snapshotter::is_done_already(const wire::Snapshot& snapshot, Step step) const {
@@ -53,7 +53,7 @@ std::vector<wire::Snapshot> Snapshotter::owed_at(const wire::Cursor& cursor) con
 }
 
 bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
-  const auto& context = office_.context;
+  const auto& context = state_.context;
   const auto bytes_of = [&](const wire::Snapshot& snapshot) {
     const grid::Selection selection(context.settings().schema(), snapshot);
     // Lists are counted only all together.
@@ -65,8 +65,8 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
     if (making.order().layout() != 0) held += bytes_of(making.order().snapshot());
   }
   // A coordinator that leaves, perhaps as what holds them up, hands over only within a superstep.
-  const bool is_leaving = retirement_of(office_.draft(), context.self()) != nullptr ||
-                          office_.draft().members(0).has_deadline();
+  const bool is_leaving = retirement_of(state_.draft(), context.self()) != nullptr ||
+                          state_.draft().members(0).has_deadline();
   const int times = is_leaving ? 2 : 1;
   if (std::ssize(makings_) >= times * tuning::kMostSnapshots) return false;
   if (held == 0 || std::ssize(makings_) < times) return true;
@@ -78,26 +78,27 @@ bool Snapshotter::has_room_for(const wire::Cursor& cursor) const {
 
 /// Half a leaver's time has gone.
 bool Snapshotter::is_pressed() const {
-  const Seconds soon = office_.context.job_time() + release_within(office_.context.settings()) / 2 +
-                       3 * office_.order().step_s();
-  return std::ranges::any_of(office_.draft().members(), [&](const wire::Member& member) {
+  const Seconds soon = state_.context.job_time() + release_within(state_.context.settings()) / 2 +
+                       3 * state_.order().step_s();
+  return std::ranges::any_of(state_.draft().members(), [&](const wire::Member& member) {
     return member.working() && member.has_deadline() && member.deadline() < soon;
   });
 }
 
 bool Snapshotter::holds_the_job() const {
-  return !owed_at(*office_.next_cursor).empty() && !has_room_for(*office_.next_cursor);
+  return !owed_at(*state_.next_cursor).empty() && !has_room_for(*state_.next_cursor);
 }
 
 void Snapshotter::begin() {
-  auto& context = office_.context;
-  if (office_.order().cursor().snapshots().empty() || context.record().restore().packed()) return;
-  const wire::Cursor cursor = office_.order().cursor();
+  auto& context = state_.context;
+  if (state_.order().cursor().snapshots().empty() || context.record().restore().write_only())
+    return;
+  const wire::Cursor cursor = state_.order().cursor();
   for (const auto& snapshot : owed_at(cursor)) {
-    auto& order = *office_.edit_order().add_snapshots();
+    auto& order = *state_.edit_order().add_snapshots();
     order.set_name(
-        store::checkpoint_name(cursor.step(), office_.order().term(), context.unique_number()));
-    order.set_cut(office_.next_id());
+        store::checkpoint_name(cursor.step(), state_.order().term(), context.unique_number()));
+    order.set_cut(state_.next_id());
     order.set_step(cursor.step());
     order.set_layout(cursor.layout());
     order.mutable_cursor()->set_step(cursor.step());
@@ -106,15 +107,15 @@ void Snapshotter::begin() {
     order.set_began_at(context.job_time());
     order.set_within_s(tuning::kGivesWay);
     *order.mutable_snapshot() = snapshot;
-    makings_.emplace_back(office_, order.name());
+    makings_.emplace_back(state_, order.name());
   }
-  tell_office();
+  update_shared_state();
 }
 
 // ---- Following.
 
 Snapshotter::Needs Snapshotter::review() {
-  if (!may_have_leftovers() && office_.order().cursor().snapshots().empty()) return {};
+  if (!may_have_leftovers() && state_.order().cursor().snapshots().empty()) return {};
   if (!has_looked_) look_for_unfinished();
   Needs needs;
   std::string failure = trouble_ = task_->error();
@@ -127,9 +128,9 @@ Snapshotter::Needs Snapshotter::review() {
     const auto& order = making.order();
     const bool is_gone = headway.is_gone() || kind == Headway::kDamaged;
     if (is_gone && making.can_rewrite_parts()) {
-      office_.chronicle.warn("a snapshot's parts are being written again: " + trouble);
+      state_.event_log.warn("a snapshot's parts are being written again: " + trouble);
       making.rewrite_parts();
-      next = makings_.emplace(next, office_, order.name());
+      next = makings_.emplace(next, state_, order.name());
       makings_.erase(place);
       continue;
     }
@@ -147,14 +148,14 @@ Snapshotter::Needs Snapshotter::review() {
     publish(makings_.front().order().step());
   note_headway();
   needs.suspension = judge_failure(failure);
-  tell_office();
+  update_shared_state();
   return needs;
 }
 
 /// Always, until the snapshot has its manifest.
 bool Snapshotter::can_replay(Step step) const {
-  const auto& order = office_.order();
-  return std::max({order.kept().step(), office_.saved_step, order.checkpoint_step()}) <= step;
+  const auto& order = state_.order();
+  return std::max({order.kept().step(), state_.saved_step, order.checkpoint_step()}) <= step;
 }
 
 /// A disk that has taken what it refused has mended, and its next failure is a new one. To get
@@ -173,8 +174,8 @@ int Snapshotter::count_failures() const {
   int for_room = 0;
   int failures = task_->failures();
   for (const auto& making : makings_) failures += making.failures();
-  for (const auto& member : office_.draft().members()) {
-    for (const auto& part : office_.report_of(member.info().id()).parts()) {
+  for (const auto& member : state_.draft().members()) {
+    for (const auto& part : state_.report_of(member.info().id()).parts()) {
       const bool lacks_room = part.state() == wire::PartReport::FAILED && part.is_out_of_room();
       (lacks_room ? for_room : failures) += static_cast<int>(part.failures());
     }
@@ -185,12 +186,11 @@ int Snapshotter::count_failures() const {
 std::string Snapshotter::judge_failure(const std::string& failure) {
   const auto earlier = std::exchange(failures_, std::nullopt);
   if (failure.empty()) return "";
-  const Seconds now = office_.context.now();
-  if (failing_since_ == kNever) office_.chronicle.warn("a snapshot cannot be written: " + failure);
+  const Seconds now = state_.context.now();
+  if (failing_since_ == kNever) state_.event_log.warn("a snapshot cannot be written: " + failure);
   failing_since_ = std::min(failing_since_, now);
   // A job that has run for long has more to lose by going back to the queue.
-  const Seconds ran =
-      static_cast<double>(office_.order().cursor().step()) * office_.order().step_s();
+  const Seconds ran = static_cast<double>(state_.order().cursor().step()) * state_.order().step_s();
   const Seconds patience =
       std::clamp(ran / 10, tuning::kLeastSnapshotPatience, tuning::kMostSnapshotPatience);
   if (now < failing_since_ + patience) return "";
@@ -206,31 +206,30 @@ std::string Snapshotter::judge_failure(const std::string& failure) {
 /// So that a loss replays it, should the disk spoil its parts too. But it has been promised to
 /// nobody yet, unlike the time between saves and a leaver's deadline.
 bool Snapshotter::holds_up_saves(const wire::Writing& snapshot) const {
-  return snapshot.step() >= office_.order().kept().step() && !office_.is_ending() &&
-         office_.context.job_time() < snapshot.began_at() + tuning::kSavesWaitForFile &&
-         std::ranges::none_of(office_.draft().members(), &wire::Member::has_deadline);
+  return snapshot.step() >= state_.order().kept().step() && !state_.is_ending() &&
+         state_.context.job_time() < snapshot.began_at() + tuning::kSavesWaitForFile &&
+         std::ranges::none_of(state_.draft().members(), &wire::Member::has_deadline);
 }
 
-void Snapshotter::tell_office() {
+void Snapshotter::update_shared_state() {
   const auto awaited = std::ranges::find_if(
       makings_, [this](const auto& making) { return holds_up_saves(making.order()); });
-  office_.first_unpublished_snapshot =
-      awaited == makings_.end() ? kNoStep : awaited->order().step();
+  state_.first_unpublished_snapshot = awaited == makings_.end() ? kNoStep : awaited->order().step();
   const auto unsafe = std::ranges::find_if(
       makings_, [](const auto& making) { return !making.order().has_manifest(); });
-  office_.first_unsafe_snapshot = unsafe == makings_.end() ? kNoStep : unsafe->order().step();
+  state_.first_unsafe_snapshot = unsafe == makings_.end() ? kNoStep : unsafe->order().step();
   const bool may_have_some =
       !makings_.empty() || clearing_up_ > 0 || (!has_looked_ && may_have_leftovers());
   // A job that is only stopping for now can leave them to its resumption.
-  const bool can_wait = office_.order().cursor().finished() || (trouble_.empty() && !is_pressed());
-  office_.has_snapshots_to_finish = may_have_some && can_wait;
+  const bool can_wait = state_.order().cursor().finished() || (trouble_.empty() && !is_pressed());
+  state_.has_snapshots_to_finish = may_have_some && can_wait;
 }
 
 // ---- Those of an earlier era.
 
 /// An earlier program may have left some from beyond the step at which it was amended.
 bool Snapshotter::may_have_leftovers() const {
-  return office_.order().cursor().follows_snapshot() || office_.context.settings().amendments() > 0;
+  return state_.order().cursor().follows_snapshot() || state_.context.settings().amendments() > 0;
 }
 
 /// One with a manifest that this era will not come by is finished from its parts. One that it
@@ -239,13 +238,13 @@ bool Snapshotter::may_have_leftovers() const {
 void Snapshotter::look_for_unfinished() {
   std::set<std::string> own;
   for (const auto& making : makings_) own.insert(making.order().name());
-  const Step until = office_.order().cursor().step();
+  const Step until = state_.order().cursor().step();
   const auto next =
-      store::checkpoint_name(0, office_.order().term(), office_.context.unique_number());
+      store::checkpoint_name(0, state_.order().term(), state_.context.unique_number());
   const bool believes_damage = task_->times_damaged() >= tuning::kTrials;
-  const auto work = [disk = office_.context.config().job_disk, own, until, next, believes_damage,
-                     amendments = office_.context.settings().amendments(),
-                     owed = office_.order().owed_snapshots()] {
+  const auto work = [disk = state_.context.config().job_disk, own, until, next, believes_damage,
+                     amendments = state_.context.settings().amendments(),
+                     owed = state_.order().owed_snapshots()] {
     const store::Snapshots snapshots(disk);
     snapshots.set_aside_superseded(amendments);
     const auto checkpoints = store::Checkpoints(disk).list();
@@ -275,7 +274,7 @@ void Snapshotter::look_for_unfinished() {
   task_->run("find snapshots", work, [this, until](const auto& left) {
     take_up(left.first, until);
     for (const auto& vanished : left.second) give_up_unless_made(vanished);
-    office_.edit_order().clear_owed_snapshots();
+    state_.edit_order().clear_owed_snapshots();
   });
 }
 
@@ -284,7 +283,7 @@ void Snapshotter::give_up_unless_made(const wire::Writing& owed) {
     return other.step() == owed.step() && other.snapshot().series() == owed.snapshot().series();
   };
   if (!is_done_already(owed.snapshot(), owed.step()) &&
-      std::ranges::none_of(office_.order().snapshots(), is_the_same))
+      std::ranges::none_of(state_.order().snapshots(), is_the_same))
     give_up(owed.snapshot(), owed.step(), "its parts have vanished");
 }
 
@@ -292,7 +291,7 @@ void Snapshotter::give_up_unless_made(const wire::Writing& owed) {
 /// goes by who took it, not by who asked for it: the present program takes what is still owed at
 /// the step of its amendment.
 bool Snapshotter::is_superseded(const wire::Manifest& manifest) const {
-  const auto& settings = office_.context.settings();
+  const auto& settings = state_.context.settings();
   return manifest.snapshot().has_amendments() &&
          manifest.cursor().amendments() < settings.amendments() &&
          manifest.cursor().step() >= settings.amended_step();
@@ -300,7 +299,7 @@ bool Snapshotter::is_superseded(const wire::Manifest& manifest) const {
 
 void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step until) {
   has_looked_ = true;
-  auto& orders = *office_.edit_order().mutable_snapshots();
+  auto& orders = *state_.edit_order().mutable_snapshots();
   for (const auto& manifest : manifests) {
     const Step step = manifest.cursor().step();
     const auto is_the_same = [&](const wire::Writing& other) {
@@ -324,10 +323,10 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
     order.set_name(manifest.name());
     order.set_step(step);
     order.mutable_cursor()->set_step(step);
-    order.set_began_at(office_.context.job_time());
+    order.set_began_at(state_.context.job_time());
     *order.mutable_snapshot() = manifest.snapshot();
     order.set_has_manifest(true);
-    makings_.emplace_back(office_, order.name());
+    makings_.emplace_back(state_, order.name());
   }
   std::stable_sort(orders.pointer_begin(), orders.pointer_end(),
                    [](auto* a, auto* b) { return a->step() < b->step(); });
@@ -342,10 +341,10 @@ void Snapshotter::publish(Step step) {
   for (const auto& making : makings_) {
     const auto& order = making.order();
     if (order.step() == step)
-      files.emplace_back(manifest_of(office_.context, order), order.assembly().file());
+      files.emplace_back(manifest_of(state_.context, order), order.assembly().file());
   }
-  const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), files,
-                     self = office_.context.self()] {
+  const auto work = [snapshots = store::Snapshots(state_.context.config().job_disk), files,
+                     self = state_.context.self()] {
     std::set<std::string> vanished;
     for (const auto& [manifest, draft] : files) {
       if (!snapshots.publish(manifest, draft, self)) vanished.insert(manifest.name());
@@ -361,13 +360,13 @@ void Snapshotter::publish(Step step) {
 }
 
 void Snapshotter::published(Step step) {
-  const store::Snapshots snapshots(office_.context.config().job_disk);
+  const store::Snapshots snapshots(state_.context.config().job_disk);
   auto done = last_done();
   std::vector<std::string> names;
   for (const auto& making : makings_) {
     const auto& order = making.order();
     if (order.step() != step) break;
-    auto event = office_.chronicle.event("snapshot");
+    auto event = state_.event_log.event("snapshot");
     event.set_step(step);
     event.set_file(snapshots.path(order.snapshot(), step));
     event.set_bytes(order.assembly().bytes());
@@ -376,7 +375,7 @@ void Snapshotter::published(Step step) {
     if (order.snapshot().amendments() > 0) event.set_amendments(order.snapshot().amendments());
     done = store::snapshot_after(done, event);
     // The history may have been unreadable when this one was begun.
-    if (!is_done_already(order.snapshot(), step)) office_.chronicle.log(std::move(event));
+    if (!is_done_already(order.snapshot(), step)) state_.event_log.log(std::move(event));
     names.push_back(order.name());
   }
   published_ = done;
@@ -388,35 +387,35 @@ void Snapshotter::published(Step step) {
 }
 
 void Snapshotter::give_up(const wire::Snapshot& snapshot, Step step, const std::string& why) {
-  auto event = office_.chronicle.event("snapshot_lost");
+  auto event = state_.event_log.event("snapshot_lost");
   event.set_step(step);
-  event.set_file(store::Snapshots(office_.context.config().job_disk).path(snapshot, step));
+  event.set_file(store::Snapshots(state_.context.config().job_disk).path(snapshot, step));
   event.set_why(why);
-  office_.chronicle.warn(fmt::format("{} will be missing: {}", event.file(), why));
+  state_.event_log.warn(fmt::format("{} will be missing: {}", event.file(), why));
   if (lost_in_a_row_++ < tuning::kMaxLostSnapshotsInLedger)
-    return void(office_.changes.announce("snapshot_lost") = event);
-  office_.chronicle.log(std::move(event));
+    return void(state_.changes.announce("snapshot_lost") = event);
+  state_.event_log.log(std::move(event));
 }
 
 /// Until its event is safe, its folder stays and the nodes do not hear that it is done. So a
 /// successor that lacks the event makes the snapshot again, and reports it.
 void Snapshotter::remove(const std::string& name) {
   makings_.remove_if([&](const auto& making) { return making.order().name() == name; });
-  auto& orders = *office_.edit_order().mutable_snapshots();
+  auto& orders = *state_.edit_order().mutable_snapshots();
   const auto found = std::ranges::find(std::as_const(orders), name, &wire::Writing::name);
   if (found != orders.cend()) orders.erase(found);
   ++clearing_up_;
-  office_.safekeeping.when_safe([this, name, done = last_done()] {
-    if (done > mark_of(office_.order())) {
-      office_.edit_order().set_snapshot_step(done->step);
-      office_.edit_order().set_snapshot_amendments(done->amendments);
+  state_.safekeeping.when_safe([this, name, done = last_done()] {
+    if (done > mark_of(state_.order())) {
+      state_.edit_order().set_snapshot_step(done->step);
+      state_.edit_order().set_snapshot_amendments(done->amendments);
     }
-    const auto work = [snapshots = store::Snapshots(office_.context.config().job_disk), name] {
+    const auto work = [snapshots = store::Snapshots(state_.context.config().job_disk), name] {
       snapshots.clean_up(name);
     };
     clean_ups_.run(Pool::kCleanUp, "clean up snapshot", {}, work, [this](auto) {
       --clearing_up_;
-      office_.needs_review = true;
+      state_.needs_review = true;
     });
   });
 }

@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/coordinator/office/office.hpp"
-#include "protocol/coordinator/office/survey.hpp"
+#include "protocol/coordinator/costs/survey.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/snapshot_making.hpp"
 #include "protocol/core/tasks.hpp"
 
@@ -30,13 +30,13 @@ class Snapshotter {
     std::string suspension;
   };
 
-  Snapshotter(Office& office, const Survey& survey) : office_(office), survey_(survey) {}
+  Snapshotter(CoordinatorState& state, const Survey& survey) : state_(state), survey_(survey) {}
 
   /// Takes up those that a predecessor left in the order.
   void inherit();
   void new_era();
 
-  /// Whether Office::next_cursor must wait, for want of room for its snapshots.
+  /// Whether CoordinatorState::next_cursor must wait, for want of room for its snapshots.
   bool holds_the_job() const;
   /// To be called when a cursor has been put in the order, before that goes out.
   void begin();
@@ -63,19 +63,19 @@ class Snapshotter {
   void published(Step step);
   void give_up(const wire::Snapshot& snapshot, Step step, const std::string& why);
   void remove(const std::string& name);
-  void tell_office();
+  void update_shared_state();
   void note_headway();
   int count_failures() const;
   std::string judge_failure(const std::string& failure);
 
-  Office& office_;
+  CoordinatorState& state_;
   const Survey& survey_;
-  std::optional<DiskTask> task_{std::in_place, office_};  ///< Of this era.
-  std::list<SnapshotMaking> makings_;                     ///< As in the order.
+  std::optional<DiskTask> task_{std::in_place, state_};  ///< Of this era.
+  std::list<SnapshotMaking> makings_;                    ///< As in the order.
   bool has_looked_ = false;                  ///< For those that an earlier era left on the disk.
   std::multimap<Step, std::string> spares_;  ///< Of those, the ones being made afresh.
   std::optional<store::SnapshotMark> published_;  ///< The order follows, once that is safe.
-  Tasks clean_ups_{office_.context.world()};
+  Tasks clean_ups_{state_.context.world()};
   int lost_in_a_row_ = 0;
   int clearing_up_ = 0;
   std::string trouble_;

@@ -11,7 +11,7 @@
 
 namespace bellows::protocol {
 
-/// A node that dies takes its specimen along, and leaves its results in the save. So just after
+/// A node that dies takes its audit sample along, and leaves its results in the save. So just after
 /// each save it hashes the first result of each phase without reductions, and sends that
 /// *fingerprint* to the tile's keeper. If the owner is lost, the keeper computes that very
 /// superstep again, and compares.

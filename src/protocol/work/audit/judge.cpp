@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/work/audit/specimen.hpp"
+#include "protocol/work/audit/audit_sample.hpp"
 
 namespace bellows::protocol {
 
@@ -14,7 +14,7 @@ void Judge::advance() {
   receiver_.cancel_if([](const wire::Pull& pull) { return pull.audit() != 0; });
   if (context_.report().has_opinion()) context_.edit_report().clear_opinion();
   if (audit == 0) return;
-  for (const auto& debt : order.audit().debts()) {
+  for (const auto& debt : order.audit().pending()) {
     if (debt.judge() == context_.self()) read(debt.path());
   }
   if (const NodeId owner = whom_to_judge(); owner != 0) fetch(owner);
@@ -25,7 +25,7 @@ NodeId Judge::whom_to_judge() const {
   const auto& audit = context_.order().audit();
   if (std::ranges::count(audit.judges(), context_.self()) > 0) return audit.disputed().owner();
   const auto layout = context_.layout_in_force();
-  if (!layout || !audit.debts().empty()) return 0;
+  if (!layout || !audit.pending().empty()) return 0;
   const auto ring = owners_in(*layout);
   const auto self = std::ranges::find(ring, context_.self());
   if (self == ring.end()) return 0;
@@ -52,7 +52,7 @@ void Judge::fetch(NodeId owner) {
 void Judge::read(const std::string& path) {
   if (!has_room_) return report(std::nullopt);
   const auto work = [disk = context_.config().job_disk, path] {
-    return read_specimen(*disk, path);
+    return read_audit_sample(*disk, path);
   };
   const auto done = [this, audit = audit_](Result<Cargo> cargo) {
     if (audit != audit_) return;
@@ -60,17 +60,17 @@ void Judge::read(const std::string& path) {
     context_.world().log("cannot judge in an audit: " + cargo.error);
     report(std::nullopt);
   };
-  context_.shared_disk().use(tasks_, "read specimen", work, done);
+  context_.shared_disk().use(tasks_, "read audit sample", work, done);
 }
 
 void Judge::recheck(const Cargo& own) {
   // A tile computes in the memory that it is made of.
   const auto copy = [cargo = own]() mutable {
-    check(cargo);  // A damaged specimen says nothing of how this node computes.
+    check(cargo);  // A damaged audit sample says nothing of how this node computes.
     for (auto& piece : cargo.pieces) piece.bytes = Buffer::copy_of(piece.bytes.text());
     return std::move(cargo);
   };
-  tasks_.run(Pool::kCopy, "copy specimen", {}, copy, [this](Result<Cargo> cargo) {
+  tasks_.run(Pool::kCopy, "copy audit sample", {}, copy, [this](Result<Cargo> cargo) {
     if (cargo.value) compute(std::move(*cargo.value));
   });
 }
@@ -89,18 +89,18 @@ void Judge::compute(Cargo cargo) {
     }
     if (audit == audit_) report(std::move(result.value));
   };
-  const auto unpacked = [this, computed, audit = audit_](Result<UnpackedSpecimen> result) {
+  const auto unpacked = [this, computed, audit = audit_](Result<UnpackedAuditSample> result) {
     if (audit != audit_) return;
     if (!result.value) return computed({.error = result.error});
-    const TileId tile = result.value->specimen.tile();
-    const auto expected = context_.expect_call(result.value->specimen.took_s());
+    const TileId tile = result.value->audit_sample.tile();
+    const auto expected = context_.expect_call(result.value->audit_sample.took_s());
     auto work = [unpacked = std::move(*result.value), expected] { return compute_again(unpacked); };
     tasks_.run(Pool::kCompute, "compute", tile, std::move(work), computed);
   };
   auto work = [engine = context_.config().engine, cargo = std::move(cargo)]() mutable {
-    return unpack_specimen(*engine, std::move(cargo));
+    return unpack_audit_sample(*engine, std::move(cargo));
   };
-  tasks_.run(Pool::kCopy, "unpack specimen", {}, std::move(work), unpacked);
+  tasks_.run(Pool::kCopy, "unpack audit sample", {}, std::move(work), unpacked);
 }
 
 void Judge::report(std::optional<wire::Comparison> comparison) {

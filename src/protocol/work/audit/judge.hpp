@@ -5,7 +5,7 @@
 
 namespace bellows::protocol {
 
-/// The other half of an audit. It fetches an owner's specimen, or reads one that was deposited,
+/// The other half of an audit. It fetches an owner's audit sample, or reads one that was deposited,
 /// computes that superstep again, and reports both results.
 class Judge {
  public:
@@ -13,9 +13,9 @@ class Judge {
       : context_(context), receiver_(receiver), tasks_(context.world()) {}
 
   void advance();
-  /// Without room for a specimen, it judges only where a dispute is to be settled.
+  /// Without room for an audit sample, it judges only where a dispute is to be settled.
   void set_has_room(bool has_room) { has_room_ = has_room; }
-  /// Computes this node's own specimen again, which shows whether it has turned wrong since.
+  /// Computes this node's own audit sample again, which shows whether it has turned wrong since.
   void recheck(const Cargo& own);
   bool has_rechecked() const { return has_rechecked_; }
 

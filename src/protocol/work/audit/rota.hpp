@@ -8,8 +8,8 @@
 
 namespace bellows::protocol {
 
-/// Which tile is the next specimen. Each phase goes round the tiles by itself: phases take turns
-/// too, so with one count for both, some tiles would never be seen in some phases.
+/// Which tile is the next audit sample. Each phase goes round the tiles by itself: phases take
+/// turns too, so with one count for both, some tiles would never be seen in some phases.
 class Rota {
  public:
   /// The step that the era began at moves the start, or a job that is often resumed would always

@@ -1,16 +1,16 @@
 #pragma once
 
+#include "protocol/work/audit/audit_samples.hpp"
 #include "protocol/work/audit/judge.hpp"
-#include "protocol/work/audit/specimens.hpp"
 
 namespace bellows::protocol {
 
 /// What a node does in place of an audit, if its work may outlive it unjudged. It computes its own
-/// specimen again, which shows whether it has turned wrong since. And it deposits that specimen, so
-/// that another machine can tell whether it was wrong already.
+/// audit sample again, which shows whether it has turned wrong since. And it deposits that audit
+/// sample, so that another machine can tell whether it was wrong already.
 class SelfCheck {
  public:
-  SelfCheck(Context& context, Receiver& receiver, Specimens& specimens);
+  SelfCheck(Context& context, Receiver& receiver, AuditSamples& audit_samples);
 
   /// To be called for as long as the check is kept. It ends in time for every deadline.
   wire::Report::SelfCheck advance();
@@ -19,7 +19,7 @@ class SelfCheck {
   Seconds last_call() const;
 
   Context& context_;
-  Specimens& specimens_;
+  AuditSamples& audit_samples_;
   Judge judge_;  ///< Its own, which takes no part in audits.
   Seconds ends_at_ = 0;
   bool is_rechecking_ = false;

@@ -29,11 +29,11 @@ void DiskWork::add(const wire::Writing& order) {
   if (!order.has_snapshot()) checkpoint_ = parts;
 }
 
-void DiskWork::advance(const LinkUse& link, const std::function<const Duty*(Cut)>& duty_for) {
+void DiskWork::advance(const LinkUse& link, const std::function<const CopyTask*(Cut)>& task_for) {
   for (auto& [name, parts] : writings_) {
     // The order of a new era can come before its record does.
     if (!writing_named(context_.order(), name).name().empty())
-      parts->advance(link, duty_for(parts->cut()));
+      parts->advance(link, task_for(parts->cut()));
   }
 }
 

@@ -18,8 +18,8 @@ class DiskWork {
   DiskWork(Context& context, Copies& copies, Checkpoint& checkpoint);
 
   void order_changed();
-  /// `duty_for` gives null for a cut that no order of this era has listed yet.
-  void advance(const LinkUse& link, const std::function<const Duty*(Cut)>& duty_for);
+  /// `task_for` gives null for a cut that no order of this era has listed yet.
+  void advance(const LinkUse& link, const std::function<const CopyTask*(Cut)>& task_for);
 
   /// This node's copy of that tile could not be read for another writer.
   void spoil(Cut cut, TileId tile, const std::string& error);

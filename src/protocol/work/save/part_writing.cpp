@@ -93,16 +93,16 @@ bool PartWriting::is_needed() const {
 }
 
 /// An owner that lacks a tile has lost it. Any other node has only failed to get it.
-void PartWriting::collect(Part& part, const Duty& duty) {
+void PartWriting::collect(Part& part, const CopyTask& task) {
   const bool is_own = part.report.part() == context_.self();
   while (part.copies.size() < part.tiles.size()) {
     const TileId tile = part.tiles[part.copies.size()];
     if (const auto* copy = copies_.find(cut_, tile)) {
       part.copies.push_back(*copy);
-    } else if (duty.awaits(tile)) {
+    } else if (task.awaits(tile)) {
       return;
     } else {
-      const std::string trouble = duty.trouble_with(tile);
+      const std::string trouble = task.trouble_with(tile);
       return set_state(
           part, is_own ? Report::SPOILT : Report::FAILED,
           trouble.empty() ? fmt::format("its copy of tile {} is gone", tile) : trouble);
@@ -171,9 +171,9 @@ void PartWriting::start_assembling(int share) {
   };
 }
 
-void PartWriting::advance(const LinkUse& link, const Duty* duty) {
+void PartWriting::advance(const LinkUse& link, const CopyTask* task) {
   for (auto& [id, part] : parts_) {
-    if (duty != nullptr && !part.write && !part.has_ended) collect(part, *duty);
+    if (task != nullptr && !part.write && !part.has_ended) collect(part, *task);
     if (context_.due(part.retry_at)) start_writing(part);
     if (part.write && part.retry_at == kNever && !part.has_ended) advance(part, link);
   }
@@ -278,7 +278,8 @@ void PartWriting::find_unreadable_copies(const Part& part) {
 void PartWriting::set_state(Part& part, Report::State state, const std::string& trouble) {
   part.has_ended = state != Report::BUSY && state != Report::SLOW && part.retry_at == kNever;
   if (part.report.state() == state && part.report.trouble() == trouble) return;
-  if (state == Report::SPOILT && context_.record().restore().packed()) find_unreadable_copies(part);
+  if (state == Report::SPOILT && context_.record().restore().write_only())
+    find_unreadable_copies(part);
   part.report.set_state(state);
   part.report.set_trouble(trouble);
   report();

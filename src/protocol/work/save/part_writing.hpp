@@ -11,7 +11,7 @@
 #include "protocol/core/tasks.hpp"
 #include "protocol/core/writings.hpp"
 #include "protocol/work/save/copies.hpp"
-#include "protocol/work/save/duty.hpp"
+#include "protocol/work/save/copy_task.hpp"
 #include "protocol/work/save/piece_size.hpp"
 #include "store/checkpoint/part.hpp"
 #include "store/snapshot/assembler.hpp"
@@ -46,8 +46,8 @@ class PartWriting {
 
   /// Takes up the parts that the order has for this node, and lets go of the others.
   void order_changed();
-  /// `duty` gets the cut's tiles. While it is null, no part is begun.
-  void advance(const LinkUse& link, const Duty* duty);
+  /// `copy task` gets the cut's tiles. While it is null, no part is begun.
+  void advance(const LinkUse& link, const CopyTask* task);
   void spoil(TileId tile, const std::string& error);
 
   /// Whether some part would be lost if this node left.
@@ -78,7 +78,7 @@ class PartWriting {
   const wire::Writing& order() const { return writing_named(context_.order(), name_); }
   void take_up(PartId id, std::span<const TileId> tiles, int first_later_extra,
                std::set<PartId>& wanted);
-  void collect(Part& part, const Duty& duty);
+  void collect(Part& part, const CopyTask& task);
   void start_writing(Part& part);
   void start_assembling(int share);
   Parts::iterator drop(Parts::iterator part);

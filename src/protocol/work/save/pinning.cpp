@@ -13,17 +13,17 @@ Replicas::Visit Pinning::whole(TileId tile, How how, Done done) {
   const auto shelf = context_.config().shelf;
   auto room = shelf->claim(context_.engine().packed_bytes(tile) + replicas_.list_bytes(tile));
   const bool has_room = room != nullptr;
-  const auto snapshot = std::make_shared<std::optional<Snapshot>>();
+  const auto pinned = std::make_shared<std::optional<PinnedTile>>();
   const auto copy = std::make_shared<std::optional<store::Copy>>();
   const auto to_shelf = [=] {
-    auto taken = *std::exchange(*snapshot, std::nullopt);
+    auto taken = *std::exchange(*pinned, std::nullopt);
     if (how.is_own) check_unchanged(taken);
     taken.unchanged.clear();
     return how.in_place ? leave_in_place(std::move(taken)) : shelve(std::move(taken), *shelf);
   };
   auto work = [=, room = std::move(room), earlier = copies_.newest(tile),
                fields = context_.engine().field_count()](const grid::Tile& at_rest) {
-    snapshot->emplace(tile, at_rest, fields, earlier).room = room;
+    pinned->emplace(tile, at_rest, fields, earlier).room = room;
     if (!has_room) *copy = to_shelf();
   };
   if (!has_room) count_spilling(1);

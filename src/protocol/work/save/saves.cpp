@@ -58,9 +58,9 @@ void Saves::order_changed() {
   const auto& order = context_.order();
   const auto& checkpoint = order.checkpoint();
   // Their tiles have come to life from other copies, so a repair must not count these.
-  if (!context_.record().restore().packed()) copies_.drop_unreadable();
+  if (!context_.record().restore().write_only()) copies_.drop_unreadable();
   const auto listed = cuts_in(order);
-  std::erase_if(duties_, [&](const auto& entry) {
+  std::erase_if(copy_tasks_, [&](const auto& entry) {
     const bool is_over = std::ranges::count(listed, entry.first, &Copies::Listed::cut) == 0;
     if (is_over) entry.second->end();
     return is_over;
@@ -85,47 +85,49 @@ void Saves::order_changed() {
 
 void Saves::follow(const wire::Goal& goal, const wire::Writing& writing) {
   const Cut cut = goal.cut() != 0 ? cut_of(goal) : cut_of(writing);
-  auto& duty = duties_[cut];
-  if (!duty) duty = std::make_shared<Duty>(shared_, cut);
-  duty->follow(goal, writing);
+  auto& task = copy_tasks_[cut];
+  if (!task) task = std::make_shared<CopyTask>(shared_, cut);
+  task->follow(goal, writing);
 }
 
-Duty* Saves::duty_for(Cut cut) const {
-  const auto found = duties_.find(cut);
-  return found == duties_.end() ? nullptr : found->second.get();
+CopyTask* Saves::task_for(Cut cut) const {
+  const auto found = copy_tasks_.find(cut);
+  return found == copy_tasks_.end() ? nullptr : found->second.get();
 }
 
 void Saves::pin_if_wanted(const Replica& replica) {
-  for (const auto& [cut, duty] : duties_) duty->pin_if_wanted(replica);
+  for (const auto& [cut, task] : copy_tasks_) task->pin_if_wanted(replica);
 }
 
 bool Saves::has_tiles_to_pin() const {
-  return std::ranges::any_of(duties_, [](const auto& it) { return it.second->has_tiles_to_pin(); });
+  return std::ranges::any_of(copy_tasks_,
+                             [](const auto& it) { return it.second->has_tiles_to_pin(); });
 }
 
 bool Saves::awaits_copies() const {
-  return std::ranges::any_of(duties_, [](const auto& it) { return it.second->awaits_copies(); });
+  return std::ranges::any_of(copy_tasks_,
+                             [](const auto& it) { return it.second->awaits_copies(); });
 }
 
 bool Saves::awaits_copies(Cut cut) const {
-  const Duty* duty = duty_for(cut);
-  return duty != nullptr && duty->awaits_copies();
+  const CopyTask* task = task_for(cut);
+  return task != nullptr && task->awaits_copies();
 }
 
 void Saves::advance(const LinkUse& link) {
   headroom_.advance(awaits_copies());
-  disk_work_.advance(link, [this](Cut cut) { return duty_for(cut); });
-  for (const auto& [cut, duty] : duties_) duty->advance();
+  disk_work_.advance(link, [this](Cut cut) { return task_for(cut); });
+  for (const auto& [cut, task] : copy_tasks_) task->advance();
 }
 
 // ---- Serving other nodes.
 
 Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
-  const Duty* duty = duty_for(cut_of(pull));
+  const CopyTask* task = task_for(cut_of(pull));
   if (copies_.find(cut_of(pull), pull.tile()) != nullptr) return Stock::kHere;
-  if (duty == nullptr) return Stock::kMissing;
-  if (duty->is_only_hope(receiver, pull.tile())) return Stock::kHere;
-  return duty->will_serve(pull.tile()) ? Stock::kComing : Stock::kMissing;
+  if (task == nullptr) return Stock::kMissing;
+  if (task->is_only_hope(receiver, pull.tile())) return Stock::kHere;
+  return task->will_serve(pull.tile()) ? Stock::kComing : Stock::kMissing;
 }
 
 void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
@@ -133,7 +135,7 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
   const auto* copy = copies_.find(cut, pull.tile());
   if (copy == nullptr) {
     // The goal fails at once, since leavers are waiting for the next.
-    duties_.at(cut)->give_up(
+    copy_tasks_.at(cut)->give_up(
         fmt::format("it could not hold tile {}, which the new owner asks for", pull.tile()));
     return loaded(std::nullopt);
   }
@@ -150,7 +152,7 @@ void Saves::load(NodeId /*receiver*/, const wire::Pull& pull, Loaded loaded) {
 void Saves::could_not_load(Cut cut, TileId tile, const Result<Cargo>& cargo) {
   if (cargo.is_damage) copies_.remove(cut, tile);
   copies_.distrust(cargo.is_damage ? cargo.error : "");
-  if (Duty* duty = duty_for(cut)) duty->fail(cargo.error);
+  if (CopyTask* task = task_for(cut)) task->fail(cargo.error);
   disk_work_.spoil(cut, tile, cargo.error);
 }
 
@@ -161,8 +163,8 @@ void Saves::fill(wire::Tally& tally) const {
     return fmt::format("node {}: {}", context_.config().info.name(), what);
   };
   tally.set_lacks_room(headroom_.is_lacking());
-  for (const auto& [cut, duty] : duties_) {
-    auto goal = duty->tally();
+  for (const auto& [cut, task] : copy_tasks_) {
+    auto goal = task->tally();
     if (!goal) continue;
     if (!goal->error().empty()) goal->set_error(on_this_node(goal->error()));
     *tally.add_goals() = std::move(*goal);

@@ -6,8 +6,8 @@
 #include "protocol/bulk/receiver.hpp"
 #include "protocol/bulk/sender.hpp"
 #include "protocol/work/save/copies.hpp"
+#include "protocol/work/save/copy_task.hpp"
 #include "protocol/work/save/disk_work.hpp"
-#include "protocol/work/save/duty.hpp"
 #include "protocol/work/save/headroom.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 
@@ -42,13 +42,13 @@ class Saves : public Supply {
 
  private:
   void follow(const wire::Goal& goal, const wire::Writing& writing);
-  Duty* duty_for(Cut cut) const;
+  CopyTask* task_for(Cut cut) const;
   void could_not_load(Cut cut, TileId tile, const Result<Cargo>& cargo);
 
   Context& context_;
   Copies& copies_;
-  Duty::Shared shared_;
-  std::map<Cut, std::shared_ptr<Duty>> duties_;
+  CopyTask::Shared shared_;
+  std::map<Cut, std::shared_ptr<CopyTask>> copy_tasks_;
   Headroom headroom_;
   DiskWork disk_work_;
 };

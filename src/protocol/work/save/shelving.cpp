@@ -34,8 +34,8 @@ class InPlace final : public Blob {
 
 }  // namespace
 
-Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
-                   const store::Copy& earlier)
+PinnedTile::PinnedTile(TileId id, const grid::Tile& tile, std::uint32_t field_count,
+                       const store::Copy& earlier)
     : copy{id, tile.step()} {
   for (std::uint32_t field = 0; field < field_count; ++field) {
     grid::PinnedField pinned = tile.pin(field);
@@ -51,9 +51,9 @@ Snapshot::Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
   }
 }
 
-void check_unchanged(const Snapshot& snapshot) {
-  const store::Copy& copy = snapshot.copy;
-  for (const auto& [field, pinned] : snapshot.unchanged) {
+void check_unchanged(const PinnedTile& pinned_tile) {
+  const store::Copy& copy = pinned_tile.copy;
+  for (const auto& [field, pinned] : pinned_tile.unchanged) {
     const Buffer live = pinned.copy->peek();
     const Blob& earlier = *copy.fields[field].blob;
     if (hash_bytes(live.text()) == earlier.hash()) continue;
@@ -67,20 +67,20 @@ void check_unchanged(const Snapshot& snapshot) {
   }
 }
 
-store::Copy shelve(Snapshot snapshot, store::Shelf& shelf) {
-  snapshot.room.reset();
-  for (auto& [field, pinned] : snapshot.changed) {
+store::Copy shelve(PinnedTile pinned_tile, store::Shelf& shelf) {
+  pinned_tile.room.reset();
+  for (auto& [field, pinned] : pinned_tile.changed) {
     Buffer bytes = std::exchange(pinned.copy, nullptr)->get();
     const auto hash = hash_bytes(bytes.text());
-    snapshot.copy.fields[field].blob = shelf.put_pinned(std::move(bytes), hash);
+    pinned_tile.copy.fields[field].blob = shelf.put_pinned(std::move(bytes), hash);
   }
-  return std::move(snapshot.copy);
+  return std::move(pinned_tile.copy);
 }
 
-store::Copy leave_in_place(Snapshot snapshot) {
-  for (auto& [field, pinned] : snapshot.changed)
-    snapshot.copy.fields[field].blob = std::make_shared<InPlace>(std::move(pinned.copy));
-  return std::move(snapshot.copy);
+store::Copy leave_in_place(PinnedTile pinned_tile) {
+  for (auto& [field, pinned] : pinned_tile.changed)
+    pinned_tile.copy.fields[field].blob = std::make_shared<InPlace>(std::move(pinned.copy));
+  return std::move(pinned_tile.copy);
 }
 
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf) {

@@ -14,10 +14,10 @@
 namespace bellows::protocol {
 
 /// A tile as of one step, on its way to the shelf.
-struct Snapshot {
+struct PinnedTile {
   /// Takes no time, and so may be called anywhere.
-  Snapshot(TileId id, const grid::Tile& tile, std::uint32_t field_count,
-           const store::Copy& earlier);
+  PinnedTile(TileId id, const grid::Tile& tile, std::uint32_t field_count,
+             const store::Copy& earlier);
 
   store::Copy copy;  ///< Lacks the blobs of the fields that have changed.
   std::map<std::uint32_t, grid::PinnedField> changed;
@@ -29,11 +29,11 @@ struct Snapshot {
 /// Throws a slip if a field that no phase has changed is no longer what its earlier copy holds. The
 /// arrays of C and Fortran can be written whatever a phase declares, and the save would not have
 /// it.
-void check_unchanged(const Snapshot& snapshot);
+void check_unchanged(const PinnedTile& pinned_tile);
 
-store::Copy shelve(Snapshot snapshot, store::Shelf& shelf);
+store::Copy shelve(PinnedTile pinned_tile, store::Shelf& shelf);
 /// For a tile that has stopped computing, on a node whose shelf will take nothing more.
-store::Copy leave_in_place(Snapshot snapshot);
+store::Copy leave_in_place(PinnedTile pinned_tile);
 store::Copy shelve(TileId id, const Cargo& cargo, const store::Copy& earlier, store::Shelf& shelf);
 
 /// Checks the bytes even if they never left memory.

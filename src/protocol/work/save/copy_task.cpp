@@ -1,0 +1,422 @@
+#include "protocol/work/save/copy_task.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+#include <utility>
+
+#include "base/check.hpp"
+#include "grid/slip.hpp"
+#include "protocol/work/save/copy_errand.hpp"
+
+namespace bellows::protocol {
+
+// ---- Which tiles are wanted.
+
+void CopyTask::follow(const wire::Goal& goal, const wire::Writing& writing) {
+  if (writing.has_snapshot() && !selection_) {
+    snapshot_ = writing.snapshot();
+    selection_ = std::make_shared<grid::Selection>(context_.settings().schema(), snapshot_);
+  }
+  goal_.set_purpose(goal.purpose());
+  if (goal.revision() != goal_.revision() || goal.is_open() != goal_.is_open()) {
+    if (goal.is_met() && is_open() && error_.empty()) context_.tried_to(Chore::kSave, "");
+    goal_ = goal;
+    goal_.clear_cursor();
+    take_share();
+  }
+  follow_extras(writing);
+}
+
+std::optional<CopyTask::Need> CopyTask::need_for(TileId tile) const {
+  const NodeId self = context_.self();
+  if (!is_open()) return std::nullopt;
+  if (goal_.is_moving()) {
+    const bool holds = owner_of(*target_, tile) == self || keeper_of(*target_, tile) == self;
+    return holds ? std::optional(Need::kSecondCopy) : std::nullopt;
+  }
+  if (owner_of(*target_, tile) == self)
+    return !selection_ || selection_->takes_from(tile) ? std::optional(Need::kOwner) : std::nullopt;
+  if (!goal_.keepers_too()) return std::nullopt;
+  const bool is_keeper = keeper_of(*target_, tile) == self;
+  if (computes(tile)) return is_keeper ? Need::kSecondCopy : Need::kStandIn;
+  if (!is_keeper) return std::nullopt;
+  const bool can_wait = interim_holder(context_.view(), *source_, *target_, tile) != 0;
+  return can_wait ? Need::kFreesLeaver : Need::kSecondCopy;
+}
+
+void CopyTask::take_share() {
+  // The coordinator names a layout only when all who are in it know it.
+  target_ = context_.layout(goal_.layout());
+  source_ = context_.layout(goal_.source_layout());
+  if (!source_) source_ = target_;
+  restored_from_ = holders_in(is_repair(goal_) ? context_.record().restore()
+                                               : wire::Restore::default_instance());
+  losses_before_ = copies_.losses(cut_);
+  // What troubled an earlier revision may have passed.
+  if (goal_.is_moving()) {
+    error_.clear();
+    troubles_.clear();
+  }
+  progressed_at_ = context_.now();
+
+  std::set<TileId> unwanted;
+  for (const auto& [tile, need] : missing_) {
+    if (need_for(tile) != need) unwanted.insert(tile);
+  }
+  stop_getting(unwanted);
+  extras_from_.clear();
+  if (!is_open()) {
+    shared_fields_.clear();
+    unread_.clear();
+    return;
+  }
+
+  digest_ = 0;
+  for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
+    const auto need = need_for(tile);
+    owns_any_ = owns_any_ || need == Need::kOwner;
+    if (!need || awaits(tile) || troubles_.contains(tile)) continue;
+    if (const auto* copy = copies_.find(cut_, tile)) {
+      if (need == Need::kOwner) count_in_digest(*copy);
+      continue;
+    }
+    want(tile, *need);
+    if (need == Need::kOwner && context_.record().restore().write_only()) {
+      lacks_own_tile_ = true;
+      cross_off(tile);
+      give_up(fmt::format("its copy of tile {} was damaged, and no tile is live", tile));
+    } else if (!goal_.is_moving() && (need == Need::kOwner || computes(tile))) {
+      to_pin_.insert(tile);
+    } else {
+      put_off_.insert(tile);
+    }
+  }
+  if (!awaits_seeds()) pull_in_order();
+  shared_.replicas.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
+}
+
+void CopyTask::follow_extras(const wire::Writing& writing) {
+  std::map<TileId, std::vector<NodeId>> from;
+  for (const auto& extra : writing.extras()) {
+    if (extra.node() != context_.self() || extra.stage() != wire::Writing::Extra::FETCHES ||
+        extra.from().empty())
+      continue;
+    for (const TileId tile : extra.tiles())
+      from[tile].assign(extra.from().begin(), extra.from().end());
+  }
+  if (from == extras_from_) return;
+  std::set<TileId> unwanted;
+  for (const auto& [tile, need] : missing_) {
+    if (need == Need::kExtra && (!from.contains(tile) || from.at(tile) != extras_from_[tile]))
+      unwanted.insert(tile);
+  }
+  stop_getting(unwanted);
+  extras_from_ = std::move(from);
+  for (const auto& [tile, sources] : extras_from_) {
+    if (awaits(tile) || copies_.find(cut_, tile) != nullptr) continue;
+    want(tile, Need::kExtra);
+    pull(tile, sources);
+  }
+}
+
+void CopyTask::want(TileId tile, Need need) {
+  missing_[tile] = need;
+  ++missing_count_[need];
+}
+
+void CopyTask::cross_off(TileId tile) {
+  --missing_count_[missing_.extract(tile).mapped()];
+  to_pin_.erase(tile);
+  put_off_.erase(tile);
+  pulling_.erase(tile);
+  progressed_at_ = context_.now();
+}
+
+void CopyTask::stop_getting(const std::set<TileId>& tiles) {
+  if (tiles.empty()) return;
+  shared_.receiver.cancel_if([&](const wire::Pull& pull) {
+    return pull.has_step() && cut_of(pull) == cut_ && tiles.contains(pull.tile());
+  });
+  for (const TileId tile : tiles) cross_off(tile);
+}
+
+void CopyTask::end() {
+  stop_getting(std::set(pulling_));
+}
+
+void CopyTask::advance() {
+  if (!is_open() || is_snapshot()) return;
+  if (!put_off_.empty() && !awaits_seeds()) pull_in_order();
+  if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_) ||
+      shares_known_damage())
+    give_up("one of its copies has turned out to be of no use");
+  read_back();
+  if (!to_pin_.empty() && source_ != target_ && context_.every(tuning::kPinReview, next_review_))
+    pull_what_cannot_be_pinned();
+  limit_waiting();
+}
+
+/// A copy may never come: its source has dropped it, say, or hangs. The goal then fails, and the
+/// coordinator orders another. The clock runs only once the step has ended and no seeds are
+/// crossing, since until then a wait is no sign of anything.
+void CopyTask::limit_waiting() {
+  if (!error_.empty() || pulling_.size() <= missing_count_[Need::kExtra]) return;
+  // Its own requests may be queued behind what it sends.
+  const auto& meter = shared_.receiver.meter();
+  const auto bytes = meter.bytes() + context_.sent().save_bytes();
+  const bool is_waiting = std::exchange(bytes_moved_, bytes) == bytes && copies_.has_cursor(cut_) &&
+                          context_.record().resizes().empty() &&
+                          context_.config().carrier->senders_in_mid_chunk().empty();
+  if (!is_waiting) progressed_at_ = context_.now();
+  // Long enough for a source that has died, or a link that has broken, to be dealt with as such,
+  // and for the copies to cross. It doubles each time that it runs out, in case the wait is only
+  // for a very slow link.
+  const double rate = meter.bytes_per_s();
+  const auto left = static_cast<double>(missing_.size() * context_.engine().whole_bytes(0));
+  const Seconds to_cross = rate > 0 ? left / rate : 0;
+  const Seconds patience =
+      std::ldexp(2 * (context_.failure_timeout() + to_cross) + 10 + context_.order().step_s(),
+                 shared_.waits_in_vain);
+  if (!context_.due(progressed_at_ + patience)) return;
+  ++shared_.waits_in_vain;
+  give_up(fmt::format("it waited {:.0f} s in vain for tile {}", patience, *pulling_.begin()));
+}
+
+// ---- Pulls.
+
+/// A cut that moves takes a node's link only once that has had its seeds. Its sources have nothing
+/// else to send, so even one at a time would take half of it.
+bool CopyTask::awaits_seeds() const {
+  const auto& record = context_.record();
+  if (!goal_.is_moving() || !has_target(record) || goal_.purpose() == wire::RECLAIM) return false;
+  const auto& [drain, seeding] = std::tie(record.resizes(0), context_.report().seeding());
+  return !(seeding.resize() == drain.id() && seeding.seeded()) &&
+         std::ranges::count(drain.nodes(), context_.self()) > 0;
+}
+
+/// First what gives the cut two copies. Then all keepers take the leavers in the same order, so
+/// that they become free one after another, and not all at the end. The last in the tree come
+/// first, as their going moves nobody.
+void CopyTask::pull_in_order() {
+  std::vector<TileId> tiles(put_off_.begin(), put_off_.end());
+  put_off_.clear();
+  std::ranges::sort(tiles, {}, [&](TileId tile) {
+    const Need need = missing_.at(tile);
+    const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);
+    return std::tuple(need, restored_from_.contains(tile),
+                      need == Need::kFreesLeaver ? -std::ptrdiff_t(source) : 0, tile);
+  });
+  for (const TileId tile : tiles) pull_for_goal(tile);
+}
+
+/// The old owner comes first: if it is leaving, its link is idle. It may be a moment late in
+/// hearing of the goal, and the new owner a superstep late with the tile.
+void CopyTask::pull_for_goal(TileId tile) {
+  const bool frees_leaver = missing_.at(tile) == Need::kFreesLeaver;
+  std::vector<NodeId> sources(frees_leaver ? tuning::kTriesToFree : 1, owner_of(*source_, tile));
+  if (restored_from_.contains(tile)) sources = restored_from_.at(tile);
+  if (goal_.is_moving()) sources = holders_before(tile);
+  sources.push_back(owner_of(*target_, tile));
+  std::erase(sources, context_.self());
+  if (sources.empty()) return give_up(fmt::format("the only copy of tile {} is damaged", tile));
+  pull(tile, std::move(sources));
+}
+
+/// A leaver's link is busy with its seeds, so one that stays comes first, and then the keeper.
+std::vector<NodeId> CopyTask::holders_before(TileId tile) const {
+  std::vector holders{keeper_of(*source_, tile), owner_of(*source_, tile)};
+  const auto stays = [&](NodeId node) {
+    const auto* member = context_.view().member(node);
+    return member != nullptr && !is_draining(*member);
+  };
+  std::ranges::stable_partition(holders, stays);
+  return holders;
+}
+
+void CopyTask::pull(TileId tile, std::vector<NodeId> sources) {
+  const bool is_extra = missing_.at(tile) == Need::kExtra;
+  const auto earlier = is_snapshot() ? store::Copy{} : copies_.newest(tile);
+  Errand errand = errand_for_copy(context_, shared_.tasks, cut_, tile, earlier, holder_of(tile));
+  errand.pull.set_purpose(is_extra ? wire::SAVE : goal_.purpose());
+  errand.frees_source = missing_.at(tile) == Need::kFreesLeaver;
+  errand.sources = std::move(sources);
+  errand.prepare = [task = weak_from_this(), is_extra](wire::Pull& pull) {
+    if (const auto alive = task.lock(); alive && !is_extra)
+      pull.set_purpose(alive->goal_.purpose());
+  };
+  pulling_.insert(tile);
+  shared_.receiver.add(std::move(errand));
+}
+
+/// A shadow may have been seeded, or have run on, past the step.
+void CopyTask::pull_what_cannot_be_pinned() {
+  std::erase_if(to_pin_, [&](TileId tile) {
+    const auto* replica = shared_.replicas.find(tile);
+    if (replica == nullptr || replica->step <= cut_.step) return false;
+    pull_for_goal(tile);
+    return true;
+  });
+}
+
+// ---- Pins.
+
+/// A tile that has only just become this node's may be some supersteps behind.
+void CopyTask::pin_if_wanted(const Replica& replica) {
+  if (replica.step < cut_.step || !to_pin_.contains(replica.id)) return;
+  if (replica.step > cut_.step && !is_snapshot()) return;
+  shared_.replicas.visit(replica.id,
+                         [task = weak_from_this(), tile = replica.id](const Replica* at_rest) {
+                           const auto alive = task.lock();
+                           return alive ? alive->pin(tile, at_rest) : std::nullopt;
+                         });
+}
+
+std::optional<Replicas::Visit> CopyTask::pin(TileId tile, const Replica* at_rest) {
+  if (!to_pin_.contains(tile)) return std::nullopt;
+  if (at_rest == nullptr || at_rest->step != cut_.step) {
+    if (is_snapshot())
+      hold(tile, {.error = fmt::format("tile {} is no longer at superstep {}", tile, cut_.step)});
+    return std::nullopt;
+  }
+  to_pin_.erase(tile);
+  if (is_snapshot()) return shared_.pinning.selected(tile, snapshot_, selection_, holder_of(tile));
+  if (!should_pull_instead(tile))
+    return shared_.pinning.whole(tile, {computes(tile), goal_.in_place()}, holder_of(tile));
+  shared_.pulled_instead = {goal_.layout(), cut_};
+  pull_for_goal(tile);
+  return std::nullopt;
+}
+
+/// A shadow's owner holds the same copy, and to fetch that makes no superstep wait for the disk.
+/// What room there is goes first to the tiles that only this node can pin.
+bool CopyTask::should_pull_instead(TileId tile) const {
+  if (computes(tile) || !goal_.keepers_too() || context_.order().may_stall()) return false;
+  // If this is a second try, the owner may be what failed the first.
+  const auto& [layout, cut] = shared_.pulled_instead;
+  if (layout == goal_.layout() && cut != cut_) return false;
+  std::uint64_t bytes = context_.engine().packed_bytes(tile);
+  for (const TileId other : to_pin_)
+    bytes += computes(other) ? context_.engine().packed_bytes(other) : 0;
+  return !context_.config().shelf->has_room_for(bytes);
+}
+
+// ---- Fields that are taken over from an earlier cut.
+
+/// Frames are left to the scrubber: they can be many times the state, and no new save mends one.
+void CopyTask::note_shared_fields(const store::Copy& copy) {
+  if (!is_open() || !goal_.keepers_too()) return;
+  for (std::uint32_t field = 0; field < copy.fields.size(); ++field) {
+    if (context_.engine().is_frame(field) || !copies_.shares(copy, field)) continue;
+    const SharedBlob& blob = shared_fields_.emplace_back(copy.fields[field].blob);
+    if (store::Shelf::is_spilled(*blob)) unread_.emplace_back(copy.tile, blob);
+  }
+}
+
+/// Leavers are not kept waiting for the disk.
+bool CopyTask::has_to_read_back() const {
+  return (is_reading_back_ || !unread_.empty()) && context_.order().release_by() == 0;
+}
+
+/// One at a time, so that no transfer queues behind them all.
+void CopyTask::read_back() {
+  if (!has_to_read_back() || is_reading_back_ || !error_.empty()) return;
+  is_reading_back_ = true;
+  const TileId tile = unread_.back().first;
+  const auto read = [blob = unread_.back().second] { blob->fetch(); };
+  unread_.pop_back();
+  shared_.tasks.run(Pool::kCopy, "scrub", tile, read,
+                    [task = weak_from_this(), tile](const auto& checked) {
+                      const auto alive = task.lock();
+                      if (!alive) return;
+                      alive->is_reading_back_ = false;
+                      alive->context_.again();
+                      if (checked.value) return;
+                      if (checked.is_damage) alive->copies_.remove(alive->cut_, tile);
+                      alive->copies_.distrust(checked.error);
+                      alive->give_up(checked.error);
+                    });
+}
+
+/// Whoever finds damage removes the copy only from the cut that it was reading.
+bool CopyTask::shares_known_damage() const {
+  return !copies_.damage(cut_).empty() &&
+         std::ranges::any_of(shared_fields_, &Blob::is_known_damaged);
+}
+
+// ---- What comes of them.
+
+Pinning::Done CopyTask::holder_of(TileId tile) {
+  return [task = weak_from_this(), &context = context_, tile](Result<store::Copy> copy) {
+    if (grid::is_slip(copy.kind))
+      return context.report_fault(copy.thrown(), context.order().cursor().step());
+    if (const auto alive = task.lock()) alive->hold(tile, std::move(copy));
+  };
+}
+
+/// A goal can do without a stand-in's copy, and has two a little later. Otherwise a node whose disk
+/// is full could never be drained. What a part lacks is for the part to report.
+void CopyTask::hold(TileId tile, Result<store::Copy> copy) {
+  if (!awaits(tile)) return;
+  const Need need = missing_.at(tile);
+  cross_off(tile);
+  context_.again();
+  if (copy.value) {
+    if (need == Need::kOwner) count_in_digest(*copy.value);
+    note_shared_fields(*copy.value);
+    return copies_.add(cut_, std::move(*copy.value));
+  }
+  troubles_[tile] = copy.error;
+  lacks_own_tile_ = lacks_own_tile_ || need == Need::kOwner;
+  if (need != Need::kStandIn && need != Need::kExtra) fail(copy.error, copy.is_out_of_room);
+}
+
+void CopyTask::count_in_digest(const store::Copy& copy) {
+  for (std::uint32_t field = 0; field < copy.fields.size(); ++field)
+    digest_ += grid::digest_term(copy.tile, field, copy.fields[field].blob->hash());
+}
+
+void CopyTask::fail(const std::string& error, bool is_out_of_room) {
+  if (!is_open() || is_snapshot() || !error_.empty()) return;
+  error_ = error;
+  context_.tried_to(Chore::kSave, error, is_out_of_room);
+}
+
+void CopyTask::give_up(const std::string& error) {
+  if (error_.empty()) error_ = error;
+}
+
+bool CopyTask::awaits_copies() const {
+  return !is_snapshot() && error_.empty() && std::ranges::any_of(missing_count_, [](auto count) {
+    return count.first != Need::kExtra && count.second > 0;
+  });
+}
+
+std::string CopyTask::trouble_with(TileId tile) const {
+  return troubles_.contains(tile) ? troubles_.at(tile) : "";
+}
+
+bool CopyTask::is_only_hope(NodeId receiver, TileId tile) const {
+  return is_open() && error_.empty() && troubles_.contains(tile) &&
+         owner_of(*target_, tile) == receiver;
+}
+
+std::optional<wire::GoalTally> CopyTask::tally() const {
+  if (!goal_.is_open() || is_snapshot()) return std::nullopt;
+  wire::GoalTally tally;
+  tally.set_cut(cut_.id);
+  tally.set_revision(goal_.revision());
+  const bool awaits_own =
+      missing_count_.contains(Need::kOwner) && missing_count_.at(Need::kOwner) > 0;
+  const bool needs_cursor = owns_any_ || copies_.find(cut_, 0) != nullptr;
+  tally.set_owners_hold(!awaits_own && !lacks_own_tile_ &&
+                        (!needs_cursor || copies_.has_cursor(cut_)) &&
+                        !copies_.awaits_chapters(cut_));
+  tally.set_all_hold(tally.owners_hold() && error_.empty() && !awaits_copies() &&
+                     !has_to_read_back());
+  tally.set_digest(digest_);
+  tally.set_error(error_);
+  return tally;
+}
+
+}  // namespace bellows::protocol
