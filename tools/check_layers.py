@@ -15,9 +15,9 @@ ORDER = {
     "src/plan": "apartness problem geometry planner owners",
     "src/protocol": "carrier task_clock world copies core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history",
-    "src/protocol/work": "tiles save move audit",
-    "src/protocol/coordinator": "history record state costs sickness writing save failure audit "
-    "resize release",
+    "src/protocol/work": "tuning tiles save move audit",
+    "src/protocol/coordinator": "tuning history record state costs sickness writing save failure "
+    "audit resize release",
     "src/node": "computation state",
     "src/cli": "guard os show client local slurm report commands parse",
 }

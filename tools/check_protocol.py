@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Checks rules of src/protocol: each piece of shared state has one writer, no predicate arms a
-timer, the numbers that steer it are in core/tuning.hpp, and copies are ordered in one way."""
+timer, the numbers that steer it are in a tuning.hpp, and copies are ordered in one way."""
 
 import collections
 import re
@@ -74,7 +74,7 @@ def constants(folder):
     for file in sorted(folder.rglob("*.?pp")):
         for name in CONSTANT.findall(file.read_text()) if file.name != "tuning.hpp" else []:
             if name not in FACTS:
-                yield f"{file.name}: put {name} in core/tuning.hpp, with its unit and its reason"
+                yield f"{file.name}: put {name} in its folder's tuning.hpp, with its unit and its reason"
 
 
 def second_designs(folder):

@@ -1,7 +1,7 @@
 // More output than the ledger could hold, while the history cannot take it. Every script ends by
 // comparing all lines with a serial run's.
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/history/tuning.hpp"
 #include "script.hpp"
 #include "store/history/history.hpp"
 

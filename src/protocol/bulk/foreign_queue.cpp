@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/bulk/tuning.hpp"
+
 namespace bellows::protocol {
 
 Seconds ForeignQueue::time_in_look(Seconds unix_time) {

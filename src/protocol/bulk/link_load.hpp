@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/bulk/tuning.hpp"
 
 namespace bellows::protocol {
 

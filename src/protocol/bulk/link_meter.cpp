@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/bulk/tuning.hpp"
+
 namespace bellows::protocol {
 
 void LinkMeter::arrived(std::uint64_t bytes, Seconds granted_at, Seconds now) {

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <string_view>
 
+#include "protocol/bulk/tuning.hpp"
+
 namespace bellows::protocol {
 
 bool is_in_other_rack(const Context& context, NodeId node) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/bulk/tuning.hpp"
 #include "protocol/copies/goal.hpp"
 #include "protocol/core/memory.hpp"
 

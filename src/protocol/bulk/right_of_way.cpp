@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/bulk/tuning.hpp"
+
 namespace bellows::protocol {
 
 double RightOfWay::ratio(wire::Purpose purpose, wire::Purpose other) const {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/bulk/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 

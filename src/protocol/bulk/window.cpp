@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/bulk/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "protocol/bulk/foreign_queue.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/bulk/tuning.hpp"
 
 namespace bellows::protocol {
 

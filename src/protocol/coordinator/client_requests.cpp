@@ -8,6 +8,7 @@
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/status.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

@@ -7,6 +7,7 @@
 #include "protocol/coordinator/release/demands.hpp"
 #include "protocol/coordinator/resize/planning.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 

@@ -6,6 +6,7 @@
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/state/succession.hpp"
 #include "protocol/coordinator/status.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {

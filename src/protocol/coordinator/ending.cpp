@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/coordinator/tuning.hpp"
+
 namespace bellows::protocol {
 
 void Ending::review() {
@@ -69,7 +71,7 @@ void Ending::try_again(const std::string& error) {
 void Ending::suspended(const std::string& error) {
   if (error.empty()) return end_if_audited();
   next_try_ = state_.context.after(0.5);
-  if (++failures_ < tuning::kTrials) return;
+  if (++failures_ < tuning::kTriesAtLastCheckpoint) return;
   failures_ = 0;
   state_.event_log.warn("the job cannot be suspended without a checkpoint, so it goes on");
   state_.changes.clear_suspending();

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "grid/repeat_watch.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "grid/skew/skewing.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/phase_times.hpp"
 
 namespace bellows::protocol {

@@ -29,12 +29,13 @@ void Streaks::note(Chore chore, const std::string& error, Seconds now, bool is_o
     if (streak.failures <= 0) streaks_.erase(chore);
     return;
   }
-  streak.failures = std::min<double>(streak.failures + 1, tuning::kTrials);
+  streak.failures = std::min<double>(streak.failures + 1, tuning::kFailuresOfAStreak);
   streak.failed_at = now;
   if (is_out_of_room) streak.stands_until = now + tuning::kRetirementMemory;
   streak.comes_and_goes = streak.has_succeeded;
   // Tries can follow each other within milliseconds, or be minutes apart.
-  const bool lasts = streak.failures >= tuning::kTrials && now >= streak.began + tuning::kLasting;
+  const bool lasts =
+      streak.failures >= tuning::kFailuresOfAStreak && now >= streak.began + tuning::kLasting;
   if (lasts && streak.lasting_fault.empty()) {
     streak.lasting_fault = fmt::format("it keeps failing to {}: {}",
                                        kChores.at(static_cast<std::size_t>(chore)), error);

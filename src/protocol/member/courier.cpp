@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/member/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/member/speed_test.hpp"
+#include "protocol/member/tuning.hpp"
 #include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 

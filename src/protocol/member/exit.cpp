@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/member/tuning.hpp"
 #include "store/history/history.hpp"
 #include "wire/promises.hpp"
 #include "wire/record_codec.hpp"

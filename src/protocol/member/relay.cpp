@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/member/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 

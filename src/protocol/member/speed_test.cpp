@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 
+#include "protocol/member/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/work/tiles/load.hpp"
+#include "protocol/work/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

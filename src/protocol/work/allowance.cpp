@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "protocol/copies/goal.hpp"
-#include "protocol/core/tuning.hpp"
 #include "protocol/work/tiles/load.hpp"
+#include "protocol/work/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -6,6 +6,7 @@
 #include "grid/slip.hpp"
 #include "protocol/core/memory.hpp"
 #include "protocol/core/tally.hpp"
+#include "protocol/work/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

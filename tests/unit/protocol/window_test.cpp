@@ -7,6 +7,8 @@
 #include <deque>
 #include <functional>
 
+#include "protocol/bulk/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 

@@ -6,6 +6,9 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/coordinator/audit/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -163,7 +166,8 @@ Auditor::Leave Auditor::ask_leave_to_finish() {
                                         pending_.error().empty() ? "" : ": ", pending_.error()));
   }
   if (!std::exchange(last_->has_freed_tiles, true)) pending_.forget_tries();
-  if (judge_pending(tuning::kTrials, true) || !is_owing || !pending_.is_current()) return {};
+  if (judge_pending(tuning::kJudgesOfADeposit, true) || !is_owing || !pending_.is_current())
+    return {};
   return {true, fmt::format("no node can compute {} again, as their logs tell; mend that, or "
                             "delete the file to finish without that audit",
                             pending_.audit_samples().front().path)};

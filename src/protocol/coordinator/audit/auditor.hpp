@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/coordinator/audit/pending_audits.hpp"
+#include "protocol/coordinator/audit/tuning.hpp"
 #include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "protocol/coordinator/audit/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
 #include "wire/record_codec.hpp"
@@ -210,7 +211,7 @@ void Disputes::stop_for_suspension(const wire::Dispute& dispute) {
 /// The challengers, and if the owner works alone, a few others.
 std::vector<NodeId> Disputes::judges_without_tiles() const {
   const auto& record = state_.draft();
-  int wanted = owner_count(record.layout()) == 1 ? tuning::kTrials : 0;
+  int wanted = owner_count(record.layout()) == 1 ? tuning::kJudgesOfALoneOwner : 0;
   std::vector<NodeId> judges;
   for (const auto& member : record.members()) {
     const NodeId node = member.info().id();
@@ -247,7 +248,7 @@ void Disputes::weigh(const wire::Dispute& dispute, const Auditor::Opinions& opin
 
   const bool has_a_judge = state_.draft().members_size() > 1;
   if (again == opinions.end() && has_a_judge && can_go_back() &&
-      times_gone_back_++ < tuning::kTrials) {
+      times_gone_back_++ < tuning::kReplaysForDispute) {
     state_.event_log.warn("going back, to compute it again: " + summary(dispute));
     return recovery_.begin(summary(dispute));
   }

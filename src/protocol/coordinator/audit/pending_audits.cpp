@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include "protocol/coordinator/audit/tuning.hpp"
+
 namespace bellows::protocol {
 
 /// A fault may show in one phase only, so no other stands in for one that is part of the loop. A

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/costs/tuning.hpp"
+
 namespace bellows::protocol {
 
 void Bottleneck::census_begun() {

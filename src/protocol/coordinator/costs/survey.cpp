@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "grid/skew/skewing.hpp"
 #include "plan/planner.hpp"
+#include "protocol/coordinator/costs/tuning.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/memory.hpp"
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
 #include "wire/record_codec.hpp"
@@ -238,7 +239,7 @@ bool Fallback::has_often_failed_alone(NodeId node) {
   }
   const auto& nodes = state_.draft().layout().nodes();
   return nodes.size() > 1 && std::ranges::count_if(nodes, has_failed) == 1 &&
-         ++times_failed_alone_[node] >= tuning::kTrials;
+         ++times_failed_alone_[node] >= tuning::kReadsThatFailAlone;
 }
 
 void Fallback::retire_reader(NodeId node, const std::string& evidence) {

@@ -6,6 +6,7 @@
 #include <iterator>
 
 #include "protocol/coordinator/failure/stock.hpp"
+#include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/core/differences.hpp"
 

@@ -4,6 +4,7 @@
 #include <unordered_set>
 #include <utility>
 
+#include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 
 namespace bellows::protocol {

@@ -6,7 +6,9 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -145,7 +147,7 @@ std::optional<Links::Sentence> Links::sentence(const Ends& ends) {
     if (retire(state_, node, why, wire::Retirement::LOSE)) return std::nullopt;
     node = node == ends.first ? ends.second : ends.first;
   }
-  const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= tuning::kTrials;
+  const bool is_hopeless = std::ranges::count(sentenced_, name(node)) >= tuning::kRejoinsAtBadLink;
   return Sentence{node, why, is_hopeless ? wire::Departure::REFUSED : wire::Departure::LOST};
 }
 

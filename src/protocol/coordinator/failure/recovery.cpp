@@ -5,8 +5,10 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/coordinator/state/succession.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/core/memory.hpp"
 
@@ -109,7 +111,7 @@ void Recovery::count_setback(NodeId lost) {
   if (now.count() >= tuning::kSetbacksToStop) {
     state_.changes.set_halt(make_stop(wire::FAILED, wire::FAULT, why));
     now.Clear();
-  } else if (now.count() >= tuning::kTrials) {
+  } else if (now.count() >= tuning::kSetbacksToWarn) {
     state_.event_log.warn(why);
   }
   state_.changes.set_setbacks(now);
@@ -120,7 +122,7 @@ bool Recovery::should_write_first(const wire::Restore& restore) const {
   const auto& record = state_.draft();
   if (restore.source() != wire::Restore::MEMORY || can_be_read_back(restore.cursor())) return false;
   if (writes_first_in_ == record.era()) return true;
-  return record.setbacks().count() >= tuning::kTrials && !salvage_.has_long_failed() &&
+  return record.setbacks().count() >= tuning::kSetbacksToWarn && !salvage_.has_long_failed() &&
          std::ranges::none_of(record.members(), &wire::Member::has_deadline);
 }
 

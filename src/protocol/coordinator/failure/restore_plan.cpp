@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

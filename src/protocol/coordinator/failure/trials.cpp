@@ -8,6 +8,7 @@
 
 #include "grid/skew/skewing.hpp"
 #include "grid/slip.hpp"
+#include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/memory.hpp"
 #include "store/last_words.hpp"
@@ -200,7 +201,7 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
       });
   const int bearable = is_one_host ? toll.well : std::min(toll.well, toll.most);
   const bool are_many = at_once > std::max(bearable, toll.well > 0 ? 2 : 1) ||
-                        toll.gone > std::max(bearable, tuning::kTrials);
+                        toll.gone > std::max(bearable, tuning::kBearableCrashes);
   if (!are_many) return std::nullopt;
   return fmt::format("{} (on {}; {} nodes have failed of late, so the program is at fault)",
                      suspects[0].fault.what(), suspects[0].node.name(),

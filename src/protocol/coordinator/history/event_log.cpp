@@ -8,6 +8,8 @@
 #include <utility>
 
 #include "protocol/coordinator/history/abridgement.hpp"
+#include "protocol/coordinator/history/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
 

@@ -8,6 +8,8 @@
 
 #include "base/check.hpp"
 #include "protocol/coordinator/record/roster.hpp"
+#include "protocol/coordinator/record/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 #include "wire/record_codec.hpp"
 

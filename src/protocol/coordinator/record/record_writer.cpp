@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/record/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

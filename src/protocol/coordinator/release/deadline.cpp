@@ -8,6 +8,7 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -8,8 +8,9 @@
 #include "base/check.hpp"
 #include "plan/planner.hpp"
 #include "protocol/coordinator/record/roster.hpp"
+#include "protocol/coordinator/release/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

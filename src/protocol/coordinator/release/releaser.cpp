@@ -9,8 +9,8 @@
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/state/cover.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
-#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 

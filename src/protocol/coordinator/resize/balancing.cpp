@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
 
 namespace bellows::protocol {
 

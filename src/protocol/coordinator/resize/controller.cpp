@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

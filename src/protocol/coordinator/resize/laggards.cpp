@@ -8,7 +8,7 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -209,7 +209,7 @@ bool Laggards::is_set_aside(NodeId node) const {
 }
 
 bool Laggards::is_known_slow(NodeId node) const {
-  return aside_.contains(node) && aside_.at(node).times > tuning::kTrials;
+  return aside_.contains(node) && aside_.at(node).times > tuning::kTimesSetAside;
 }
 
 void Laggards::forget_old() {

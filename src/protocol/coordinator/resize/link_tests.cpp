@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/coordinator/resize/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {

@@ -8,7 +8,7 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/record/roster.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/core/differences.hpp"
-#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 

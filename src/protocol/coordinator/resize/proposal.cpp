@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

@@ -6,8 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/core/differences.hpp"
-#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -88,7 +88,7 @@ void Resizer::abort_for(const std::string& mismatch) {
 void Resizer::try_again_later() {
   planning_.pause(std::min(std::ldexp(tuning::kPause / 2, mismatches_), tuning::kLongestPause / 2));
   // Leavers cannot wait for ever, and a checkpoint needs no replay.
-  if (++mismatches_ >= tuning::kTrials && planning_.are_leavers_left_with_tiles())
+  if (++mismatches_ >= tuning::kMismatchesInDrain && planning_.are_leavers_left_with_tiles())
     state_.suspend(wire::suspension("its tiles cannot be moved, as the kernel is impure"));
 }
 

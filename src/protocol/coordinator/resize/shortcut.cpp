@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/coordinator/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 

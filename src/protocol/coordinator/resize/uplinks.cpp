@@ -4,7 +4,7 @@
 #include <map>
 #include <utility>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/resize/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -4,6 +4,7 @@
 
 #include <set>
 #include "protocol/coordinator/save/exposure.hpp"
+#include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 
 namespace bellows::protocol {

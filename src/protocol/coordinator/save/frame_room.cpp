@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace bellows::protocol {

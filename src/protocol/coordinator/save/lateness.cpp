@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/coordinator/tuning.hpp"
 #include "wire/promises.hpp"
 
 namespace bellows::protocol {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
+
 namespace bellows::protocol {
 
 void SaveBudget::watch() {

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -111,7 +114,7 @@ bool SaveSchedule::would_a_loss_undo_a_grow() const {
 /// Drains in a row may not, nor may one that never ends.
 bool SaveSchedule::is_starved() const {
   return budget_.is_overdue() &&
-         (given_up_for_drains_ >= tuning::kTrials ||
+         (given_up_for_drains_ >= tuning::kSavesGivenUpForDrains ||
           state_.context.has_passed(gives_way_since_ + tuning::kLongestGivingWay));
 }
 

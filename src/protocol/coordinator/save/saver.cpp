@@ -5,9 +5,9 @@
 
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/facts.hpp"
+#include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/core/differences.hpp"
-#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -94,7 +94,7 @@ Facts Saver::gather_facts() {
 
   // A checkpoint fails with its save, and may well succeed alone. A later one tries again, since no
   // save may be due for long, but not so often that a node would be retired for it.
-  const bool may_risk_keepers = failures_ == 0 || (failures_ + 1 < tuning::kTrials &&
+  const bool may_risk_keepers = failures_ == 0 || (failures_ + 1 < tuning::kFailuresOfAStreak &&
                                                    order.checkpoint_step() >= failed_step_);
   const bool is_ending = order.cursor().finished() || state_.context.record().suspending();
   facts.checkpoint = {

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/save/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -16,7 +16,7 @@ std::optional<std::string> Standstill::review(const wire::Goal& goal,
   const auto& order = state_.order();
   if (state_.total->step().traffic().save_bytes() > 0) sent_at_ = context.now();
   // Once all nodes have their copies, only their inventories are awaited, and those are repeated.
-  const Seconds patience = std::ldexp(tuning::kTrials * context.failure_timeout() +
+  const Seconds patience = std::ldexp(tuning::kTimeoutsOfStandstill * context.failure_timeout() +
                                           (tally.all_hold() ? 0 : tuning::kMostAtRisk / 2),
                                       times_);
   const auto last = looks_.find(goal.cut());

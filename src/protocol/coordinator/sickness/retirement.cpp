@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
+#include "protocol/coordinator/sickness/tuning.hpp"
 #include "wire/promises.hpp"
 
 namespace bellows::protocol {

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/coordinator/sickness/tuning.hpp"
 #include "protocol/coordinator/state/succession.hpp"
-#include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -102,7 +102,7 @@ void Triage::review_parts() {
   std::erase_if(state_.outdone, [&](const auto& entry) {
     const auto& [node, outdone] = entry;
     if (find_member(state_.draft(), node) == nullptr) return true;
-    if (outdone.times < tuning::kTrials || state_.is_ending() || !state_.is_running() ||
+    if (outdone.times < tuning::kTimesOutdone || state_.is_ending() || !state_.is_running() ||
         state_.draft().restore().write_only() ||
         outdone.last_at < outdone.first_at + tuning::kDiskPatience)
       return false;

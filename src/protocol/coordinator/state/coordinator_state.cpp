@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "protocol/coordinator/state/cover.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/types.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/state/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -7,6 +7,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/coordinator/state/cover.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"

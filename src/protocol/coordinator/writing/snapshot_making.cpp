@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/writing/tuning.hpp"
 #include "store/snapshot/snapshots.hpp"
 
 namespace bellows::protocol {
@@ -19,7 +20,7 @@ SnapshotMaking::SnapshotMaking(CoordinatorState& state, std::string name)
 }
 
 Headway SnapshotMaking::review() {
-  if (std::ssize(damaged_in_) + task_.times_damaged() >= tuning::kTrials)
+  if (std::ssize(damaged_in_) + task_.times_damaged() >= tuning::kTriesAtSnapshot)
     return {Headway::kDamaged, headway().trouble};
   if (!order().has_manifest()) return follow_parts();
   if (order().has_assembly()) return follow_shares();
@@ -59,7 +60,7 @@ void SnapshotMaking::drop_draft() {
 
 bool SnapshotMaking::can_rewrite_parts() const {
   return order().has_manifest() && layout_of(state_.context, order()) != nullptr &&
-         std::cmp_less(order().rewrites(), tuning::kTrials);
+         std::cmp_less(order().rewrites(), tuning::kTriesAtSnapshot);
 }
 
 void SnapshotMaking::rewrite_parts() {

@@ -4,7 +4,8 @@
 #include <utility>
 
 #include "base/file_crc.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
+#include "protocol/coordinator/writing/tuning.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
 
@@ -241,7 +242,7 @@ void Snapshotter::look_for_unfinished() {
   const Step until = state_.order().cursor().step();
   const auto next =
       store::checkpoint_name(0, state_.order().term(), state_.context.unique_number());
-  const bool believes_damage = task_->times_damaged() >= tuning::kTrials;
+  const bool believes_damage = task_->times_damaged() >= tuning::kTriesAtSnapshot;
   const auto work = [disk = state_.context.config().job_disk, own, until, next, believes_damage,
                      amendments = state_.context.settings().amendments(),
                      owed = state_.order().owed_snapshots()] {

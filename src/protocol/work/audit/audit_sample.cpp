@@ -7,7 +7,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/repeat_watch.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/audit/tuning.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 #include "store/disk/files.hpp"
 

@@ -8,6 +8,7 @@
 #include "protocol/core/deposits.hpp"
 #include "protocol/core/differences.hpp"
 #include "protocol/work/audit/audit_sample.hpp"
+#include "protocol/work/audit/tuning.hpp"
 
 namespace bellows::protocol {
 

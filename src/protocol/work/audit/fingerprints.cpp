@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/core/differences.hpp"
+#include "protocol/work/audit/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/work/audit/tuning.hpp"
+
 namespace bellows::protocol {
 
 SelfCheck::SelfCheck(Context& context, Receiver& receiver, AuditSamples& audit_samples)

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "protocol/core/tuning.hpp"
 #include "protocol/work/move/seed.hpp"
+#include "protocol/work/move/tuning.hpp"
 #include "protocol/work/tiles/load.hpp"
 
 namespace bellows::protocol {
@@ -169,7 +169,7 @@ bool Feeds::has_grown_old(const wire::Pull& pull) {
   if (found == moves_.end() || !found->second.feed || replica == nullptr) return false;
   auto& move = found->second;
   return context_.now() > move.taken_since + 2 * context_.order().steering().seed_age_s() &&
-         replica->step > move.feed->step + 1 && move.retakes++ < tuning::kTrials;
+         replica->step > move.feed->step + 1 && move.retakes++ < tuning::kFreshSeeds;
 }
 
 Replicas::Visit Feeds::seed_visit(TileId tile, const Loaded& loaded) {

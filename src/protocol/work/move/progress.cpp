@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "protocol/core/differences.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/move/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

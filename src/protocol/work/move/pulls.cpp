@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "protocol/core/memory.hpp"
-#include "protocol/core/tuning.hpp"
 #include "protocol/work/move/seed.hpp"
+#include "protocol/work/move/tuning.hpp"
 #include "protocol/work/save/frames.hpp"
 
 namespace bellows::protocol {
@@ -18,7 +18,7 @@ double link_rate(const Context& context, const Receiver& receiver) {
 }
 
 bool Pulls::may_start_afresh() const {
-  return fresh_starts_ < tuning::kTrials;
+  return fresh_starts_ < tuning::kFreshSeeds;
 }
 
 /// The link's rate says nothing of an owner that is busy, or of an uplink. The last seeds do.

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/move/tuning.hpp"
 #include "protocol/work/tiles/load.hpp"
 
 namespace bellows::protocol {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/tuning.hpp"
 
 namespace bellows::protocol {
 

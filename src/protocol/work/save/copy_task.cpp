@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "grid/slip.hpp"
 #include "protocol/work/save/copy_errand.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 

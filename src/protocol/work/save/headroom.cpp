@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "protocol/copies/goal.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "protocol/core/memory.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 

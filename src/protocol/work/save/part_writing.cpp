@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/work/save/tuning.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/work/save/tuning.hpp"
+
 namespace bellows::protocol {
 
 PieceSize::PieceSize(std::uint64_t part_bytes, Seconds within)

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "base/types.hpp"
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 

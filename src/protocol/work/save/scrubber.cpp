@@ -5,6 +5,7 @@
 
 #include "protocol/copies/goal.hpp"
 #include "protocol/work/save/shelving.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 

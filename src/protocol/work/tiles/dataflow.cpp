@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/work/tiles/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

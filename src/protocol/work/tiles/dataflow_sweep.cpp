@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "protocol/work/tiles/dataflow.hpp"
+#include "protocol/work/tiles/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -6,6 +6,7 @@
 
 #include "grid/engine.hpp"
 #include "protocol/core/context.hpp"
+#include "protocol/work/tiles/tuning.hpp"
 
 namespace bellows::protocol {
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "protocol/core/context.hpp"
+#include "protocol/work/tiles/tuning.hpp"
 
 namespace bellows::protocol {
 

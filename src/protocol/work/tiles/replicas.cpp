@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/work/tiles/tuning.hpp"
+#include "protocol/work/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

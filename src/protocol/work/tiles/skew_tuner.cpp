@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "protocol/core/tuning.hpp"
+#include "protocol/work/tiles/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {

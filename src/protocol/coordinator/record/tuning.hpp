@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/core/tuning.hpp"
+
+// The numbers that steer this folder. core/tuning.hpp explains their units.
+namespace bellows::protocol::tuning {
+
+// ---- Messages, the tree and the record.
+
+/// Between versions of the record, for each member, since each reads them all.
+inline constexpr Seconds kWriteGapForEach = 1e-4;
+/// Between the coordinator's looks at the ledger, to see whether it is still the coordinator.
+inline constexpr Seconds kAuditInterval = 2;
+
+// ---- Bounds on what is kept.
+
+/// Requests to release that nobody can be waiting for, or that made no new leaver. Every node is
+/// sent them.
+inline constexpr int kMaxReceipts = 16;
+/// Any other is kept while its leavers are members, and for longer than a client goes on asking.
+inline constexpr Seconds kReceiptLife = 600;
+/// Nodes stay for so long after the job has ended, if the disk refuses to take word of that.
+inline constexpr Seconds kPatienceAtTheEnd = 10;
+
+}  // namespace bellows::protocol::tuning

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protocol/core/tuning.hpp"
+
+// The numbers that steer this folder. core/tuning.hpp explains their units.
+namespace bellows::protocol::tuning {
+
+// ---- In release deadlines.
+
+/// However little a leaver holds, its drain is not put off with less left: a fault may yet come.
+inline constexpr double kLeastTimeToDrain = 0.6;
+
+}  // namespace bellows::protocol::tuning

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/core/tuning.hpp"
+
+// The numbers that steer this folder. core/tuning.hpp explains their units.
+namespace bellows::protocol::tuning {
+
+// ---- In release deadlines.
+
+/// The longest that a save waits for room. With leavers, it is a share of the time that is left.
+inline constexpr double kTimeToMakeRoom = 0.5;
+
+// ---- Counts.
+
+/// Saves in a row that may be given up for drains.
+inline constexpr int kSavesGivenUpForDrains = 3;
+/// Failure timeouts for which a save may stand still, at first.
+inline constexpr int kTimeoutsOfStandstill = 3;
+
+// ---- Computing.
+
+/// Shares of the frames for which nodes have room twice. With the first, they can hold the live
+/// frames and two whole saves. With less than the second, a job would do little but save.
+inline constexpr double kPlentyOfRoomForFrames = 1.5;
+inline constexpr double kLeastRoomForFrames = 0.05;
+/// Of that room. Some is left for a stretch, and for files that have yet to be removed.
+inline constexpr double kFrameRoomThatWantsASave = 0.4;
+inline constexpr double kFrameRoomThatHoldsTheJob = 0.8;
+
+// ---- Saves.
+
+/// A loss goes back to the layout of the last save. A job that has grown by this factor saves at
+/// once.
+inline constexpr double kGrowthWorthASave = 1.25;
+/// To halve a job takes the links as long as so many saves: one for seeds, and two for its own.
+inline constexpr double kSavesInADrain = 3;
+/// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
+inline constexpr Seconds kLongestGivingWay = 120;
+/// Of the bytes that a new cut would send to the busiest node: a drain moves the kept cut instead
+/// if that takes no more. With as many bytes it is slower, as journal/drains-by-repair.md shows.
+inline constexpr double kRepairWorth = 0.75;
+/// In nodes: a save under way is begun again if the job has grown so much, as that is sooner done.
+inline constexpr double kGrowthThatOutrunsASave = 2;
+/// However cheap saves are, they are no closer than this, nor than so many supersteps.
+inline constexpr Seconds kLeastSaveInterval = 0.5;
+inline constexpr double kLeastStepsBetweenSaves = 4;
+/// Supersteps that are averaged, to hold those that meet a save against.
+inline constexpr double kUndisturbedSteps = 8;
+/// The least that a save is taken to cost, since noise can hide a cost.
+inline constexpr Seconds kCoreSecondsPerByte = 2e-9;
+/// Supersteps from the order of a save to a leaver's release.
+inline constexpr double kStepsToSave = 3;
+/// Failed saves in which a sick node would have been retired. After more, there is no hope of that.
+inline constexpr int kSavesToRetire = 6;
+
+}  // namespace bellows::protocol::tuning
