@@ -116,7 +116,7 @@ bool Coordinator::may_change_record() const {
 
 bool Coordinator::awaits_handover() const {
   return role_ == Role::kHandingOver && state_.record_writer.is_ledger_away() &&
-         state_.is_running();
+         state_.has_cursor();
 }
 
 bool Coordinator::cannot_resume() const {
@@ -305,6 +305,7 @@ void Coordinator::step() {
   }
   if (stepper_.pass_barrier(resizer_.pace().boundary_not_before()) && stepper_.has_decided()) {
     if (is_restoring && may_change_record()) {
+      BELLOWS_CHECK(state_.stage() == Stage::kRestoring);
       recovery_.restored();
       stepper_.end_restoring();
       resizer_.planning().recovered();
@@ -336,7 +337,7 @@ void Coordinator::step() {
     }
   }
   if (!recovery_.is_wary()) stepper_.let_go();
-  if (!state_.is_running()) return;
+  if (!state_.has_cursor()) return;
   saver_.follow();
   survey_.advance();
 }
@@ -349,7 +350,7 @@ void Coordinator::review() {
   detector_.review();
   recovery_.review([this](Seconds by) { return disputes_.ask_leave_to_halt(by); });
   if (may_change_record()) triage_.review();
-  if (may_change_record() && state_.is_running()) review_disk_work();
+  if (may_change_record() && state_.has_cursor()) review_disk_work();
   if (may_change_record() && state_.is_stranded()) write_save_while_stranded();
   if (may_change_record()) {
     demands_.review();
@@ -357,16 +358,25 @@ void Coordinator::review() {
     deadline_.review(!resizer_.planning().has_settled());
     hand_over_if_due();
   }
-  if (may_change_record() && state_.is_running()) disputes_.review();
-  if (may_change_record() && state_.is_running()) {
-    if (!state_.draft().restore().write_only()) {
-      resizer_.review();
-      if (!disputes_.holds_the_end()) ending_.review();
-    }
-    saver_.review();
-  }
+  if (may_change_record() && state_.has_cursor()) disputes_.review();
+  if (may_change_record()) review_stage();
   next_review_ =
       context_.after(has_business() ? tuning::kBusyReview : context_.heartbeat_interval());
+}
+
+void Coordinator::review_stage() {
+  switch (state_.stage()) {
+    case Stage::kRunning:
+      resizer_.review();
+      if (!disputes_.holds_the_end()) ending_.review();
+      return saver_.review();
+    case Stage::kWritingSave:
+      return saver_.review();
+    case Stage::kTakingStock:  // These two are the recovery's.
+    case Stage::kRestoring:
+    case Stage::kEnded:
+      return;
+  }
 }
 
 /// The successor may be a long time in coming, and saves and checkpoints need no ledger.
@@ -384,7 +394,7 @@ void Coordinator::review_disk_work() {
   checkpointer_.review();
   if (resizer_.needs_save_on_disk()) checkpointer_.write_kept(state_.last_moments());
   lateness_.review();
-  if (state_.draft().restore().write_only() || !may_change_record()) return;
+  if (state_.is_write_only() || !may_change_record()) return;
   if (!suspension.empty()) return recovery_.stop_for_disk(suspension);
   if (replay.empty()) return;
   state_.event_log.warn(replay);
@@ -403,7 +413,7 @@ bool Coordinator::has_business() const {
   const auto is_in_transit = [](const auto& member) {
     return !member.working() || member.has_deadline();
   };
-  return !state_.is_running() || state_.draft().restore().write_only() || !detector_.is_idle() ||
+  return state_.stage() != Stage::kRunning || !detector_.is_idle() ||
          !state_.draft().resizes().empty() || state_.is_ending() ||
          !overdue_retirements(state_).empty() || has_open_dispute(state_.draft()) ||
          std::ranges::any_of(state_.draft().members(), is_in_transit);
@@ -414,10 +424,10 @@ bool Coordinator::is_time_to_hand_over() const {
   const auto& record = state_.draft();
   const auto& self = *find_member(record, context_.self());
   if (must_yield(state_) && is_at_a_standstill(state_))
-    return !record.has_restore() || state_.is_running();
+    return !record.has_restore() || state_.has_cursor();
   if (!self.has_deadline() && !must_yield(state_)) return false;
   const bool is_steady =
-      state_.is_running() && !state_.is_ending() && !state_.next_cursor && state_.has_switched();
+      state_.has_cursor() && !state_.is_ending() && !state_.next_cursor && state_.has_switched();
   if (!self.working()) return is_steady || !record.has_restore();
   return is_steady && context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle);
 }

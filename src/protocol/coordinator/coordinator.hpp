@@ -77,6 +77,7 @@ class Coordinator {
   void review_soon();
   void step();
   void review();
+  void review_stage();
   void review_while_handing_over();
   void review_disk_work();
   void write_save_while_stranded();

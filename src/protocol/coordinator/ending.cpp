@@ -20,7 +20,7 @@ void Ending::review() {
   checkpointer_.request_last(least, [this, era](Step step, const std::string& error) {
     if (waiting_in_ == era) waiting_in_.reset();
     state_.needs_review = true;
-    if (era != state_.draft().era() || !state_.is_running()) return;
+    if (era != state_.draft().era() || !state_.has_cursor()) return;
     const auto& cursor = state_.order().cursor();
     if (cursor.finished() && (!error.empty() || step == cursor.step())) {
       finished(error);

@@ -171,9 +171,9 @@ void Disputes::hear(const wire::Finding& finding) {
 }
 
 void Disputes::review() {
-  if (state_.draft().restore().write_only()) return;
+  if (state_.is_write_only()) return;
   for (const auto& finding : pending_.take_findings()) hear(finding);
-  if (!state_.is_running()) return;
+  if (!state_.has_cursor()) return;
   pending_.review();
   if (!has_open_dispute(state_.draft())) {
     open_since_ = kNever;

@@ -159,7 +159,7 @@ void Detector::review() {
   note_the_silent();
   bypass_the_unanswering();
   // A wait for some other node is not held against one that is kept for its copies.
-  if (!std::exchange(is_anyone_kept_, false) || state_.is_running() || !state_.silent.empty())
+  if (!std::exchange(is_anyone_kept_, false) || state_.has_cursor() || !state_.silent.empty())
     stuck_since_ = kNever;
   if (const auto sentence = links_.review(); sentence && may_put_out(sentence->node)) {
     links_.carried_out(*sentence);
@@ -343,7 +343,7 @@ bool Detector::may_put_out(NodeId node) {
 bool Detector::review_the_living(const wire::Member& member, const Case& open_case) {
   const NodeId node = member.info().id();
   const bool is_quick = state_.context.now() < contacts_.asked_at(node) + tuning::kProbePatience;
-  if (is_quick || state_.is_running() || !member.working()) return true;
+  if (is_quick || state_.has_cursor() || !member.working()) return true;
   if (roll_call_.in_touch_for(open_case.pressed_at) < state_.context.failure_timeout() / 2)
     return false;
   if (last_copy_.judge(node) == LastCopy::Verdict::kMayGo)
@@ -391,7 +391,7 @@ std::vector<NodeId> Detector::silent_with(NodeId node, Seconds since) const {
 void Detector::evict_the_sick() {
   resign_if_cut_from_ledger();
   // A recovery waits for the ledger anyway, and the other holders may be gone when it is back.
-  const bool must_wait = state_.record_writer.is_ledger_away() && !state_.is_running();
+  const bool must_wait = state_.record_writer.is_ledger_away() && !state_.has_cursor();
   for (const auto& retirement : overdue_retirements(state_)) {
     if (must_wait && retirement.id() != state_.context.self()) continue;
     if (!may_put_out(retirement.id())) continue;

@@ -52,14 +52,14 @@ void Holders::hear_offer(const wire::Join& join) {
 
 void Holders::recovery_begins() {
   waiting_since_ = state_.context.now();
-  if (!state_.is_running()) return;
+  if (!state_.has_cursor()) return;
   stopped_at_ = stopped_at();
   waited_in_vain_.reset();
 }
 
 /// The detector may wait before any recovery begins, while the superstep stands still.
 Seconds Holders::stopped_at() const {
-  if (!state_.is_running()) return stopped_at_;
+  if (!state_.has_cursor()) return stopped_at_;
   const auto& order = state_.order();
   const Seconds overdue = state_.context.job_time() - order.cursor().issued_at() - order.step_s();
   return state_.context.now() - std::max(0.0, overdue);
@@ -78,7 +78,7 @@ void Holders::review() {
     return departure.has_staying() && (!has_stayed(departure) || !is_short_of_copies());
   });
   // A successor could not tell that a save has been reported since they were lost.
-  if (state_.is_running() && state_.order().saved_step() > record.restore().cursor().step())
+  if (state_.has_cursor() && state_.order().saved_step() > record.restore().cursor().step())
     state_.changes.await_nobody();
 }
 
@@ -90,7 +90,7 @@ bool Holders::is_short_of_copies() const {
   if (record.restore().source() != wire::Restore::MEMORY ||
       state_.is_on_disk(record.restore().cursor().step()))
     return false;
-  return !state_.is_running() || (is_repair(order.kept()) && state_.lacks_second_copies());
+  return !state_.has_cursor() || (is_repair(order.kept()) && state_.lacks_second_copies());
 }
 
 /// Job time can jump when no coordinator has handed it on.

@@ -14,7 +14,7 @@ bool LastCopy::is_at_stake() const {
   // A coordinator that has just been elected knows of the last save only from the history.
   if (!record.has_restore() && !state_.order().has_cursor() && !state_.event_log.has_been_read())
     return true;
-  if (record.has_restore() && !state_.is_running() &&
+  if (record.has_restore() && !state_.has_cursor() &&
       record.restore().source() != wire::Restore::MEMORY)
     return false;
   const bool knows_of_one = state_.saved_step > 0;

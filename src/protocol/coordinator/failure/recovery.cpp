@@ -65,6 +65,7 @@ void Recovery::begin(const std::string& why) {
       !is_repair(order.kept()))
     state_.changes.await_nobody();
   state_.changes.begin_era(why);
+  BELLOWS_CHECK(state_.stage() == Stage::kTakingStock);
 }
 
 /// A kernel that gets its process killed leaves no evidence but that the job loses a node each time
@@ -145,7 +146,7 @@ bool Recovery::holds_the_job() const {
 bool Recovery::can_do_without(const wire::Member& member) const {
   const NodeId node = member.info().id();
   if (!member.working()) return true;
-  if (!state_.is_running() || takes_part(state_.draft().layout(), node)) return false;
+  if (!state_.has_cursor() || takes_part(state_.draft().layout(), node)) return false;
   const auto& order = state_.order();
   const auto in_force = order.cursor().layout();
   const auto& kept = order.kept();
@@ -179,7 +180,7 @@ bool Recovery::is_about_to_hand_over() const {
 void Recovery::write_save_first(NodeId node) {
   const auto& record = state_.draft();
   const auto& name = state_.name_of(node);
-  const bool awaits_repair = state_.is_running() && is_repairing(state_.order()) &&
+  const bool awaits_repair = state_.has_cursor() && is_repairing(state_.order()) &&
                              !state_.report_of(node).cannot_be_drained() &&
                              !state_.context.has_passed(began_at_ + tuning::kWaitForLastCopy);
   if (record.has_restore() && !record.restore().write_only() && !awaits_repair) {
@@ -197,13 +198,13 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
   const auto& record = state_.draft();
   holders_.review();
   if (const auto step = holders_.take_rescued()) checkpointer_.report(*step, std::nullopt);
-  if (record.restore().write_only() && state_.is_running()) {
+  if (state_.stage() == Stage::kWritingSave) {
     if (!salvage_.review()) return;
     has_read_failed_ = has_read_failed_ && salvage_.is_failing();
     if (record.halt().is_for_disk() && salvage_.has_seen_mending()) state_.changes.clear_halt();
     return begin("the save has been written");
   }
-  if (state_.is_running()) return go_back_for_a_damaged_frame();
+  if (state_.stage() == Stage::kRunning) return go_back_for_a_damaged_frame();
   if (record.has_restore()) return check_restore();
   if (busy_ || !state_.record_writer.is_settled()) return;
   // With their copies, the job may be able to do without one that it is waiting for.

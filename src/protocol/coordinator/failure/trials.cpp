@@ -65,7 +65,7 @@ void Trials::review() {
   }
   longest_busy_s_ = std::max(longest_busy_s_, busy_s_);
   furthest_ = std::max(furthest_, state_.event_log.inherited().last_step);
-  if (state_.is_running())
+  if (state_.has_cursor())
     furthest_ = std::max(furthest_, std::optional(state_.order().cursor().step()));
   std::vector<Suspect> failed;
   std::vector<Suspect> slow;
@@ -303,7 +303,7 @@ void Trials::suspend_without(const Suspect& suspect) {
   const Seconds work = static_cast<double>(at_stake) * order.step_s();
   // With saves off, nothing bounds that work, and the last superstep may say little of it.
   const Seconds least = at_stake > 0 && !state_.are_saves_on() ? 2 * timeout(suspect) : 0;
-  if (state_.is_running() && order.release_by() == 0 &&
+  if (state_.has_cursor() && order.release_by() == 0 &&
       suspect.fault.running_s() <= timeout(suspect) + std::max(work, least))
     return;
   state_.changes.announce("warning").set_why(
@@ -431,7 +431,7 @@ Seconds Trials::timeout(const Suspect& suspect) const {
 }
 
 void Trials::give_verdicts() {
-  if (!state_.is_running()) return;
+  if (!state_.has_cursor()) return;
   const auto& cursor = state_.order().cursor();
   const auto retirements = state_.draft().retirements();
   for (const auto& retirement : retirements) {

@@ -14,7 +14,7 @@ inline constexpr double kTimeForRescue = 0.5;
 
 /// Restores that only one node fails to read, before that node is blamed.
 inline constexpr int kReadsThatFailAlone = 3;
-/// A node that has been evicted so many times for a bad link is not waited for again.
+/// A node that has been evicted so many times for a bad link may not join again.
 inline constexpr int kRejoinsAtBadLink = 3;
 /// Losses in a row at one superstep, after which the user is warned and the save is written.
 inline constexpr int kSetbacksToWarn = 3;

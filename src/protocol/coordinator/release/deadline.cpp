@@ -100,7 +100,7 @@ void Deadline::review(bool are_more_coming) {
   if (!are_more_coming) warn_if_at_risk(state_.draft());
   // One that is out of the draft still waits for the ledger to take that.
   if (state_.record_writer.is_ledger_away()) warn_if_at_risk(state_.context.record());
-  if (!state_.is_running()) return;
+  if (!state_.has_cursor()) return;
   const bool hurry = leaver != nullptr && is_at_risk(leaver->deadline());
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
   if (release_by != state_.order().release_by()) state_.edit_order().set_release_by(release_by);

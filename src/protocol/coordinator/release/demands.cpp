@@ -224,7 +224,7 @@ void Demands::review_queue() {
   if (earliest == kNever) return;
   is_anyone_ahead =
       is_anyone_ahead || std::ranges::any_of(state_.draft().resizes(), &wire::Resize::wave);
-  if (is_anyone_ahead && state_.is_running()) {
+  if (is_anyone_ahead && state_.has_cursor()) {
     // A job that stands still for a drain would go on standing for all that were added to it.
     if (pace_.holds_the_job()) return;
     if (!state_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)) return;

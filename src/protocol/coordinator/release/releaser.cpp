@@ -73,8 +73,7 @@ void Releaser::dismiss(const wire::Member& leaver) {
 void Releaser::prepare_last_resort() {
   saver_.hold_back(std::nullopt);
   const auto& order = state_.order();
-  if (!state_.is_running() || order.cursor().finished() || state_.draft().restore().write_only())
-    return;
+  if (state_.stage() != Stage::kRunning || order.cursor().finished()) return;
   provide_for_the_silent();
   provide_for_a_slow_repair();
   const Leavers leavers = working_leavers();
@@ -180,7 +179,7 @@ void Releaser::write_tiles(Seconds deadline) {
 }
 
 bool Releaser::may_own_tiles(const wire::Member& member) const {
-  return !state_.is_running() || state_.draft().restore().write_only() ||
+  return state_.stage() != Stage::kRunning ||
          state_.may_be_in(state_.order().cursor().layout(), member.info().id());
 }
 
@@ -188,7 +187,7 @@ bool Releaser::may_own_tiles(const wire::Member& member) const {
 /// in time for that to be written, the superstep is given up.
 void Releaser::stop_without_a_boundary() {
   const auto& order = state_.order();
-  if (!state_.is_running() || !state_.context.record().suspending() || state_.next_cursor ||
+  if (!state_.has_cursor() || !state_.context.record().suspending() || state_.next_cursor ||
       order.cursor().finished() || !state_.are_saves_on() || state_.draft().has_halt())
     return;
   const bool is_on_disk = state_.is_kept_on_disk();
@@ -258,7 +257,7 @@ void Releaser::go_on_without_the_late() {
 bool Releaser::leaves_tree_first(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
   const bool has_time = state_.context.job_time() < leaver.deadline() - state_.last_moments();
-  if (has_time && state_.is_running() && !state_.is_exposed()) {
+  if (has_time && state_.has_cursor() && !state_.is_exposed()) {
     if (leaver.working()) {
       state_.changes.take_out_of_tree(node);
       awaited_shapes_[node] = state_.draft().shape() + 1;
@@ -274,9 +273,9 @@ bool Releaser::leaves_tree_first(const wire::Member& leaver) {
 /// on two nodes or on disk, whatever the deadline. One that only may have come back with
 /// copies waits while that allows.
 bool Releaser::waits_for_repair(const wire::Member& leaver) const {
-  if (state_.is_save_on_disk() || (state_.is_running() && !state_.is_exposed())) return false;
+  if (state_.is_save_on_disk() || (state_.has_cursor() && !state_.is_exposed())) return false;
   if (leaver.has_left_tree()) return true;
-  if (state_.is_running() && !state_.lacks_second_copies()) return false;
+  if (state_.has_cursor() && !state_.lacks_second_copies()) return false;
   return state_.context.job_time() < leaver.deadline() - state_.last_moments() &&
          may_have_copies(state_.draft(), leaver);
 }
@@ -306,7 +305,7 @@ bool Releaser::is_out_of_time(const wire::Member& leaver) const {
 }
 
 bool Releaser::has_no_tiles(NodeId node) const {
-  if (!state_.is_running() || !state_.report_of(node).idle()) return false;
+  if (!state_.has_cursor() || !state_.report_of(node).idle()) return false;
   return !takes_part(state_.draft().layout(), node) &&
          !state_.may_be_in(state_.order().cursor().layout(), node);
 }
@@ -351,7 +350,7 @@ bool Releaser::leaves_two_copies(NodeId node) const {
 /// At the deadline, the disk takes the place of second copies.
 bool Releaser::release_exposed(const wire::Member& leaver) {
   const NodeId node = leaver.info().id();
-  if (!state_.is_running()) return false;
+  if (!state_.has_cursor()) return false;
   if (state_.may_be_in(state_.order().cursor().layout(), node)) return false;
   if (!state_.are_saves_on()) {
     stop_writing(node);

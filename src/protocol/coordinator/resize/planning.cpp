@@ -218,7 +218,7 @@ void Planning::plan(Aim aim) {
     busy_ = false;
     state_.needs_review = true;
     auto& proposal = made.value.value();
-    if (made_for.premise != Premise(state_.draft()) || !state_.is_running()) return;
+    if (made_for.premise != Premise(state_.draft()) || !state_.has_cursor()) return;
     if (proposal && !are_receivers_staying(state_.draft(), proposal->resize)) return;
     const bool moves_nothing =
         !proposal || (proposal->resize.tiles().empty() && proposal->put_off.empty());

@@ -25,6 +25,7 @@ Resizer::Resizer(CoordinatorState& state, Survey& survey)
     : state_(state), survey_(survey), tasks_(state.context.world()) {}
 
 void Resizer::review() {
+  BELLOWS_CHECK(state_.stage() == Stage::kRunning);
   pace_.review();
   // A suspension that the disk refuses is given up, and the next is not to follow at once.
   if (state_.is_ending()) return planning_.pause(tuning::kPause);

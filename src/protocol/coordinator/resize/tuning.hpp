@@ -52,7 +52,7 @@ inline constexpr double kLeastShare = 0.15;
 
 /// A newcomer that has been set aside more often than this is slow for good.
 inline constexpr int kTimesSetAside = 3;
-/// Drains in a row whose shadows differ, before the leavers are given up.
+/// Drains in a row whose shadows differ, before the job suspends for its leavers.
 inline constexpr int kMismatchesInDrain = 3;
 /// Waves at once, unless the job says otherwise. Each is in the record, and in every review.
 inline constexpr int kWaves = 16;

@@ -309,7 +309,7 @@ void Saver::vouch_for(const wire::Goal& goal) {
   if (vouched_for_ == goal.cut() || !is_in_catalog(goal, Cover::kOne)) return;
   vouched_for_ = goal.cut();
   state_.safekeeping.when_safe([this, cut = cut_of(goal)] {
-    if (cut_of(state_.order().next()) == cut && state_.is_running())
+    if (cut_of(state_.order().next()) == cut && state_.has_cursor())
       state_.changes.vouch_for_save(cut.step);
   });
 }

@@ -102,8 +102,8 @@ void Triage::review_parts() {
   std::erase_if(state_.outdone, [&](const auto& entry) {
     const auto& [node, outdone] = entry;
     if (find_member(state_.draft(), node) == nullptr) return true;
-    if (outdone.times < tuning::kTimesOutdone || state_.is_ending() || !state_.is_running() ||
-        state_.draft().restore().write_only() ||
+    if (outdone.times < tuning::kTimesOutdone || state_.is_ending() ||
+        state_.stage() != Stage::kRunning ||
         outdone.last_at < outdone.first_at + tuning::kDiskPatience)
       return false;
     retire_writer(node, fmt::format("others have had to write {} of its parts in a row: {}",
@@ -141,7 +141,7 @@ bool Triage::doubts_own_disk() const {
 
 void Triage::retire_writer(NodeId node, const std::string& evidence) {
   // Until every tile is restored, a coordinator cannot hand over.
-  const bool must_go = node == state_.context.self() && !state_.is_running();
+  const bool must_go = node == state_.context.self() && !state_.has_cursor();
   if (!retire(state_, node, evidence, must_go ? wire::Retirement::LOSE : wire::Retirement::DRAIN))
     keep(node, evidence);
 }

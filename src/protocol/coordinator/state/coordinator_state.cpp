@@ -117,10 +117,6 @@ void CoordinatorState::forget_old_reports() {
   catalog.forget_all_but(is_member);
 }
 
-bool CoordinatorState::is_running() const {
-  return order_.has_cursor() && order_.era() == draft().era() && !has_ended(draft());
-}
-
 bool CoordinatorState::is_stranded() const {
   return record_writer.is_ledger_away() && order_.has_kept() &&
          order_.era() == context.record().era() && order_.era() != draft().era();
@@ -214,7 +210,7 @@ bool CoordinatorState::may_be_in(std::uint64_t layout, NodeId node) const {
 }
 
 Step CoordinatorState::step_in_memory() const {
-  if (is_running()) return order_.kept().step();
+  if (has_cursor()) return order_.kept().step();
   return stock.era == draft().era() ? stock.whole_save : std::max(saved_step, order_.kept().step());
 }
 

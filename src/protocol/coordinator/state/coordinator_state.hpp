@@ -8,6 +8,7 @@
 
 #include "protocol/coordinator/history/event_log.hpp"
 #include "protocol/coordinator/record/record_writer.hpp"
+#include "protocol/coordinator/record/stage.hpp"
 #include "protocol/coordinator/state/chapter_store.hpp"
 #include "protocol/coordinator/state/safekeeping.hpp"
 #include "protocol/coordinator/state/tempo.hpp"
@@ -120,12 +121,19 @@ class CoordinatorState {
   /// Something has happened that the parts which look at every member should see.
   bool needs_review = true;
 
-  /// Tiles are live, and no recovery or end is on its way through the ledger.
-  bool is_running() const;
+  /// By the draft, so a recovery or an end counts while it is on its way through the ledger.
+  Stage stage() const { return stage_of(draft(), order_); }
+  Stopping stopping() const { return stopping_of(draft(), order_); }
+  /// The order has a cursor of the draft's era: the job is running, or writing its save.
+  bool has_cursor() const { return stage() == Stage::kRunning || stage() == Stage::kWritingSave; }
+  /// This era brings no tile to life: it is writing the save, or restoring in order to.
+  bool is_write_only() const { return draft().restore().write_only(); }
   /// A recovery waits for the ledger, and the nodes still follow the last order.
   bool is_stranded() const;
   /// It has finished or is being suspended, and lacks only its last checkpoint.
-  bool is_ending() const { return order_.cursor().finished() || draft().suspending(); }
+  bool is_ending() const {
+    return stopping() == Stopping::kFinished || stopping() == Stopping::kSuspending;
+  }
   const std::string& name_of(NodeId member) const;
   /// The record's shape of the tree has brought a whole tally.
   bool has_tree_formed() const;

@@ -99,7 +99,7 @@ void Safekeeping::advance() {
     callback();
     state_.context.again();
   }
-  if (!state_.is_running()) return;
+  if (!state_.has_cursor()) return;
   if (!is_own && last.edition() != 0) {
     issue(!event_log.is_synced(event_log.mark()));
   } else if (!waiters_.empty()) {

@@ -8,7 +8,7 @@
 namespace bellows::protocol {
 
 bool is_at_a_standstill(const CoordinatorState& state) {
-  return !state.is_running() || state.is_ending() || state.draft().restore().write_only();
+  return state.stage() != Stage::kRunning || state.is_ending();
 }
 
 bool must_yield(const CoordinatorState& state) {
@@ -30,7 +30,7 @@ const wire::Member* choose_successor(const CoordinatorState& state) {
   const bool stands_still = is_at_a_standstill(state);
   const bool is_leaving = find_member(record, self)->has_deadline();
   // A coordinator that has been drained must not wait for the drain of those who took its tiles.
-  const bool is_drained = is_leaving && state.is_running() && !takes_part(record.layout(), self);
+  const bool is_drained = is_leaving && state.has_cursor() && !takes_part(record.layout(), self);
   // If no node stays, the job can end only with a checkpoint, which a leaver must then publish.
   const bool anyone_will_do =
       must_yield(state) &&
@@ -43,7 +43,7 @@ const wire::Member* choose_successor(const CoordinatorState& state) {
     if (member.cannot_write() && (stands_still || !is_leaving)) return false;
     if (anyone_will_do) return member.working() || !member.has_deadline();
     if (member.has_deadline()) return is_drained && takes_part(record.layout(), node);
-    return member.working() || !state.is_running();
+    return member.working() || !state.has_cursor();
   };
   const wire::Member* successor = nullptr;
   for (const auto& member : state.draft().members()) {

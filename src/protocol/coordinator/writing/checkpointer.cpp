@@ -166,9 +166,8 @@ bool Checkpointer::awaits_end_of_iteration() const {
   // A suspension should not end behind its output for the sake of a damaged frame.
   const Step step = (state_.next_cursor ? *state_.next_cursor : state_.order().cursor()).step();
   const bool replays = spoilt_since_ != kNever && step < state_.event_log.synced_step();
-  return is_due() && (!is_between_iterations() || replays) &&
-         !state_.draft().restore().write_only() && state_.context.now() < due_since_ + patience &&
-         have_leavers_time_to_spare(state_);
+  return is_due() && (!is_between_iterations() || replays) && !state_.is_write_only() &&
+         state_.context.now() < due_since_ + patience && have_leavers_time_to_spare(state_);
 }
 
 bool Checkpointer::is_wanted() const {
@@ -383,7 +382,7 @@ void Checkpointer::run_out_of_room(const std::string& error) {
           trouble, "an older checkpoint stays, in spite of the lack of room: " + trouble);
     room_ = Room::kMade;
     state_.needs_review = true;
-    if (audit_samples != AuditSamples::kToBeJudged || state_.draft().restore().write_only()) return;
+    if (audit_samples != AuditSamples::kToBeJudged || state_.is_write_only()) return;
     state_.rooms_wanted = state_.rooms_given + 1;
     room_ = Room::kBeingJudged;
     room_awaited_until_ = state_.context.after(tuning::kSuspensionAwaitsAudit);
@@ -402,7 +401,7 @@ void Checkpointer::review() {
   if (room_ == Room::kBeingMade && state_.context.due(room_awaited_until_)) room_ = Room::kMade;
   if (room_ == Room::kBeingJudged &&
       (!state_.needs_room_of_deposits() || !state_.has_time_for_audits() ||
-       state_.draft().restore().write_only() || state_.context.due(room_awaited_until_)))
+       state_.is_write_only() || state_.context.due(room_awaited_until_)))
     room_ = Room::kMade;
   state_.context.due(next_attempt_at_);
   due_since_ = is_due() ? std::min(due_since_, state_.context.now()) : kNever;
@@ -525,7 +524,7 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   const auto waiting = std::move(attempt_->waiting);
   const auto& written = state_.order().checkpoint();
   reported_last_in_.reset();
-  if (written.is_last() && written.is_carried_over() && state_.is_running() && !is_left_behind())
+  if (written.is_last() && written.is_carried_over() && state_.has_cursor() && !is_left_behind())
     reported_last_in_ = state_.draft().era();
   state_.edit_order().clear_checkpoint_was_lost();
   has_last_failed_ = false;

@@ -88,7 +88,7 @@ class Checkpointer {
     Seconds written_at = kNever;  ///< When its last part was.
   };
 
-  bool is_stopping() const { return state_.is_ending() || state_.draft().restore().write_only(); }
+  bool is_stopping() const { return state_.is_ending() || state_.is_write_only(); }
   bool is_due() const;
   bool awaits_room() const { return room_ == Room::kBeingMade || room_ == Room::kBeingJudged; }
   bool is_between_iterations() const;

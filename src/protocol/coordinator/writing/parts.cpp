@@ -485,7 +485,7 @@ bool Parts::is_fit(const wire::Member& member) const {
   // A job that is stopping needs its coordinator and its working nodes until the checkpoint is
   // whole.
   const bool stays =
-      state_.is_ending() || state_.draft().restore().write_only()
+      state_.is_ending() || state_.is_write_only()
           ? member.working() || !member.has_deadline() || node == state_.context.self()
           : member.working() && !is_draining(member);
   const bool is_sick = member.cannot_write() || state_.silent.contains(node) ||
