@@ -62,7 +62,7 @@ bool is_spill_file(int descriptor) {
 // The linker puts this around protocol::check(const Cargo&).
 extern "C" void __real__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& cargo);
 extern "C" void __wrap__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& cargo) {
-  checks_a_specimen = !cargo.specimen.empty();
+  checks_a_specimen = !cargo.audit_sample.empty();
   struct Mark {
     ~Mark() { checks_a_specimen = false; }
   } const mark;
