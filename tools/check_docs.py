@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Checks that the pages' links and paths lead somewhere, that the journal's indexes are whole,
-and that the open bugs are the same on their pages, in their index and in the README."""
+and that the open bugs are the same on their pages, in their index and in the manual."""
 
 import re
 import sys
@@ -54,8 +54,8 @@ def misplaced_bugs() -> Iterator[str]:
     index = BUGS / "README.md"
     pages = set(BUGS.glob("*.md")) - {index}
     marked = {page for page in pages if OPEN_MARK in page.read_text()}
-    for lister, section in (index, "Open"), (ROOT / "README.md", "Known issues"):
-        where = f'{lister.relative_to(ROOT)}: "{section}"'
+    for lister, section in (index, "Open"), (ROOT / "docs/known-issues.md", ""):
+        where = lister.relative_to(ROOT)
         listed = linked_from(lister, section) & pages
         for page in sorted(marked - listed):
             yield f"{where} lacks {page.name}, which is marked as still open"
