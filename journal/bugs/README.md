@@ -145,6 +145,7 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [`export` replaced the job's own input](export-replaced-the-jobs-input.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)
 - [Each probe's lines went to another probe's file](sequels-were-mixed-up.md)
 - [A trap that a kernel had lifted fired in the runtime](a-lifted-trap-fired-later.md)

@@ -1,5 +1,6 @@
 #include "node/options.hpp"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
@@ -21,7 +22,9 @@ std::filesystem::path own_file(const std::filesystem::path& path, const std::str
   if (path.extension() == extension) return path;
   std::error_code ignored;  // Writing the file will tell.
   std::filesystem::create_directories(path, ignored);
-  return path / (node + extension);
+  std::string name = node + extension;
+  std::ranges::replace(name, '/', '_');
+  return path / name;
 }
 
 std::string encode_options(const Options& options) {

@@ -1,10 +1,11 @@
 """`export` and `report` destroy nothing that they were not meant to replace."""
 
 import os
+import shutil
 
 import h5py
 import pytest
-from harness import KESTREL
+from harness import KESTREL, program
 
 
 @pytest.fixture
@@ -51,3 +52,45 @@ def test_an_export_replaces_no_pipe(filmed):
     os.mkfifo(pipe)
     assert "not a plain file" in filmed.refused("export", pipe)
     assert pipe.is_fifo()
+
+
+def test_nor_a_checkpoint_on_another_disk(filmed):
+    elsewhere = (filmed.path / "checkpoints").rename(filmed.folder / "elsewhere")
+    (filmed.path / "checkpoints").symlink_to(elsewhere)
+    assert "a job's own files" in filmed.refused("report", max(elsewhere.glob("*/manifest")))
+
+
+@pytest.mark.parametrize("options", [{}, {"unchecked": "*.dat"}], ids=["checked", "unchecked"])
+def test_no_input_is_written_over_by_any_name(job, options):
+    model, source = job.folder / "model.dat", job.folder / "source.dat"
+    with h5py.File(source, "w") as file:
+        file["velocity"] = [[[2000.0] * 8] * 8] * 8
+    with h5py.File(model, "w") as file:
+        file["velocity"] = h5py.ExternalLink(str(source), "velocity")
+    kestrel = shutil.copy(program("kestrel")[0], job.folder)
+    command = kestrel, "--model", model, "--sponge", 1, "--steps", 2
+    assert job.run(1, [str(word) for word in command], **options).wait() == 0
+    (job.folder / "link.h5").symlink_to(model)
+    (job.folder / "index.xdmf").symlink_to(model)
+    (job.folder / "here").symlink_to(job.folder)
+    os.link(model, job.folder / "hard.h5")
+    before = model.read_bytes(), source.read_bytes()
+    for name in model, source, kestrel, "link.h5", "hard.h5", "here/model.dat":
+        for verb in "export", "report":
+            assert "needs; choose another name" in job.refused(verb, job.folder / name)
+    assert "needs; choose another name" in job.refused("export", job.folder / "index.h5")
+    assert (model.read_bytes(), source.read_bytes()) == before
+    for _ in range(2):
+        job.command("export", job.folder / "result.h5")
+
+
+def test_a_node_writes_its_trace_over_no_file_of_the_job(job):
+    job.create(1, KESTREL.command(2))
+    settings = job.path / "settings.json"
+    before = settings.read_bytes()
+    assert "a job's own files" in job.refused("node", trace=settings)
+    assert "a job's own files" in job.refused("node", name="settings", trace=job.path)
+    assert settings.read_bytes() == before
+    job.ledger()
+    job.command("node", "--name", "../deck", threads=1, trace=job.folder / "traces")
+    assert [file.name for file in job.folder.glob("*/*deck.json")] == [".._deck.json"]

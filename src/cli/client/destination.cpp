@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "base/check.hpp"
+#include "node/computation/computation.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -16,11 +17,11 @@ namespace {
 namespace fs = std::filesystem;
 
 /// In JOB, all under these names is the job's. Elsewhere the user may keep files of their own.
-constexpr std::array<std::string_view, 16> kParts{
-    "audits",        "cancelled", "checkpoints",        "credentials",
-    "etcd-password", "events",    "final-status",       "layouts",
-    "ledger",        "program",   "restored",           "runners",
-    "slurm",         "writers",   store::kSettingsFile, kSubmissionFile};
+constexpr auto kParts = std::to_array<std::string_view>(
+    {"audits",        "beacons", "cache",   "cancelled", "checkpoints",        "credentials",
+     "etcd-password", "events",  "faults",  "files",     "final-status",       "hosts",
+     "launches",      "layouts", "ledger",  "program",   "restored",           "runners",
+     "slurm",         "staged",  "summons", "writers",   store::kSettingsFile, kSubmissionFile});
 
 bool is_named_like_snapshot(const fs::path& file) {
   return std::regex_match(file.filename().native(), std::regex(R"(\d{12,}\.h5|movie\.xdmf)"));
@@ -51,6 +52,56 @@ bool holds_snapshots_of(const Job& job, const fs::path& folder) {
   return is_it(snapshots) || std::any_of(begin(series), end(series), is_it);
 }
 
+/// With every link followed. The file need not exist.
+fs::path resolved(const fs::path& path) {
+  std::error_code unknown;
+  return fs::weakly_canonical(path, unknown);
+}
+
+/// By any name or link. One that is absent may only be away for a while, so its name counts too.
+bool is_same_file(const fs::path& one, const fs::path& other) {
+  std::error_code absent;
+  return fs::equivalent(one, other, absent) ||
+         (!resolved(one).empty() && resolved(one) == resolved(other));
+}
+
+/// Any part may be linked to another disk.
+bool is_part_behind_a_link(const Job& job, const fs::path& file) {
+  return std::ranges::any_of(kParts, [&](std::string_view name) {
+    for (fs::path above = resolved(file); above.has_relative_path(); above = above.parent_path()) {
+      if (is_same_file(job.folder.way() / name, above)) return true;
+    }
+    return false;
+  });
+}
+
+bool is_ingredient(const wire::Settings& job, const fs::path& file) {
+  return std::ranges::any_of(job.computation().ingredients(), [&](const wire::Ingredient& one) {
+    return (one.kind() == wire::Ingredient::INPUT && is_same_file(one.name(), file)) ||
+           (one.kind() == wire::Ingredient::LIBRARY && is_same_file(one.path(), file));
+  });
+}
+
+/// The program itself, and the inputs that the job was told not to keep track of.
+bool is_named_by_the_user(const wire::Settings& job, const fs::path& file) {
+  std::error_code absent;
+  if (!fs::is_regular_file(file, absent)) return false;
+  const auto is_it = [&](const std::string& word) {
+    return fs::equivalent(fs::path(job.directory()) / word, file, absent);
+  };
+  const auto is_unchecked = [&](const fs::path& name) {
+    wire::Ingredient input;
+    input.set_kind(wire::Ingredient::INPUT);
+    input.set_name(name);
+    return node::is_exempt(input, job);
+  };
+  return std::ranges::any_of(job.command(),
+                             [&](const std::string& word) {
+                               return is_it(word) || is_it(word.substr(word.find('=') + 1));
+                             }) ||
+         is_unchecked(file.lexically_normal()) || is_unchecked(resolved(file));
+}
+
 }  // namespace
 
 bool is_own_special_file(const fs::path& path) {
@@ -70,13 +121,15 @@ fs::path follow_own_links(fs::path path) {
   return path;
 }
 
-void refuse_part_of_a_job(const Job& job, const fs::path& file) {
+void refuse_file_of_a_job(const Job& job, const fs::path& file) {
   std::error_code unknown;
   const fs::path folder = fs::weakly_canonical(file.parent_path(), unknown);
   if (is_part_by_its_path(file.lexically_normal()) ||
-      is_part_by_its_path(folder / file.filename()) ||
+      is_part_by_its_path(folder / file.filename()) || is_part_behind_a_link(job, file) ||
       (is_named_like_snapshot(file) && holds_snapshots_of(job, folder)))
     throw Error("{} is among a job's own files; choose another name", file.native());
+  if (is_ingredient(job.settings, file) || is_named_by_the_user(job.settings, file))
+    throw Error("{} is a file that {} needs; choose another name", file.native(), job.name);
 }
 
 }  // namespace bellows::cli

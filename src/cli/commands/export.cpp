@@ -175,7 +175,7 @@ std::string destination_of(const Job& job, const std::string& out) {
   if (file != named) store::check_safe_path(named);
   std::error_code absent;
   for (const fs::path& one : {file, fs::path(file).replace_extension(".xdmf")}) {
-    refuse_part_of_a_job(job, one);
+    refuse_file_of_a_job(job, one);
     if (is_own_special_file(one) && !fs::is_directory(one, absent))
       throw Error("cannot export to {}: {} is not a plain file", out, one.native());
   }

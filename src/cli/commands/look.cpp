@@ -127,7 +127,7 @@ void check_printed() {
 void write_output(const Job& job, const std::string& out, std::string_view text) {
   store::check_safe_path(out);
   const fs::path path = follow_own_links(fs::absolute(out));
-  refuse_part_of_a_job(job, path);
+  refuse_file_of_a_job(job, path);
   if (!is_own_special_file(path)) {
     std::error_code absent;
     if (!fs::is_directory(path.parent_path(), absent))

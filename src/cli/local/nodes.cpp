@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/check.hpp"
+#include "cli/client/destination.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
@@ -27,6 +28,14 @@ std::string log_file(const std::string& name) {
 
 void make_absolute(std::string& path) {
   if (!path.empty()) path = fs::absolute(path);
+}
+
+/// Of `--trace` or `--metrics`, each of which names a file or a folder.
+void check_output(const Job& job, const fs::path& path, const std::string& node,
+                  const std::string& extension) {
+  if (path.empty()) return;
+  refuse_file_of_a_job(job, fs::absolute(path));
+  refuse_file_of_a_job(job, fs::absolute(node::own_file(path, node, extension)));
 }
 
 }  // namespace
@@ -88,6 +97,8 @@ node::Options with_absolute_paths(node::Options node) {
 }
 
 Launch node_launch(const Job& job, node::Options node) {
+  check_output(job, node.trace, node.name, ".json");
+  if (!node::is_address(node.metrics)) check_output(job, node.metrics, node.name, ".prom");
   node.job = job.path;
   node.patience_s = wire::joiners_patience(job.settings);
   node.computation = job.settings.computation().folder();
