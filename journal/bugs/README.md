@@ -28,7 +28,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [A launch script runs many times](a-launch-script-runs-many-times.md), and so can destroy its own backup or log.
 - [A leaver's own buffer lands beside its file](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
 - [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
@@ -36,7 +35,6 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [After a rollback, a stream keeps a buffer that the loop gave it for a while](a-rollback-left-half-an-iteration.md).
 - [A handover forgets an earlier iteration's `REWIND`](a-units-other-statements-were-not-followed.md), so a file keeps its old record.
 - [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md), and some changes of file are not followed.
-- [A launch script can remove another node's folder or file](a-second-nodes-script-deleted-the-results.md), and a Python job's cannot write over one.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 - [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
@@ -91,7 +89,6 @@ Nothing is lost.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
-- [A launch script's monitor ignores SIGTERM](a-scripts-monitor-ignores-sigterm.md), so a script that waits for it never ends. Use `kill -9`.
 - [Three ordinary habits are misjudged](five-ordinary-habits-were-misjudged.md): a command ahead of a first dump, closing code that aborts without a command's answer, and a `chmod` of a distant source.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
@@ -147,6 +144,9 @@ Each departs from promise 5, and costs only time.
 
 - [`export` replaced the job's own input](export-replaced-the-jobs-input.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)
+- [A launch script's monitor ignored SIGTERM](a-scripts-monitor-ignores-sigterm.md)
+- [A second node's launch script deleted the results](a-second-nodes-script-deleted-the-results.md)
+- [A launch script ran many times](a-launch-script-runs-many-times.md)
 - [Each probe's lines went to another probe's file](sequels-were-mixed-up.md)
 - [A trap that a kernel had lifted fired in the runtime](a-lifted-trap-fired-later.md)
 - [Check mode missed state that the loop kept](check-mode-missed-the-loops-state.md)

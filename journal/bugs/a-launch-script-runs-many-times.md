@@ -1,6 +1,6 @@
-# A launch script runs many times
+# A launch script ran many times
 
-**Still open.** Found by two independent testers of programs.
+Found by two independent testers of programs.
 
 | How it shows | Cause |
 |---|---|
@@ -12,7 +12,7 @@
 | `model; echo $? > exitcode` says 0 before the job has run | `create` and each leaver run that line too |
 | `echo a > f; gzip f` fails at `create` or `amend`, and with `gzip -f` on nodes that start together | Each run meets the files of another |
 
-**What to do.** Put such lines around `bellows run`, not in the script.
+**Fix.** [There are no launch scripts](../launching.md). Any command but a Bellows program is refused before it has run, and the script goes around `bellows run`.
 
 ## A rewrite that failed
 
@@ -32,6 +32,4 @@ These were worse than what it mended, so it was undone.
 
 **Why it failed.** A script's last lines often undo its first, so the two must be equally real. And some are meant once for the job, others once for each node, which no file call reveals.
 
-**Left to try.** Let `create` run the script only once, and start the program twice from within it. That would mend the first row.
-
-**Tests.** The expected failures in `tests/e2e/test_launch_scripts.py`. The rewrite's first three regressions are plain tests there.
+**Test.** `test_a_launch_script_is_refused_before_it_has_run`, in `tests/e2e/test_admission.py`.

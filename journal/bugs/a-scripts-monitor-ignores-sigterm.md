@@ -1,4 +1,4 @@
-# A launch script's monitor ignores SIGTERM
+# A launch script's monitor ignored SIGTERM
 
 Found by an independent tester of programs' habits.
 
@@ -8,6 +8,6 @@ Found by an independent tester of programs' habits.
 
 **Tried.** The guard's library gave SIGTERM back to each child of the script. `sleep 12 & model; kill $!; wait` then ended. But a SIGTERM to all of the node's processes now killed the `cat` of `model | cat`, which costs the node its output and its exit code. That is worse, and was not kept.
 
-**Still open.** A child cannot tell the script's signal from the scheduler's without a handler of ours in every command. End the monitor with `kill -9`.
+**Fix.** A tool is now given to [`--wrap`](../launching.md#wrapping-a-node), and starts with the usual signals. It need not outlive the scheduler's SIGTERM, since the node's exit code no longer passes through it. The `cat` above still dies, and the rest of the node's log with it.
 
-**Test.** `test_a_script_can_end_its_monitor`, in `tests/e2e/test_script_monitor.py`, is expected to fail.
+**Test.** `test_a_wrapper_can_end_its_monitor`, in `tests/e2e/test_wrappers.py`.

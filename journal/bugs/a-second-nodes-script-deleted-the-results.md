@@ -15,7 +15,8 @@ The runtime marks its working folder, already at `create`. If `mkdir` has made t
 
 **Cost.** A node that has not finished the job can neither move nor remove the program's files in a local scratch folder of a fixed name. It can copy them. If the scripts elect one of themselves to move the outputs, and that is not the finisher's, the outputs stay where they are.
 
-**Still open.** A working folder that `cp -r` makes is still removed while it holds no output, because `cp -r` would put its copy inside a folder that had stayed. The script of a node that is launched only after the job's end can still remove a file that the finisher's script has written. A Python job's script is held back by the runtime instead: [its last commands are free](a-python-jobs-script-stayed-confined.md), but not its shell's own redirections, nor another Python.
+**What that left.** A working folder that `cp -r` had made was still removed while it held no output. The script of a node that was launched after the job's end could remove the finisher's files. And a Python job's script could not redirect into a file.
 
-**Tests.** `test_a_second_nodes_script_spares_the_results` and the three after it, in `tests/e2e/test_launch_scripts.py`.
-`test_a_script_leaves_a_working_folder_that_was_copied` and `test_a_python_jobs_script_writes_its_summary` are expected to fail. The late node has no test.
+**Second fix.** [There are no launch scripts](../launching.md), and no guard.
+
+**Test.** `test_a_launch_script_is_refused_before_it_has_run`, in `tests/e2e/test_admission.py`.

@@ -15,10 +15,10 @@ namespace {
     int argc, char** argv, char** /*environment*/) {
   const std::string_view command = argc > 1 ? argv[1] : "";
   const bool is_slurms = command == "slurm" && std::string_view(argv[argc - 1]).ends_with("-node");
-  if (command != "node" && !is_slurms) return;
+  if (command != "node" && command != "wrapped-node" && !is_slurms) return;
   sigset_t held;
   sigemptyset(&held);
-  for (const int number : {SIGTERM, SIGINT}) sigaddset(&held, number);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&held, number);
   sigprocmask(SIG_BLOCK, &held, nullptr);
 }
 

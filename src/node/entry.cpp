@@ -106,7 +106,6 @@ std::optional<std::string> take_variable(const char* name) {
 
 // A complaint goes out bare, because `bellows` passes it on as its own.
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
-  const auto parent = take_variable(kParentVariable);
   wire::Settings answer;
   answer.set_format(store::kFormat);
   // Before the preflights, which no node runs.
@@ -115,7 +114,6 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   *answer.mutable_schema() = cut_into_tiles(definition, tile);
   describe_computation(definition, answer);
   answer.mutable_computation()->mutable_sought()->Assign(sought.begin(), sought.end());
-  answer.mutable_computation()->set_is_wrapped(parent && *parent != std::to_string(getppid()));
   return answer.SerializeToFileDescriptor(kDescriptionDescriptor) ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -13,8 +13,6 @@ namespace bellows::node {
 inline constexpr const char* kDescribeVariable = "BELLOWS_DESCRIBE";
 /// Beside it, or for a program that runs by itself: the most nodes that tiles are to be cut for.
 inline constexpr const char* kMaxNodesVariable = "BELLOWS_MAX_NODES";
-/// Beside it: the process id of the `bellows` that asks, to tell whether a wrapper is in between.
-inline constexpr const char* kParentVariable = "BELLOWS_PARENT";
 /// How it asks whether a node would be let in to the job in this folder. A wire::Candidacy is read
 /// from the descriptor, and the answer is the exit code.
 inline constexpr const char* kVerifyVariable = "BELLOWS_VERIFY";

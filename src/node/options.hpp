@@ -27,6 +27,7 @@ struct Options {
   bool preemptible = false;
   std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
   std::string trace;    ///< A file or folder for a Chrome trace.
+  std::string wrap;     ///< For `bellows`: the start of a shell command that starts the node.
   std::uint64_t resumes_term = 0;  ///< As in protocol::NodeConfig, and so is the next.
   std::uint64_t resumes_holds = 0;
   double patience_s = 0;  ///< wire::joiners_patience(), for before JOB has been read.

@@ -28,7 +28,6 @@
 #include "node/network.hpp"
 #include "node/presence.hpp"
 #include "node/process_world.hpp"
-#include "node/relay.hpp"
 #include "node/resources.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
@@ -391,7 +390,6 @@ class Process {
       log_->critical(outcome.why);
     }
     log_->flush();
-    relay::tell_exit_code(code);
     if (idle) return code;
     housekeeper_.finish();
     scratch_.remove();

@@ -25,6 +25,16 @@ void on_signal(int number) {
 
 }  // namespace
 
+sigset_t stop_signals() {
+  sigset_t signals{};
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT}) sigaddset(&signals, number);
+  struct sigaction on_hangup{};
+  sigaction(SIGHUP, nullptr, &on_hangup);
+  if (on_hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
 const net::Doorbell& catch_signals() {
   if (doorbell != nullptr) return *doorbell;
   doorbell = new net::Doorbell;  // Never freed, since a signal can come during exit.
@@ -32,11 +42,9 @@ const net::Doorbell& catch_signals() {
   struct sigaction action{};
   action.sa_handler = on_signal;
   action.sa_flags = SA_RESTART;
-  sigset_t caught;
-  sigemptyset(&caught);
-  for (const int number : {SIGTERM, SIGINT}) {
-    sigaction(number, &action, nullptr);
-    sigaddset(&caught, number);
+  const sigset_t caught = stop_signals();
+  for (int number = 1; number < NSIG; ++number) {
+    if (sigismember(&caught, number) == 1) sigaction(number, &action, nullptr);
   }
   pthread_sigmask(SIG_UNBLOCK, &caught, nullptr);
   std::signal(SIGPIPE, SIG_IGN);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <optional>
 
 #include "base/types.hpp"
@@ -7,7 +8,10 @@
 
 namespace bellows::node {
 
-/// Catches SIGTERM and SIGINT for the rest of the process's life, even if it was started with them
+/// SIGTERM, SIGINT and SIGHUP, which all ask for an orderly stop. Under nohup the last is left out.
+sigset_t stop_signals();
+
+/// Catches those for the rest of the process's life, even if it was started with them
 /// blocked. Gives the doorbell that they ring.
 const net::Doorbell& catch_signals();
 

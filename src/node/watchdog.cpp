@@ -26,7 +26,6 @@
 #include "base/clock.hpp"
 #include "base/deaf_thread.hpp"
 #include "node/options.hpp"
-#include "node/relay.hpp"
 #include "node/signals.hpp"
 
 namespace bellows::node::watchdog {
@@ -120,10 +119,11 @@ struct Orders {
 
 /// Until the node catches them, the signals are blocked, and wait.
 bool is_wanted_back() {
-  sigset_t waiting;
+  sigset_t waiting{};
   sigpending(&waiting);
-  return release_demanded_at() || sigismember(&waiting, SIGTERM) == 1 ||
-         sigismember(&waiting, SIGINT) == 1;
+  const sigset_t stops = stop_signals();
+  sigandset(&waiting, &waiting, &stops);
+  return release_demanded_at() || sigisemptyset(&waiting) == 0;
 }
 
 /// From another thread, since the log may hang too.
@@ -139,7 +139,6 @@ void say(const std::string& what) try {
 }
 
 [[noreturn]] void end_process(int exit_code, const std::string& why) {
-  relay::tell_exit_code(exit_code);
   say(why);
   std::_Exit(exit_code);
 }
@@ -167,7 +166,6 @@ class Watchdog {
   // is held to the end, so that a node cannot come to be needed meanwhile.
   void watch() {
     for (;; sleep_for(kLookGap)) {
-      relay::pass_on_signals();
       const std::lock_guard lock(mutex_);
       if (orders_.is_needed) continue;
       if (is_wanted_back())
@@ -209,7 +207,6 @@ Watchdog& the_watchdog() {
 [[gnu::constructor(101)]] void start_before_main() try {
   const char* const options = std::getenv(kNodeVariable);
   if (options == nullptr) return;
-  relay::take_up();
   the_watchdog().set({.is_in_main = true});
   must_not_hang(decode_options(options).patience_s);
 } catch (const std::exception&) {

@@ -33,7 +33,7 @@ void check_not_newer(const std::string& text) {
 }
 
 /// Keys that older formats had, and that nothing reads any more.
-constexpr std::array kRetiredKeys{"/computation/probe/reduced"};
+constexpr std::array kRetiredKeys{"/computation/probe/reduced", "/computation/is_wrapped"};
 constexpr const char* kRetiredIngredientKey = "first_hash";
 
 std::string without_retired_keys(const std::string& text) {

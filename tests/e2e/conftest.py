@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import GAUNTLET, Job, bring_to_an_end
+from harness import BIN, GAUNTLET, Job, bring_to_an_end
 
 _FAILED = pytest.StashKey[bool]()
 
@@ -83,6 +83,17 @@ def running(job):
         return job
 
     return start
+
+
+@pytest.fixture
+def prelude(monkeypatch):
+    """Gives a function that takes some shell, which programs then run as their main() begins."""
+
+    def begin_with(script):
+        monkeypatch.setenv("LD_PRELOAD", str(BIN / "libprelude.so"))
+        monkeypatch.setenv("PRELUDE", script)
+
+    return begin_with
 
 
 @pytest.fixture

@@ -19,9 +19,7 @@ def closing_with(command):
 
 
 def test_run_waits_for_a_program_behind_a_wrapper(job):
-    Path("wrapper").write_text('#!/bin/sh\n"$@"\nexit $?\n')
-    Path("wrapper").chmod(0o755)
-    job.command("run", "--", "./wrapper", *closing_with("sleep 7"), nodes=2, threads=1)
+    job.command("run", "--", *closing_with("sleep 7"), nodes=2, threads=1, wrap="timeout 600")
     assert DONE.read_text() == "once\n"
 
 

@@ -18,8 +18,8 @@ HUNG_MOUNT = 24 * 5  # Its place in the chart: see tests/faults/rig/chart.py.
 
 @pytest.mark.parametrize("victims, code", [("n2", 0), ("n", 1)], ids=["one", "all"])
 def test_run_does_not_wait_for_a_node_that_was_killed_as_it_started(job, victims, code):
-    script = f"""[[ $BELLOWS_NODE == *'"name":"{victims}'* ]] && kill -9 $$; exec "$@" """
-    assert job.run(2, ("bash", "-c", script, "-", *program("recipe", 5))).wait(60) == code
+    script = f"case $BELLOWS_NODE_NAME in {victims}*) kill -9 $$;; esac;"
+    assert job.run(2, program("recipe", 5), wrap=script).wait(60) == code
     assert "is replaced" in job.runner.stdout
     assert code == 0 or "could not start" in job.runner.stderr
 

@@ -196,12 +196,12 @@ def has_resumed(job, node):
 
 
 @pytest.mark.parametrize("by_user", [True, False])
-def test_a_stopped_job_can_be_suspended_against_a_node_that_is_in_its_main(job, tmp_path, by_user):
-    gate, script = tmp_path / "gate", tmp_path / "start.sh"
-    wait = f"while [ -e {gate} ]; do touch {gate}.met; sleep 0.05; done"
-    script.write_text(f'#!/bin/sh\n{wait}\nexec "$@"\n')
-    script.chmod(0o700)
-    job.start(["a"], (str(script), *GAUNTLET.command(pace=0.1)))
+def test_a_stopped_job_can_be_suspended_against_a_node_that_is_in_its_main(
+    job, tmp_path, prelude, by_user
+):
+    gate = tmp_path / "gate"
+    prelude(f"while [ -e {gate} ]; do touch {gate}.met; sleep 0.05; done")
+    job.start(["a"], GAUNTLET.command(pace=0.1))
     stop(job, by_user)
     gate.touch()
     joiner = job.node("joiner")

@@ -111,11 +111,11 @@ def test_a_job_starts_when_enough_nodes_have_joined(job, reference):
     assert [node.wait() for node in job.nodes.values()] == [0, 0]
 
 
-def test_only_a_node_started_after_a_suspension_resumes_the_job(job, tmp_path):
-    # The wrapper holds a node between its start and its first look at the job.
+def test_only_a_node_started_after_a_suspension_resumes_the_job(job, tmp_path, prelude):
+    # The prelude holds a node between its start and its first look at the job.
     gate = tmp_path / "gate"
-    wrapper = f'while [ -e {gate} ]; do touch {gate}.held; sleep 0.02; done; exec "$@"'
-    job.start(["a"], ("bash", "-c", wrapper, "-", *GAUNTLET.command(pace=0.05)))
+    prelude(f"while [ -e {gate} ]; do touch {gate}.held; sleep 0.02; done")
+    job.start(["a"], GAUNTLET.command(pace=0.05))
     job.events.wait("step")
     gate.touch()
     early = job.node("early")

@@ -14,15 +14,17 @@ from harness.known import still_open
 from test_amend import go_on, output_of, solo
 
 
-def behind_a_gate(job, *command):
-    """The command, in a wrapper that held_at_the_gate() can hold up like a long main()."""
-    gate, held, wrapper = (job.folder / name for name in ("gate", "held", "wrapper"))
-    if not wrapper.exists():
-        note = f"mv {gate} {gate}.$$ 2>/dev/null && echo $$ >{gate}.$$ && mv {gate}.$$ {held}"
-        wait = f"{note} && while [ -e {held} ]; do sleep 0.02; done"
-        wrapper.write_text(f'#!/bin/sh\n{wait}\nexec "$@"\n')
-        wrapper.chmod(0o700)
-    return (str(wrapper), *program(*command))
+@pytest.fixture
+def behind_a_gate(prelude):
+    """Gives a command that held_at_the_gate() can hold up like a long main()."""
+
+    def command(job, *words):
+        gate, held = job.folder / "gate", job.folder / "held"
+        note = f"mv {gate} {gate}.$$ 2>/dev/null && echo $PPID >{gate}.$$ && mv {gate}.$$ {held}"
+        prelude(f"if {note}; then while [ -e {held} ]; do sleep 0.02; done; fi")
+        return program(*words)
+
+    return command
 
 
 def held_at_the_gate(job, start):
@@ -33,7 +35,7 @@ def held_at_the_gate(job, start):
     return process, (job.folder / "held").unlink
 
 
-def test_a_node_that_was_started_with_the_old_arguments_is_refused(job):
+def test_a_node_that_was_started_with_the_old_arguments_is_refused(behind_a_gate, job):
     job.create(1, behind_a_gate(job, "recipe", 10))
     job.ledger()
     node, let_go = held_at_the_gate(job, lambda: job.node("slow"))
@@ -43,7 +45,7 @@ def test_a_node_that_was_started_with_the_old_arguments_is_refused(job):
     assert go_on(job, 1) == solo(program("recipe", 20))[1]
 
 
-def test_a_release_can_be_repeated_until_the_name_is_launched_again(job):
+def test_a_release_can_be_repeated_until_the_name_is_launched_again(behind_a_gate, job):
     job.start(["a", "b", "c"], behind_a_gate(job, "recipe", 10**9), failure_timeout=2)
     job.events.wait("saved")
     job.release("b")
@@ -165,7 +167,7 @@ def test_the_lock_of_a_machine_that_lost_its_power_stops_no_resume(job):
     assert resume.returncode == 0
 
 
-def test_two_amends_take_turns(job):
+def test_two_amends_take_turns(behind_a_gate, job):
     finished(job, behind_a_gate(job, "recipe", 10))
 
     def amend(steps):
@@ -180,7 +182,7 @@ def test_two_amends_take_turns(job):
     assert go_on(job, 1) == solo(program("recipe", 30))[1]
 
 
-def test_a_resume_does_not_write_back_what_was_amended_meanwhile(job):
+def test_a_resume_does_not_write_back_what_was_amended_meanwhile(behind_a_gate, job):
     job.create(1, behind_a_gate(job, "recipe", 10))
     run, let_go = held_at_the_gate(job, lambda: job.spawn("run", nodes=1, threads=1))
     job.command("amend", "--", *behind_a_gate(job, "recipe", 20))
@@ -189,7 +191,7 @@ def test_a_resume_does_not_write_back_what_was_amended_meanwhile(job):
     assert go_on(job, 1) == solo(program("recipe", 20))[1]
 
 
-def test_a_resume_does_not_undo_a_cancel(job):
+def test_a_resume_does_not_undo_a_cancel(behind_a_gate, job):
     job.create(1, behind_a_gate(job, "recipe", 10))
     run, let_go = held_at_the_gate(job, lambda: job.spawn("run", nodes=1, threads=1))
     job.command("cancel")
@@ -198,7 +200,7 @@ def test_a_resume_does_not_undo_a_cancel(job):
     assert job.status()["state"] == "failed"
 
 
-def test_a_node_that_starts_during_amend_runs_the_new_program(job):
+def test_a_node_that_starts_during_amend_runs_the_new_program(behind_a_gate, job):
     job.create(1, behind_a_gate(job, "recipe", 10))
     job.ledger()
     command = behind_a_gate(job, "recipe", 20)
@@ -210,7 +212,7 @@ def test_a_node_that_starts_during_amend_runs_the_new_program(job):
     assert job.status()["outcome"] == solo(program("recipe", 20))[1]
 
 
-def test_a_node_that_was_on_its_way_in_does_not_prune_the_amended_checkpoint(job):
+def test_a_node_that_was_on_its_way_in_does_not_prune_the_amended_checkpoint(behind_a_gate, job):
     job.start(["a"], behind_a_gate(job, "recipe", 10**9))
     job.events.wait("step")
     job.command("suspend")
@@ -230,7 +232,7 @@ def test_a_node_that_was_on_its_way_in_does_not_prune_the_amended_checkpoint(job
     assert go_on(job, 1) == solo(program("recipe", step + 5))[1]
 
 
-def test_a_command_that_was_killed_holds_up_no_other(job):
+def test_a_command_that_was_killed_holds_up_no_other(behind_a_gate, job):
     job.create(1, behind_a_gate(job, "recipe", 10))
     command = behind_a_gate(job, "recipe", 20)
     amend, let_go = held_at_the_gate(job, lambda: job.spawn("amend", "--", *command))

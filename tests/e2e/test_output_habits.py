@@ -400,15 +400,6 @@ def test_or_without_a_log_that_may_go(job: Job, name: str, word: str | None) -> 
     job.command("amend", "--", *habit(name, 10), unchecked=word)
 
 
-def test_a_launch_script_spares_what_a_command_has_written(job: Job) -> None:
-    Path("go.sh").write_text('#!/bin/sh\necho 0 > command.log\nexec "$@"\n')
-    Path("go.sh").chmod(0o755)
-    job.command("run", "--", "./go.sh", *program("idioms_c", 6, "command"), nodes=1, threads=1)
-    job.command("amend", "--", "./go.sh", *program("idioms_c", 12, "command"))
-    job.command("run", nodes=1, threads=1)
-    assert set(numbers("command.log")) >= {0, 3, 12}
-
-
 def test_a_closing_command_does_not_run_at_a_suspension(job: Job) -> None:
     job.run(1, habit("moved-by-child", 10**6))
     reach(job, 5)

@@ -56,7 +56,6 @@ import ctypes, shutil, sqlite3, tempfile
 X = sys.argv[-1]
 def sh(text): subprocess.run(text, shell=True, check=True)
 """
-WRAPPER = "import subprocess, sys\nsys.exit(subprocess.call(sys.argv[1:], close_fds=False))\n"
 
 
 @pytest.fixture
@@ -129,31 +128,6 @@ def test_main_and_its_commands_build_on_each_others_work(job, model, way):
     assert logged() == set(range(10))
 
 
-def test_a_python_wrapper_leaves_its_node_free_to_write(job, model):
-    Path("wrapper.py").write_text(WRAPPER)
-    run_and_extend(job, [sys.executable, "wrapper.py", *model(SETUPS["subprocess"])])
-    assert logged() == set(range(10))
-
-
-def test_a_program_that_would_be_confined_is_refused(job, model):
-    Path("wrapper.py").write_text(WRAPPER)
-    wrappers = [sys.executable, "wrapper.py"] * 2
-    assert "os.execv" in job.refused("create", "--", *wrappers, *model(), "4", nodes=2)
-
-
-@pytest.mark.parametrize("text", [WRAPPER, "import os, sys; os.execv(sys.argv[1], sys.argv[1:])"])
-def test_a_python_wrapper_may_start_a_binary(job, model, text):
-    Path("wrapper.py").write_text(text)
-    job.create(2, [sys.executable, "wrapper.py", BIN / "heat", "16", "5"])
-    assert finish(job)
-
-
-def test_a_script_that_finds_the_module_by_itself_clears_nothing_away(job, model, monkeypatch):
-    monkeypatch.delenv("PYTHONPATH")
-    run_and_extend(job, model(f"{SETUPS['pattern']}\nsys.path.insert(0, {MODULE!r})"))
-    assert logged() == set(range(10))
-
-
 def test_amend_does_without_pythons_cache(job, model):
     Path("part.py").write_text("x = 1\n")
     py_compile.compile("part.py")
@@ -175,65 +149,6 @@ def test_the_loop_adds_to_an_unchecked_database_that_main_has_opened(job, model)
     job.create(2, [*command, "4"], unchecked="u.db*")
     finish(job)
     assert [i for (i,) in sqlite3.connect("u.db").execute("select i from t")] == list(range(5))
-
-
-def launch_script(text):
-    Path("go.sh").write_text(f"#!/bin/bash\nset -e\n{text}\n")
-    Path("go.sh").chmod(0o700)
-    return "./go.sh"
-
-
-def test_a_launch_script_clears_nothing_away(job):
-    job.create(1, [launch_script('rm -rf out; mkdir out\nexec "$@"'), BIN / "heat", "16", "5"])
-    Path("out/result").touch()
-    job.command("run", nodes=1, threads=1)
-    assert Path("out/result").exists()
-
-
-def log_in_two_runs(job, script):
-    job.command("run", "--", script, BIN / "idioms_c", "5", "station", nodes=1, threads=1)
-    job.command("amend", "--", script, BIN / "idioms_c", "10", "station")
-    job.command("run", nodes=1, threads=1)
-
-
-@pytest.mark.parametrize(
-    "clearing",
-    [
-        "rm -f out/*.log",
-        ": > out/station.log",
-        "truncate -s 0 out/station.log",
-        "cp /dev/null out/station.log",
-        "find out -type f -delete",
-        "rm -rf old; mv out old; mkdir out",
-        "touch out/station.log; mkdir -p old; mv out/station.log old",
-    ],
-)
-def test_nor_does_it_empty_or_move_a_log(job, clearing):
-    log_in_two_runs(job, launch_script(f'mkdir -p out; {clearing}; cd out; exec "$@"'))
-    assert len(Path("out/station.log").read_text().split()) == 20
-
-
-@pytest.mark.parametrize("last", ["echo >> station.log", "touch station.log"])
-def test_nor_does_its_last_line_carry_out_the_removal(job, last):
-    script = launch_script(f'rm -rf out; mkdir out; cd out; "$@"; {last}')
-    job.command("run", "--", script, BIN / "idioms_c", "5", "station", nodes=1, threads=1)
-    assert len(Path("out/station.log").read_text().split()) == 10
-    job.command("amend", "--", script, BIN / "idioms_c", "10", "station")
-    job.command("run", nodes=1, threads=1)
-    assert len(Path("out/station.log").read_text().split()) == 20
-
-
-def test_a_launch_script_keeps_its_own_files_and_its_last_word(job):
-    Path("deck").write_text("old\n")
-    script = launch_script(
-        """rm -rf in; mkdir in; echo one >> in/list; cp deck in; sed -i s/old/new/ in/deck
-        ln -sfn in link; mkdir lock; rmdir lock; rm "$(mktemp -p .)"
-        "$@"
-        if test "$(cat station.log | wc -l)" = 20; then mv station.log final.log; fi"""
-    )
-    log_in_two_runs(job, script)
-    assert sorted(os.listdir()) == ["deck", "final.log", "go.sh", "in", "link", "station-gauge.log"]
-    assert Path("link/list").read_text() + Path("link/deck").read_text() == "one\nnew\n"
 
 
 @pytest.mark.parametrize("edited, expected", [("deck", "30"), ("mesh", "3")])

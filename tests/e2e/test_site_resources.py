@@ -35,7 +35,7 @@ def cores_of(node):
     "setting", ["OMP_PROC_BIND=true", "OMP_PLACES=threads", f"GOMP_CPU_AFFINITY={TWO_CORES[0]}"]
 )
 def test_openmp_binds_none_of_a_nodes_threads(job, setting):
-    job.run(1, ("env", setting, *program("cores")), threads=2, launcher=ON_TWO_CORES)
+    job.run(1, program("cores"), threads=2, launcher=(*ON_TWO_CORES, "env", setting))
     assert job.events.wait("output")["text"] == "2"
 
 

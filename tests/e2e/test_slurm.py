@@ -88,11 +88,6 @@ def etcd_among(pids):
     return etcd
 
 
-def wrapped(script, command=GAUNTLET.command(pace=0.4)):
-    """The command, after some shell."""
-    return ("bash", "-c", f'{script}; exec "$@"', "-", *command)
-
-
 def options_of(node):
     """What `bellows` told a node's program."""
     with open(f"/proc/{node['pid']}/environ") as file:
@@ -315,8 +310,10 @@ def test_nothing_outlives_a_job_whose_every_script_is_killed(job, slurm):
 
 @pytest.mark.long
 def test_a_machine_that_cannot_run_the_program_is_replaced_and_not_asked_for(job, slurm, tmp_path):
-    command = wrapped(f'[ "$SLURMD_NODENAME" != n2 ] || {{ echo >> {tmp_path}/tries; exit 1; }}')
-    job.command("submit", "--nodelist=n[1-4]", "--", *command, nodes=3)
+    wrap = f'[ "$SLURMD_NODENAME" != n2 ] || {{ echo >> {tmp_path}/tries; exit 1; }};'
+    job.command(
+        "submit", "--nodelist=n[1-4]", "--", *GAUNTLET.command(pace=0.4), nodes=3, wrap=wrap
+    )
     hosts = {"n1", "n3", "n4"}
     assert {node["host"] for node in job.wait_steady(3)["nodes"]} == hosts
     slurm.run("scontrol", "update", f"JobId={core_of(slurm)[0]}", NEAR_THE_LIMIT)
@@ -326,9 +323,9 @@ def test_a_machine_that_cannot_run_the_program_is_replaced_and_not_asked_for(job
 
 
 def test_the_machine_of_a_node_that_is_retired_is_marked(job, slurm):
-    script = '[ "$SLURMD_NODENAME" != n2 ] || export FICKLE=segfault'
-    command = wrapped(script, program("fickle", "--in", "all"))
-    job.command("submit", "--nodelist=n[1-3]", "--", *command, nodes=3, tile="32,32")
+    wrap = '[ "$SLURMD_NODENAME" != n2 ] || export FICKLE=segfault;'
+    command = program("fickle", "--in", "all")
+    job.command("submit", "--nodelist=n[1-3]", "--", *command, nodes=3, tile="32,32", wrap=wrap)
     assert job.events.wait("sick")["node"].startswith("n2-")
     job.events.wait("finished")
     wait_for_empty_queue(slurm)
@@ -337,15 +334,15 @@ def test_the_machine_of_a_node_that_is_retired_is_marked(job, slurm):
 
 @pytest.mark.parametrize("nodes", [1, 3])
 def test_a_kernel_that_crashes_everywhere_ends_the_job(job, slurm, nodes):
-    command = wrapped("export FICKLE=segfault", program("fickle", "--in", "tile"))
-    job.command("submit", "--", *command, nodes=nodes, tile="32,32")
+    command = program("fickle", "--in", "tile")
+    job.command("submit", "--", *command, nodes=nodes, tile="32,32", wrap="env FICKLE=segfault")
     wait_for_empty_queue(slurm)
     assert job.status()["state"] == "failed" and "SIGSEGV" in story_of(job)
     assert len(job.events.all("joined")) <= nodes + 2
 
 
 def test_a_program_that_starts_nowhere_is_not_tried_for_ever(job, slurm):
-    job.command("submit", "--", *wrapped('[ -z "$SLURM_JOB_ID" ] || exit 1'), nodes=2)
+    job.command("submit", "--", *GAUNTLET.command(pace=0.4), nodes=2, wrap="false")
     wait_for_empty_queue(slurm)
     assert story_of(job).count("so that machine is not asked for again") == 2
 
@@ -605,9 +602,8 @@ def test_a_colleagues_link_in_place_of_the_lease_moves_no_file(slurm, tmp_path):
 def test_a_core_on_which_no_node_can_start_is_given_back(job, slurm, tmp_path, monkeypatch, leader):
     monkeypatch.setenv("LD_PRELOAD", program("libwrong_clock.so")[0])
     monkeypatch.setenv("CLOCK_LEAP", str(tmp_path / "ten minutes later"))
-    hang = f'[ -z "$SLURM_JOB_ID" ] || {{ touch {tmp_path}/started-$SLURM_JOB_ID; '
-    hang += "exec env --default-signal sleep 3600; }"
-    job.command("submit", "--", *wrapped(hang), nodes=2)
+    hang = f"touch {tmp_path}/started-$SLURM_JOB_ID; sleep 3600;"
+    job.command("submit", "--", *GAUNTLET.command(pace=0.4), nodes=2, wrap=hang)
     wait_until(lambda: len(list(tmp_path.glob("started-*"))) == 2, "both nodes to hang")
     if leader == "is lost":
         os.kill(slurm.batch_script_of(leader_of(job, slurm)), signal.SIGKILL)

@@ -338,12 +338,8 @@ def test_a_core_that_is_preempted_as_its_nodes_start_is_replaced(
 ):
     monkeypatch.setattr(private, "_CONFIG", private._CONFIG.replace("{grace}", "0"))
     slurm = site(1)
-    wrapper = tmp_path / "wrapper"
-    wrapper.write_text(
-        '#!/bin/sh\n[ -z "$SLURM_JOB_ID" ] || { echo held; sleep 600; }\nexec "$@"\n'
-    )
-    wrapper.chmod(0o755)
-    job.command("submit", "--partition=scavenge", "--", wrapper, *GAUNTLET.command(), nodes=1)
+    wrap = "echo held; sleep 600;"
+    job.command("submit", "--partition=scavenge", "--", *GAUNTLET.command(), nodes=1, wrap=wrap)
 
     def starts():
         return sum("held" in log.read_text() for log in job.path.glob("logs/nodes-*.log"))
@@ -390,11 +386,8 @@ def test_a_leader_without_a_node_hands_over_once_the_job_has_recovered(job, site
 
 def test_a_new_jobs_only_node_is_replaced_if_it_is_killed_as_it_starts(job, site, tmp_path):
     site(1)
-    wrapper = tmp_path / "wrapper"
-    is_first = f'[ -n "$SLURM_JOB_ID" ] && /bin/mkdir {tmp_path}/killed'
-    wrapper.write_text(f'#!/bin/sh\n{is_first} && kill -KILL $$\nexec "$@"\n')
-    wrapper.chmod(0o755)
-    job.command("submit", "--", wrapper, *GAUNTLET.command(pace=0.4), nodes=1)
+    wrap = f"mkdir {tmp_path}/killed && kill -KILL $$;"
+    job.command("submit", "--", *GAUNTLET.command(pace=0.4), nodes=1, wrap=wrap)
     job.events.wait("step")
     assert "asked Slurm for 1 node" in story_of(job)
 

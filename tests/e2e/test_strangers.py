@@ -14,7 +14,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import BIN, GAUNTLET, HEAT, Job, Process, children_of, is_alive, program, wait_until
+from harness import BIN, GAUNTLET, HEAT, Job, Process, is_alive, program, wait_until
 
 STRANGER = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to act as another user")
@@ -237,36 +237,15 @@ def test_a_report_follows_the_users_own_link_into_a_projects_folder(job, public)
     assert link.is_symlink() and "<html" in page.read_text()
 
 
-def test_a_colleague_learns_from_ps_no_place_to_lay_a_library(public, tmp_path):
-    """The kernel shows everyone the path that a script was started by."""
-    project, script = public("project", 0o2770), tmp_path / "start.sh"
-    script.write_text('#!/bin/sh\n"$@" && /bin/echo tidied up\n')
-    script.chmod(0o700)
-    with Job(tmp_path, project / "job") as job:
-        job.start(["a"], (str(script), *program("recipe", 10**9)))
-        job.events.wait("step")
-        assert list(job.path.glob("program/*/bin/start.sh")), "it runs in place"
-        (wrapper,) = children_of(job.nodes["a"].pid)
-        seen = Path(Path(f"/proc/{wrapper}/cmdline").read_text().split("\0")[1])
-        libraries = project / "theirs/program" / seen.parent.parent.name / "lib"
-        libraries.mkdir(parents=True)
-        shutil.copy(BIN / "libsalt.so", libraries / "libc.so.6")  # The loader gives up on it.
-        os.kill(wrapper, signal.SIGSTOP)
-        job.command("suspend")
-        swap(project / "theirs", job.path)
-        os.kill(wrapper, signal.SIGCONT)
-        assert job.nodes["a"].wait() == 0 and "tidied up" in job.nodes["a"].stdout
-
-
 @pytest.mark.parametrize("name", ["recipe", "neighbour", "python"])
-def test_a_colleague_who_has_read_the_settings_has_no_code_run(public, tmp_path, name):
+def test_a_colleague_who_has_read_the_settings_has_no_code_run(public, tmp_path, monkeypatch, name):
     """JOB is swapped when `bellows` has looked at it, and the loader is about to."""
     project, proof, script = public("project", 0o2770), tmp_path / "proof", tmp_path / "start.py"
-    script.write_text(
-        f"#!{sys.executable}\nimport sys, shlex, os\nos.execv(sys.argv[1], sys.argv[1:])\n"
-    )
+    heat = (Path(__file__).parents[2] / "examples/heat.py").read_text()
+    script.write_text(f"#!{sys.executable}\nimport shlex\n{heat}")
     script.chmod(0o700)
-    command = (str(script), *program("recipe", 5)) if name == "python" else program(name, 5)
+    monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
+    command = (str(script), "16", "5") if name == "python" else program(name, 5)
     with Job(tmp_path, project / "job") as job:
         job.create(1, command)
         job.ledger()
@@ -287,23 +266,6 @@ def test_a_colleague_who_has_read_the_settings_has_no_code_run(public, tmp_path,
         assert not proof.exists()
         assert "another user can write in" in node.stderr  # The program's own words.
         assert job.node("b").wait() == 0
-
-
-@pytest.mark.parametrize("resolve", ["readlink -f", "readlink -e", "realpath"])
-def test_a_script_takes_no_project_folder_for_its_own(public, tmp_path, monkeypatch, resolve):
-    """If the path of a script cannot be resolved, `dirname` gives the working folder."""
-    project, proof, script = public("project", 0o2770), tmp_path / "proof", tmp_path / "start.sh"
-    script.write_text(
-        f'#!/bin/sh\nhere=$(dirname "$({resolve} "$0")")\n'
-        '[ -f "$here/local.sh" ] && . "$here/local.sh"\nexec "$@"\n'
-    )
-    script.chmod(0o700)
-    (project / "local.sh").write_text(f"touch {proof}\n")
-    monkeypatch.chdir(project)
-    with Job(tmp_path, project / "job") as job:
-        job.create(1, (str(script), *program("recipe", 5)))
-        assert job.run(1).wait() == 0
-    assert not proof.exists()
 
 
 def abstract_names_of(pid):

@@ -37,7 +37,7 @@ target_link_options(frail PRIVATE LINKER:--no-as-needed
                     LINKER:--wrap=_ZN7bellows8protocol5checkERKNS0_5CargoE
                     LINKER:--wrap=_ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE)
 
-foreach(name hiccup wrong_clock swap_at_exec)
+foreach(name prelude hiccup wrong_clock swap_at_exec)
   add_library(${name} MODULE ${name}.cpp)
   set_target_properties(${name} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

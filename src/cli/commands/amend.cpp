@@ -184,12 +184,11 @@ void refuse_to_miss_inputs(const Job& job, const wire::Settings& after) {
   }
 }
 
-/// That code runs again at the new end, as does the rest of a launch script.
+/// That code runs again at the new end.
 void refuse_to_replace_results(const Job& job, const JobOptions& options) {
   if (has_word(options, kOutputs)) return;
   std::vector<std::string> gone;
-  for (const auto& [then, bytes] :
-       job.closing_work().outputs_taken(job.settings.computation().is_wrapped())) {
+  for (const auto& [then, bytes] : job.closing_work().outputs_taken(false)) {
     std::string name = node::moved(then, job.settings.directory(), std::filesystem::current_path());
     if (node::version_of(name).size < bytes && node::version_of(then).size < bytes)
       gone.push_back(std::move(name));

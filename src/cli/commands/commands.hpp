@@ -63,6 +63,9 @@ void watch_over_node_start();
 [[noreturn]] void start_node(const std::string& folder, node::Options node);
 /// As start_node(), but it leaves alone a job that a user or a fault has stopped.
 [[noreturn]] void become_node(const Job& job, node::Options node);
+/// The inner side of --wrap, for the job with that id.
+[[noreturn]] void start_wrapped_node(const std::string& folder, const std::string& id,
+                                     node::Options node);
 void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);
 /// What the batch scripts run: "core" or "extra", which run "core-node", "extra-node" and
 /// "suspend". Given an `id`, they refuse any other job that they find in the folder.

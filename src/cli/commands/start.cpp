@@ -16,6 +16,7 @@
 #include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/os/tether.hpp"
+#include "cli/os/wrapping.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "net/credentials.hpp"
@@ -156,8 +157,19 @@ void become_node(const Job& job, node::Options node) {
   claim_name(job, node.name);
   note_launch(job, node.name);
   const Launch launch = node_launch(job, std::move(node));
-  node::watchdog::may_be_needed();  // If this process stays as a relay, the node has its own.
+  node::watchdog::may_be_needed();  // If this process stays outside a wrapper, the node has its
+                                    // own.
   become(launch);
+}
+
+void start_wrapped_node(const std::string& folder, const std::string& id, node::Options node) {
+  watch_over_node_start();
+  const Job job = Job::open_to_run(folder);
+  job.check_format();
+  if (job.settings.job_id() != id) throw Error("{} holds another job inside --wrap", job.name);
+  const Launch launch = node_launch(job, std::move(node));
+  node::watchdog::may_be_needed();
+  run_inside_wrapper(launch);
 }
 
 void serve_ledger(const Job& job, ledger::MemberOptions options) {

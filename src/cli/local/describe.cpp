@@ -114,11 +114,15 @@ void run_to_end(const Launch& launch, const Capture& exchange) {
 
 }  // namespace
 
-wire::Settings describe_program(const Launch& launch) {
+std::string ask_program(const Launch& launch) {
   const Capture answer;
   run_to_end(launch, answer);
+  return answer.read(kMaxAnswerBytes);
+}
+
+wire::Settings describe_program(const Launch& launch) {
   wire::Settings settings;
-  if (!settings.ParseFromString(answer.read(kMaxAnswerBytes)) || !settings.has_schema()) {
+  if (!settings.ParseFromString(ask_program(launch)) || !settings.has_schema()) {
     throw Error("{} is not a Bellows program, or ended before it called program.run()",
                 launch.program());
   }

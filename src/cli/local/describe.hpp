@@ -7,6 +7,9 @@
 // the launch's environment must name. Both throw Error, with the program's own complaint if any.
 namespace bellows::cli {
 
+/// What any command writes to the descriptor for answers.
+std::string ask_program(const Launch& launch);
+
 wire::Settings describe_program(const Launch& launch);
 /// Gives what the program could repeat, if that was wanted.
 wire::Computation verify_program(const Launch& launch, const wire::Candidacy& asked);

@@ -3,14 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
+#include <utility>
 
 #include "base/check.hpp"
 #include "cli/client/destination.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
-#include "node/binding.hpp"
 #include "node/machine.hpp"
 #include "store/disk/safe_path.hpp"
 #include "wire/promises.hpp"
@@ -21,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMaxNameLength = 128;
+constexpr const char* kNameVariable = "BELLOWS_NODE_NAME";
 
 std::string log_file(const std::string& name) {
   return fmt::format("{}/{}.log", kLogFolder, name);
@@ -36,6 +36,16 @@ void check_output(const Job& job, const fs::path& path, const std::string& node,
   if (path.empty()) return;
   refuse_file_of_a_job(job, fs::absolute(path));
   refuse_file_of_a_job(job, fs::absolute(node::own_file(path, node, extension)));
+}
+
+/// The wrapper starts `bellows` and not the program, so it cannot change what that is given.
+Launch wrapper_launch(const Job& job, node::Options node) {
+  node.name = node::with_defaults(node).name;
+  const std::string script = std::exchange(node.wrap, "") + R"( "$@")";
+  return {.command = {"/bin/sh", "-c", script, "--wrap", this_program(), "wrapped-node", job.path,
+                      job.settings.job_id(), node::encode_options(node)},
+          .environment = environment_with(kNameVariable, node.name),
+          .is_wrapper = true};
 }
 
 }  // namespace
@@ -74,9 +84,12 @@ void share_machine(node::Options& node, std::uint32_t nodes) {
 }
 
 void check_node_options(const node::Options& node) {
-  const auto unfit = [](unsigned char letter) { return letter <= ' ' || letter == ','; };
+  const auto unfit = [](unsigned char letter) {
+    return letter <= ' ' || letter == ',' || letter == '/';
+  };
   if (node.name.size() > kMaxNameLength || std::ranges::any_of(node.name, unfit)) {
-    throw Error("a node's name has at most {} characters, and no space or comma", kMaxNameLength);
+    throw Error("a node's name has at most {} characters, and no space, comma or slash",
+                kMaxNameLength);
   }
   net::local_address(node.listen);
   net::local_address(node.bulk_listen);
@@ -99,16 +112,13 @@ node::Options with_absolute_paths(node::Options node) {
 Launch node_launch(const Job& job, node::Options node) {
   check_output(job, node.trace, node.name, ".json");
   if (!node::is_address(node.metrics)) check_output(job, node.metrics, node.name, ".prom");
+  if (!node.wrap.empty()) return wrapper_launch(job, with_absolute_paths(std::move(node)));
   node.job = job.path;
   node.patience_s = wire::joiners_patience(job.settings);
   node.computation = job.settings.computation().folder();
   Launch launch = program_launch(job.folder, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));
-  // The program sees to this itself, but a wrapper that loads OpenMP would hand down one core.
-  std::erase_if(launch.environment,
-                [](const auto& entry) { return node::binds_threads(entry.c_str()); });
-  launch.blocked_signals = {SIGTERM, SIGINT};
-  launch.is_wrapped = job.settings.computation().is_wrapped();
+  launch.holds_stop_signals = true;
   return launch;
 }
 

@@ -10,16 +10,15 @@
 #include <fstream>
 #include <limits>
 #include <map>
-#include <regex>
 #include <set>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/ownership.hpp"
+#include "cli/local/admission.hpp"
 #include "cli/local/describe.hpp"
 #include "cli/local/inventory.hpp"
-#include "cli/local/preload.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/commands.hpp"
 #include "node/computation/computation.hpp"
@@ -31,7 +30,6 @@
 #include "node/computation/mapped_file.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/teams.hpp"
-#include "node/computation/wrapper_marks.hpp"
 #include "node/entry.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -108,11 +106,6 @@ void forbid_teams(Launch& launch) {
 fs::path binary_in(const wire::Settings& settings) {
   return settings.computation().folder() / fs::path("bin") /
          fs::path(settings.command(0)).filename();
-}
-
-bool is_script(const fs::path& program) {
-  std::ifstream file(program, std::ios::binary);
-  return file.get() == '#' && file.get() == '!';
 }
 
 /// The loader has no way to quote these, and a part of the path may name a stranger's folder.
@@ -204,20 +197,9 @@ fs::path hand_down(const store::Folder& job, const fs::path& folder, Launch& lau
   return launch.heirlooms.emplace_back(Heirloom::folder(job.way() / folder)).way();
 }
 
-/// The loader, and an interpreter such as Python, find out the name of the program's own folder
-/// however it was started, and look there for code.
+/// The loader finds out the name of the program's own folder however it was started.
 bool looks_beside_itself(const fs::path& program) {
-  return is_script(program) || !paths_from_origin(program).empty();
-}
-
-/// `readlink -e` gives nothing for a copy in memory, and `dirname` makes the working folder of
-/// that.
-void check_needs_no_name(const fs::path& script) {
-  const std::regex strictly(R"((readlink|realpath)( +-\S+)* +(-[a-z]*e|--canonicalize-e))");
-  std::ifstream file(script);
-  for (std::string line; std::getline(file, line);) {
-    if (std::regex_search(line, strictly)) throw Error("it may need to find its own file by name");
-  }
+  return !paths_from_origin(program).empty();
 }
 
 void copy_into(const store::Folder& job, const fs::path& from, const fs::path& to) {
@@ -262,8 +244,8 @@ void hash_large_inputs(const fs::path& job, const wire::Computation& computation
 
 /// As it runs by itself, with one more variable: where it lies, and with its own input files.
 /// `job` is empty if there is none yet.
-Launch plain_launch(const fs::path& job, const wire::Settings& settings, const std::string& name,
-                    const std::string& value) {
+Launch plain_launch(const fs::path& job, const wire::Settings& settings, const Preloads& preloads,
+                    const std::string& name, const std::string& value) {
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(name, value),
                 settings.directory()};
@@ -273,9 +255,7 @@ Launch plain_launch(const fs::path& job, const wire::Settings& settings, const s
   forbid_teams(launch);
   if (settings.portable_math())
     launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
-  preload_runtime_at_first(launch, settings);
-  if (const std::string& folder = settings.computation().folder(); !job.empty() && !folder.empty())
-    guard_wrapper(launch, settings.command(0), job / folder, job / folder);
+  preload(launch, preloads);
   return launch;
 }
 
@@ -289,8 +269,9 @@ void check_node_is_like_one_process(const fs::path& job, const wire::Computation
       std::ranges::none_of(as_node.probe().unlike(), counts))
     return;
   asked.set_is_plain(true);
-  const wire::Computation plain =
-      verify_program(plain_launch(job, settings, node::kVerifyVariable, ""), asked);
+  const wire::Computation plain = verify_program(
+      plain_launch(job, settings, preloads_of(settings.computation()), node::kVerifyVariable, ""),
+      asked);
   for (const std::string& name : plain.sought()) {
     if (std::ranges::count(as_node.sought(), name) == 0)
       throw Error("main() finds {} as one process, but not when it is started as a node", name);
@@ -311,10 +292,8 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   asked.set_wants_repeat(true);
-  Launch launch = program_launch(job, settings, node::kVerifyVariable, job.way());
-  // A new job has no work to lose, and so the guard learns which files are the wrapper's own.
-  if (settings.amendments() == 0) launch.set(node::kGuardUntilVariable, node::kGuardAtCreate);
-  wire::Computation repeated = verify_program(launch, asked);
+  wire::Computation repeated =
+      verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
   check_node_is_like_one_process(job.path(), repeated, asked);
   repeated.mutable_probe()->clear_unlike();
   *settings.mutable_computation()->mutable_probe() = repeated.probe();
@@ -325,18 +304,16 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
 
 void adopt_program(const fs::path& job, wire::Settings& settings,
                    const std::vector<std::int64_t>& tile, std::uint32_t max_nodes) {
-  if (settings.command().empty()) throw Error("no program: end with `-- PROGRAM ARGS...`");
   if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
-  settings.set_command(0, find_program(settings.command(0)));
+  const Preloads preloads = admit_command(settings);
   const std::string earlier_directory = settings.directory();
   settings.set_directory(fs::current_path());
-  Launch launch =
-      plain_launch(job, settings, node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
+  Launch launch = plain_launch(job, settings, preloads, node::kDescribeVariable,
+                               fmt::format("{}", fmt::join(tile, ",")));
   if (!job.empty()) {
     launch.set(node::kMovedFromVariable, earlier_directory);
     launch.set(node::kMovedToVariable, settings.directory());
   }
-  launch.set(node::kParentVariable, std::to_string(getpid()));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
@@ -399,8 +376,6 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
       for (const fs::path& copy : fs::directory_iterator(job.way() / folder / part))
         check_search_stays_inside(copy);
     }
-    if (const fs::path copy = job.way() / binary_in(settings); job.is_pinned() && is_script(copy))
-      check_needs_no_name(copy);
     try_as_node(job, settings);
   } catch (const Error& error) {
     // It may look for files beside itself, or JOB's file system may not run programs.
@@ -458,8 +433,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());
-    preload_runtime(launch, computation);
-    guard_wrapper(launch, launch.program(), job.way() / folder, copies);
+    preload(launch, preloads_of(computation));
     return launch;
   }
   check_fit_for_loader(job.path() / folder / "lib");
@@ -468,14 +442,12 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   launch.file = job.path() / binary;
   launch.way = copies / binary.lexically_relative(folder);
   if (const fs::path copy = job.way() / binary; job.is_pinned() && looks_beside_itself(copy))
-    launch.way =
-        launch.heirlooms.emplace_back(Heirloom::homeless_copy(copy, is_script(copy))).way();
+    launch.way = launch.heirlooms.emplace_back(Heirloom::homeless_copy(copy)).way();
   if (fs::exists(job.way() / folder / "lib")) {
     const std::string others = variable(kLibraryPath);
     launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));
   }
-  preload_runtime(launch, computation);
-  guard_wrapper(launch, job.way() / binary, job.way() / folder, copies);
+  preload(launch, preloads_of(computation));
   return launch;
 }
 
@@ -504,6 +476,7 @@ bool judge_deposits(const store::Folder& job, const wire::Settings& settings) {
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;
   Launch launch = program_launch(job, settings, node::kVerifyVariable, job.way());
+  if (settings.format() != store::kFormat) refuse_launch_script(launch.program(), settings);
   launch.set(node::kJudgeVariable, "1");
   return verify_program(launch, asked).agrees_with_deposits();
 }

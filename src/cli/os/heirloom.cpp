@@ -15,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Above those that scripts use by number.
 constexpr int kFolderNumber = 47;
 constexpr int kCopyNumber = 48;
 
@@ -36,12 +35,10 @@ Heirloom Heirloom::folder(const fs::path& path) {
   return {open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), kFolderNumber, path};
 }
 
-Heirloom Heirloom::homeless_copy(const fs::path& program, bool is_script) {
+Heirloom Heirloom::homeless_copy(const fs::path& program) {
   constexpr std::size_t kPieceBytes = 16 << 20;
   // The kernel puts "/memfd:" before this, so even a path with ".." from there leads nowhere.
-  // But a script that cannot resolve its path takes the working folder for its own, and colleagues
-  // may write there. So a script seems to be in the root folder.
-  const std::string name = (is_script ? "" : "job/") + program.filename().string().substr(0, 200);
+  const std::string name = "job/" + program.filename().string().substr(0, 200);
   const Heirloom original(open(program.c_str(), O_RDONLY | O_CLOEXEC), kCopyNumber, program);
   const Heirloom copy(memfd_create(name.c_str(), MFD_CLOEXEC), kCopyNumber, program);
   while (const ssize_t sent =
@@ -52,13 +49,6 @@ Heirloom Heirloom::homeless_copy(const fs::path& program, bool is_script) {
   // Some kernels run no file that is open for writing.
   const std::string written = fmt::format("/proc/self/fd/{}", copy.descriptor());
   return {open(written.c_str(), O_RDONLY | O_CLOEXEC), kCopyNumber, program};
-}
-
-Heirloom Heirloom::in_memory(std::string_view bytes, int number) {
-  Heirloom file(memfd_create("bellows", MFD_CLOEXEC), number, "a file in memory");
-  if (write(file.descriptor(), bytes.data(), bytes.size()) != std::ssize(bytes))
-    throw Error("cannot write a file in memory: {}", std::strerror(errno));
-  return file;
 }
 
 fs::path Heirloom::way() const {

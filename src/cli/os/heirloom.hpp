@@ -2,7 +2,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <string_view>
 
 namespace bellows::cli {
 
@@ -13,9 +12,7 @@ class Heirloom {
   static Heirloom folder(const std::filesystem::path& path);
 
   /// A copy in memory, of a program. It is in no folder, so nothing is ever found beside it.
-  static Heirloom homeless_copy(const std::filesystem::path& program, bool is_script);
-
-  static Heirloom in_memory(std::string_view bytes, int number);
+  static Heirloom homeless_copy(const std::filesystem::path& program);
 
   /// In this process. It is closed on exec, and is no heirloom's number().
   int descriptor() const { return *descriptor_; }

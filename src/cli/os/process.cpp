@@ -2,20 +2,18 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <cstring>
 #include <fstream>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
-#include "node/entry.hpp"
-#include "node/relay.hpp"
+#include "cli/os/wrapping.hpp"
+#include "node/signals.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -36,14 +34,6 @@ void redirect_descriptors(int log, const std::vector<Heirloom>& spared) {
   closefrom(next);
 }
 
-// The kernel drops this wish if the parent has died already, hence the second look.
-std::function<void()> die_with(pid_t parent) {
-  return [parent] {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != parent) raise(SIGKILL);
-  };
-}
-
 std::streamoff length_of(const fs::path& file) {
   std::error_code absent;
   const auto bytes = fs::file_size(file, absent);
@@ -58,46 +48,15 @@ std::streamoff length_of(const fs::path& file) {
               std::strerror(errno));
 }
 
-/// A terminal signals a whole group of processes, and a scheduler all of them. The wrapper must
-/// live through that, and the node must count a Ctrl-C once.
-[[noreturn]] void become_wrapper(Launch launch, int channel, pid_t relay) try {
-  die_with(relay)();
-  setsid();
-  for (const int number : launch.blocked_signals) std::signal(number, SIG_IGN);
-  dup2(channel, node::kDescriptionDescriptor);
-  fcntl(node::kDescriptionDescriptor, F_SETFD, 0);
-  launch.set(node::relay::kVariable, "1");
-  execute(launch);
-} catch (const std::exception& error) {
-  fmt::print(stderr, "bellows: {}\n", error.what());
-  _exit(EXIT_FAILURE);
-}
-
-/// Succeeds only if both the wrapper and its node did.
-[[noreturn]] void relay_for(const Launch& launch, sigset_t awaited) {
-  constexpr int kSignalExit = 128;
-  std::array<int, 2> ends{};
-  std::signal(SIGCHLD, SIG_DFL);
-  const pid_t relay = getpid();
-  const bool has_channel = socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0;
-  const pid_t wrapper = has_channel ? fork() : -1;
-  if (wrapper < 0) throw Error("cannot start another process: {}", std::strerror(errno));
-  if (wrapper == 0) become_wrapper(launch, ends[1], relay);
-  sigaddset(&awaited, SIGCHLD);
-  sigprocmask(SIG_BLOCK, &awaited, nullptr);
-  int status = 0;
-  while (waitpid(wrapper, &status, WNOHANG) == 0) {
-    const int number = sigwaitinfo(&awaited, nullptr);
-    const auto byte = static_cast<char>(number);
-    if (number > 0 && number != SIGCHLD) send(ends[0], &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
-  }
-  if (status != 0) _exit(WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExit + WTERMSIG(status));
-  unsigned char code = EXIT_FAILURE;
-  recv(ends[0], &code, 1, MSG_DONTWAIT);
-  _exit(code);
-}
-
 }  // namespace
+
+// The kernel drops this wish if the parent has died already, hence the second look.
+std::function<void()> die_with(pid_t parent) {
+  return [parent] {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) raise(SIGKILL);
+  };
+}
 
 std::vector<char*> as_argv(const std::vector<std::string>& words) {
   std::vector<char*> argv;
@@ -109,6 +68,12 @@ std::vector<char*> as_argv(const std::vector<std::string>& words) {
 void Launch::set(const std::string& name, const std::string& value) {
   std::erase_if(environment, [&](const auto& entry) { return entry.starts_with(name + "="); });
   environment.push_back(name + "=" + value);
+}
+
+std::string Launch::get(const std::string& name) const {
+  const auto is_it = [&](const std::string& entry) { return entry.starts_with(name + "="); };
+  const auto entry = std::ranges::find_if(environment, is_it);
+  return entry == environment.end() ? "" : entry->substr(name.size() + 1);
 }
 
 std::vector<std::string> environment_with(const std::string& name, const std::string& value) {
@@ -136,17 +101,16 @@ fs::path this_program() {
 }
 
 void become(const Launch& launch) {
-  sigset_t blocked;
-  sigemptyset(&blocked);
-  for (const int number : launch.blocked_signals) sigaddset(&blocked, number);
+  if (launch.is_wrapper && launch.input < 0) run_outside_wrapper(launch);
+  sigset_t blocked = node::stop_signals();
+  if (!launch.holds_stop_signals) sigemptyset(&blocked);
   sigprocmask(SIG_SETMASK, &blocked, nullptr);
   if (!launch.directory.empty() && chdir(launch.directory.c_str()) != 0) {
     throw Error("cannot enter {}: {}; every node needs the folder that the job was created from",
                 launch.directory.string(), std::strerror(errno));
   }
   // As when the program described itself: what it read there, no other node would see.
-  dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
-  if (launch.is_wrapped) relay_for(launch, blocked);
+  dup2(launch.input >= 0 ? launch.input : open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   execute(launch);
 }
 

@@ -17,13 +17,16 @@ struct Launch {
   std::vector<std::string> command;      ///< The first word is an absolute path.
   std::vector<std::string> environment;  ///< NAME=VALUE.
   std::filesystem::path directory;       ///< Empty to stay in this one.
-  std::vector<int> blocked_signals;      ///< They wait until the program is ready for them.
+  bool holds_stop_signals = false;       ///< They wait until the program is ready for them.
   std::filesystem::path file;            ///< What to run, if not the command's first word.
-  bool is_wrapped = false;  ///< The command starts a node as its child: see node/relay.hpp.
+  bool is_wrapper = false;               ///< The command starts a node: see wrapping.hpp.
+  int input = -1;  ///< A descriptor for its standard input, in place of /dev/null.
   std::vector<Heirloom> heirlooms;
   std::filesystem::path way;  ///< To the program through one of those, if it is not run by name.
 
   void set(const std::string& name, const std::string& value);
+  /// Empty if it is not set.
+  std::string get(const std::string& name) const;
   std::string program() const { return file.empty() ? command.front() : file.string(); }
   std::string way_to_program() const { return way.empty() ? program() : way.string(); }
 };
@@ -44,6 +47,9 @@ std::filesystem::path this_program();
 /// Replaces this process, which keeps its id; or stands in for a wrapped node until that ends.
 /// Throws Error.
 [[noreturn]] void become(const Launch& launch);
+
+/// For a new process to call.
+std::function<void()> die_with(pid_t parent);
 
 /// Starts a process in a session of its own, so that a Ctrl-C does not reach it. It shares no
 /// descriptor with this one, and appends its output to `log`. `prepare` runs in the new process.

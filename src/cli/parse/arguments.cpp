@@ -262,6 +262,9 @@ void add_node_options(CLI::App& command, node::Options& node) {
   // --trace shows what each thread waits for. Off, as it writes up to 256 MiB a node. Turn it on to
   // explain a slow job. Neither gain nor cost was measured, and no journal entry covers it.
   add("--trace", node.trace, "DIR", "Write NAME.json, a timeline for Perfetto");
+  // --wrap places, contains or profiles nodes; it has no gain of its own to measure. Off, as only
+  // the site knows its tools. See journal/launching.md.
+  add("--wrap", node.wrap, "'COMMAND'", "Start each node by this, such as 'numactl -i all'");
   // --preemptible keeps a copy of the node's tiles on nodes that stay, and has `release --any` take
   // it first. Off, as only the scheduler knows; `submit` sets it for extras. Turn it on for a node
   // that may be taken back. The gain was not measured, and no journal entry covers it.

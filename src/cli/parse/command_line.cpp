@@ -107,6 +107,13 @@ Example:
       ->option_text("NAME");
   add_node_options(node, args.node);
   node.callback([&args] { start_node(args.folder, args.node); });
+
+  CLI::App& inner = *add_command(app, args, "wrapped-node", "What --wrap starts", "").group("");
+  const CLI::Option* id = inner.add_option("ID")->required();
+  const CLI::Option* options = inner.add_option("OPTIONS")->required();
+  inner.callback([&args, id, options] {
+    start_wrapped_node(args.folder, id->results()[0], node::decode_options(options->results()[0]));
+  });
 }
 
 void add_release_command(CLI::App& app, Arguments& args) {

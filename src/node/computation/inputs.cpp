@@ -26,7 +26,6 @@
 #include "node/computation/late_lines.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/placing.hpp"
-#include "node/computation/wrapper.hpp"
 
 namespace bellows::node {
 namespace {
@@ -109,7 +108,7 @@ Inputs* Inputs::of_process() {
     const char* const kept_folder = std::getenv(kKeptInputsVariable);
     if (kept_folder == nullptr) return nullptr;
     // A command that has inherited the runtime must hide nothing from main()'s judge.
-    if (!is_the_program() && (children::is_confined() || is_wrapper_free())) return nullptr;
+    if (!is_the_program() && children::is_confined()) return nullptr;
     const std::string folder = fs::path(kept_folder).parent_path();
     on_exit(forgive_rehearsal, nullptr);
     // What main() has logged must not be lost if it never gets to run().
@@ -510,8 +509,7 @@ bool Inputs::is_child() const {
   return getpid() != process_;
 }
 
-/// A shell that has merely inherited Python's preloaded runtime is either a child of the program,
-/// or a wrapper, whose child is the node.
+/// A shell that has merely inherited Python's preloaded runtime is a child of the program.
 bool Inputs::is_the_program() {
   return variable("LD_PRELOAD").find(kSharedRuntime) == std::string::npos ||
          dlsym(RTLD_DEFAULT, "Py_Initialize") != nullptr;
@@ -519,10 +517,7 @@ bool Inputs::is_the_program() {
 
 /// A child is confined already.
 bool Inputs::confines_children() const {
-  if (!is_in_main_ || !first_main_.is_later() || is_child() || !is_the_program()) return false;
-  // An amendment may have made the program of what was its wrapper. The module ends the preloading.
-  const bool has_module = variable("LD_PRELOAD").find(kSharedRuntime) == std::string::npos;
-  return !is_wrapper() || (is_plain_ && has_module);
+  return is_in_main_ && first_main_.is_later() && !is_child() && is_the_program();
 }
 
 std::optional<int> Inputs::removing(int folder, const char* path) {
@@ -652,7 +647,6 @@ void Inputs::exiting() {
   Inputs* const inputs = closing_thread != 0 && closing_thread == gettid() ? of_process() : nullptr;
   if (inputs == nullptr) return;
   const Inside inside;
-  set_wrapper_free();
   inputs->closing_work_.note_end();
 }
 
@@ -788,7 +782,6 @@ void Inputs::end_main() {
     const Inside inside;
     left_open_.end_main();
     children::end_main();
-    guard_working_folder();
     if (holds_an_output(uses_by_main())) outputs_.mark_as_writer();
   }
   call_filter::take_threads();  // main()'s own bare calls are not seen either.

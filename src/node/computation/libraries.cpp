@@ -14,7 +14,6 @@
 #include "base/hash.hpp"
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
-#include "node/computation/wrapper.hpp"
 
 namespace bellows::node {
 namespace {
@@ -80,7 +79,7 @@ std::vector<std::string> loaded_paths() {
       [](dl_phdr_info* info, std::size_t, void* found) {
         const bool is_kernels =
             info->dlpi_addr != 0 && info->dlpi_addr == getauxval(AT_SYSINFO_EHDR);
-        if (!is_kernels && !is_wrappers_guard(info->dlpi_name))
+        if (!is_kernels)
           static_cast<std::vector<std::string>*>(found)->emplace_back(info->dlpi_name);
         return 0;
       },

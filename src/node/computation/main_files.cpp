@@ -136,11 +136,6 @@ void describe_files(Inputs& inputs, const wire::Computation* job, wire::Computat
   const Inside inside;
   FileUses uses = inputs.uses_by_main();
   if (job == nullptr) return describe_new_files(inputs, uses, found);
-  if (children::is_confined()) {
-    throw Error(
-        "a Python script within a wrapper starts the program as its child, whose output would be "
-        "lost; have that script call os.execv()");
-  }
   std::map<std::string, bool> is_kept;
   for (const auto& [name, use] : uses) {
     if (use.read) inputs.commands().refuse_scratch(name);

@@ -15,7 +15,6 @@
 #include "base/hash.hpp"
 #include "node/computation/file_index.hpp"
 #include "node/computation/file_names.hpp"
-#include "node/computation/wrapper.hpp"
 
 namespace bellows::node {
 namespace {
@@ -46,7 +45,6 @@ bool Outputs::has(const std::string& name) {
 
 void Outputs::written_by_command(const std::string& name) {
   if (home_.empty() || (add_uses(name, kOnList) & kOnList) != 0) return;
-  guard_from_wrapper(folder_ + '/' + kLastingFolder, name);
   add_to_list(name);
 }
 
@@ -81,8 +79,6 @@ bool Outputs::is_marked_as_writer() const {
 
 void Outputs::note(const std::string& name, std::uint8_t use) {
   const std::uint8_t before = add_uses(name, use) & kMarked;
-  if ((use & ~before) == kWritten && !folder_.empty())
-    guard_from_wrapper(folder_ + '/' + kLastingFolder, name);
   if (use == kWritten && !home_.empty() && (add_uses(name, kOnList) & kOnList) == 0)
     add_to_list(name);
   if (before != kMarked && (before | use) == kMarked) make(mark_of(name));

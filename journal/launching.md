@@ -1,0 +1,49 @@
+# How a job's program is started
+
+A job starts its program many times: several times at `create`, once on each node, and again for each resume. Whatever surrounds the program is repeated with it.
+
+## No launch scripts
+
+**The problem.** A job's command could be any script. A preloaded library of 279 lines guessed which of its file calls were meant once, and faked the rest. Three of its bugs were still open, and [a rewrite made it worse](bugs/a-launch-script-runs-many-times.md#a-rewrite-that-failed): a script's lines are meant once for the job or once for each node, and no call shows which.
+
+**The rule.** The program has the runtime in it from its first instruction. Anything else is refused unrun.
+
+| How to tell | Verdict |
+|---|---|
+| Run it, and see whether it describes itself, as before | The script has then done its harm |
+| The binary needs `libseccomp`, as the guard asked | So do `systemd-run` and some container tools |
+| An ELF note | Older releases lack it, and `amend` must judge their programs too |
+| The binary holds the name `BELLOWS_DESCRIBE`, or needs `libbellows.so` | Chosen. Every release has it, stripped or not |
+
+Python used to start itself a second time, with the runtime preloaded, when it reached `import bellows`. The lines before that ran unwatched. Now `bellows` asks the interpreter, with `-c`, where the module and NumPy's C++ library lie, and preloads them at once. The same answer resolves a pyenv shim. A `#!` line is followed by `bellows`, since `env` would otherwise have the runtime in it and be the program. The price is that a script can no longer find the module by changing `sys.path`.
+
+`amend` has the earlier program repeat the audits that it owes. If that is a launch script, it is not started, and the audit counts as one that cannot be repeated.
+
+## Wrapping a node
+
+Sites need `numactl`, containers and profilers around each node. Some of these fork, pass on no signal, or exit with a code of their own.
+
+| Design | Verdict |
+|---|---|
+| Put the tool around the program, with a socket at descriptor 3 that the runtime serves, as before | The tool could change the program's environment and close its descriptors. Docker passes on no descriptor 3 |
+| Put it around `bellows node`, and do no more | `kill -9` of `run` leaves the node behind `perf` or `time` running. A scheduler's SIGTERM kills the tool, and Slurm then ends the step in mid-drain |
+| Signal the node by the process id that a socket gives | No exit code, since the node is not our child, and no id across containers |
+| A `bellows` on each side of the tool, which talk over its standard input | Chosen. The runtime knows nothing of it |
+
+The tool no longer starts with SIGTERM ignored, which [hung its monitors](bugs/a-scripts-monitor-ignores-sigterm.md). It may die of the scheduler's signal, since the outer side waits for the inner one and not for the tool. A tool that kills its child as it dies, as `bwrap --die-with-parent` does, turns that drain into a crash.
+
+**Not tried:** Docker and Apptainer themselves. The tests use shells, pipes, `timeout` and `taskset`.
+
+## What became of the tests
+
+| Old test | Now |
+|---|---|
+| All of `test_launch_scripts.py`; `test_a_launch_script_*` and `test_nor_does_*` of `test_own_files.py`; `test_a_launch_script_spares_what_a_command_has_written` | Refused with no file changed: `test_a_launch_script_is_refused_before_it_has_run`. The refusal reads only a script's first line, so seven kinds of command stand for all |
+| `test_a_script_takes_no_project_folder_for_its_own`, `test_a_colleague_learns_from_ps_no_place_to_lay_a_library` | The same. No script is copied or started |
+| `test_a_script_that_finds_the_module_by_itself_clears_nothing_away` | Refused: `test_a_python_without_the_module_runs_no_line_of_the_script` |
+| `test_a_python_wrapper_*`, `test_a_program_that_would_be_confined_is_refused` | Python is admitted, and the command that it starts is refused like any other |
+| `test_create_hands_a_preloaded_runtime_on` | Ported: `test_a_python_program_may_be_started_in_any_usual_way` |
+| `test_wrappers.py`, `test_script_monitor.py`, `test_run_waits_for_a_program_behind_a_wrapper` | Ported to `--wrap`, with the same results. The monitor's test now passes. The tool's last line is demanded only if the tool was not itself sent SIGTERM |
+| Scripts that failed, hung or killed a node, in `test_slurm.py`, `test_slurm_faults.py` and `test_commands_end.py` | The same shell, given to `--wrap` |
+| Scripts that held a program up, in `test_one_writer.py`, `test_exits.py` and `test_lifecycle.py` | The same shell, run in the program by `tests/programs/prelude.cpp` |
+| The Python case of `test_a_colleague_who_has_read_the_settings_has_no_code_run` | A Python program in place of a Python wrapper |
