@@ -10,11 +10,11 @@ from pathlib import Path
 # sub-folder must be listed. Files that are not listed lie above all that is.
 ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node bindings cli",
-    "src/grid": "tiling call slip float_mode repeat_watch user_code chapters coarse frames transit "
-    "validate reduce engine tile loop skew check",
+    "src/grid": "tiling call slip float_mode repeat_watch user_code drafts chapters "
+    "coarse frames transit validate reduce engine tile loop skew check",
     "src/plan": "apartness problem geometry planner owners",
     "src/protocol": "carrier task_clock world copies core bulk member work coordinator",
-    "src/store": "disk shelf checkpoint snapshot history",
+    "src/store": "disk shelf checkpoint snapshot history publish",
     "src/protocol/work": "tuning tiles save move audit",
     "src/protocol/coordinator": "tuning history record state costs sickness writing save failure "
     "audit resize release",

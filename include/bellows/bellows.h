@@ -242,6 +242,10 @@ void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reductio
 
 void bellows_tile_emit(const bellows_tile* tile, const char* line);
 
+/* As the loop's, for a file that is closed before the kernel returns. */
+const char* bellows_tile_append_file(const bellows_tile* tile, const char* name);
+const char* bellows_tile_replace_file(const bellows_tile* tile, const char* name);
+
 /* Fails the job with this message, from a kernel or the loop, as a mistake does. */
 void bellows_fail(const char* message);
 
@@ -285,6 +289,12 @@ int64_t bellows_step(const bellows_loop* loop);
 int64_t bellows_iteration(const bellows_loop* loop);
 void bellows_emit(bellows_loop* loop, const char* line);
 void bellows_allow_export(bellows_loop* loop);
+
+/* Each gives the path of a new, private file, to be written in any way and closed before the
+ * iteration ends. Its bytes are then added to JOB/files/NAME, or take that file's place, once
+ * however often the iteration is run. Ask for a new path each time, and do not free it. */
+const char* bellows_append_file(bellows_loop* loop, const char* name);
+const char* bellows_replace_file(bellows_loop* loop, const char* name);
 
 /* NOLINTEND */
 #ifdef __cplusplus

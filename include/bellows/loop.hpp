@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 #include <type_traits>
 #include <vector>
@@ -97,6 +98,16 @@ class Loop {
 
   /// Adds a line to the job's output, once however often the iteration is run.
   void emit(std::string_view line) { context_.emit(line); }
+
+  /// Each gives the path of a new, private file, to be written in any way and closed before the
+  /// iteration ends. Its bytes are then added to JOB/files/`name`, or take that file's place, once
+  /// however often the iteration is run. Ask for a new path each time.
+  [[nodiscard]] std::string append(std::string_view name) {
+    return context_.draft(grid::FileKind::kAppend, name);
+  }
+  [[nodiscard]] std::string replace(std::string_view name) {
+    return context_.draft(grid::FileKind::kReplace, name);
+  }
 
   /// Has these fields, frames and lists written as they are now, in the background, as an HDF5 file
   /// in JOB/snapshots that is named after step(). It is written once however often this is run.

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 #include <type_traits>
 
@@ -158,6 +159,15 @@ class Tile {
 
   /// Adds a line to the job's output, once however often the kernel runs.
   void emit(std::string_view line) { context_.emit(line); }
+
+  /// As Loop's, for a file that is closed before the kernel returns. Of one superstep's, the tiles'
+  /// are taken in their order. A phase with any_box() cannot write files.
+  [[nodiscard]] std::string append(std::string_view name) {
+    return context_.draft(grid::FileKind::kAppend, name);
+  }
+  [[nodiscard]] std::string replace(std::string_view name) {
+    return context_.draft(grid::FileKind::kReplace, name);
+  }
 
  private:
   grid::KernelContext& context_;

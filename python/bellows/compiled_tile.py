@@ -182,11 +182,20 @@ def _globals(tile: TileType) -> Code:
     return _code("tile", [f"return make(({address}, 1, 0))[0]"], make=make)
 
 
+def _refuse_file(tile: TileType, name: Any) -> Code:
+    raise numba.TypingError(
+        "a compiled kernel cannot write a file: call append() or replace() in a phase that is not "
+        "compiled, or in the loop"
+    )
+
+
 _add_method("read", False, False)
 _add_method("write", True, False)
 _add_method("read_whole", False, True)
 _add_method("write_whole", True, True)
 overload_method(TileType, "reduce", strict=False)(_reduce)
+for _name in ("append", "replace"):
+    overload_method(TileType, _name, strict=False)(_refuse_file)
 for _name, _choose in (("box", _box), ("step", _step), ("globals", _globals)):
     overload_attribute(TileType, _name, strict=False)(_choose)
 

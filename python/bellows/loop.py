@@ -73,6 +73,15 @@ class Loop:
         native.emit(self._address, line.encode())
         native.check()
 
+    def append(self, name: native.FileName) -> str:
+        """The path of a new, private file, to be written in any way and closed before the iteration
+        ends. Its bytes are then added to JOB/files/NAME, once however often this is run."""
+        return native.draft(native.append_file, self._address, name)
+
+    def replace(self, name: native.FileName) -> str:
+        """Likewise, but they take that file's place."""
+        return native.draft(native.replace_file, self._address, name)
+
     def snapshot(
         self,
         *fields: Field | TileList,

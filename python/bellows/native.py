@@ -1,6 +1,7 @@
 """bellows.h, as ctypes spells it."""
 
 import ctypes
+import os
 from collections.abc import Sequence
 from ctypes import POINTER, Structure, c_bool, c_char_p, c_double, c_int, c_int64, c_void_p
 from typing import Any
@@ -12,6 +13,7 @@ from bellows import launch
 TYPES = {np.dtype(name): code for code, name in enumerate(["f8", "f4", "i8", "i4", "u1"])}
 READS, UPDATES, WRITES, OVERWRITES = range(1, 5)
 
+FileName = str | os.PathLike[str]
 Triple = c_int64 * 3
 Handle = ctypes.c_uint32  # A struct of one such is passed in the same way.
 
@@ -128,6 +130,8 @@ append = _bind("append", None, P, Handle, P, c_int64)
 reduce = _bind("reduce", None, P, Handle, c_int64, c_double)
 reduce_integer = _bind("reduce_integer", None, P, Handle, c_int64, c_int64)
 tile_emit = _bind("tile_emit", None, P, c_char_p)
+tile_append_file = _bind("tile_append_file", c_char_p, P, c_char_p)
+tile_replace_file = _bind("tile_replace_file", c_char_p, P, c_char_p)
 
 run_phase = _bind("run_phase", None, P, Handle, library=_UNLOCKED)
 run_on_frame = _bind("run_phase_on_frame", None, P, Handle, c_int64, library=_UNLOCKED)
@@ -137,6 +141,8 @@ result = _bind("result", c_double, P, Handle, c_int64, library=_UNLOCKED)
 result_integer = _bind("result_integer", c_int64, P, Handle, c_int64, library=_UNLOCKED)
 snapshot = _bind("snapshot", None, P, c_int, P, P, library=_UNLOCKED)
 emit = _bind("emit", None, P, c_char_p, library=_UNLOCKED)
+append_file = _bind("append_file", c_char_p, P, c_char_p, library=_UNLOCKED)
+replace_file = _bind("replace_file", c_char_p, P, c_char_p, library=_UNLOCKED)
 allow_export = _bind("allow_export", None, P, library=_UNLOCKED)
 globals_of = _bind("globals", P, P)
 step = _bind("step", c_int64, P)
@@ -150,6 +156,16 @@ class MustReturn(BaseException):
 def check() -> None:
     if must_return():
         raise MustReturn
+
+
+def draft(ask: Any, address: int, name: FileName) -> str:
+    """The path that one of the calls for files gives."""
+    encoded = os.fsencode(name)
+    if b"\0" in encoded:
+        raise ValueError(f"the name {name!r} has a null character")
+    path = ask(address, encoded)
+    check()
+    return os.fsdecode(path)
 
 
 def triple(values: Sequence[int], dimensions: int, rest: int = 0) -> tuple[int, ...]:

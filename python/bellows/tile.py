@@ -2,7 +2,7 @@
 
 import ctypes
 import operator
-from typing import Any
+from typing import Any, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -13,6 +13,7 @@ from bellows.values import Globals, array_at, is_masked, unmasked
 
 Halos = dict[Field, tuple[list[int], list[int]]]
 _MASKED = object()
+_ABSENT = object()
 
 
 def _mark_masked(value: Any) -> Any:
@@ -76,17 +77,45 @@ class Tile:
         """Likewise. Nothing that is written in the margin is kept."""
         return self._whole_array(field, True)
 
+    @overload
     def replace(self, items: TileList, values: ArrayLike) -> None:
-        """Gives a list these items. What read() gave for it is no longer valid."""
+        ...
+
+    @overload
+    def replace(self, items: native.FileName, /) -> str:
+        ...
+
+    def replace(self, items: TileList | native.FileName, values: Any = _ABSENT) -> str | None:
+        """Gives a list these items. What read() gave for it is no longer valid.
+
+        With only a file's name it is as Loop's, for a file that is closed before the kernel ends.
+        """
+        if not isinstance(items, TileList):
+            return self._draft(native.tile_replace_file, items, values)
         copy = np.array(unmasked(values, items.name), items.dtype, ndmin=1)
         address = native.write_list(self._address, items.id, len(copy))
         native.check()
         array_at(address, (len(copy),), items.dtype, True)[...] = copy
+        return None
 
+    @overload
     def append(self, items: TileList, value: ArrayLike, order: int = 0) -> None:
+        ...
+
+    @overload
+    def append(self, items: native.FileName, /) -> str:
+        ...
+
+    def append(
+        self, items: TileList | native.FileName, value: Any = _ABSENT, order: int = 0
+    ) -> str | None:
+        """Adds an item to a list. With only a file's name it is as Loop's."""
+        if not isinstance(items, TileList):
+            return self._draft(native.tile_append_file, items, value)
         item = np.array(unmasked(value, items.name), items.dtype).reshape(())
         native.append(self._address, items.id, item.tobytes(), order)
         native.check()
+        return None
 
     def reduce(self, reduction: Reduction, value: ArrayLike) -> None:
         """Combines a number, or for a reduction with a size as many, into the tile's partial.
@@ -104,6 +133,13 @@ class Tile:
     def emit(self, line: str) -> None:
         native.tile_emit(self._address, line.encode())
         native.check()
+
+    def _draft(self, ask: Any, name: native.FileName, contents: Any) -> str:
+        if contents is not _ABSENT:
+            raise TypeError(
+                f"{name!r} is no list; for a file, give only its name, and open the path"
+            )
+        return native.draft(ask, self._address, name)
 
     def _view(self, field: Field, is_writable: bool) -> native.View:
         fetch = native.write if is_writable else native.read

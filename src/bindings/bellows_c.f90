@@ -9,6 +9,10 @@ module bellows_c
   integer(c_int), parameter :: access_reads = 1, access_updates = 2, access_writes = 3, &
                                access_overwrites = 4
 
+  ! Of a path that the runtime gives, with blanks after it. gfortran keeps the length of a result
+  ! that is allocatable in a static variable, which threads would share.
+  integer, parameter :: path_length = 1024
+
   type, bind(c) :: bellows_field
     integer(c_int32_t) :: id = -1
   end type
@@ -270,6 +274,16 @@ module bellows_c
       type(c_ptr), value :: tile
       character(kind=c_char), intent(in) :: line(*)
     end subroutine
+    type(c_ptr) function bellows_tile_append_file(tile, name) bind(c)
+      import
+      type(c_ptr), value :: tile
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+    type(c_ptr) function bellows_tile_replace_file(tile, name) bind(c)
+      import
+      type(c_ptr), value :: tile
+      character(kind=c_char), intent(in) :: name(*)
+    end function
     subroutine bellows_run_phase(loop, phase) bind(c)
       import
       type(c_ptr), value :: loop
@@ -336,6 +350,20 @@ module bellows_c
       type(bellows_field), intent(in) :: fields(*)
       type(c_snapshot_options), intent(in) :: options
     end subroutine
+    type(c_ptr) function bellows_append_file(loop, name) bind(c)
+      import
+      type(c_ptr), value :: loop
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+    type(c_ptr) function bellows_replace_file(loop, name) bind(c)
+      import
+      type(c_ptr), value :: loop
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+    pure integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+      import
+      type(c_ptr), value, intent(in) :: text
+    end function
     subroutine bellows_allow_export(loop) bind(c)
       import
       type(c_ptr), value :: loop
@@ -356,6 +384,16 @@ contains
     character(*), intent(in) :: text
     character(len_trim(text) + 1, kind=c_char) :: c_text
     c_text = trim(text)//c_null_char
+  end function
+
+  function path_at(address)
+    type(c_ptr), intent(in) :: address
+    character(path_length) :: path_at
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(address, letters, [c_strlen(address)])
+    if (size(letters) > path_length) call fail('the path of its file is too long: shorten TMPDIR')
+    path_at = ''
+    path_at(:size(letters)) = transfer(letters, path_at(:size(letters)))
   end function
 
   ! It does not return, so its copy of the message is on the stack, where that needs no freeing.

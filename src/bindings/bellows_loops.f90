@@ -10,7 +10,7 @@ module bellows_loops
     type(c_ptr) :: globals
     type(c_ptr), private :: handle
   contains
-    procedure :: run, step, cell, snapshot, emit, allow_export
+    procedure :: run, step, cell, snapshot, emit, append_file, replace_file, allow_export
     procedure :: result => real_result
     procedure :: integer_result, gather
     generic :: scatter => scatter_r4, scatter_r8, scatter_i4, scatter_i8
@@ -132,6 +132,20 @@ contains
     character(*), intent(in) :: line
     call bellows_emit(loop%handle, c_text(line))
   end subroutine
+
+  function append_file(loop, name) result(path)
+    class(bellows_loop), intent(in) :: loop
+    character(*), intent(in) :: name
+    character(path_length) :: path
+    path = path_at(bellows_append_file(loop%handle, c_text(name)))
+  end function
+
+  function replace_file(loop, name) result(path)
+    class(bellows_loop), intent(in) :: loop
+    character(*), intent(in) :: name
+    character(path_length) :: path
+    path = path_at(bellows_replace_file(loop%handle, c_text(name)))
+  end function
 
   subroutine allow_export(loop)
     class(bellows_loop), intent(in) :: loop

@@ -28,6 +28,7 @@ module bellows_tiles
     generic :: input => input_r4, input_r8, input_i4, input_i8
     generic :: output => output_r4, output_r8, output_i4, output_i8
     procedure :: cells, list_size, read_list, write_list, append, send, reduce, emit
+    procedure :: append_file, replace_file
     procedure, private :: read1d_r4, read2d_r4, read3d_r4, read4d_r4
     procedure, private :: read1d_r8, read2d_r8, read3d_r8, read4d_r8
     procedure, private :: read1d_i4, read2d_i4, read3d_i4, read4d_i4
@@ -181,6 +182,20 @@ contains
       call fail('only reals and integers of 32 or 64 bits can be reduced')
     end select
   end subroutine
+
+  function append_file(tile, name) result(path)
+    class(bellows_tile), intent(in) :: tile
+    character(*), intent(in) :: name
+    character(path_length) :: path
+    path = path_at(bellows_tile_append_file(tile%handle, c_text(name)))
+  end function
+
+  function replace_file(tile, name) result(path)
+    class(bellows_tile), intent(in) :: tile
+    character(*), intent(in) :: name
+    character(path_length) :: path
+    path = path_at(bellows_tile_replace_file(tile%handle, c_text(name)))
+  end function
 
   subroutine emit(tile, line)
     class(bellows_tile), intent(in) :: tile

@@ -101,6 +101,13 @@ T* not_null(T* pointer, const char* meaning) {
   return pointer;
 }
 
+/// For a kernel or the loop. After a failure that returns, the path is empty.
+const char* draft(ForeignCall& call, auto& context, grid::FileKind kind, const char* name) {
+  const char* const path =
+      call.serve([&] { return context.draft(kind, not_null(name, "a file's name")).c_str(); });
+  return path != nullptr ? path : "";
+}
+
 }  // namespace bellows::bindings
 
 struct bellows_program {

@@ -165,6 +165,16 @@ void bellows_tile_emit(const bellows_tile* tile, const char* line) {
       [&] { call_of(tile).context.emit(not_null(line, "a line to emit")); });
 }
 
+const char* bellows_tile_append_file(const bellows_tile* tile, const char* name) {
+  return draft(call_of(tile).foreign, call_of(tile).context, bellows::grid::FileKind::kAppend,
+               name);
+}
+
+const char* bellows_tile_replace_file(const bellows_tile* tile, const char* name) {
+  return draft(call_of(tile).foreign, call_of(tile).context, bellows::grid::FileKind::kReplace,
+               name);
+}
+
 /// For the Python module alone, in an edge function that has read `field`.
 extern "C" bellows_halo bellows_halo_at_edge(const bellows_tile* tile, bellows_field field) {
   const Halo& halo = grid::halo_at_edge(call_of(tile).context, field.id);

@@ -144,6 +144,14 @@ void bellows_emit(bellows_loop* loop, const char* line) {
   loop->foreign.serve([&] { loop->context.emit(not_null(line, "a line to emit")); });
 }
 
+const char* bellows_append_file(bellows_loop* loop, const char* name) {
+  return draft(loop->foreign, loop->context, bellows::grid::FileKind::kAppend, name);
+}
+
+const char* bellows_replace_file(bellows_loop* loop, const char* name) {
+  return draft(loop->foreign, loop->context, bellows::grid::FileKind::kReplace, name);
+}
+
 void bellows_allow_export(bellows_loop* loop) {
   loop->foreign.serve([&] {
     loop->hand_in_globals();

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "grid/drafts.hpp"
 #include "grid/frames.hpp"
 #include "grid/loop/time_loop.hpp"
 #include "grid/repeat_watch.hpp"
@@ -20,7 +21,7 @@ namespace {
 
 Findings findings_of(const Decision& decision) {
   std::uint64_t hash = hash_bytes(decision.globals, decision.phase.value_or(~0U));
-  for (const std::string& line : decision.output) hash = hash_bytes(line, hash);
+  for (const std::string& line : emitted_lines(decision.output)) hash = hash_bytes(line, hash);
   return {hash};
 }
 
@@ -146,7 +147,8 @@ class ProgramEngine final : public Engine {
     const Findings ours = findings_of(decision);
     if (earlier == ours && ask_a_copy(CopyMay::kFail).value_or(ours) == ours) return decision;
     const Decision again = decide_again();
-    if (!is_same_course(again, decision) || again.output != decision.output) {
+    if (!is_same_course(again, decision) ||
+        emitted_lines(again.output) != emitted_lines(decision.output)) {
       throw Error("{}: it is impure: two runs on the same input decided differently",
                   describe(loop_.call(step), "failed"));
     }

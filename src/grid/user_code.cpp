@@ -39,11 +39,15 @@ void Output::emit(std::string_view text) {
   if (text.ends_with('\n')) text.remove_suffix(1);
   for (std::size_t from = 0; from <= text.size();) {
     const std::size_t to = std::min(text.find('\n', from), text.size());
-    bytes_ += to - from + kLineOverheadBytes;
-    if (bytes_ > kMaxOutputBytes) throw too_much_output("it");
-    lines_.push_back(one_line(text.substr(from, to - from)));
+    add(one_line(text.substr(from, to - from)));
     from = to + 1;
   }
+}
+
+void Output::add(std::string line) {
+  bytes_ += line.size() + kLineOverheadBytes;
+  if (bytes_ > kMaxOutputBytes) throw too_much_output("it");
+  lines_.push_back(std::move(line));
 }
 
 }  // namespace bellows::grid

@@ -112,6 +112,9 @@ class Output {
   /// Splits `text` at line breaks. Throws Error beyond the limit.
   void emit(std::string_view text);
 
+  /// Likewise for a line as it is to travel, such as the record of a file.
+  void add(std::string line);
+
   std::vector<std::string> take() { return std::move(lines_); }
 
  private:

@@ -29,6 +29,7 @@
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
+#include "node/drafts.hpp"
 #include "node/main_thread.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
@@ -246,6 +247,7 @@ int run_program(std::shared_ptr<const grid::Definition> definition) {
   if (std::get_terminate() == report_uncaught_error) std::set_terminate(usual_terminate);
   grid::set_traps_aside();
   give_threads_large_stacks();
+  lend_drafts();
   Inputs* const inputs = watched_inputs();
   unsetenv(kKeptInputsVariable);
   unsetenv(kEarlierFolderVariable);

@@ -20,6 +20,7 @@
 #include "net/tcp.hpp"
 #include "node/crash.hpp"
 #include "node/door.hpp"
+#include "node/drafts.hpp"
 #include "node/housekeeper.hpp"
 #include "node/interim_beacon.hpp"
 #include "node/job_folder.hpp"
@@ -412,6 +413,8 @@ class Process {
   const TimedCalls job_calls_{"the job's folder", kPatienceWithJob};
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;
+  const DraftStage stage_{
+      folder_.disk(), {}, [this](const std::string& what) { log_->info("warning: {}", what); }};
   const ScratchFolder scratch_;
   Housekeeper housekeeper_;
   const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(

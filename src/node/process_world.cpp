@@ -42,6 +42,7 @@ ProcessWorld::ProcessWorld(const Process& process, std::unique_ptr<net::Transpor
               {"checkpoint", 1, kBackgroundNiceness},
               {"history", 1, 0},
               {"clean-up", 1, kBackgroundNiceness},
+              {"publish", 1, kBackgroundNiceness},
               {"ledger", 1, 0}}} {}
 
 // ---- The loop

@@ -109,7 +109,7 @@ class ProcessWorld final : public protocol::World {
   Contention contention_{pools_.front(), process_.threads};
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.
-  std::array<ThreadPool, 10> pools_;
+  std::array<ThreadPool, 11> pools_;
 };
 
 }  // namespace bellows::node

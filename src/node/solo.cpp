@@ -23,12 +23,14 @@
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/entry.hpp"
+#include "node/solo_files.hpp"
 #include "node/spot_checks.hpp"
 #include "node/state/guard.hpp"
 #include "node/state/verdicts.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/snapshots.hpp"
+#include "wire/output.hpp"
 
 namespace bellows::node {
 namespace {
@@ -125,9 +127,11 @@ void run_solo(std::shared_ptr<const grid::Definition> definition, const void* fr
                          : with_spot_checks(std::move(definition), steady_seconds,
                                             std::make_shared<ProvedSlip>(), guard);
 
+  SoloFiles files;
   grid::SerialRun run(grid::make_engine(std::move(definition), schema, loop_check_by(guard)));
   for (;; run.advance()) {
-    for (const std::string& line : run.decision().output) fmt::print("{}\n", line);
+    for (const std::string& line : run.decision().output)
+      wire::is_file_record(line) ? files.publish(wire::event_of(line)) : fmt::print("{}\n", line);
     std::fflush(stdout);
     write_snapshots(run, schema);
     if (run.finished()) break;

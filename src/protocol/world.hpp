@@ -26,6 +26,7 @@ enum class Pool : std::uint8_t {
   kCheckpoint,  ///< Checkpoints on shared disk.
   kHistory,     ///< The history. One thread, in order.
   kCleanUp,     ///< Deleting from shared disk, which is slow, and which no recovery may wait for.
+  kPublish,     ///< The program's files, which the history must not wait for.
 };
 
 struct Task {

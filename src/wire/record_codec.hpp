@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/types.hpp"
+#include "wire/output.hpp"
 #include "wire/record.pb.h"
 #include "wire/stop.hpp"
 
@@ -15,9 +16,9 @@ inline constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
 inline constexpr const char* kAmendedSince =
     "the job was amended after this node or its coordinator had started; start the node again";
 
-/// A line of the program's output, or the `step` event without which such lines do not count.
+/// The program's output, or the `step` event without which that does not count.
 inline bool is_for_output(const Event& event) {
-  return event.event() == "output" || event.event() == "step";
+  return is_output(event) || event.event() == "step";
 }
 
 /// A `saved` event, or an abridgement of those and of `step` events.

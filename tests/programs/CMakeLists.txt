@@ -204,3 +204,13 @@ endif()
 
 add_executable(tallier tallier.cpp)
 target_link_libraries(tallier PRIVATE Bellows::bellows)
+
+add_executable(annalist annalist.cpp)
+target_link_libraries(annalist PRIVATE Bellows::bellows)
+add_executable(annalist-c annalist.c)
+target_compile_options(annalist-c PRIVATE -Wno-unused-parameter)
+target_link_libraries(annalist-c PRIVATE Bellows::bellows)
+if(TARGET Bellows::fortran)
+  add_executable(annalist-fortran annalist.f90)
+  target_link_libraries(annalist-fortran Bellows::fortran)
+endif()

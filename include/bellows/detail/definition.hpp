@@ -46,6 +46,8 @@ struct RawView {
   }
 };
 
+enum class FileKind : std::uint8_t { kAppend, kReplace };
+
 /// What the runtime lends to one run of a kernel. Each call throws if the phase did not declare it.
 class KernelContext {
  public:
@@ -57,6 +59,8 @@ class KernelContext {
   virtual void send(std::uint32_t list, const Triple& cell, std::string_view item) = 0;
   virtual std::byte* partial(std::uint32_t reduction) = 0;
   virtual void emit(std::string_view line) = 0;
+  /// The path of a new file, which holds until the call ends.
+  virtual const std::string& draft(FileKind kind, std::string_view name) = 0;
 
   Box box;    ///< The cells that this call computes.
   Box whole;  ///< Those of the tile. They are the same, unless the phase declares any_box().
@@ -82,6 +86,8 @@ class LoopContext {
   virtual std::span<const std::byte> gather(std::uint32_t field) = 0;
   virtual void scatter(std::uint32_t field, std::span<const std::byte> values) = 0;
   virtual void emit(std::string_view line) = 0;
+  /// The path of a new file, which holds until the iteration ends.
+  virtual const std::string& draft(FileKind kind, std::string_view name) = 0;
   virtual void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) = 0;
   virtual void allow_export() = 0;
 

@@ -26,6 +26,7 @@
 #include "store/disk/files.hpp"
 #include "store/disk/identity.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/publish/publisher.hpp"
 #include "store/snapshot/snapshots.hpp"
 #include "wire/record_codec.hpp"
 
@@ -424,6 +425,16 @@ void set_aside_snapshots(const Job& job) try {
       error.what()));
 }
 
+void set_aside_files(const Job& job) try {
+  if (!store::summarise(*job.disk).has_files) return;
+  const auto report = store::Publisher(job.disk, job.last_term()).catch_up();
+  for (const std::string& note : report.notes) print_line(note);
+} catch (const Error& error) {
+  complain(fmt::format(
+      "warning: the program's files will be brought up to date when the job is resumed: {}",
+      error.what()));
+}
+
 void drop_earlier_deposits(const Job& amended) try {
   protocol::list_deposits(*amended.disk, amended.settings.amendments());
 } catch (const Error&) {
@@ -465,6 +476,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
                          error.what()));
   }
   set_aside_snapshots(amended);
+  set_aside_files(amended);
   drop_earlier_deposits(amended);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, what,
                          amended.settings.amended_step(), resume_command));

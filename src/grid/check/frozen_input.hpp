@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/check.hpp"
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
 
@@ -36,6 +37,9 @@ class FrozenInput final : public KernelContext {
   void send(std::uint32_t, const Triple&, std::string_view) override {}
   std::byte* partial(std::uint32_t) override { return nullptr; }
   void emit(std::string_view) override {}
+  const std::string& draft(FileKind, std::string_view) override {
+    throw Error("a frozen input has no files");
+  }
 
  private:
   Bytes bytes_;

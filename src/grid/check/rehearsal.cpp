@@ -231,6 +231,10 @@ void Rehearsal::emit(std::string_view line) {
   output_.append(line).push_back('\n');
 }
 
+const std::string& Rehearsal::draft(FileKind kind, std::string_view name) {
+  return drafts_.open(kind, name);
+}
+
 /// The cells of an array that the kernel may have changed.
 std::optional<Box> Rehearsal::writable(std::uint32_t field, bool is_destination) const {
   const ArrayShape& shape = copies_.at(field).shape;

@@ -14,6 +14,7 @@
 #include "base/check.hpp"
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
+#include "grid/drafts.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/array_shape.hpp"
 
@@ -80,6 +81,7 @@ class Rehearsal final : public KernelContext {
   void send(std::uint32_t list, const Triple& cell, std::string_view item) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
+  const std::string& draft(FileKind kind, std::string_view name) override;
 
  private:
   using Cells = AlignedBytes;
@@ -113,6 +115,7 @@ class Rehearsal final : public KernelContext {
   const Definition& definition_;
   const PhaseSpec& phase_;
   KernelContext& real_;
+  Drafts drafts_;
   Poison poison_;
   Stage stage_;
   std::vector<Access> access_;

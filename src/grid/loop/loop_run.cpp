@@ -197,6 +197,8 @@ bool LoopRun::run_body() {
     watch->begin_iteration(trail_.first_step());
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
+  collect_drafts();
+  drafts_.finish();
   compare_last_globals(std::nullopt);
   release_lines();
   // Before format 2 a body's last lines were not noted. If it returns again, the history has all.
@@ -213,6 +215,22 @@ void LoopRun::emit(std::string_view line) {
   }
 }
 
+const std::string& LoopRun::draft(FileKind kind, std::string_view name) {
+  return drafts_.open(kind, name);
+}
+
+void LoopRun::collect_drafts() {
+  for (std::string& record :
+       is_replaying() ? drafts_.discard() : drafts_.collect(step, kMaxCarriedBytes)) {
+    note_record(record, said_);
+    if (predecessor_ && !is_replaying()) {
+      predecessor_->held_records.push_back(std::move(record));
+    } else {
+      output_.add(std::move(record));
+    }
+  }
+}
+
 /// Emits those of the held lines that are new. Gives all that the history then has since the last
 /// superstep, whichever program emitted them.
 const wire::Trail::Lines& LoopRun::release_lines() {
@@ -221,6 +239,11 @@ const wire::Trail::Lines& LoopRun::release_lines() {
        new_lines(std::exchange(predecessor_->held, {}), predecessor_->said)) {
     note_line(line, predecessor_->said);
     output_.emit(line);
+  }
+  for (std::string& record :
+       new_records(std::exchange(predecessor_->held_records, {}), predecessor_->said)) {
+    note_record(record, predecessor_->said);
+    output_.add(std::move(record));
   }
   return predecessor_->said;
 }
@@ -287,6 +310,7 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
     if (amendment.step() == step && amendment.globals().size() == globals.size())
       globals = amendment.globals();
   }
+  collect_drafts();
   const bool is_done_already = is_replaying();
   if (!is_done_already) await(phase, after_globals);
   count_superstep(definition_.phases[phase],

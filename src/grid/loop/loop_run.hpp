@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/fiber.hpp"
+#include "grid/drafts.hpp"
 #include "grid/engine.hpp"
 #include "grid/loop/snapshot_request.hpp"
 #include "grid/tile/runtime_phases.hpp"
@@ -69,6 +70,7 @@ class LoopRun final : private LoopContext {
   std::span<const std::byte> gather(std::uint32_t field) override;
   void scatter(std::uint32_t field, std::span<const std::byte> values) override;
   void emit(std::string_view line) override;
+  const std::string& draft(FileKind kind, std::string_view name) override;
   void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override;
   void allow_export() override {
     may_export_ = true;
@@ -85,6 +87,7 @@ class LoopRun final : private LoopContext {
   void renumber(std::span<wire::Trail::Result* const> results);
   void compare_last_globals(std::optional<std::uint32_t> next_phase);
   void await(std::uint32_t phase, std::string_view after_globals);
+  void collect_drafts();
   const wire::Trail::Lines& release_lines();
   void conclude();
   void seal();
@@ -119,10 +122,12 @@ class LoopRun final : private LoopContext {
     wire::Trail::Lines said;
     std::vector<std::string> held;  ///< What this body has emitted in the same place.
     std::set<std::string> series;
+    std::vector<std::string> held_records;
   };
   std::optional<Predecessor> predecessor_;
 
   Output output_;
+  Drafts drafts_;
   wire::Trail::Lines said_;       ///< This iteration's lines since its last superstep.
   std::set<std::string> series_;  ///< And those of its snapshots.
   Decision decision_;             ///< In the making, while the body runs.

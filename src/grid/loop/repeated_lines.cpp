@@ -3,9 +3,12 @@
 #include <cctype>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "base/hash.hpp"
+#include "wire/output.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -20,6 +23,13 @@ std::uint64_t hash_of_words(std::string_view line) {
     before = letter;
   }
   return hash_bytes(words);
+}
+
+/// Nothing for a replacement.
+std::optional<std::uint64_t> hash_of_log(std::string_view record) {
+  const wire::Event event = wire::event_of(record);
+  if (event.event() != wire::kAppend) return std::nullopt;
+  return hash_bytes(event.file(), 1);
 }
 
 }  // namespace
@@ -39,6 +49,21 @@ std::vector<std::string> new_lines(const std::vector<std::string>& lines,
   for (const std::string& line : lines) {
     if (!unmatched.extract(hash_bytes(line)) && surplus[hash_of_words(line)] > 0)
       fresh.push_back(line);
+  }
+  return fresh;
+}
+
+void note_record(std::string_view record, wire::Trail::Lines& noted) {
+  if (const auto hash = hash_of_log(record)) noted.add_hashes(*hash);
+}
+
+std::vector<std::string> new_records(std::vector<std::string> records,
+                                     const wire::Trail::Lines& noted) {
+  std::multiset<std::uint64_t> unmatched(noted.hashes().begin(), noted.hashes().end());
+  std::vector<std::string> fresh;
+  for (std::string& record : records) {
+    const auto hash = hash_of_log(record);
+    if (!hash || !unmatched.extract(*hash)) fresh.push_back(std::move(record));
   }
   return fresh;
 }

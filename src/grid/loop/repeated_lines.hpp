@@ -17,4 +17,10 @@ void note_line(std::string_view line, wire::Trail::Lines& noted);
 std::vector<std::string> new_lines(const std::vector<std::string>& lines,
                                    const wire::Trail::Lines& noted);
 
+/// The same for the records of files. The first appends to a log stand for as many that are noted,
+/// whatever their bytes. A replacement is always new.
+void note_record(std::string_view record, wire::Trail::Lines& noted);
+std::vector<std::string> new_records(std::vector<std::string> records,
+                                     const wire::Trail::Lines& noted);
+
 }  // namespace bellows::grid

@@ -5,9 +5,11 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "grid/drafts.hpp"
 #include "grid/slip.hpp"
 #include "grid/user_code.hpp"
 #include "grid/validate.hpp"
+#include "wire/output.hpp"
 #include "wire/partial.pb.h"
 
 namespace bellows::grid {
@@ -117,7 +119,16 @@ std::vector<std::string> Partial::lines() const {
 }
 
 std::uint64_t Partial::hash() const {
-  return is_identity() ? 0 : hash_bytes(encode());
+  if (is_identity()) return 0;
+  const auto has_files = [](const auto& tile) {
+    return std::ranges::any_of(tile.second,
+                               [](std::string_view line) { return wire::is_file_record(line); });
+  };
+  if (std::ranges::none_of(output_, has_files)) return hash_bytes(encode());
+  Partial rest = *this;
+  rest.output_.clear();
+  for (const auto& [tile, lines] : output_) rest.add_lines(tile, emitted_lines(lines));
+  return rest.hash();
 }
 
 Bytes Partial::encode() const {

@@ -56,7 +56,7 @@ class Partial {
   /// they emitted more than a superstep may, or disagree on their seams.
   std::vector<std::string> lines() const;
 
-  /// Of the reductions and the output, for a shadow to be compared with its owner.
+  /// Of the reductions and the emitted lines, for a shadow to be compared with its owner.
   std::uint64_t hash() const;
 
  private:

@@ -9,6 +9,7 @@
 #include "bellows/tile.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/normal_form.hpp"
+#include "grid/user_code.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -155,6 +156,13 @@ std::byte* BoxCall::partial(std::uint32_t reduction) {
   const ReductionSpec& spec = plan_.definition.reductions[reduction];
   results_.partials_.push_back({reduction, &spec, identity_of(spec)});
   return results_.partials_.back().values.data();
+}
+
+const std::string& BoxCall::draft(FileKind, std::string_view name) {
+  throw breach(fmt::format(
+      "it asked for the file '{}', but with any_box() its calls are on boxes of any shape: write "
+      "files in a phase without that",
+      one_line(name.substr(0, 200))));
 }
 
 void BoxCall::emit(std::string_view line) {

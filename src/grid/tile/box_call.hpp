@@ -82,6 +82,7 @@ class BoxCall final : public KernelContext {
   }
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
+  const std::string& draft(FileKind kind, std::string_view name) override;
 
  private:
   void narrow(RawView& view, std::uint32_t field, bool is_destination) const;

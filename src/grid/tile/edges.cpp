@@ -38,6 +38,7 @@ class EdgeContext final : public KernelContext {
   void send(std::uint32_t, const Triple&, std::string_view) override { refuse(); }
   std::byte* partial(std::uint32_t) override { refuse(); }
   void emit(std::string_view) override { refuse(); }
+  const std::string& draft(FileKind, std::string_view) override { refuse(); }
 
  private:
   [[noreturn]] void refuse() const {

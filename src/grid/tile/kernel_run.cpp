@@ -141,6 +141,10 @@ void KernelRun::emit(std::string_view line) {
   output_.emit(line);
 }
 
+const std::string& KernelRun::draft(FileKind kind, std::string_view name) {
+  return drafts_.open(kind, name);
+}
+
 void KernelRun::settle(std::uint32_t field) {
   const FieldSpec& spec = blueprint_.definition->fields[field];
   FieldData& data = fields_[field];
@@ -169,6 +173,10 @@ Partial KernelRun::settle() {
     const std::size_t id = phase_ != nullptr ? phase_->reductions[i] : i;
     columns.emplace_back(blueprint_.definition->reductions[id], partials_[i]);
   }
+  for (std::string& record :
+       drafts_.collect(step, kMaxCarriedBytes / blueprint_.tiling.tile_count()))
+    output_.add(std::move(record));
+  drafts_.finish();
   Partial partial(tile, std::move(columns), output_.take());
   if (phase_ != nullptr && phase_->any_box) partial.hold_to_long_stretch();
   return partial;

@@ -8,6 +8,7 @@
 
 #include "base/buffer.hpp"
 #include "bellows/detail/definition.hpp"
+#include "grid/drafts.hpp"
 #include "grid/reduce/column.hpp"
 #include "grid/reduce/partial.hpp"
 #include "grid/tile/blueprint.hpp"
@@ -39,6 +40,7 @@ class KernelRun final : public KernelContext {
   void send(std::uint32_t list, const Triple& cell, std::string_view item) override;
   std::byte* partial(std::uint32_t reduction) override;
   void emit(std::string_view line) override;
+  const std::string& draft(FileKind kind, std::string_view name) override;
 
   /// Lends each field `arrays[of_field[field]]`, in place of its own array.
   void use_arrays(std::span<std::byte* const> arrays, std::span<const std::uint32_t> of_field) {
@@ -67,6 +69,7 @@ class KernelRun final : public KernelContext {
   std::vector<FieldData> copies_;          ///< By field; empty if all changes are in place.
   std::vector<ReductionValues> partials_;  ///< In the phase's order.
   Output output_;
+  Drafts drafts_;
 };
 
 }  // namespace bellows::grid

@@ -111,6 +111,7 @@ void reopen(int descriptor, const std::string& name) {
 }
 
 bool is_the_machines(const std::string& name) {
+  if (name.find("/bellows-draft-") != name.npos) return true;
   static const auto* const libc_folders = new std::vector(find_libc_folders());  // Never freed.
   const std::string plain = (name.starts_with("/var/run/") ? name.substr(4) : name) + "/";
   const auto holds_it = [&](std::string_view folder) { return plain.starts_with(folder); };

@@ -28,6 +28,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/own_data.hpp"
 #include "node/computation/faked_world.hpp"
 
 namespace bellows::node {
@@ -66,8 +67,11 @@ bool protect_shared_memory(const void* except) {
   });
 }
 
+[[BELLOWS_OWN_DATA]] bool has_no_files = false;
+
 /// So that nothing is written, and no file can be mapped afresh.
 bool lead_descriptors_nowhere(int except = -1) {
+  has_no_files = true;
   std::vector<int> descriptors;
   for (const std::filesystem::path& name : std::filesystem::directory_iterator("/proc/self/fd"))
     descriptors.push_back(std::stoi(name.filename()));
@@ -145,6 +149,10 @@ void confine(Seconds limit, const void* answer, const std::optional<Sight>& sigh
 }
 
 }  // namespace
+
+bool is_sandboxed() {
+  return has_no_files;
+}
 
 std::vector<Mapping> own_mappings() {
   std::vector<Mapping> mappings;

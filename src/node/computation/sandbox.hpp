@@ -44,6 +44,9 @@ class Sandbox {
   bool has_crashed_ = false;
 };
 
+/// Whether this process is a copy that has been shut off from files.
+bool is_sandboxed();
+
 /// Runs `code` in a sandbox. Gives `if_it_fails` if it throws or crashes. Gives nothing if it
 /// exits, sleeps, opens a file or starts a thread; if it computes for longer than `limit`, or waits
 /// for several times that; or if this system has no means to confine it.

@@ -14,6 +14,7 @@
 #include "bellows/detail/bytes.hpp"
 #include "grid/check/frozen_input.hpp"
 #include "grid/check/rehearsal.hpp"
+#include "grid/drafts.hpp"
 #include "grid/repeat_watch.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
@@ -48,6 +49,9 @@ class LineHasher final : public grid::KernelContext {
   void emit(std::string_view line) override {
     hash = hash_bytes(line, hash);
     real_.emit(line);
+  }
+  const std::string& draft(grid::FileKind kind, std::string_view name) override {
+    return real_.draft(kind, name);
   }
 
   std::uint64_t hash = 0;
@@ -198,7 +202,8 @@ Results Reference::results_of(const grid::Decision& decision) {
   Results results{hash_bytes(decision.globals, decision.phase.value_or(~0U)) + trail.iteration()};
   for (const wire::Snapshot& snapshot : decision.snapshots)
     results.values = hash_bytes(snapshot.SerializeAsString(), results.values);
-  for (const std::string& line : decision.output) results.lines = hash_bytes(line, results.lines);
+  for (const std::string& line : grid::emitted_lines(decision.output))
+    results.lines = hash_bytes(line, results.lines);
   return results;
 }
 

@@ -396,6 +396,8 @@ void Coordinator::review_disk_work() {
   lateness_.review();
   if (state_.is_write_only() || !may_change_record()) return;
   if (!suspension.empty()) return recovery_.stop_for_disk(suspension);
+  if (const std::string& refusal = state_.event_log.files().refusal(); !refusal.empty())
+    return recovery_.stop(make_stop(wire::FAILED, wire::FAULT, refusal));
   if (replay.empty()) return;
   state_.event_log.warn(replay);
   recovery_.begin(replay);

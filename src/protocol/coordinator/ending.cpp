@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/coordinator/history/tuning.hpp"
 #include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
@@ -48,12 +49,33 @@ Ending::Place Ending::place() const {
   return {state_.draft().era(), state_.order().cursor().step()};
 }
 
+/// The history has all that they need, so they may also be left to the next coordinator.
+bool Ending::awaits_files() {
+  using enum FilePublishing::Round;
+  FilePublishing& files = state_.event_log.files();
+  const bool has_finished = state_.order().cursor().finished();
+  files.insist_on(has_finished ? kLast : kThorough);
+  if (state_.event_log.has_published_files()) return false;
+  if (!has_finished && (state_.event_log.is_in_trouble() || state_.is_a_leaver_due())) return false;
+  return !state_.context.has_passed(files.failing_since() + tuning::kPatienceWithFiles);
+}
+
+/// What keeps a job whose program has ended from counting as finished.
+std::optional<wire::Stop> Ending::stop_for_files() const {
+  const FilePublishing& files = state_.event_log.files();
+  if (!files.refusal().empty()) return make_stop(wire::FAILED, wire::FAULT, files.refusal());
+  if (state_.event_log.has_published_files()) return std::nullopt;
+  return make_stop(wire::SUSPENDED, wire::FAULT,
+                   "the program's files cannot be published: " + files.error());
+}
+
 void Ending::end_if_audited() {
   written_at_ = place();
   const auto [is_given, owed] = disputes_.ask_leave_to_end();
-  if (!is_given) return;
+  if (!is_given || awaits_files()) return;
   if (!state_.order().cursor().finished()) return state_.end_job(suspension_of(state_.draft()));
   if (!owed.empty()) return state_.end_job(wire::suspension(owed));
+  if (const auto stop = stop_for_files()) return state_.end_job(*stop);
   const auto digest =
       grid::digest_text(saver_.final_digest().value(), state_.order().cursor().globals());
   state_.end_job(make_stop(wire::FINISHED, wire::ORDINARY, digest));

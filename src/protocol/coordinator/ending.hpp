@@ -26,6 +26,8 @@ class Ending {
   Place place() const;
   Step last_saved_step() const;
   bool is_save_written() const;
+  bool awaits_files();
+  std::optional<wire::Stop> stop_for_files() const;
   void end_if_audited();
   void finished(const std::string& error);
   void try_again(const std::string& error);
@@ -36,7 +38,7 @@ class Ending {
   const Saver& saver_;
   Disputes& disputes_;
   std::optional<std::uint64_t> waiting_in_;  ///< The era in which the checkpoint was asked for.
-  std::optional<Place> written_at_;          ///< While only the audits hold the end.
+  std::optional<Place> written_at_;          ///< While only audits or files hold the end.
   int failures_ = 0;                         ///< Of a suspension.
   Seconds failing_since_ = kNever;
   Seconds next_try_ = 0;

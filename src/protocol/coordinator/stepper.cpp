@@ -7,6 +7,7 @@
 #include "grid/skew/skewing.hpp"
 #include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/phase_times.hpp"
+#include "wire/output.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -303,10 +304,9 @@ void Stepper::log_step(Step step, const wire::Traffic& traffic, Seconds ended_at
 
 void Stepper::log_output(Step step, const std::vector<std::string>& output) {
   for (const auto& text : output) {
-    auto line = state_.event_log.event("output");
+    wire::Event line = wire::event_of(text);
     line.set_t(state_.event_log.backdate(0));
     line.set_step(step);
-    line.set_text(text);
     state_.event_log.log(std::move(line));
   }
 }

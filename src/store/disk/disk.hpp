@@ -52,7 +52,7 @@ class Disk {
   class Patcher {
    public:
     virtual ~Patcher() = default;
-    /// Makes the file this long, with a hole that takes no room.
+    /// Makes the file this long, by cutting it or with a hole that takes no room.
     virtual void extend(std::uint64_t size) = 0;
     virtual void write_at(std::uint64_t offset, std::string_view bytes) = 0;
     virtual void sync() = 0;
@@ -79,6 +79,11 @@ class Disk {
   virtual std::vector<std::string> list(const std::string& folder) = 0;    ///< Sorted names.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& path) = 0;  ///< With all that is in it, if it exists.
+
+  /// With those above it, unless it exists.
+  virtual void make_folder(const std::string& /*folder*/) {}
+  /// Throws Error if that name is a link, a pipe or a device.
+  virtual void refuse_link(const std::string& /*path*/) {}
 
   /// Of the names without a dot, those that are links, or have another file system mounted there.
   virtual std::vector<std::string> list_elsewhere(const std::string& /*folder*/) { return {}; }

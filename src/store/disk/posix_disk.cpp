@@ -225,6 +225,20 @@ class PosixDisk final : public Disk {
     return names;
   }
 
+  void make_folder(const std::string& folder) override {
+    std::error_code why;
+    fs::create_directories(reach(folder), why);
+    if (why) fail("create", root_ / folder, why);
+  }
+
+  void refuse_link(const std::string& path) override {
+    struct stat file{};
+    if (::lstat(reach(path).c_str(), &file) != 0 || S_ISREG(file.st_mode) || S_ISDIR(file.st_mode))
+      return;
+    throw Error("{} is {}, which could lead out of its folder; remove it", (root_ / path).string(),
+                S_ISLNK(file.st_mode) ? "a link" : "no plain file");
+  }
+
   std::vector<std::string> list_elsewhere(const std::string& folder) override {
     std::vector<std::string> names = list(folder);
     struct stat own{};

@@ -1,6 +1,7 @@
 #include "store/history/event_json.hpp"
 
 #include <fmt/format.h>
+#include <google/protobuf/stubs/strutil.h>
 
 #include <algorithm>
 #include <cmath>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/types.hpp"
 #include "store/history/older_formats.hpp"
 
 // Protocol Buffers' own JSON would put 64-bit numbers in quotes, and drop bytes that are not UTF-8.
@@ -31,6 +33,11 @@ std::string value_json(const wire::Event& event, const Field* field) {
     }
     default:
       BELLOWS_CHECK(field->cpp_type() == Field::CPPTYPE_STRING);
+      if (field->type() == Field::TYPE_BYTES) {
+        std::string text;
+        google::protobuf::Base64Escape(fields->GetString(event, field), &text);
+        return '"' + text + '"';
+      }
       return json_string(fields->GetString(event, field));
   }
 }
@@ -46,6 +53,10 @@ void set_value(wire::Event& event, const Field* field, const nlohmann::json& val
     fields->SetBool(&event, field, value.get<bool>());
   } else if (type == Field::CPPTYPE_DOUBLE && value.is_number()) {
     fields->SetDouble(&event, field, value.get<double>());
+  } else if (field->type() == Field::TYPE_BYTES && value.is_string()) {
+    Bytes bytes;
+    if (google::protobuf::Base64Unescape(value.get_ref<const std::string&>(), &bytes))
+      fields->SetString(&event, field, std::move(bytes));
   } else if (type == Field::CPPTYPE_STRING && value.is_string()) {
     fields->SetString(&event, field, value.get<std::string>());
   }

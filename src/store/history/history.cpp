@@ -320,10 +320,14 @@ EventNumber number_of(const wire::Event& event) {
 bool lacks(const Summary& history, const wire::Event& event) {
   // A superstep's output is written once, however often that superstep is computed.
   if (wire::is_for_output(event) && event.step() > history.last_step) return true;
-  if (event.event() == "output") return false;
+  if (wire::is_output(event)) return false;
   if (const auto series = series_of(event)) return number_of(event) > history.numbers[*series];
   return event.has_version() ? event.version() > history.version
                              : snapshot_after({}, event) > history.snapshot;
+}
+
+bool takes_back(const wire::Event& event) {
+  return event.event() == "amended";
 }
 
 void include(Summary& summary, const wire::Event& event) {
@@ -342,9 +346,10 @@ void include(Summary& summary, const wire::Event& event) {
   if (kind == "events_lost" && event.step() > summary.last_step.value_or(0))
     summary.last_step = event.step();
   // What lies beyond the checkpoint will be computed by another program, which has its own output.
-  if (kind == "amended" && summary.last_step > event.step()) summary.last_step = event.step();
+  if (takes_back(event) && summary.last_step > event.step()) summary.last_step = event.step();
   if (kind == "amended")
     summary.amendments = std::max<std::uint64_t>(summary.amendments + 1, event.amendments());
+  summary.has_files |= wire::is_file_record(event);
   summary.reached = reached_after(summary.reached, summary.last_step, event);
   summary.saved = saved_after(summary.saved, event);
   summary.snapshot = snapshot_after(summary.snapshot, event);

@@ -50,12 +50,16 @@ struct Summary {
   std::optional<Step> reached;   ///< Of the last `step` event, or of a later `rollback` among them.
   std::uint64_t amendments = 0;  ///< How many `amended` events there are.
   std::array<EventNumber, kSeriesCount> numbers{};  ///< The highest in each series.
+  bool has_files = false;                           ///< Whether any event is a record of a file.
 
   bool operator==(const Summary&) const = default;
 };
 
 /// Whether an event that a coordinator has left behind is still to be written.
 bool lacks(const Summary& history, const wire::Event& event);
+
+/// Whether the output beyond the event's step counts no more, and will be logged anew.
+bool takes_back(const wire::Event& event);
 
 std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event);

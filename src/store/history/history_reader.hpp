@@ -46,6 +46,8 @@ class HistoryReader {
   struct Bookmark {
     std::string segment;
     std::uint64_t offset = 0;
+
+    auto operator<=>(const Bookmark&) const = default;
   };
   Bookmark bookmark() const { return {segment_, offset_}; }
   void go_to(const Bookmark& bookmark) {

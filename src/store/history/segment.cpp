@@ -77,7 +77,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .microseconds = number_at(closing, "us").value_or(0),
                            .reached = number_at(closing, "reached"),
                            .amendments = number_at(closing, "amendments").value_or(0),
-                           .numbers = event_numbers_at(closing)}};
+                           .numbers = event_numbers_at(closing),
+                           .has_files = number_at(closing, "files").has_value()}};
 }
 
 }  // namespace
@@ -115,6 +116,7 @@ std::string close_batch(std::string lines, const Summary& summary) {
   if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
   if (summary.reached) fmt::format_to(out, R"(,"reached":{})", *summary.reached);
   if (summary.amendments > 0) fmt::format_to(out, R"(,"amendments":{})", summary.amendments);
+  if (summary.has_files) lines += R"(,"files":1)";
   for (std::size_t series = 0; series < kSeriesCount; ++series) {
     const auto& [term_key, serial_key] = kNumberKeys[series];
     const auto& [term, serial] = summary.numbers[series];

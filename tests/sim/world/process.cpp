@@ -426,6 +426,7 @@ void Process::finish_when_free(const protocol::Task& task, Seconds took,
 bool Process::is_held_up(const protocol::Task& task) const {
   using enum protocol::Pool;
   const bool uses_mount = task.pool == kCheckpoint || task.pool == kCleanUp ||
+                          task.pool == kPublish ||
                           (task.pool == kHistory && machine_.mount.hangs_history);
   return (uses_mount && machine_.mount.hangs_until_healed) || task.pool == hung_pool_;
 }
@@ -456,6 +457,7 @@ Seconds Process::price(const protocol::Task& task) {
       return scenario.plan_s ? *scenario.plan_s : random.spread(1e-3, 0.5);
     case protocol::Pool::kCheckpoint:
     case protocol::Pool::kCleanUp:
+    case protocol::Pool::kPublish:
       return scenario.disk_latency * random.uniform(2, 20) * machine_.mount.slowdown +
              std::max(0.0, machine_.mount.hangs_until - cluster_.now());
     case protocol::Pool::kHistory:

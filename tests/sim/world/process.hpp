@@ -186,7 +186,7 @@ class Process : public protocol::World, public Endpoint {
   std::set<std::uint32_t> serving_;  ///< The threads that have taken tiles from it.
   std::shared_ptr<Carrier> carrier_;
   std::unique_ptr<protocol::Node> node_;
-  std::array<Pool, 9> pools_;
+  std::array<Pool, 10> pools_;
 };
 
 }  // namespace bellows::sim

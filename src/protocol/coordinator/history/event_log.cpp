@@ -24,6 +24,10 @@ bool is_note(const wire::Event& event) {
   return !event.has_version() && !is_for_output(event) && !is_progress(event);
 }
 
+bool is_of_file(const wire::Event& event) {
+  return wire::is_file_record(event) || store::takes_back(event);
+}
+
 /// Writes abridgements out, in batches that bound the memory. If it throws, `events` is left with
 /// those that are still to be written.
 void append_in_full(store::HistoryWriter& writer, std::vector<wire::Event>& events, bool sync) {
@@ -85,7 +89,8 @@ EventLog::EventLog(Context& context, const wire::Record& record, const wire::Arr
     : context_(context),
       term_(record.term()),
       last_decided_(record.version() - record.claims()),
-      tasks_(context.world()) {
+      tasks_(context.world()),
+      files_(context, term_, [this](std::string why) { warn(std::move(why)); }) {
   inherit(arrears.events());
   inherit(record.events());
 }
@@ -102,7 +107,7 @@ void EventLog::inherit(const Events& left) {
   // The first stay abridged.
   if (logged_++ > 0) events = std::move(added);
   for (const auto& event : events) {
-    if (event.event() == "output") unsynced_output_bytes_ += event.ByteSizeLong();
+    if (wire::is_output(event)) unsynced_output_bytes_ += event.ByteSizeLong();
     unsynced_.push_back(event);
     bequeathed_.push_back(event);
   }
@@ -152,7 +157,7 @@ void EventLog::abridge_silent_step() {
 }
 
 void EventLog::remember(const wire::Event& event) {
-  const bool is_output = event.event() == "output";
+  const bool is_output = wire::is_output(event);
   if (is_output && silent_step_) unsynced_.push_back(*std::exchange(silent_step_, std::nullopt));
   remember_silent_step();
   if (event.event() == "step") {
@@ -267,13 +272,19 @@ void EventLog::advance() {
       write();
     }
   }
+  if (!deposed_) files_.advance();
   call_back(hangs);
+}
+
+bool EventLog::has_published_files() const {
+  return files_.is_idle() && !is_writing_files_ && std::ranges::none_of(pending_, is_of_file);
 }
 
 void EventLog::call_back(bool hangs) {
   while (!waiters_.empty() && !deposed_) {
     const auto& first = waiters_.front();
-    const bool is_all_written = !busy_ && !in_doubt_ && extras_.empty();
+    const bool is_all_written =
+        !busy_ && !in_doubt_ && extras_.empty() && (files_.is_idle() || !files_.error().empty());
     if (!is_all_written && !hangs && !context_.due(first.insists_until)) break;
     if (first.batch > batches_ended_) {
       const bool has_failed = hangs || (failing_ && failures_ >= first.failures);
@@ -324,6 +335,7 @@ void EventLog::opened() {
   inherited_ = writer_->inherited();
   last_step_ = inherited_.last_step;
   reached_ = inherited_.reached;
+  if (inherited_.has_files) files_.wake();
   log_bequest(pending_.begin());
 }
 
@@ -367,7 +379,7 @@ void EventLog::drop_repeats() {
     }
     reached_ =
         event.has_abridgement() ? event.step() : store::reached_after(reached_, last_step_, event);
-    return (is_replay && event.event() == "output") || repeats_snapshot(event);
+    return (is_replay && wire::is_output(event)) || repeats_snapshot(event);
   };
   std::size_t kept = vetted_;
   for (std::size_t i = vetted_; i < pending_.size(); ++i) {
@@ -390,6 +402,7 @@ void EventLog::write() {
   drop_repeats();
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));
   vetted_ = 0;
+  is_writing_files_ = std::ranges::any_of(*events, is_of_file);
   const bool sync = std::exchange(wants_sync_, false);
   const auto left = std::make_shared<std::pair<std::vector<Extra>, std::string>>();
   const auto work = [writer = writer_, events, sync, left, extras = std::exchange(extras_, {})] {
@@ -405,6 +418,7 @@ void EventLog::write() {
     busy_ = false;
     syncing_ = 0;
     batches_ended_ = batches_begun_;
+    if (std::exchange(is_writing_files_, false)) files_.wake();
     keep_extras(std::move(left->first), written.value ? left->second : "");
     if (written.value) {
       deposed_ = *written.value;

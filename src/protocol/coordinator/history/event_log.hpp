@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/coordinator/history/file_publishing.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
 #include "store/history/history.hpp"
@@ -79,6 +80,10 @@ class EventLog {
   /// The disk has failed, or kept us waiting too long, since the last sync.
   bool is_in_trouble() const;
 
+  FilePublishing& files() { return files_; }
+  /// Whether JOB/files has all that has been logged.
+  bool has_published_files() const;
+
   bool has_tried_to_open() const { return tried_; }
   bool is_open() const { return writer_ != nullptr; }
   /// Until then, `inherited` is empty for want of knowing.
@@ -119,6 +124,8 @@ class EventLog {
   const std::uint64_t term_;
   const std::uint64_t last_decided_;  ///< The version of the record, before any elections.
   Tasks tasks_;
+  FilePublishing files_;
+  bool is_writing_files_ = false;
   std::shared_ptr<store::HistoryWriter> writer_;
   store::Summary inherited_;
   store::LooseEnds loose_ends_;

@@ -9,6 +9,10 @@ namespace bellows::protocol::tuning {
 
 /// Between two warnings of one trouble, which a person is to read.
 inline constexpr Seconds kBetweenWarnings = 300;
+/// Between two rounds of publishing the program's files, each of which syncs a few.
+inline constexpr Seconds kBetweenPublishings = 0.25;
+/// For files that cannot be published, before a job that has finished is suspended instead.
+inline constexpr Seconds kPatienceWithFiles = 10;
 
 // ---- Bounds on what is kept.
 

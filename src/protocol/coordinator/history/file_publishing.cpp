@@ -1,0 +1,56 @@
+#include "protocol/coordinator/history/file_publishing.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "protocol/coordinator/history/tuning.hpp"
+
+namespace bellows::protocol {
+
+void FilePublishing::wake() {
+  if (!publisher_)
+    publisher_ = std::make_shared<store::Publisher>(context_.config().job_disk, term_);
+  wanted_ = asked_ = Round::kRoutine;
+}
+
+void FilePublishing::insist_on(Round round) {
+  if (!publisher_ || asked_ >= round) return;
+  wanted_ = asked_ = round;
+  next_round_ = 0;
+  context_.again();
+}
+
+void FilePublishing::advance() {
+  if (is_busy_ || !wanted_ || !context_.due(next_round_)) return;
+  const Round round = *std::exchange(wanted_, std::nullopt);
+  is_busy_ = true;
+  tasks_.run(
+      Pool::kPublish, "publish files", {},
+      [publisher = publisher_, round] { return publisher->catch_up(round); },
+      [this, round](auto result) { end_round(round, std::move(result)); });
+}
+
+void FilePublishing::end_round(Round round, Result<store::Publisher::Report> result) {
+  BELLOWS_CHECK(is_busy_);
+  is_busy_ = false;
+  // A round that is slow leaves the disk to others for as long.
+  const Seconds pause =
+      std::max(result.took, result.value ? tuning::kBetweenPublishings : tuning::kRetry);
+  const bool is_awaited = result.value && wanted_ > Round::kRoutine;
+  next_round_ = is_awaited ? 0 : context_.after(pause);
+  if (result.value) {
+    for (std::string& note : result.value->notes) warn_(std::move(note));
+    refusal_ = std::move(result.value->refusal);
+    error_.clear();
+    failing_since_ = kNever;
+    return;
+  }
+  if (error_.empty())
+    warn_("cannot publish the program's files, and goes on trying: " + result.error);
+  error_ = std::move(result.error);
+  failing_since_ = std::min(failing_since_, context_.now());
+  wanted_ = wanted_.value_or(round);
+}
+
+}  // namespace bellows::protocol

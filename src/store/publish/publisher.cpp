@@ -1,0 +1,256 @@
+#include "store/publish/publisher.hpp"
+
+#include <limits>
+#include <map>
+#include <unordered_map>
+#include <utility>
+
+#include "base/check.hpp"
+#include "base/hash.hpp"
+#include "store/disk/files.hpp"
+#include "store/history/segment.hpp"
+#include "store/publish/staging.hpp"
+#include "wire/output.hpp"
+
+namespace bellows::store {
+namespace {
+
+using Entry = FileRecords::Entry;
+
+constexpr std::size_t kMostBufferedBytes = 16 << 20;
+
+std::string temporary_of(std::uint64_t term) {
+  return fmt::format("{}/{}", kStagedFolder, term);
+}
+
+void check_in_office(Disk& job, std::uint64_t term) {
+  const std::vector<Segment> segments = list_segments(job);
+  if (!segments.empty() && segments.back().term > term)
+    throw Error("another coordinator has taken over");
+}
+
+bool is_append(const wire::Event& record) {
+  return record.event() == wire::kAppend;
+}
+
+bool is_staged(const wire::Event& record) {
+  return is_staged_path(record.source());
+}
+
+/// Gathers the appends to each log, so that it takes one write and one sync.
+class Appends {
+ public:
+  Appends(OutputFolder& folder, std::map<std::string, std::uint64_t>& lengths)
+      : folder_(folder), lengths_(lengths) {}
+
+  void add(const wire::Event& record) {
+    waiting_[record.file()] += record.data();
+    bytes_ += record.data().size();
+    if (bytes_ > kMostBufferedBytes) write();
+  }
+
+  void write() {
+    for (const auto& [name, bytes] : std::exchange(waiting_, {})) {
+      folder_.append(name, lengths_[name], bytes);
+      lengths_[name] += bytes.size();
+    }
+    bytes_ = 0;
+  }
+
+ private:
+  OutputFolder& folder_;
+  std::map<std::string, std::uint64_t>& lengths_;
+  std::map<std::string, Bytes> waiting_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace
+
+struct Publisher::Plan {
+  /// How many replacements are still to be published, by the hash of the name.
+  std::unordered_map<std::uint64_t, std::uint64_t> replacements;
+  std::set<std::string> short_logs;  ///< They are written again from their start.
+};
+
+Publisher::Publisher(std::shared_ptr<Disk> job, std::uint64_t term)
+    : job_(std::move(job)),
+      term_(term),
+      folder_(job_, {.folder = kFilesFolder,
+                     .temporary = temporary_of(term),
+                     .before_renaming = [job = job_, term] { check_in_office(*job, term); }}) {}
+
+Publisher::Report Publisher::catch_up(Round round) {
+  Report report;
+  std::optional<FileRecords> records;
+  Plan plan;
+  if (const auto from = std::exchange(read_to_, std::nullopt)) {
+    records.emplace(*job_, *from);
+    if (records->rewinds() == 0) plan = make_plan(*records, round != Round::kRoutine);
+    if (records->rewinds() > 0 || !plan.short_logs.empty()) records.reset();
+  }
+  if (!records) {
+    records = read_from_start();
+    if (records->rewinds() > progress_.rewinds) rewind(*records, report);
+    plan = make_plan(*records, true);
+  }
+  publish(*records, std::move(plan), report);
+  const Step needed_from =
+      round == Round::kLast ? std::numeric_limits<Step>::max() : records->checkpoint();
+  if (needed_from > 0) {
+    check_in_office(*job_, term_);
+    drop_staged(*job_, needed_from);
+  }
+  read_to_ = records->end();
+  report.refusal = progress_.refusal;
+  return report;
+}
+
+FileRecords Publisher::read_from_start() {
+  check_in_office(*job_, term_);
+  remove_predecessors_files();
+  kinds_ = {};
+  progress_ = decode_progress(read_file(*job_, kProgressFile).value_or("")).value_or(Progress());
+  FileRecords records(*job_, {}, progress_.place);
+  // It is of another history, as when JOB has been put back from a copy.
+  if (progress_.place != FileRecords::Bookmark() && !records.has_sought()) progress_ = {};
+  return records;
+}
+
+void Publisher::remove_predecessors_files() {
+  for (const std::string& name : job_->list(kStagedFolder)) {
+    const auto numbers = numbers_in(name);
+    if (numbers.size() == 1 && numbers[0] < term_) job_->remove(temporary_of(numbers[0]));
+  }
+}
+
+/// Sets aside all that the new rewinds take back, and restores the versions that it had replaced.
+/// Nothing more is published until this is noted, so it can be done again.
+void Publisher::rewind(const FileRecords& records, Report& report) {
+  Progress next{.place = progress_.place, .rewinds = records.rewinds(), .logs = progress_.logs};
+  std::set<std::string> logs;
+  std::set<std::string> replaced;
+  std::set<std::string> standing_logs;
+  FileKinds kinds;
+  records.for_each([&](const Entry& entry) {
+    const wire::Event& record = entry.record;
+    const bool is_new = entry.rewind > progress_.rewinds;
+    const bool is_published = entry.place <= progress_.place;
+    // Only if the progress was lost can a later version be in place, and there is no other copy.
+    if (entry.rewind == 0 && is_staged(record) && replaced.contains(record.file()) &&
+        !job_->size(record.source()))
+      replaced.erase(record.file());
+    if ((entry.rewind == 0 && !is_published) || (entry.rewind > 0 && !is_new)) return;
+    if (!kinds.admit(record).empty()) return;
+    if (!is_new && is_append(record)) standing_logs.insert(record.file());
+    if (is_new && is_append(record)) logs.insert(record.file());
+    if (is_new && !is_append(record) && (is_published || seems_published(record)))
+      replaced.insert(record.file());
+    if (is_new && is_append(record) && is_published) {
+      std::uint64_t& length = next.logs[record.file()];
+      length -= std::min<std::uint64_t>(length, record.data().size());
+    }
+  });
+
+  const std::string aside = fmt::format("superseded-files/{}", next.rewinds);
+  int moved = 0;
+  for (const std::string& name : logs) {
+    const auto length =
+        standing_logs.contains(name) ? std::optional(next.logs[name]) : std::nullopt;
+    if (!length) next.logs.erase(name);
+    moved += folder_.set_aside(name, length, aside + '/' + name) ? 1 : 0;
+  }
+  for (const std::string& name : replaced)
+    moved += folder_.set_aside(name, std::nullopt, aside + '/' + name) ? 1 : 0;
+  if (moved > 0) {
+    report.notes.push_back(fmt::format(
+        "what was written beyond the step that the job goes on from has been moved to {} ({} {})",
+        aside, moved, moved == 1 ? "file" : "files"));
+  }
+  restore(records, replaced, report);
+  note(std::move(next));
+}
+
+/// For a replacement, by a try that was interrupted.
+bool Publisher::seems_published(const wire::Event& record) const {
+  return folder_.size(record.file()) == record.bytes() &&
+         !(is_staged(record) && job_->size(record.source()));
+}
+
+/// Each of those names gets its last version that stands, of those that were published.
+void Publisher::restore(const FileRecords& records, const std::set<std::string>& names,
+                        Report& report) {
+  if (names.empty()) return;
+  std::map<std::string, wire::Event> versions;
+  records.for_each([&](const Entry& entry) {
+    if (entry.rewind == 0 && entry.place <= progress_.place && !is_append(entry.record) &&
+        names.contains(entry.record.file()))
+      versions[entry.record.file()] = entry.record;
+  });
+  for (const auto& [name, record] : versions) replace(record, true, report);
+}
+
+Publisher::Plan Publisher::make_plan(const FileRecords& records, bool is_thorough) const {
+  Plan plan;
+  std::set<std::string> growing;
+  records.for_each([&](const Entry& entry) {
+    if (entry.rewind > 0 || entry.place <= progress_.place) return;
+    if (is_append(entry.record)) {
+      growing.insert(entry.record.file());
+    } else {
+      ++plan.replacements[hash_bytes(entry.record.file())];
+    }
+  });
+  for (const auto& [name, length] : progress_.logs) {
+    if ((is_thorough || growing.contains(name)) && folder_.size(name) < length)
+      plan.short_logs.insert(name);
+  }
+  return plan;
+}
+
+void Publisher::publish(const FileRecords& records, Plan plan, Report& report) {
+  Progress next = progress_;
+  next.place = std::max(next.place, records.last_place());
+  for (const std::string& name : plan.short_logs) {
+    next.logs.erase(name);
+    report.notes.push_back(
+        fmt::format("{} was missing or cut short, and has been rebuilt", folder_.path_of(name)));
+  }
+  Appends appends(folder_, next.logs);
+  records.for_each([&](const Entry& entry) {
+    const wire::Event& record = entry.record;
+    if (entry.rewind > 0) return;
+    const bool is_new = entry.place > progress_.place;
+    if (const std::string refusal = kinds_.admit(record); !refusal.empty()) {
+      if (is_new && next.refusal.empty()) next.refusal = refusal;
+    } else if (is_append(record)) {
+      if (is_new || plan.short_logs.contains(record.file())) appends.add(record);
+    } else if (is_new) {
+      replace(record, --plan.replacements[hash_bytes(record.file())] == 0, report);
+    }
+  });
+  appends.write();
+  note(std::move(next));
+}
+
+/// A staged file that is gone has been published by an earlier try, unless someone has removed it.
+void Publisher::replace(const wire::Event& record, bool is_newest, Report& report) {
+  if (!is_staged(record)) {
+    if (is_newest) folder_.replace(record.file(), record.data());
+  } else if (!is_newest) {
+    job_->remove(record.source());
+  } else if (job_->size(record.source()) == record.bytes()) {
+    folder_.replace_by(record.file(), record.source());
+  } else if (folder_.size(record.file()) != record.bytes()) {
+    report.notes.push_back(fmt::format("{} lacks its version of step {}, of which no copy is left",
+                                       folder_.path_of(record.file()), record.step()));
+  }
+}
+
+void Publisher::note(Progress progress) {
+  folder_.sync();
+  if (progress == progress_) return;
+  folder_.replace_other(kProgressFile, encode(progress));
+  progress_ = std::move(progress);
+}
+
+}  // namespace bellows::store
