@@ -42,6 +42,7 @@ def unpack(archive, name, job, donor):
     settings = json.loads(path.read_text())
     if "home" in settings:
         settings["home"] = {"path": str(job.path), "inode": job.path.stat().st_ino}
+        settings.pop("checksum", None)
         path.write_text(json.dumps(settings))
     for part in job.path.rglob("*"):
         part.touch()
