@@ -1,5 +1,6 @@
 #include "base/file_crc.hpp"
 
+#include <fmt/core.h>
 #include <zlib.h>
 
 namespace bellows {
@@ -26,6 +27,10 @@ void FileCrc::add(std::uint64_t offset, std::string_view bytes) {
 
 std::uint32_t FileCrc::partial() const {
   return move_end(remainder_, end_, 0);
+}
+
+std::string FileCrc::text(std::uint64_t size) const {
+  return fmt::format("{:08x}", finish(partial(), size));
 }
 
 std::uint32_t FileCrc::finish(std::uint32_t partial, std::uint64_t size) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace bellows {
@@ -16,6 +17,9 @@ class FileCrc {
 
   /// The CRC-32 of a file of `size` bytes, given the partial result of all its pieces.
   static std::uint32_t finish(std::uint32_t partial, std::uint64_t size);
+
+  /// The same if this has all pieces, in hexadecimal, as events give it.
+  std::string text(std::uint64_t size) const;
 
  private:
   std::uint32_t remainder_ = 0;  ///< Of all pieces so far, as if the file ended at `end_`.

@@ -40,6 +40,7 @@ void SoloFiles::publish(const wire::Event& record) {
     folder_.append(name, is_first ? 0 : folder_.size(name).value_or(0), record.data());
   } else if (record.has_source()) {
     folder_.replace_by(name, record.source());
+    disk_->remove(record.source());
   } else {
     folder_.replace(name, record.data());
   }

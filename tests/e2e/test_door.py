@@ -166,6 +166,27 @@ def test_a_log_that_is_removed_while_the_job_runs_is_rebuilt(job):
     assert_has(job.path / "files", annals(job.status()["checkpoint_step"] // 3))
 
 
+def test_amend_sets_aside_what_lies_beyond_its_checkpoint(job):
+    job.run(2, annalist("c++", ENDLESS), tile=TILE)
+    wait_for_more(job)
+    suspend(job)
+    step = job.status()["checkpoint_step"]
+    job.run(2)
+    wait_for_more(job, 90)
+    job.runner.kill()
+    before = files_in(job.path / "files")
+
+    said = job.command("amend", "--", *annalist("c++", step // 3 + 1))
+    assert "superseded-files/1" in said
+    assert_has(job.path / "files", annals(step // 3))
+    aside = files_in(job.path / "superseded-files/1")
+    assert annals(step // 3)["log.csv"] + aside["log.csv"] == before["log.csv"]
+    assert aside["restart.bin"] == before["restart.bin"]
+    assert f"dump/{step // 40 * 40 + 40}-0-0.bin" in aside
+    assert job.run(2).wait() == 0
+    assert_has(job.path / "files", annals(step // 3 + 1))
+
+
 def test_a_link_among_the_files_is_not_followed(job, home):
     (home / "elsewhere").mkdir()
     job.create(2, annalist("c++", 15), tile=TILE)
@@ -211,3 +232,12 @@ def test_a_copy_of_a_job_has_files_of_its_own(job, new_job):
     shutil.copytree(job.path, copy.path, symlinks=True)
     assert_has(copy.path / "files", annals(end_soon(copy, "c++")))
     assert_has(job.path / "files", annals(14))
+
+
+def test_verify_reads_the_files(job):
+    assert job.run(1, annalist("c++", 14), tile=TILE).wait() == 0
+    job.command("verify")
+    with open(job.path / "files/dump/40-0-0.bin", "r+b") as dump:
+        dump.write(b"x")
+    result = job.attempt("verify")
+    assert result.returncode == 1 and "files/dump/40-0-0.bin has been damaged" in result.stdout

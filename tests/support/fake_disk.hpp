@@ -114,6 +114,17 @@ class FakeDisk : public store::Disk {
     live_.erase(from);
   }
 
+  void link(const std::string& from, const std::string& to) override {
+    announce();
+    live_[to] = existing(from);
+  }
+
+  void make_folder(const std::string& folder) override {
+    announce();
+    for (std::string above = folder; !above.empty(); above = parent(above))
+      live_.try_emplace(above, std::make_shared<File>());
+  }
+
   void remove(const std::string& path) override {
     announce();
     std::erase_if(live_, [&](auto& entry) { return (entry.first + '/').starts_with(path + '/'); });

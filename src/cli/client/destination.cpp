@@ -17,11 +17,19 @@ namespace {
 namespace fs = std::filesystem;
 
 /// In JOB, all under these names is the job's. Elsewhere the user may keep files of their own.
-constexpr auto kParts = std::to_array<std::string_view>(
-    {"audits",        "beacons", "cache",   "cancelled", "checkpoints",        "credentials",
-     "etcd-password", "events",  "faults",  "files",     "final-status",       "hosts",
-     "launches",      "layouts", "ledger",  "program",   "restored",           "runners",
-     "slurm",         "staged",  "summons", "writers",   store::kSettingsFile, kSubmissionFile});
+constexpr auto kParts = std::to_array<std::string_view>({"audits",        "beacons",
+                                                         "cache",         "cancelled",
+                                                         "checkpoints",   "credentials",
+                                                         "etcd-password", "events",
+                                                         "faults",        "files",
+                                                         "final-status",  "hosts",
+                                                         "launches",      "layouts",
+                                                         "ledger",        "program",
+                                                         "restored",      "runners",
+                                                         "slurm",         "staged",
+                                                         "summons",       "superseded-files",
+                                                         "writers",       store::kSettingsFile,
+                                                         kSubmissionFile});
 
 bool is_named_like_snapshot(const fs::path& file) {
   return std::regex_match(file.filename().native(), std::regex(R"(\d{12,}\.h5|movie\.xdmf)"));

@@ -4,7 +4,6 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "base/file_crc.hpp"
 #include "cli/client/home.hpp"
 #include "cli/show/text.hpp"
 #include "hdf5/array_file.hpp"
@@ -257,14 +256,9 @@ bool has_reported_size(const Job& job, const wire::Event& snapshot) {
 }
 
 bool has_reported_crc(const Job& job, const wire::Event& snapshot) {
-  constexpr std::uint64_t kReadBytes = 32 << 20;
   const std::uint64_t size = job.disk->size(snapshot.file()).value_or(0);
-  FileCrc crc;
-  for (std::uint64_t at = 0; at < size; at += kReadBytes) {
-    node::watchdog::note_sign_of_life();
-    crc.add(at, job.disk->read(snapshot.file(), at, std::min(kReadBytes, size - at)));
-  }
-  return fmt::format("{:08x}", FileCrc::finish(crc.partial(), size)) == snapshot.crc32();
+  return store::crc_of(*job.disk, snapshot.file(), size, node::watchdog::note_sign_of_life) ==
+         snapshot.crc32();
 }
 
 std::map<std::string, std::string> find_revived_snapshots(const Job& job) {

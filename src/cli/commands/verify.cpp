@@ -17,8 +17,10 @@
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
 #include "net/credentials.hpp"
+#include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/publish/inspection.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -105,6 +107,17 @@ class Verifier {
     return snapshots.size();
   }
 
+  /// Those that are gone are no problem, as the code after run() may have tidied them away.
+  void verify_files() {
+    const auto [changed, missing] = store::inspect_files(
+        *job_.disk, job_.final_status().has_value(), node::watchdog::note_sign_of_life);
+    for (const std::string& path : changed) report(path + " has been damaged or changed");
+    if (missing.empty()) return;
+    complain(
+        fmt::format("warning: did not check {} of the program's that no longer exist, such as {}",
+                    counted(missing.size(), "file"), missing.front()));
+  }
+
   std::size_t problems() const { return problems_; }
 
  private:
@@ -141,6 +154,7 @@ void verify_job(const Job& job) {
   verifier.verify_program();
   const std::size_t checkpoints = verifier.verify_checkpoints();
   const std::size_t snapshots = verifier.verify_snapshots();
+  verifier.verify_files();
   if (verifier.problems() > 0) {
     throw Error("found {} in {}; put those files back from a backup, and verify it again",
                 counted(verifier.problems(), "problem"), job.name);

@@ -152,6 +152,12 @@ std::uint64_t Checkpoints::last_term() const {
   return last;
 }
 
+std::vector<Step> Checkpoints::steps_in(Disk& job) {
+  std::vector<Step> steps;
+  for (const Attempt& attempt : list_attempts(job)) steps.push_back(attempt.step);
+  return steps;
+}
+
 PartSet Checkpoints::parts(const std::string& name) const {
   const auto sequel_for = [job = job_, name](NodeId part, std::vector<TileId> tiles,
                                              std::uint64_t bytes) {

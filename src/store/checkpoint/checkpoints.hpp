@@ -88,6 +88,9 @@ class Checkpoints {
   /// The highest in which one was begun, or zero.
   std::uint64_t last_term() const;
 
+  /// Of all checkpoints, and of all attempts at one.
+  static std::vector<Step> steps_in(Disk& job);
+
   Listing list() const;
   /// The same, but checks its own reading before it calls any manifest damaged, or if it has
   /// found other damage.

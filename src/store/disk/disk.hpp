@@ -80,6 +80,10 @@ class Disk {
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& path) = 0;  ///< With all that is in it, if it exists.
 
+  /// Gives a file a second name, which must be free. Throws OtherDisk if that cannot be done there.
+  virtual void link(const std::string& from, const std::string& /*to*/) {
+    throw OtherDisk("cannot link {}", from);
+  }
   /// With those above it, unless it exists.
   virtual void make_folder(const std::string& /*folder*/) {}
   /// Throws Error if that name is a link, a pipe or a device.

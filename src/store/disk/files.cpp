@@ -1,8 +1,10 @@
 #include "store/disk/files.hpp"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/check.hpp"
+#include "base/file_crc.hpp"
 #include "base/hash.hpp"
 
 namespace bellows::store {
@@ -40,6 +42,17 @@ std::optional<Bytes> read_file(Disk& disk, const std::string& path) {
     Bytes bytes = disk.read(path, 0, most);
     if (bytes.size() < most) return bytes;
   }
+}
+
+std::string crc_of(Disk& disk, const std::string& path, std::uint64_t size,
+                   const std::function<void()>& on_headway) {
+  constexpr std::uint64_t kReadBytes = 32 << 20;
+  FileCrc crc;
+  for (std::uint64_t at = 0; at < size; at += kReadBytes) {
+    on_headway();
+    crc.add(at, disk.read(path, at, std::min(kReadBytes, size - at)));
+  }
+  return crc.text(size);
 }
 
 Draft::Draft(Disk& disk, std::string path, std::string_view tag)

@@ -23,6 +23,11 @@ Bytes without_checksum(Bytes bytes, std::string_view path);
 /// Gives nothing if the file is absent.
 std::optional<Bytes> read_file(Disk& disk, const std::string& path);
 
+/// Of a file's first `size` bytes, as FileCrc::text() gives it.
+std::string crc_of(
+    Disk& disk, const std::string& path, std::uint64_t size,
+    const std::function<void()>& on_headway = [] {});
+
 /// A file in the making. It takes the place of `path`, atomically and durably, once committed.
 /// Writers that may work on one path at the same time must give different tags.
 class Draft {

@@ -225,6 +225,13 @@ class PosixDisk final : public Disk {
     return names;
   }
 
+  void link(const std::string& from, const std::string& to) override {
+    if (::link(reach(from).c_str(), reach(to).c_str()) == 0) return;
+    if (errno == EXDEV || errno == EPERM || errno == EOPNOTSUPP)
+      throw OtherDisk("cannot link {}: {}", (root_ / from).string(), last_error().message());
+    fail("link", root_ / from);
+  }
+
   void make_folder(const std::string& folder) override {
     std::error_code why;
     fs::create_directories(reach(folder), why);

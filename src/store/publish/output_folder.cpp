@@ -43,7 +43,17 @@ void OutputFolder::replace(const std::string& name, std::string_view bytes) {
 }
 
 void OutputFolder::replace_by(const std::string& name, const std::string& staged) {
-  move(staged, checked_path(name));
+  const std::string path = checked_path(name);
+  disk_->remove(options_.temporary);
+  std::string from = options_.temporary;
+  try {
+    disk_->link(staged, from);
+  } catch (const OtherDisk&) {
+    from = staged;
+  }
+  options_.before_renaming();
+  move(from, path);
+  disk_->remove(from);  // A rename does nothing if both names are of one file.
 }
 
 void OutputFolder::replace_other(const std::string& path, std::string_view bytes) {
@@ -83,6 +93,16 @@ void OutputFolder::copy(const std::string& from, std::uint64_t offset, const std
     }
     options_.before_renaming();
   });
+}
+
+bool OutputFolder::keep(const std::string& name, const std::string& path) {
+  if (!size(name)) return false;
+  try {
+    disk_->link(path_of(name), path);
+  } catch (const OtherDisk&) {
+    copy(path_of(name), 0, path);
+  }
+  return true;
 }
 
 bool OutputFolder::set_aside(const std::string& name, std::optional<std::uint64_t> length,

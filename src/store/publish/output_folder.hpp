@@ -33,8 +33,11 @@ class OutputFolder {
   /// At an offset of zero the log begins anew. Otherwise it must be that long already.
   void append(const std::string& name, std::uint64_t offset, std::string_view bytes);
   void replace(const std::string& name, std::string_view bytes);
-  /// With a file that is synced, which is gone afterwards.
+  /// With a file that is synced. That keeps its own name too, if the disk has hard links.
   void replace_by(const std::string& name, const std::string& staged);
+
+  /// Has `path` keep the file as it is now, if it exists.
+  bool keep(const std::string& name, const std::string& path);
 
   /// Moves what lies beyond `length` to the path `aside`. With no length the file itself goes. A
   /// second call leaves what the first has put there. Says whether there was anything.

@@ -36,4 +36,8 @@ std::optional<Progress> decode_progress(Bytes bytes) try {
   return std::nullopt;
 }
 
+std::optional<Progress> read_progress(Disk& job) {
+  return decode_progress(read_file(job, kProgressFile).value_or(""));
+}
+
 }  // namespace bellows::store

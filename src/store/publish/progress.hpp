@@ -27,5 +27,7 @@ struct Progress {
 Bytes encode(const Progress& progress);
 /// Nothing if the bytes are damaged.
 std::optional<Progress> decode_progress(Bytes bytes);
+/// Likewise if the file is absent.
+std::optional<Progress> read_progress(Disk& job);
 
 }  // namespace bellows::store

@@ -1,7 +1,9 @@
 #include "store/publish/publisher.hpp"
 
+#include <algorithm>
 #include <limits>
 #include <map>
+#include <set>
 #include <unordered_map>
 #include <utility>
 
@@ -9,6 +11,7 @@
 #include "base/hash.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/segment.hpp"
+#include "store/publish/rewind.hpp"
 #include "store/publish/staging.hpp"
 #include "wire/output.hpp"
 
@@ -17,6 +20,7 @@ namespace {
 
 using Entry = FileRecords::Entry;
 
+constexpr const char* kSupersededFolder = "superseded-files";
 constexpr std::size_t kMostBufferedBytes = 16 << 20;
 
 std::string temporary_of(std::uint64_t term) {
@@ -92,8 +96,11 @@ Publisher::Report Publisher::catch_up(Round round) {
     records = read_from_start();
     if (records->rewinds() > progress_.rewinds) rewind(*records, report);
     plan = make_plan(*records, true);
+    round = std::max(round, Round::kThorough);
   }
   publish(*records, std::move(plan), report);
+  if (round != Round::kRoutine) cut_foreign_ends(report);
+  versions_.tidy(round == Round::kLast);
   const Step needed_from =
       round == Round::kLast ? std::numeric_limits<Step>::max() : records->checkpoint();
   if (needed_from > 0) {
@@ -109,7 +116,8 @@ FileRecords Publisher::read_from_start() {
   check_in_office(*job_, term_);
   remove_predecessors_files();
   kinds_ = {};
-  progress_ = decode_progress(read_file(*job_, kProgressFile).value_or("")).value_or(Progress());
+  versions_ = {*job_, folder_};
+  progress_ = read_progress(*job_).value_or(Progress());
   FileRecords records(*job_, {}, progress_.place);
   // It is of another history, as when JOB has been put back from a copy.
   if (progress_.place != FileRecords::Bookmark() && !records.has_sought()) progress_ = {};
@@ -123,70 +131,24 @@ void Publisher::remove_predecessors_files() {
   }
 }
 
-/// Sets aside all that the new rewinds take back, and restores the versions that it had replaced.
 /// Nothing more is published until this is noted, so it can be done again.
 void Publisher::rewind(const FileRecords& records, Report& report) {
-  Progress next{.place = progress_.place, .rewinds = records.rewinds(), .logs = progress_.logs};
-  std::set<std::string> logs;
-  std::set<std::string> replaced;
-  std::set<std::string> standing_logs;
-  FileKinds kinds;
-  records.for_each([&](const Entry& entry) {
-    const wire::Event& record = entry.record;
-    const bool is_new = entry.rewind > progress_.rewinds;
-    const bool is_published = entry.place <= progress_.place;
-    // Only if the progress was lost can a later version be in place, and there is no other copy.
-    if (entry.rewind == 0 && is_staged(record) && replaced.contains(record.file()) &&
-        !job_->size(record.source()))
-      replaced.erase(record.file());
-    if ((entry.rewind == 0 && !is_published) || (entry.rewind > 0 && !is_new)) return;
-    if (!kinds.admit(record).empty()) return;
-    if (!is_new && is_append(record)) standing_logs.insert(record.file());
-    if (is_new && is_append(record)) logs.insert(record.file());
-    if (is_new && !is_append(record) && (is_published || seems_published(record)))
-      replaced.insert(record.file());
-    if (is_new && is_append(record) && is_published) {
-      std::uint64_t& length = next.logs[record.file()];
-      length -= std::min<std::uint64_t>(length, record.data().size());
-    }
-  });
-
-  const std::string aside = fmt::format("superseded-files/{}", next.rewinds);
+  Rewind rewind = plan_rewind(*job_, folder_, records, progress_);
+  const std::string aside = fmt::format("{}/{}", kSupersededFolder, rewind.after.rewinds);
   int moved = 0;
-  for (const std::string& name : logs) {
-    const auto length =
-        standing_logs.contains(name) ? std::optional(next.logs[name]) : std::nullopt;
-    if (!length) next.logs.erase(name);
-    moved += folder_.set_aside(name, length, aside + '/' + name) ? 1 : 0;
-  }
-  for (const std::string& name : replaced)
+  for (const std::string& name : rewind.cut_logs)
+    moved += folder_.set_aside(name, rewind.after.logs[name], aside + '/' + name) ? 1 : 0;
+  for (const std::string& name : rewind.gone) {
+    const auto restored = rewind.restored.find(name);
     moved += folder_.set_aside(name, std::nullopt, aside + '/' + name) ? 1 : 0;
+    if (restored != rewind.restored.end()) replace(restored->second, report);
+  }
   if (moved > 0) {
     report.notes.push_back(fmt::format(
         "what was written beyond the step that the job goes on from has been moved to {} ({} {})",
         aside, moved, moved == 1 ? "file" : "files"));
   }
-  restore(records, replaced, report);
-  note(std::move(next));
-}
-
-/// For a replacement, by a try that was interrupted.
-bool Publisher::seems_published(const wire::Event& record) const {
-  return folder_.size(record.file()) == record.bytes() &&
-         !(is_staged(record) && job_->size(record.source()));
-}
-
-/// Each of those names gets its last version that stands, of those that were published.
-void Publisher::restore(const FileRecords& records, const std::set<std::string>& names,
-                        Report& report) {
-  if (names.empty()) return;
-  std::map<std::string, wire::Event> versions;
-  records.for_each([&](const Entry& entry) {
-    if (entry.rewind == 0 && entry.place <= progress_.place && !is_append(entry.record) &&
-        names.contains(entry.record.file()))
-      versions[entry.record.file()] = entry.record;
-  });
-  for (const auto& [name, record] : versions) replace(record, true, report);
+  note(std::move(rewind.after));
 }
 
 Publisher::Plan Publisher::make_plan(const FileRecords& records, bool is_thorough) const {
@@ -210,11 +172,8 @@ Publisher::Plan Publisher::make_plan(const FileRecords& records, bool is_thoroug
 void Publisher::publish(const FileRecords& records, Plan plan, Report& report) {
   Progress next = progress_;
   next.place = std::max(next.place, records.last_place());
-  for (const std::string& name : plan.short_logs) {
-    next.logs.erase(name);
-    report.notes.push_back(
-        fmt::format("{} was missing or cut short, and has been rebuilt", folder_.path_of(name)));
-  }
+  for (const std::string& name : plan.short_logs) next.logs.erase(name);
+  std::vector<std::string> placed;
   Appends appends(folder_, next.logs);
   records.for_each([&](const Entry& entry) {
     const wire::Event& record = entry.record;
@@ -224,25 +183,43 @@ void Publisher::publish(const FileRecords& records, Plan plan, Report& report) {
       if (is_new && next.refusal.empty()) next.refusal = refusal;
     } else if (is_append(record)) {
       if (is_new || plan.short_logs.contains(record.file())) appends.add(record);
-    } else if (is_new) {
-      replace(record, --plan.replacements[hash_bytes(record.file())] == 0, report);
+    } else {
+      versions_.follow(record, is_new);
+      if (!is_new || --plan.replacements[hash_bytes(record.file())] > 0) return;
+      replace(record, report);
+      if (is_staged(record)) placed.push_back(record.source());
     }
   });
   appends.write();
+  for (const std::string& name : plan.short_logs) {
+    report.notes.push_back(fmt::format(
+        "{} was missing or cut short, and has been rebuilt{}", folder_.path_of(name),
+        next.logs[name] < progress_.logs.at(name) ? " from a history that lacks a part of it"
+                                                  : ""));
+  }
   note(std::move(next));
+  for (const std::string& source : placed) try_remove(*job_, source);
 }
 
-/// A staged file that is gone has been published by an earlier try, unless someone has removed it.
-void Publisher::replace(const wire::Event& record, bool is_newest, Report& report) {
-  if (!is_staged(record)) {
-    if (is_newest) folder_.replace(record.file(), record.data());
-  } else if (!is_newest) {
-    job_->remove(record.source());
-  } else if (job_->size(record.source()) == record.bytes()) {
-    folder_.replace_by(record.file(), record.source());
-  } else if (folder_.size(record.file()) != record.bytes()) {
-    report.notes.push_back(fmt::format("{} lacks its version of step {}, of which no copy is left",
-                                       folder_.path_of(record.file()), record.step()));
+/// A staged file that is gone has been published before, unless someone has removed it.
+void Publisher::replace(const wire::Event& record, Report& report) {
+  if (!is_staged(record)) return folder_.replace(record.file(), record.data());
+  if (job_->size(record.source()) == record.bytes())
+    return folder_.replace_by(record.file(), record.source());
+  if (const auto kept = versions_.find(record)) return folder_.replace_by(record.file(), *kept);
+  if (folder_.size(record.file()) == record.bytes()) return;
+  report.notes.push_back(fmt::format("{} lacks its version of step {}, of which no copy is left",
+                                     folder_.path_of(record.file()), record.step()));
+}
+
+/// As the code after run() may have added, or a later run of a job that has since been restored.
+void Publisher::cut_foreign_ends(Report& report) {
+  for (const auto& [name, length] : progress_.logs) {
+    const std::string aside = fmt::format("{}/foreign/{}.{}", kSupersededFolder, name, length);
+    if (!folder_.set_aside(name, length, aside)) continue;
+    report.notes.push_back(
+        fmt::format("{} ended in bytes that the history lacks, which have been moved to {}",
+                    folder_.path_of(name), aside));
   }
 }
 

@@ -3,11 +3,11 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "store/disk/disk.hpp"
+#include "store/publish/earlier_versions.hpp"
 #include "store/publish/file_kinds.hpp"
 #include "store/publish/file_records.hpp"
 #include "store/publish/output_folder.hpp"
@@ -28,7 +28,7 @@ class Publisher {
  public:
   enum class Round : std::uint8_t {
     kRoutine,
-    kThorough,  ///< Also rebuilds logs that nothing has been added to. A first round always does.
+    kThorough,  ///< Also mends logs that nothing has been added to. A first round always does.
     kLast,      ///< So does this. The job has finished, so nothing that is staged is needed.
   };
 
@@ -39,6 +39,9 @@ class Publisher {
 
   /// `term` has its segment of the history already.
   Publisher(std::shared_ptr<Disk> job, std::uint64_t term);
+  Publisher(const Publisher&) = delete;
+  Publisher& operator=(const Publisher&) = delete;
+  ~Publisher() = default;
 
   /// Publishes all that readers of the history are given now, durably. It may block, and throws
   /// Error when the disk fails. It can then be called again.
@@ -50,20 +53,20 @@ class Publisher {
   FileRecords read_from_start();
   void remove_predecessors_files();
   void rewind(const FileRecords& records, Report& report);
-  bool seems_published(const wire::Event& record) const;
-  void restore(const FileRecords& records, const std::set<std::string>& names, Report& report);
   Plan make_plan(const FileRecords& records, bool is_thorough) const;
   void publish(const FileRecords& records, Plan plan, Report& report);
-  void replace(const wire::Event& record, bool is_newest, Report& report);
+  void replace(const wire::Event& record, Report& report);
+  void cut_foreign_ends(Report& report);
   void note(Progress progress);
 
   std::shared_ptr<Disk> job_;
   std::uint64_t term_;
   OutputFolder folder_;
   Progress progress_;
-  /// Up to where `kinds_` has seen the history. Nothing at first, and after a failure.
+  /// Up to where the next two have seen the history. Nothing at first, and after a failure.
   std::optional<FileRecords::Bookmark> read_to_;
   FileKinds kinds_;
+  EarlierVersions versions_{*job_, folder_};
 };
 
 }  // namespace bellows::store

@@ -28,7 +28,7 @@ void Staging::stage(Disk& from, const std::string& path, Disk& to, Step step, st
   }
   record.set_source(staged);
   record.set_bytes(size);
-  record.set_crc32(fmt::format("{:08x}", FileCrc::finish(crc.partial(), size)));
+  record.set_crc32(crc.text(size));
 }
 
 bool is_staged_path(const std::string& path) {

@@ -1,0 +1,106 @@
+"""Libraries' files pass through the door, and what would be lost there is refused."""
+
+import gzip
+import subprocess
+import sys
+
+import h5py
+import numpy as np
+import pytest
+from harness import wait_until
+from harness.programs import ROOT
+from harness.workloads import ENDLESS
+from test_door import TILE, alone, home, suspend  # noqa: F401
+
+
+def misfiler(*words):
+    return (sys.executable, str(ROOT / "tests/programs/misfiler.py"), *map(str, words))
+
+
+def assert_libraries_wrote(folder, steps):
+    wanted = [str(step) for step in range(1, steps + 1)]
+    assert gzip.decompress((folder / "steps.gz").read_bytes()).decode().split() == wanted
+    assert (folder / "timings").read_text().split()[::2] == wanted
+    assert np.load(folder / "step.npy") == steps
+    assert len(list(folder.glob("tiles/*"))) == 8 and not (folder / "never written").exists()
+    for path in folder.glob("tiles/*"):
+        with h5py.File(path) as dump:
+            assert (dump["u"][...] == steps).all()
+
+
+def test_files_with_time_stamps_are_no_difference_between_two_runs(job, tmp_path):
+    run = alone(misfiler("libraries", 3), BELLOWS_FILES=str(tmp_path / "chosen"))
+    assert run.returncode == 0, run.stderr
+    assert_libraries_wrote(tmp_path / "chosen", 3)
+
+    job.run(1, misfiler("libraries", ENDLESS), tile=TILE)
+    wait_until((job.path / "files/timings").exists, "the first file")
+    job.add(2)
+    job.wait_steady(3)
+    job.release(job.status()["coordinator"])
+    suspend(job)
+    assert_libraries_wrote(job.path / "files", job.status()["checkpoint_step"])
+    assert not job.events.all("sick") + job.events.all("resize_abort") + job.events.all("fault")
+
+
+@pytest.mark.parametrize(
+    "habit, words",
+    [
+        (["name", "../settings.json"], "a part of it is empty, '.' or '..'"),
+        (["name", "/tmp/log"], "it begins with '/'"),
+        (["name", "dump/"], "a part of it is empty"),
+        (["name", ""], "it is empty"),
+        (["name", "a\nb"], "a control character"),
+        (["name", "x" * 201], "over 200 bytes"),
+        (["suffix"], "it wrote 'step.npy' beside the path from replace(\"step\")"),
+        (["folder"], "'store.zarr' a folder"),
+        (["twice"], "ask for a new path each time"),
+        (["mapped"], 'left the file from replace("map") open'),
+        (["kernel-opens"], 'left the file from append("log") open'),
+        (["any-box"], "write files in a phase without that"),
+        (["large-log", 25], 'over 24 MiB at once through append("large")'),
+        (["both", 5], "'log' both with append() and replace()"),
+    ],
+    ids=lambda value: value[0] if isinstance(value, list) else "",
+)
+def test_what_would_be_lost_or_go_astray_is_refused(habit, words):
+    run = alone(misfiler(*habit))
+    assert run.returncode == 1 and words in run.stderr
+
+
+@pytest.mark.parametrize("steps", [4, ENDLESS])
+def test_a_name_of_both_kinds_fails_a_job_until_it_is_amended(job, steps):
+    for command in (["--", *misfiler("both", steps)], []):
+        runner = job.spawn("run", *command, nodes=1, threads=1, tile=TILE if command else None)
+        assert runner.wait() == 1 and "'log' both with append() and replace()" in runner.stderr
+        assert (job.path / "files/log").read_text() == "xxx"
+    job.command("amend", "--", *misfiler("none"))
+    assert job.run(1).wait() == 0
+
+
+def test_a_large_file_does_not_pass_through_the_history(job):
+    assert job.run(2, misfiler("large", 100), tile=TILE).wait() == 0
+    written = np.fromfile(job.path / "files/large", np.uint8).reshape(100, -1)
+    assert (written == np.arange(100)[:, None]).all()
+    assert sum(path.stat().st_size for path in job.path.glob("events/*")) < 2**20
+
+
+def test_a_job_without_room_for_a_large_file_stops_and_can_go_on(job, small_disk):
+    folder, resize = small_disk
+    resize("2m")
+    job.create(1, misfiler("large", 4), tile=TILE)
+    (job.path / "staged").symlink_to(folder)
+    runner = job.run(1)
+    assert runner.wait() == 1 and "'large' cannot be stored" in runner.stderr
+    resize("20m")
+    assert job.run(1).wait() == 0
+    assert (job.path / "files/large").stat().st_size == 4 << 20
+
+
+def test_a_compiled_kernel_is_told_where_to_write_files(tmp_path):
+    script = (ROOT / "examples/heat_numba.py").read_text()
+    (tmp_path / "script.py").write_text(
+        script.replace("    spread(tile.", '    tile.append("log")\n    spread(tile.')
+    )
+    run = subprocess.run([sys.executable, tmp_path / "script.py", "32", "2"], capture_output=True)
+    assert run.returncode == 1 and b"a compiled kernel cannot write a file" in run.stderr
