@@ -34,6 +34,44 @@ The tool no longer starts with SIGTERM ignored, which [hung its monitors](bugs/a
 
 **Not tried:** Docker and Apptainer themselves. The tests use shells, pipes, `timeout` and `taskset`.
 
+## One environment
+
+**The problem.** Each node's program inherited the variables of whatever started it. A resume from another shell [mixed two computations](bugs/a-result-can-depend-on-the-environment.md), and no check sees a variable that matters only on the third day.
+
+| Option | Verdict |
+|---|---|
+| Compare the variables, and refuse a node that differs | Every node differs: in `SLURM_*`, `HOSTNAME`, `SSH_*` |
+| Compare those that the program reads | Python reads all of them, and `environ` cannot be watched |
+| Give every node the record | Chosen. Nothing is refused, and nothing can differ |
+
+- The record is a file of its own, and not in the settings, which travel in messages and show in reports. It has a checksum and mode 0600.
+- `--unchecked` matches a variable only by its whole name. A pattern such as `'*'` is meant for files, and would otherwise free every variable.
+- `amend` names the variables that differ, without their values. An amendment from a shell that lacks a setting is the one way left to change the result by accident, so it counts as a change even if only `OLDPWD` differs. A list of harmless names would be a guess.
+- What the runtime itself reads, such as `BELLOWS_SKEW`, comes in the node's options, and is set only after `main()` has reached `run()`.
+
+The tests make one node sick by some thirty variables. The harness names them all for every job, and `test_environment.py` turns that off.
+
+## The code after run()
+
+**The problem.** Every process ran that code, and all but one only "rehearsed" it, with their changes faked. Lines that a rehearsal wrote were sorted into records and footers by their shape. To run it again, the last iteration was replayed for the sake of the variables that it had set.
+
+**The rule.** `run()` returns in one process, which is new.
+
+| Option | Verdict |
+|---|---|
+| Let it return on the finishing node | A seccomp filter cannot be lifted, so its commands would die. It would also see what only that node has in memory |
+| Let the node `exec` itself | Nobody is left to see how the code ends. Exit handlers [miss `_exit`](bugs/a-bare-exit-counted-as-cut-off.md) and [`exec`](bugs/exec-after-run-counts-as-cut-off.md) |
+| Let `bellows` start it | `bellows node` has become the program, and is gone |
+| The node starts it as a child, from a thread older than the filter, and waits | Chosen. The wait status is the verdict |
+
+Each attempt takes a number by creating a file exclusively, so the node and a `bellows run` cannot both make the first. A process shows that it is at work as nodes do, by a lock and a beat. `run` makes the first attempt itself if no node has. It makes a later one only when asked again, since the code may have done half of its work.
+
+Other processes end by `_Exit`, since a destructor that writes a summary is code after `run()` too. They call the hooks of gcov, gprof and the leak checker first. A preloaded profiler that writes at exit loses its output there, so use one that works from outside, by `--wrap`.
+
+**Alone, there is no new process.** A restart would read a piped deck twice, double a long `main()`, and kill a notebook or a test runner that calls `run()`.
+
+**Cost.** Every job runs `main()` once more at its end, even if nothing follows `run()`. Nobody can know that beforehand.
+
 ## What became of the tests
 
 | Old test | Now |
@@ -47,3 +85,10 @@ The tool no longer starts with SIGTERM ignored, which [hung its monitors](bugs/a
 | Scripts that failed, hung or killed a node, in `test_slurm.py`, `test_slurm_faults.py` and `test_commands_end.py` | The same shell, given to `--wrap` |
 | Scripts that held a program up, in `test_one_writer.py`, `test_exits.py` and `test_lifecycle.py` | The same shell, run in the program by `tests/programs/prelude.cpp` |
 | The Python case of `test_a_colleague_who_has_read_the_settings_has_no_code_run` | A Python program in place of a Python wrapper |
+| `test_environment.py`: a resume without the variable was refused, or was wrong | It now finishes, with the digest of a run alone |
+| `test_closing_work.py` | Ported to `test_after_run.py`, with `closer` in place of `steward`, and the same results |
+| `test_closing_code_that_is_run_again_has_the_loops_last_value` | Ported to the final globals: `test_what_was_cut_off_is_reported_and_can_be_run_again` |
+| `test_stopping_run_leaves_no_process_and_a_job_to_resume` | After SIGINT or SIGTERM it now demands a suspended job |
+| `test_a_leaver_*` and `test_what_may_be_a_footer_is_kept_beside_the_file`, of `test_output_habits.py` | The loop's own buffer is a change to the program's memory, and is refused. No leaver runs the code after `run()`: `test_it_does_not_run_at_create_nor_for_a_release_or_a_suspension` |
+| `test_or_without_a_log_that_may_go` | Its check is gone. The door rebuilds a log that has been moved away |
+| The case `closes` of `test_so_does_one_made_before_the_first_write` | **Weaker.** A copy's code after `run()` is no longer kept from the original's folder, just as that of a second job in the folder never was. The manual says so |

@@ -23,6 +23,7 @@ CREATE_OPTIONS = {
 def create_arguments(scenario, bellows, program):
     tiling = scenario.tiling_options(bellows)
     options = ["--nodes", scenario.nodes, *scenario.create_options, *tiling]
+    options += ["--unchecked", "WAVE_SLOWDOWN"]
     return [*options, "--", program, *scenario.answer_arguments(), *scenario.cost_arguments()]
 
 

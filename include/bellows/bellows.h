@@ -199,8 +199,12 @@ bool bellows_must_return(void);
  * waiting in one thread. So each gets a value of its own for that key, which is null at first. */
 void bellows_keep_with_loop(bellows_program* program, unsigned key);
 
-/* Runs `body` for as long as it returns true. Frees the program, and gives the exit status. */
+/* Runs `body` for as long as it returns true. Frees the program, and gives the exit status. In a
+ * job it returns only once, with zero, in a new process that is started when the job has finished.
+ */
 int bellows_run(bellows_program* program, bellows_body* body, void* data);
+/* As the loop has left them in the last bellows_run(). Null unless that has given zero. */
+const void* bellows_final_globals(void);
 
 /* ---- In a kernel. `type` must be the field's. */
 

@@ -8,6 +8,7 @@
 #include <initializer_list>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <type_traits>
 #include <utility>
@@ -24,7 +25,8 @@
 namespace bellows {
 
 namespace node {
-int run_program(std::shared_ptr<const grid::Definition> definition);
+int run_program(std::shared_ptr<const grid::Definition> definition,
+                std::optional<std::string>& final_globals);
 }
 
 struct NoGlobals {};
@@ -226,8 +228,16 @@ class Program {
   }
 
   /// Runs as a node of a job if `bellows` started this process, and otherwise runs the whole job
-  /// here on one thread. Returns the exit status.
-  [[nodiscard]] int run() const { return node::run_program(definition()); }
+  /// here on one thread. Returns the exit status. In a job it returns only once, with zero, in a
+  /// new process that is started when the job has finished.
+  [[nodiscard]] int run() const { return node::run_program(definition(), final_globals_); }
+
+  /// As the loop has left them. Only for after run() has returned zero.
+  Globals final_globals() const {
+    if (!final_globals_)
+      throw std::logic_error("there are no final globals until run() has succeeded");
+    return detail::from_bytes<Globals>(*final_globals_);
+  }
 
  private:
   friend grid::Definition& detail::definition_of<>(Program&);
@@ -247,6 +257,7 @@ class Program {
   }
 
   grid::Definition definition_;
+  mutable std::optional<std::string> final_globals_;
 };
 
 }  // namespace bellows

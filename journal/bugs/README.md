@@ -15,7 +15,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
 - [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
-- [A late decision can depend on environment variables that a resume lacks](a-result-can-depend-on-the-environment.md).
 - [Nodes share a scratch file that `main()` reads through a pipe](a-scratch-model-was-half-made.md), and can get half a model.
 - [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles several ways of making a model in steps.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
@@ -142,6 +141,8 @@ Each departs from promise 5, and costs only time.
 
 ## Fixed
 
+- [SIGTERM to `bellows run` threw the save away](a-signal-to-run-dropped-the-save.md)
+- [A result could depend on the environment of a resume](a-result-can-depend-on-the-environment.md)
 - [`export` replaced the job's own input](export-replaced-the-jobs-input.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)
 - [A launch script's monitor ignored SIGTERM](a-scripts-monitor-ignores-sigterm.md)

@@ -10,7 +10,8 @@ The developer of the checks on files found it by reading.
 
 **Cost.** A resume waits for the probe.
 
-**Tests.** `tests/e2e/test_environment.py`, of which the second is expected to fail.
+**What that left.** The probe does not reach a late decision, and a job whose nodes had all died was not probed. To hold every variable that a program reads fixed would have refused each node that logs its host or its Slurm job. And Python reads them all.
 
-**Still open** for what the probe does not reach, such as a late decision, an output's size or the loop's bare system calls, and for a job whose nodes all died.
-To hold every variable that a program reads fixed would refuse each node that logs its host, its Slurm job or its `TMPDIR`. And Python reads them all.
+**Second fix.** Nothing is compared. [Every node is given the environment that `create` had](../launching.md#one-environment). A folder's listing is [an input](../../docs/one-computation.md#input-files).
+
+**Tests.** `tests/e2e/test_environment.py`.

@@ -23,3 +23,9 @@ def refuse_other_thread() -> None:
     if IS_FOR_JOB and threading.current_thread() is not threading.main_thread():
         print("a job must call run() on Python's main thread", file=sys.stderr, flush=True)
         os._exit(1)
+
+
+def forget_job() -> None:
+    """After run(), so that no command which is given `os.environ` takes itself for the job's."""
+    for name in "BELLOWS_KEPT_INPUTS", "BELLOWS_CLOSE":
+        os.environ.pop(name, None)

@@ -15,7 +15,7 @@ from bellows.handles import Box, Edge, Field, Halo, Phase, Reduction, TileList, 
 from bellows.loop import Loop
 from bellows.modes import Modes
 from bellows.tile import Halos, Tile
-from bellows.values import array_at, record_of
+from bellows.values import Globals, array_at, record_of
 
 T = TypeVar("T")
 Kernel = Callable[[Tile], None]
@@ -48,6 +48,7 @@ class Program:
         "_address",
         "_dimensions",
         "_globals_type",
+        "_final_globals",
         "_functions",
         "_callbacks",
         "_to_compile",
@@ -74,6 +75,7 @@ class Program:
         self._address = native.create(len(shape), native.Triple(*self._triple(shape)), wraps)
         first = record_of(globals or {})
         self._globals_type = first.dtype
+        self._final_globals: np.ndarray[Any, Any] | None = None
         if first.nbytes > 0:
             room = native.add_globals(self._program, first.nbytes)
             array_at(room, (), first.dtype, True)[...] = first
@@ -249,7 +251,8 @@ class Program:
 
     def run(self, body: Callable[[Loop], bool]) -> None:
         """Calls `body` for as long as it returns true: as a node, or alone if `bellows` did not
-        start the script. Raises SystemExit, unless it has run alone and to the end."""
+        start the script. A failure raises SystemExit. In a job it returns only once, in a new
+        process that is started when the job has finished."""
         program, self._address = self._program, None
         for stream in (sys.stdout, sys.stderr):
             stream.flush()
@@ -277,8 +280,20 @@ class Program:
                 status = native.run(program, callback, None)
             finally:
                 self._watch.release()
-        if status != 0 or launch.IS_FOR_JOB:
+        if status != 0:
             sys.exit(status)
+        launch.forget_job()
+        self._final_globals = np.zeros((), self._globals_type)
+        if self._final_globals.nbytes > 0:
+            last = array_at(native.final_globals(), (), self._globals_type, False)
+            self._final_globals[...] = last
+
+    @property
+    def final_globals(self) -> Globals:
+        """As the loop has left them."""
+        if self._final_globals is None:
+            raise RuntimeError("there are no final globals until run() has returned")
+        return Globals(self._final_globals)
 
     @property
     def _program(self) -> int:

@@ -26,6 +26,7 @@ module bellows
     type(c_ptr), private :: handle = c_null_ptr
   contains
     procedure :: globals, field, list, mirror, extend, edge, tiles, start, load
+    procedure, nopass :: final_globals => bellows_final_globals  ! After run, for c_f_pointer.
     procedure :: sum => add_sum
     procedure :: min => add_min
     procedure :: max => add_max
@@ -365,17 +366,19 @@ contains
     call bellows_stop_after(program%handle, int(steps, c_int64_t))
   end subroutine
 
-  ! Runs `body` for as long as it gives .true., and then ends the process. It does not return,
-  ! because a node that is released comes here too, and the job goes on without it.
+  ! Runs `body` for as long as it gives .true. A failure ends the process. In a job it returns only
+  ! once, in a new process that is started when the job has finished.
   subroutine run(program, body)
     class(bellows_program), intent(in) :: program
     procedure(body_type) :: body
     integer :: state(seed_words)
+    integer(c_int) :: status
     ! The first look may ask the system for a seed, which a confined copy of the process cannot.
     call look_at_generator(state)
     call add_callback()
     latest%body => body
-    call c_exit(bellows_run(program%handle, c_funloc(call_body), c_loc(latest)))
+    status = bellows_run(program%handle, c_funloc(call_body), c_loc(latest))
+    if (status /= 0) call c_exit(status)
   end subroutine
 
   subroutine add_callback()

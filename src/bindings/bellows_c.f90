@@ -208,6 +208,9 @@ module bellows_c
       type(c_ptr), value :: program
       integer(c_int64_t), value :: steps
     end subroutine
+    type(c_ptr) function bellows_final_globals() bind(c)
+      import
+    end function
     integer(c_int) function bellows_run(program, body, data) bind(c)
       import
       type(c_ptr), value :: program, data

@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/own_data.hpp"
 #include "bellows/hdf5.hpp"
 #include "bindings/c_program.hpp"
 #include "bindings/derived_type.hpp"
@@ -325,6 +326,9 @@ void bellows_keep_with_loop(bellows_program* program, unsigned key) {
   program->key_of_loop = key;
 }
 
+/// They outlive their program.
+[[BELLOWS_OWN_DATA]] static std::unique_ptr<Globals> final_globals;
+
 int bellows_run(bellows_program* program, bellows_body* body, void* data) {
   const std::shared_ptr<bellows_program> owner(program);
   require(program, body != nullptr, "the loop's body is null");
@@ -346,5 +350,12 @@ int bellows_run(bellows_program* program, bellows_body* body, void* data) {
     loop.hand_in_globals();
     return goes_on;
   };
-  return node::run_program({owner, &program->definition});
+  std::optional<std::string> last;
+  const int status = node::run_program({owner, &program->definition}, last);
+  final_globals = last ? std::make_unique<Globals>(*last) : nullptr;
+  return status;
+}
+
+const void* bellows_final_globals(void) {
+  return final_globals ? final_globals->data() : nullptr;
 }

@@ -22,6 +22,7 @@
 #include "grid/program.hpp"
 #include "node/amended_deposits.hpp"
 #include "node/before_libraries.hpp"
+#include "node/closing.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/main_files.hpp"
@@ -35,8 +36,6 @@
 #include "node/process.hpp"
 #include "node/solo.hpp"
 #include "node/state/guard.hpp"
-#include "node/state/stream_formats.hpp"
-#include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
@@ -183,77 +182,56 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   return EXIT_FAILURE;
 }
 
-/// The code after run() may use what that has left in the program's variables.
-void replay_last_iteration(const grid::Definition& definition, const wire::Settings& job,
-                           const std::shared_ptr<store::Disk>& disk) {
-  const auto manifests = store::Checkpoints(disk).list().manifests;
-  const auto last = std::ranges::find_if(manifests, [&](const wire::Manifest& manifest) {
-    return !store::is_disowned(manifest, job);
-  });
-  Inputs* const inputs = watched_inputs();
-  if (inputs == nullptr || last == manifests.end() || !last->cursor().finished())
-    throw Error("the code after run() cannot be run again without the job's final checkpoint");
-  auto own = std::make_shared<grid::Definition>(definition);
-  own->takeover = grid::takeover_of(job.computation());
-  const auto engine = grid::make_engine(std::move(own), job.schema());
-  const wire::Cursor& end = last->cursor();
-  stream_formats::keep();
-  inputs->turns().watch([](const std::string&) { return false; });
-  inputs->turns().begin_repeat(/*is_unwinding=*/false);
-  engine->take_over(end.step(), end.globals(), end.trail(), grid::chapters_in(end.chapters()));
-  inputs->turns().drop_repeat();
+int be_node(const std::shared_ptr<const grid::Definition>& definition, const Options& options,
+            const void* frame) {
+  if (options.closing_attempt > 0) return run_closing_process(options, options.closing_attempt);
+  const auto guard = std::make_shared<StateGuard>(definition, frame);
+  const auto node = [&] { return run_node(definition, guard, options); };
+  return guard->has_main_set_thread_locals() ? spare_main_thread(node) : node();
 }
 
-Ending close_job(const grid::Definition& definition, const std::string& folder) {
-  const auto disk = store::posix_disk(folder);
-  const std::optional<wire::Settings> job = store::read_settings(*disk);
-  if (!job) throw Error("{} holds no job", folder);
-  if (const auto difference = find_difference(definition, *job, disk))
-    throw Error("{}", *difference);
-  replay_last_iteration(definition, *job, disk);
-  return {EXIT_SUCCESS, [] {}};
-}
-
-Ending play_part(const std::shared_ptr<const grid::Definition>& definition, Inputs* inputs,
-                 const void* frame) try {
+/// Gives the final globals. Of a job's processes, it returns only in the closing one.
+std::string play_part(const std::shared_ptr<const grid::Definition>& definition,
+                      const void* frame) {
   if (const auto tile = take_variable(kDescribeVariable))
-    return {describe_self(*definition, *tile)};
+    exit_without_returning(describe_self(*definition, *tile));
+  Inputs* const inputs = watched_inputs();
   if (inputs != nullptr) inputs->end_main();
-  if (const auto job = take_variable(kVerifyVariable)) return {verify_self(definition, *job)};
-  if (const auto job = take_variable(kCloseVariable)) return close_job(*definition, *job);
-  if (const auto options = take_variable(kNodeVariable)) {
-    const auto guard = std::make_shared<StateGuard>(definition, frame);
-    Ending ending;
-    const auto node = [&] {
-      ending = run_node(definition, guard, decode_options(*options));
-      return ending.exit_code;
-    };
-    ending.exit_code = guard->has_main_set_thread_locals() ? spare_main_thread(node) : node();
+  if (const auto job = take_variable(kVerifyVariable))
+    exit_without_returning(verify_self(definition, *job));
+  if (const auto options = take_variable(kNodeVariable))
+    exit_without_returning(be_node(definition, decode_options(*options), frame));
+  if (const auto options = take_variable(kCloseVariable)) {
+    std::string globals = begin_closing(*definition, decode_options(*options));
     if (inputs != nullptr) inputs->kept().leave_private_copies();
-    return ending;
+    return globals;
   }
-  run_solo(definition, frame);
-  return {EXIT_SUCCESS};
-} catch (const std::exception& error) {
-  fmt::print(stderr, "bellows: {}\n", message_for(error));
-  return {EXIT_FAILURE};
+  return run_solo(definition, frame);
 }
 
 }  // namespace
 
 // The argument lies among the caller's variables, which are watched, so it is not moved from.
 // NOLINTNEXTLINE(performance-unnecessary-value-param)
-int run_program(std::shared_ptr<const grid::Definition> definition) {
+int run_program(std::shared_ptr<const grid::Definition> definition,
+                std::optional<std::string>& final_globals) {
   if (std::get_terminate() == report_uncaught_error) std::set_terminate(usual_terminate);
   grid::set_traps_aside();
   give_threads_large_stacks();
   lend_drafts();
-  Inputs* const inputs = watched_inputs();
-  unsetenv(kKeptInputsVariable);
+  watched_inputs();  // It reads these two.
+  const bool is_of_job = take_variable(kKeptInputsVariable).has_value();
   unsetenv(kEarlierFolderVariable);
-  Ending ending = play_part(definition, inputs, __builtin_frame_address(0));
-  if (inputs != nullptr) inputs->end_run(ending.exit_code, std::move(ending.wait_for_others));
-  return ending.exit_code;
+  try {
+    // The runtime's own follow the program's.
+    final_globals = play_part(definition, __builtin_frame_address(0))
+                        .substr(0, definition->first_globals.size());
+    return EXIT_SUCCESS;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "bellows: {}\n", message_for(error));
+    if (is_of_job) exit_without_returning(EXIT_FAILURE);
+    return EXIT_FAILURE;
+  }
 }
 
 }  // namespace bellows::node

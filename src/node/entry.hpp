@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
 
 namespace bellows::grid {
 struct Definition;
@@ -27,13 +29,15 @@ inline constexpr const char* kPremiseVariable = "BELLOWS_PREMISE";
 inline constexpr const char* kHandOnVariable = "BELLOWS_HAND_ON";
 /// It may try that very superstep, since its phases seem to be the same.
 inline constexpr const char* kAlikeVariable = "BELLOWS_ALIKE";
-/// How it has only the code after run() done in earnest, for the finished job in this folder.
+/// How a node starts the closing process: see closing.hpp. The variable holds the node's options.
 inline constexpr const char* kCloseVariable = "BELLOWS_CLOSE";
 inline constexpr int kDescriptionDescriptor = 3;
 
 /// What a program's main ends in. As the environment says, it describes the program, runs as one
-/// node of a job (options.hpp), or else runs the whole program in this process. Returns the exit
-/// code, having printed one line if that is not zero.
-int run_program(std::shared_ptr<const grid::Definition> definition);
+/// node of a job (options.hpp), or else runs the whole program in this process. It returns only
+/// then, or in a job's closing process. It gives the exit code, and either sets `final_globals` or
+/// prints one line.
+int run_program(std::shared_ptr<const grid::Definition> definition,
+                std::optional<std::string>& final_globals);
 
 }  // namespace bellows::node

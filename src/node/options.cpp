@@ -10,8 +10,9 @@ namespace bellows::node {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Options, job, computation, name, listen,
                                                 bulk_listen, host_id, rack, scratch, threads, lanes,
                                                 memory_bytes, memory_allowance_bytes, link_mbit,
-                                                preemptible, metrics, trace, wrap, resumes_term,
-                                                resumes_holds, patience_s)
+                                                preemptible, metrics, trace, wrap, variables,
+                                                closing_attempt, resumes_term, resumes_holds,
+                                                patience_s)
 
 bool is_address(const std::string& metrics) {
   return metrics.find(':') != std::string::npos && metrics.find('/') == std::string::npos;

@@ -1,11 +1,17 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 
 namespace bellows::node {
+
+/// The runtime takes these from the command that starts a node, and not from the job's environment.
+inline constexpr std::array kRuntimesVariables{"BELLOWS_SKEW", "ETCDCTL_CACERT", "ETCDCTL_CERT",
+                                               "ETCDCTL_KEY"};
 
 /// How one node runs. What is empty or zero gets its default when the node starts. Paths must be
 /// absolute, since the program runs in the job's directory.
@@ -28,6 +34,9 @@ struct Options {
   std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
   std::string trace;    ///< A file or folder for a Chrome trace.
   std::string wrap;     ///< For `bellows`: the start of a shell command that starts the node.
+  std::map<std::string, std::string> variables;  ///< Those of kRuntimesVariables that are set.
+  /// Above zero, the job has finished, and the process only makes that attempt: see AfterRun.
+  std::uint32_t closing_attempt = 0;
   std::uint64_t resumes_term = 0;  ///< As in protocol::NodeConfig, and so is the next.
   std::uint64_t resumes_holds = 0;
   double patience_s = 0;  ///< wire::joiners_patience(), for before JOB has been read.

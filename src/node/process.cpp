@@ -18,6 +18,7 @@
 #include "ledger/directory.hpp"
 #include "ledger/members.hpp"
 #include "net/tcp.hpp"
+#include "node/closing.hpp"
 #include "node/crash.hpp"
 #include "node/door.hpp"
 #include "node/drafts.hpp"
@@ -105,38 +106,20 @@ class Process {
     for (const std::string& what : shortcomings(options)) log_->info("warning: {}", what);
   }
 
-  Ending run() {
+  int run() {
     wait_for_first_ledger();
     // Once, since the node may have to join again while its link is down.
     listen_ = address_to_listen_on(options_.listen, job_);
     bulk_listen_ = address_to_listen_on(options_.bulk_listen, job_);
     housekeeper_.look_after(shelf_);
     for (bool is_rejoining = false;; is_rejoining = true) {
-      if (const std::optional<int> code = live_once(is_rejoining))
-        return {*code, wait_for_others()};
+      if (const std::optional<int> code = live_once(is_rejoining)) return *code;
     }
   }
 
- private:
-  /// `bellows run` stays among those who are at work.
-  std::function<void()> wait_for_others() const {
-    if (!has_finished_job_) return nullptr;
-    return [job = job_, settings = settings_] {
-      const Seconds give_up = steady_seconds() + kWaitForOthers;
-      const auto is_parent = [parent = fmt::format("process {} ", getppid())](const auto& other) {
-        return other.who.starts_with(parent);
-      };
-      try {
-        const Lookout lookout(job.way() / kRunnersFolder, settings);
-        do {
-          sleep_for(kWaitForTasksAtExit);
-        } while (!std::ranges::all_of(lookout.guess(), is_parent) && steady_seconds() < give_up);
-      } catch (const Error&) {
-        sleep_for(kWaitForOthers);
-      }
-    };
-  }
+  bool has_finished_job() const { return has_finished_job_; }
 
+ private:
   std::shared_ptr<const grid::Definition> with_all_checks(
       std::shared_ptr<const grid::Definition> plain,
       const std::shared_ptr<StateGuard>& guard) const {
@@ -394,8 +377,7 @@ class Process {
     if (idle) return code;
     housekeeper_.finish();
     scratch_.remove();
-    std::fflush(nullptr);
-    std::_Exit(code);
+    exit_without_returning(has_finished_job_ ? run_closing_process(options_, 1) : code);
   }
 
   const net::Doorbell& doorbell_;
@@ -430,17 +412,18 @@ class Process {
 
 }  // namespace
 
-Ending run_node(std::shared_ptr<const grid::Definition> definition,
-                const std::shared_ptr<StateGuard>& guard, const Options& options) {
+int run_node(std::shared_ptr<const grid::Definition> definition,
+             const std::shared_ptr<StateGuard>& guard, const Options& options) {
   watch_tls_allocations();
   raise_file_limit();
   watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
   watchdog::must_not_hang(options.patience_s);
-  Ending ending = Process(std::move(definition), guard, options).run();
-  std::fflush(nullptr);
-  // What the program does after its run is its own affair, until its machine is asked for.
-  watchdog::holds_nothing(ending.exit_code, "the node has ended, and the program was still busy");
-  return ending;
+  for (const auto& [name, value] : options.variables) setenv(name.c_str(), value.c_str(), 1);
+  auto process = std::make_unique<Process>(std::move(definition), guard, options);
+  const int exit_code = process->run();
+  const bool has_finished_job = process->has_finished_job();
+  process.reset();  // The code after run() may need its memory.
+  return has_finished_job ? run_closing_process(options, 1) : exit_code;
 }
 
 }  // namespace bellows::node

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "bellows/detail/definition.hpp"
@@ -10,17 +9,11 @@ namespace bellows::node {
 
 class StateGuard;
 
-struct Ending {
-  int exit_code = 0;
-  /// Empty unless this node has finished the job. It gives the others a few seconds to exit.
-  std::function<void()> wait_for_others = nullptr;
-};
-
 /// Runs this process as a node of a job, one incarnation after another, until it is released or
-/// the job ends. If a task is still running then, it exits the process
-/// itself, since the task may use what the caller is about to destroy. Throws Error if the node
-/// cannot start.
-Ending run_node(std::shared_ptr<const grid::Definition> definition,
-                const std::shared_ptr<StateGuard>& guard, const Options& options);
+/// the job ends. The node that finishes the job then sees to the code after run(). Gives the exit
+/// code. If a task is still running, it exits the process itself, since the task may use what the
+/// caller is about to destroy. Throws Error if the node cannot start.
+int run_node(std::shared_ptr<const grid::Definition> definition,
+             const std::shared_ptr<StateGuard>& guard, const Options& options);
 
 }  // namespace bellows::node

@@ -107,7 +107,7 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
                         max_nodes);
 }
 
-void run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
+std::string run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
   grid::validate(*definition);
   grid::check_in_copy = check_in_sandbox;
   const auto guard = std::make_shared<StateGuard>(definition, frame);
@@ -138,6 +138,8 @@ void run_solo(std::shared_ptr<const grid::Definition> definition, const void* fr
     if (bystander) check_tiles_ahead(run);
   }
   fmt::print("digest {}\n", run.digest());
+  std::fflush(stdout);  // Fortran and Python print by buffers of their own.
+  return run.decision().globals;
 }
 
 }  // namespace bellows::node

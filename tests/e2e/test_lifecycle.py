@@ -34,7 +34,11 @@ def test_stopping_run_leaves_no_process_and_a_job_to_resume(running, assert_exac
     wait_until(lambda: not any(map(is_alive, pids)), "every process to end", timeout=10)
 
     status = job.status()
-    assert status["state"] == "recovering" and "nothing is running" in status["note"]
+    if number == signal.SIGKILL:
+        assert status["state"] == "recovering" and "nothing is running" in status["note"]
+    else:
+        assert status["state"] == "suspended" and status["checkpoint_step"] >= checkpoint
+        checkpoint = status["checkpoint_step"]
     mark = job.events.mark()
     job.run(3)
     rollback = job.events.wait("rollback", after=mark)

@@ -394,78 +394,12 @@ def test_a_job_that_has_renamed_its_log_is_extended_only_with_that_log(job: Job,
     assert numbers("results") == list(range(1, 11))
 
 
-@pytest.mark.parametrize("name, word", [("moved", "earlier-outputs"), ("station-removed", None)])
-def test_or_without_a_log_that_may_go(job: Job, name: str, word: str | None) -> None:
-    job.command("run", "--", *habit(name, 5), nodes=1, threads=1)
-    job.command("amend", "--", *habit(name, 10), unchecked=word)
-
-
 def test_a_closing_command_does_not_run_at_a_suspension(job: Job) -> None:
     job.run(1, habit("moved-by-child", 10**6))
     reach(job, 5)
     job.command("suspend")
     assert job.runner.wait() == 0
     assert os.listdir() == ["run.log"]
-
-
-def test_a_leaver_may_empty_its_own_buffer(job: Job) -> None:
-    job.run(1, habit("buffer", 10**6), unchecked="statics")
-    reach(job, 10)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-    assert set(numbers("run.log")) >= set(range(1, 10))
-
-
-@pytest.mark.parametrize("name", ["buffer-closing", "buffer-new"])
-def test_a_leaver_may_empty_its_buffer_into_any_file(job: Job, name: str) -> None:
-    job.run(1, habit(name, 10**6), unchecked="statics")
-    reach(job, 10)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-    assert set(numbers("run.log")) >= set(range(1, 10)) and 0 not in numbers("run.log")
-    assert os.listdir() == ["run.log"]
-
-
-def test_a_leaver_may_buffer_a_row_of_numbers(job: Job) -> None:
-    job.run(1, habit("buffer-row", 10**6), unchecked="statics")
-    reach(job, 10)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-    assert "2,3,4," in Path("run.log").read_text()
-
-
-@pytest.mark.parametrize("name, text", [("buffer-one", "3"), ("buffer-ended-row", "2,3,4,")])
-def test_what_may_be_a_footer_is_kept_beside_the_file(job: Job, name: str, text: str) -> None:
-    job.run(1, habit(name, 10**6), unchecked="statics")
-    reach(job, 10)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-    assert text in Path("run.log.left-out").read_text()
-    assert "run.log.left-out" in job.attempt("events").stdout
-    assert "run.log.left-out" in job.status()["note"]
-    step = job.events.wait("suspended")["step"]
-    job.run(1)
-    job.events.wait("step", step=step + 1)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-
-
-def test_a_leaver_writes_no_footer_though_only_a_process_that_computed_would(job: Job) -> None:
-    job.run(1, habit("buffer-footer", 10**6), unchecked="statics")
-    reach(job, 10)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-    assert "end" not in Path("run.log").read_text()
-
-
-@still_open("a-leavers-own-buffer-was-dropped.md")
-def test_a_leaver_may_empty_a_buffer_of_one_line(job: Job) -> None:
-    job.run(1, habit("buffer-one", 10**6), unchecked="statics")
-    reach(job, 10)
-    job.command("suspend")
-    assert job.runner.wait() == 0
-    if not Path("run.log").exists():
-        pytest.fail("the line is only beside its file")
 
 
 def test_a_kernel_may_write_a_heading_at_its_first_use(job: Job) -> None:

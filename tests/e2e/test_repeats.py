@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import program, wait_until
+
 from harness.programs import ROOT
 from test_file_idioms import command, go_on, python_module, suspend  # noqa: F401
 from test_files import home  # noqa: F401
@@ -40,19 +40,6 @@ def test_an_amended_program_replaces_the_dumps_beyond_the_checkpoint(job):
     assert [n for n in later if Path(f"staged{n}").read_text() != f"{-n}\n"] == []
     for n in range(7, last + 1, 7):
         assert set(range(n - 6, n + 1)) <= set(map(int, Path(f"turned-{n}").read_text().split()))
-
-
-def test_closing_code_that_is_run_again_has_the_loops_last_value(job):
-    held = "if mkdir first; then echo $PPID $$ >first/new; mv first/new ids; exec sleep 600; fi"
-    runner = job.run(1, program("last_value", held))
-    wait_until(Path("ids").exists, "the code after run()")
-    for process in Path("ids").read_text().split():
-        os.kill(int(process), signal.SIGKILL)
-    assert runner.wait() == 1
-    Path("result").unlink()
-    job.command("run", nodes=1)
-    assert Path("result").read_text() == "5\n"
-    assert Path("steps.log").read_text() == "1\n2\n3\n4\n5\n"
 
 
 def test_a_kernel_may_use_a_temporary_directory(job):

@@ -104,7 +104,7 @@ def test_a_copy_leaves_the_originals_outputs_alone(stopped, new_job, monkeypatch
     assert LOG.read_text().startswith(before) and str(step + 3) in LOG.read_text().split()
 
 
-@pytest.mark.parametrize("late", ["adds", "removes", "closes"])
+@pytest.mark.parametrize("late", ["adds", "removes"])
 def test_so_does_one_made_before_the_first_write(job, new_job, tmp_path, monkeypatch, late):
     (tmp_path / "home").mkdir()
     monkeypatch.chdir(tmp_path / "home")

@@ -206,7 +206,7 @@ def test_verify_finds_a_damaged_layout(job):
 def test_a_finished_job_stays_so_without_its_final_status(job, tmp_path, monkeypatch, verb):
     (tmp_path / "home").mkdir()
     monkeypatch.chdir(tmp_path / "home")
-    job.run(1, program("steward", "then-system", "echo once >>done"))
+    job.run(1, program("closer", 10, "echo once >>done"))
     digest = job.digest()
     shutil.rmtree(job.path / "final-status")
     if verb == "cancel":

@@ -112,22 +112,23 @@ Step Job::reported_checkpoint() const try {
 }
 
 // A batch script may have opened the job before it was amended.
-node::ClosingWork Job::closing_work() const try {
-  const wire::Settings now = store::read_settings(*disk).value_or(settings);
-  return node::ClosingWork(folder.way() / now.computation().folder());
+node::AfterRun Job::after_run() const try {
+  return {folder.way(), store::read_settings(*disk).value_or(settings)};
 } catch (const Error&) {
-  return node::ClosingWork(folder.way() / settings.computation().folder());
+  return {folder.way(), settings};
+}
+
+std::string Job::explain_owed_code() const {
+  return fmt::format(
+      "the job has finished, but not yet the program's code after run(); if that was cut off or "
+      "has "
+      "failed, see {0}/logs, and `bellows run {0} --nodes 1` runs it again",
+      name);
 }
 
 std::string Job::explain_end(const wire::JobStatus& status) const {
   switch (status.state()) {
     case wire::FINISHED:
-      if (closing_work().is_owed()) {
-        return fmt::format(
-            "the job has finished, but not yet the program's code after run(); if that is cut off, "
-            "`bellows run {} --nodes 1` runs it again",
-            name);
-      }
       return fmt::format("the job has finished; `bellows export {} OUT.h5` gives its result", name);
     case wire::SUSPENDED:
       return fmt::format("the job is suspended at step {} ({}); resume it with {}",

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "node/computation/closing_work.hpp"
+#include "node/after_run.hpp"
 #include "store/disk/disk.hpp"
 #include "store/disk/folder.hpp"
 #include "store/history/history.hpp"
@@ -48,7 +48,9 @@ struct Job {
 
   /// Why a job with that status cannot be given work, and what to do instead.
   std::string explain_end(const wire::JobStatus& status) const;
-  node::ClosingWork closing_work() const;
+  /// The same for a finished job whose code after run() has yet to succeed.
+  std::string explain_owed_code() const;
+  node::AfterRun after_run() const;
 
   /// The command that resumes it, quoted.
   std::string resume_command() const;

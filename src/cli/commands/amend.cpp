@@ -4,13 +4,14 @@
 #include <ranges>
 
 #include "base/check.hpp"
-
+#include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
 #include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/environment.hpp"
 #include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
@@ -39,7 +40,6 @@ using wire::Ingredient;
 constexpr const char* kAudits = "audits";
 constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kHistory = "history";
-constexpr const char* kOutputs = "earlier-outputs";
 /// These three admit a program that `amend` would refuse. Off, as the job's record cannot tell if
 /// the word is true, and a false one gives a wrong answer unseen. Give the first if the time step
 /// is new or was cut to fit the old end, the second if the loop plans its next step from the end,
@@ -55,9 +55,8 @@ constexpr const char* kIteration = "iteration";
 /// for the same reason: give it if the job's state was made from that premise.
 constexpr const char* kPremise = "premise";
 constexpr const char* kNothingNew = "nothing is new";
-constexpr std::array<std::string_view, 9> kWords{kPremise,    kOutputs,    kIteration,
-                                                 kAudits,     kCheckpoint, kHistory,
-                                                 kOldGlobals, kNewGlobals, kReductions};
+constexpr std::array<std::string_view, 8> kWords{kPremise, kIteration,  kAudits,     kCheckpoint,
+                                                 kHistory, kOldGlobals, kNewGlobals, kReductions};
 
 bool has_word(const JobOptions& options, const char* word) {
   return std::ranges::count(options.settings.unchecked(), word) > 0;
@@ -185,22 +184,13 @@ void refuse_to_miss_inputs(const Job& job, const wire::Settings& after) {
   }
 }
 
-/// That code runs again at the new end.
-void refuse_to_replace_results(const Job& job, const JobOptions& options) {
-  if (has_word(options, kOutputs)) return;
-  std::vector<std::string> gone;
-  for (const auto& [then, bytes] : job.closing_work().outputs_taken(false)) {
-    std::string name = node::moved(then, job.settings.directory(), std::filesystem::current_path());
-    if (node::version_of(name).size < bytes && node::version_of(then).size < bytes)
-      gone.push_back(std::move(name));
-  }
-  if (gone.empty()) return;
-  throw Error(
-      "{}{} has gone or shrunk since the job's end, so the code after run() might replace its "
-      "results by only the new part; copy, unpack or rename that back first, or if nothing can be "
-      "lost, pass `--unchecked {}`",
-      gone.front(), gone.size() > 1 ? fmt::format(", like {} more,", gone.size() - 1) : "",
-      kOutputs);
+/// It would lose its program, and its files would be set aside under it.
+void wait_for_code_after_run(const Job& job) {
+  constexpr Seconds kPatience = 30;
+  const Seconds give_up = steady_seconds() + kPatience;
+  if (job.after_run().wait_until_idle([&] { return steady_seconds() > give_up; })) return;
+  throw Error("the program's code after run() is still running; amend {} when that has ended",
+              job.name);
 }
 
 /// No record shows whether the new program would have begun that iteration as the old one did. It
@@ -235,6 +225,8 @@ std::string changes(const Job& job, const wire::Settings& after) {
   }
   std::vector<std::string> parts;
   if (!changed.empty()) parts.push_back(fmt::format("new: {}", fmt::join(changed, ", ")));
+  if (const auto names = changed_variables(job.folder, before, after); !names.empty())
+    parts.push_back(fmt::format("other variables: {}", fmt::join(names, ", ")));
   if (const auto dropped = dropped_inputs(before, after); !dropped.empty())
     parts.push_back(fmt::format("no longer an input: {}", fmt::join(dropped, ", ")));
   return parts.empty() ? kNothingNew : fmt::format("{}", fmt::join(parts, "; "));
@@ -462,7 +454,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   if (const auto last = job.final_status(); last && is_cancelled(*last))
     throw Error("{} was cancelled, which is final; export it, and start a new job", job.name);
   refuse_if_nodes_may_hide(job);
-  refuse_to_replace_results(job, options);
+  wait_for_code_after_run(job);
   refuse_foreign_series(job);
   const auto audit_sample = settle_debts(job, options);
 

@@ -53,7 +53,7 @@ struct EstimateOptions {
 
 // Starting.
 Job create_job(const std::string& folder, JobOptions options);
-void run_job(const std::string& folder, JobOptions options, node::Options node);
+void run_job(const std::string& folder, JobOptions options, const node::Options& node);
 void amend_job(const std::string& folder, const JobOptions& options);
 void accept_losses(const std::string& folder);
 void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json);

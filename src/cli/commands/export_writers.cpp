@@ -39,7 +39,7 @@ void invite_nodes(const Job& job, const fs::path& folder, const std::stop_token&
 Launch launch_of(const Job& job, const fs::path& folder, const std::string& launcher) {
   Launch launch{.command = {"/bin/sh", "-c", fmt::format("exec {} \"$@\"", launcher), "sh",
                             this_program(), "join-export", job.path, folder}};
-  for (char** entry = environ; *entry != nullptr; ++entry) launch.environment.emplace_back(*entry);
+  launch.environment = own_environment();
   return launch;
 }
 

@@ -151,13 +151,8 @@ void show_status(const Job& job, bool json, bool watch) {
     Sighting sighting = look_at(job, coordinator);
     checkpoint_check.correct(sighting);
     if (sighting.note.empty() && sighting.status.state() == wire::FINISHED &&
-        job.closing_work().is_owed())
-      sighting.note = job.explain_end(sighting.status);
-    if (has_ended(sighting.status)) {
-      for (const std::string& name : job.closing_work().left_out())
-        sighting.note +=
-            (sighting.note.empty() ? "" : "; ") + node::ClosingWork::explain_left_out(name);
-    }
+        job.after_run().is_owed())
+      sighting.note = job.explain_owed_code();
     json ? print_status_json(sighting) : print_status_page(sighting, watch);
     check_printed();
     if (!watch || has_ended(sighting.status)) return;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
@@ -8,6 +9,7 @@
 #include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/closing.hpp"
 #include "cli/local/crew.hpp"
 #include "cli/local/ledger.hpp"
 #include "cli/local/nodes.hpp"
@@ -17,8 +19,6 @@
 #include "cli/show/text.hpp"
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/queue.hpp"
-#include "grid/user_code.hpp"
-#include "node/entry.hpp"
 #include "node/machine.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
@@ -29,7 +29,6 @@ namespace {
 constexpr Seconds kPollGap = 0.03;
 constexpr Seconds kProgressGap = 0.25;
 constexpr Seconds kExitPatience = 5;      // For nodes to exit by themselves once the job has ended.
-constexpr Seconds kClaimPatience = 1;     // For a node that has ended to return from run().
 constexpr Seconds kDesertedPatience = 3;  // For a node to be added once none is left.
 
 /// Looks after a job on this machine, and tells its story.
@@ -43,11 +42,12 @@ class Supervisor {
   /// Starts the private ledger, unless it is served already.
   void ensure_ledger(const node::Options& node);
 
-  /// Returns the final status. Throws Error if the job is interrupted, or runs out of nodes.
+  /// Returns the final status. Throws Error if this is stopped without one, or runs out of nodes.
   wire::JobStatus run(const std::vector<std::string>& names, const node::Options& node);
 
  private:
   void watch();
+  bool goes_on_stopping();
   void tell_events();
   void tell_progress();
   void look_after_processes(const node::Options& node);
@@ -64,6 +64,8 @@ class Supervisor {
   bool has_its_nodes_ = false;    ///< From then on, the job deals with one that fails.
   bool has_other_nodes_ = false;  ///< Than the crew's, when the coordinator last answered.
   bool is_blind_ = false;         ///< JOB could not be read just now.
+  bool is_stopping_ = false;
+  std::optional<Child> suspender_;  ///< A process, since the ledger may need this one meanwhile.
   std::optional<wire::JobStatus> last_;
   std::uint32_t replaced_ = 0;
   Seconds asked_at_ = 0;
@@ -84,8 +86,13 @@ void Supervisor::ensure_ledger(const node::Options& node) {
 wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {
   if (stop_signal() == 0) crew_.start(names, node);
   for (watch(); !last_; watch()) {
-    if (stop_signal() != 0) {
-      throw Error("interrupted; resume from the last checkpoint with {}", job_.resume_command());
+    if (stop_signal() != 0 && !goes_on_stopping()) {
+      watch();
+      if (last_) break;
+      throw Error("interrupted{}",
+                  has_other_nodes_ && !ledger_
+                      ? "; the job goes on elsewhere"
+                      : "; resume from the last checkpoint with " + job_.resume_command());
     }
     look_after_processes(node);
     give_up_if_deserted();
@@ -93,8 +100,29 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
   }
   const Seconds deadline = steady_seconds() + kExitPatience;
   const auto may_stay = [&] { return steady_seconds() < deadline || is_main_at_work(*last_); };
-  for (; !crew_.empty() && may_stay() && stop_signal() == 0; sleep_for(kPollGap)) crew_.take_roll();
+  for (; !crew_.empty() && may_stay() && !was_interrupted_twice(); sleep_for(kPollGap)) {
+    if (stop_signal() != 0) crew_.give_notice();
+    crew_.take_roll();
+  }
   return *last_;
+}
+
+/// The nodes get notice, and so leave their work to others or to a checkpoint by their deadline. A
+/// job that is about to lose its ledger is suspended too. Gives false once there is no more to do.
+bool Supervisor::goes_on_stopping() {
+  if (!std::exchange(is_stopping_, true)) {
+    screen_.say("stopping once the work is saved; a second Ctrl-C stops at once");
+    if (ledger_ && has_its_nodes_)
+      or_warn([this] {
+        const Launch suspend{.command = {this_program(), "suspend", job_.path},
+                             .environment = own_environment(),
+                             .file = "/proc/self/exe"};
+        suspender_.emplace(suspend, "/dev/null");
+      });
+  }
+  crew_.give_notice();
+  return !was_interrupted_twice() &&
+         (!crew_.empty() || (has_other_nodes_ && suspender_ && suspender_->running()));
 }
 
 /// The node that has finished the job does what main() has left to do, however long that takes.
@@ -104,8 +132,7 @@ bool Supervisor::is_main_at_work(const wire::JobStatus& last) const {
     return node.info().name() == last.coordinator() && crew_.includes(pid) && kill(pid, 0) == 0;
   };
   return last.state() == wire::FINISHED &&
-         (crew_.runs(last.coordinator()) || std::ranges::any_of(last.nodes(), is_that_node) ||
-          (job_.closing_work().is_owed() && !job_.closing_work().claim()));
+         (crew_.runs(last.coordinator()) || std::ranges::any_of(last.nodes(), is_that_node));
 }
 
 /// The nodes die with this process, so no failure to read JOB may end it.
@@ -142,7 +169,7 @@ void Supervisor::look_after_processes(const node::Options& node) {
   for (const Crew::Exit& exit : crew_.take_roll()) {
     watch();
     if (last_) return;
-    if (!has_its_nodes_ && !is_blind_) {
+    if (!has_its_nodes_ && !is_blind_ && stop_signal() == 0) {
       replace(exit, node);
     } else if (!exit.was_killed) {
       last_complaint_ = fmt::format(" ({} said: {})", exit.name, exit.complaint);
@@ -218,44 +245,13 @@ void commit_resume(const Job& job, const JobLock& lock) {
   if (const auto note = spares_note(job, job.settings.nodes())) print_line(*note);
 }
 
-bool is_closing_work_deserted(const Job& job, const wire::JobStatus& last) {
-  const node::ClosingWork work = job.closing_work();
-  if (last.state() != wire::FINISHED || !work.is_owed()) return false;
-  node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  if (!lookout.wait_until_deserted().empty()) return false;
-  sleep_for(kClaimPatience);
-  return work.claim() && work.is_owed();
-}
-
-Error closing_work_error(const Job& job) {
-  return Error(
-      "the job has finished, but the program's code after run() was cut off; see {0}/logs, and "
-      "have "
-      "it run again by `bellows run {0} --nodes 1`",
-      job.name);
-}
-
-void redo_closing_work(const Job& job) {
-  print_line("running the program's code after run() again, since it was cut off");
-  Child program(program_launch(job.folder, job.settings, node::kCloseVariable, job.folder.way()),
-                log_path(job, "after-run"));
-  while (program.running()) sleep_for(kPollGap);
-  refuse_shared_outputs(job.folder, job.settings);
-  if (job.closing_work().is_owed()) throw closing_work_error(job);
-  if (program.gave_up()) throw Error("the code after run() failed: {}", program.last_words());
-}
-
 wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Options node) {
   std::optional<JobLock> lock;
   if (resuming) {
-    check_program(job.folder, job.settings);
+    if (node.wrap.empty()) check_program(job.folder, job.settings);  // It may run only in there.
     wait_for_earlier_run(job);
     lock.emplace(job);
-    if (const auto over = take_over(job, nodes, *lock)) {
-      lock.reset();
-      if (is_closing_work_deserted(job, *over)) redo_closing_work(job);
-      return *over;
-    }
+    if (const auto over = take_over(job, nodes, *lock)) return *over;
   }
   // It stands for its nodes, which may be minutes in main().
   const node::Presence presence(job.folder.way() / node::kRunnersFolder, job.settings,
@@ -273,19 +269,6 @@ wire::JobStatus supervise(Job job, bool resuming, std::uint32_t nodes, node::Opt
     lock.reset();
   }
   return supervisor.run(names, node);
-}
-
-/// A node that has left can no longer add to the history.
-void tell_of_left_out_lines(const Job& job, Step step) {
-  for (const std::string& name : job.closing_work().left_out()) {
-    wire::Event event;
-    event.set_event("warning");
-    event.set_step(step);
-    event.set_why(grid::one_line(node::ClosingWork::explain_left_out(name)));
-    fmt::print(stderr, "bellows: warning: {}\n", event.why());
-    const JobLock lock(job);
-    if (job.final_status()) job.note_in_history(event);
-  }
 }
 
 /// What cannot be read now shows nothing, and should not hide the digest.
@@ -307,7 +290,7 @@ void report_end(const Job& job, const wire::JobStatus& last) {
 
 }  // namespace
 
-void run_job(const std::string& folder, JobOptions options, node::Options node) {
+void run_job(const std::string& folder, JobOptions options, const node::Options& node) {
   check_node_options(node);
   const std::uint32_t nodes = options.settings.nodes();
   const bool resuming = options.settings.command().empty();
@@ -318,15 +301,21 @@ void run_job(const std::string& folder, JobOptions options, node::Options node) 
     const JobLock lock(job);
     set_aside_snapshots_beyond_end(job = reopen(job, lock));
   }
-  if (last && is_closing_work_deserted(job, *last)) redo_closing_work(open_as_own(folder));
-  if (last && is_over(*last)) return report_end(job, *last);
+  if (last && is_over(*last)) {
+    report_end(job, *last);
+    if (job.after_run().is_owed())
+      see_to_code_after_run(open_as_own(folder), node, /*may_repeat=*/true);
+    return;
+  }
   if (resuming) job = open_to_start(folder);
-  const wire::JobStatus end = supervise(job, resuming, nodes, std::move(node));
-  or_warn([&] { tell_of_left_out_lines(job, end.step()); });
+  // Then the job has finished, and has only lost its final status.
+  const bool was_tried = job.after_run().attempts() > 0;
+  const wire::JobStatus end = supervise(job, resuming, nodes, node);
+  if (stop_signal() != 0 && end.state() == wire::SUSPENDED)
+    throw Error("interrupted; {}", job.explain_end(end));
   report_end(job, end);
-  if (!is_closing_work_deserted(job, end)) return;
-  refuse_shared_outputs(job.folder, job.settings);
-  throw closing_work_error(job);
+  if (end.state() == wire::FINISHED)
+    see_to_code_after_run(Job::open_to_run(folder), node, was_tried);
 }
 
 }  // namespace bellows::cli

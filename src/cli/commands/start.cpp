@@ -71,6 +71,23 @@ class MoveWatch {
   Seconds seen_at_ = 0;
 };
 
+/// A scheduler gives notice to a job's ledger and nodes at once, and they need it to suspend the
+/// job.
+void outlast_leavers(const Job& job, LocalLedger& member) {
+  CoordinatorClient coordinator(job);
+  const node::Lookout runners(job.folder.way() / node::kRunnersFolder, job.settings);
+  const auto is_leaving = [](const wire::NodeStatus& node) { return node.state() == "leaving"; };
+  for (Seconds give_up = steady_seconds() + kLedgerPatience; steady_seconds() < give_up;
+       sleep_for(kLedgerPollGap)) {
+    if (was_interrupted_twice() || runners.guess().empty()) return;
+    member.revive();
+    const auto status = coordinator.glance();
+    if (status && !has_ended(*status) &&
+        (status->suspending() || std::ranges::all_of(status->nodes(), is_leaving)))
+      give_up = steady_seconds() + kLedgerPatience;
+  }
+}
+
 void let_resume(const wire::JobStatus& stop, node::Options& node) {
   node.resumes_term = stop.term();
   node.resumes_holds = stop.holds();
@@ -113,7 +130,7 @@ void add_nodes(const std::string& folder, std::uint32_t count, node::Options nod
   if (!job.is_copy) job = open_to_join(folder);  // A copy has no nodes to add to.
   job.check_format();
   check_node_options(node);
-  check_program(job.folder, job.settings);
+  if (node.wrap.empty()) check_program(job.folder, job.settings);  // It may run only in there.
   const wire::JobStatus status = status_for_joining(job);
   if (status.state() == wire::SUSPENDED) let_resume(status, node);
   imitate_local_node(status, node);
@@ -192,6 +209,7 @@ void serve_ledger(const Job& job, ledger::MemberOptions options) {
     if (over && has_served) return print_line("the job is over, and needs no ledger any more");
     has_served = has_served || !over;
   }
+  or_warn([&] { outlast_leavers(job, member); });
 }
 
 }  // namespace bellows::cli

@@ -142,7 +142,8 @@ void preload(Launch& launch, const Preloads& preloads) {
   for (std::size_t at = 1; at < preloads.size(); ++at) append("LD_PRELOAD", preloads[at]);
   append("LD_LIBRARY_PATH", preloads[0].parent_path());
   launch.set("PYTHONDONTWRITEBYTECODE", "1");
-  launch.set("PYTHONHASHSEED", "0");  // The order of a set of strings depends on it.
+  launch.set("PYTHONUNBUFFERED", "1");  // A node ends without returning to the interpreter.
+  launch.set("PYTHONHASHSEED", "0");    // The order of a set of strings depends on it.
   launch.set("NUMBA_NUM_THREADS", "1");
 }
 

@@ -1,5 +1,7 @@
 #include "cli/local/crew.hpp"
 
+#include <csignal>
+
 #include "cli/local/nodes.hpp"
 
 namespace bellows::cli {
@@ -29,6 +31,16 @@ std::vector<Crew::Exit> Crew::take_roll() {
     entry = gone ? own_.erase(entry) : std::next(entry);
   }
   return exits;
+}
+
+void Crew::give_notice() {
+  const auto notify = [this](pid_t pid) {
+    if (pid > 0 && notified_.insert(pid).second) kill(pid, SIGTERM);
+  };
+  for (auto& [name, child] : own_) {
+    if (child.running()) notify(child.pid());
+  }
+  for (const auto& [pid, socket] : tether_.tied()) notify(pid);
 }
 
 bool Crew::empty() {

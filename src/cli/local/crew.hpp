@@ -31,6 +31,9 @@ class Crew {
   /// Notes who has come and gone. Gives those of its own that have since failed or been killed.
   std::vector<Exit> take_roll();
 
+  /// Sends SIGTERM to those that have not had it yet.
+  void give_notice();
+
   bool empty();
 
   /// Whether the process is, or ever was, one of these nodes.
@@ -43,6 +46,7 @@ class Crew {
   Tether tether_;
   std::map<std::string, Child> own_;
   std::set<pid_t> known_;
+  std::set<pid_t> notified_;
 };
 
 }  // namespace bellows::cli

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "cli/client/destination.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
@@ -114,6 +115,9 @@ Launch node_launch(const Job& job, node::Options node) {
   if (!node::is_address(node.metrics)) check_output(job, node.metrics, node.name, ".prom");
   if (!node.wrap.empty()) return wrapper_launch(job, with_absolute_paths(std::move(node)));
   node.job = job.path;
+  for (const char* name : node::kRuntimesVariables) {
+    if (const std::string value = variable(name); !value.empty()) node.variables[name] = value;
+  }
   node.patience_s = wire::joiners_patience(job.settings);
   node.computation = job.settings.computation().folder();
   Launch launch = program_launch(job.folder, job.settings, node::kNodeVariable,

@@ -13,12 +13,13 @@
 #include <set>
 
 #include "base/check.hpp"
-#include "base/environment.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/ownership.hpp"
 #include "cli/local/admission.hpp"
 #include "cli/local/describe.hpp"
+#include "cli/local/environment.hpp"
 #include "cli/local/inventory.hpp"
+#include "node/after_run.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/commands.hpp"
 #include "node/computation/computation.hpp"
@@ -254,7 +255,7 @@ Launch plain_launch(const fs::path& job, const wire::Settings& settings, const P
     launch.set(node::kEarlierFolderVariable, job / folder);
   forbid_teams(launch);
   if (settings.portable_math())
-    launch.set(kTunables, node::with_hwcaps(variable(kTunables), node::hwcaps_to_match(true)));
+    launch.set(kTunables, node::with_hwcaps(launch.get(kTunables), node::hwcaps_to_match(true)));
   preload(launch, preloads);
   return launch;
 }
@@ -352,6 +353,8 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
   const fs::path folder = computation.folder();
   mkdir((job.way() / kFolder).c_str(), 0700);
   copy_into(job, settings.command(0), binary_in(settings));
+  record_environment(job, settings);
+  node::AfterRun(job.way(), settings).prepare();
   for (const Ingredient& ingredient : computation.ingredients()) {
     const fs::path name = ingredient.name();
     if (ingredient.kept()) copy_into(job, name, folder / "inputs" / name.relative_path());
@@ -423,14 +426,15 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   if (name != node::kVerifyVariable) refuse_shared_outputs(job, settings);
   give_copies_their_times(job, computation);
   Launch launch{{settings.command().begin(), settings.command().end()},
-                environment_with(name, value),
+                program_environment(job, settings),
                 settings.directory()};
+  launch.set(name, value);
   const fs::path copies = hand_down(job, folder, launch);
   launch.set(node::kKeptInputsVariable, copies / "inputs");
   if (const auto original = find_original(job, settings))
     launch.set(node::kOriginalVariable, *original);
   forbid_teams(launch);
-  launch.set(kTunables, node::with_hwcaps(variable(kTunables), computation.hwcaps()));
+  launch.set(kTunables, node::with_hwcaps(launch.get(kTunables), computation.hwcaps()));
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());
     preload(launch, preloads_of(computation));
@@ -444,7 +448,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   if (const fs::path copy = job.way() / binary; job.is_pinned() && looks_beside_itself(copy))
     launch.way = launch.heirlooms.emplace_back(Heirloom::homeless_copy(copy)).way();
   if (fs::exists(job.way() / folder / "lib")) {
-    const std::string others = variable(kLibraryPath);
+    const std::string others = launch.get(kLibraryPath);
     launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));
   }
   preload(launch, preloads_of(computation));

@@ -21,6 +21,12 @@ namespace {
 namespace fs = std::filesystem;
 
 volatile std::sig_atomic_t caught_signal = 0;
+volatile std::sig_atomic_t is_impatient = 0;
+
+void note_stop_signal(int number) {
+  if (caught_signal == SIGINT && number == SIGINT) is_impatient = 1;
+  if (caught_signal == 0 || number == SIGINT) caught_signal = number;
+}
 
 // A caller that reads our output through a pipe would otherwise wait for the new process to end.
 void redirect_descriptors(int log, const std::vector<Heirloom>& spared) {
@@ -58,13 +64,6 @@ std::function<void()> die_with(pid_t parent) {
   };
 }
 
-std::vector<char*> as_argv(const std::vector<std::string>& words) {
-  std::vector<char*> argv;
-  for (const std::string& word : words) argv.push_back(const_cast<char*>(word.c_str()));
-  argv.push_back(nullptr);
-  return argv;
-}
-
 void Launch::set(const std::string& name, const std::string& value) {
   std::erase_if(environment, [&](const auto& entry) { return entry.starts_with(name + "="); });
   environment.push_back(name + "=" + value);
@@ -76,9 +75,14 @@ std::string Launch::get(const std::string& name) const {
   return entry == environment.end() ? "" : entry->substr(name.size() + 1);
 }
 
+std::vector<std::string> own_environment() {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) entries.emplace_back(*entry);
+  return entries;
+}
+
 std::vector<std::string> environment_with(const std::string& name, const std::string& value) {
-  Launch launch;
-  for (char** entry = environ; *entry != nullptr; ++entry) launch.environment.emplace_back(*entry);
+  Launch launch{.environment = own_environment()};
   launch.set(name, value);
   return launch.environment;
 }
@@ -197,15 +201,15 @@ std::optional<std::string> likeliest_cause(std::istream& output) {
 }
 
 void catch_stop_signals() {
-  for (const int number : {SIGINT, SIGTERM}) {
-    std::signal(number, [](int caught) { caught_signal = caught; });
-  }
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, note_stop_signal);
   // Unlike SIG_IGN, a handler is not handed down to other programs.
   std::signal(SIGPIPE, [](int) {});
   // Under nohup a hangup is to be ignored.
-  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {
-    std::signal(SIGHUP, [](int caught) { caught_signal = caught; });
-  }
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, note_stop_signal);
+}
+
+bool was_interrupted_twice() {
+  return is_impatient != 0;
 }
 
 int stop_signal() {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/argv.hpp"
 #include "cli/os/heirloom.hpp"
 
 namespace bellows::cli {
@@ -31,8 +32,7 @@ struct Launch {
   std::string way_to_program() const { return way.empty() ? program() : way.string(); }
 };
 
-/// For exec. It points into `words`.
-std::vector<char*> as_argv(const std::vector<std::string>& words);
+std::vector<std::string> own_environment();
 
 /// This process's environment, with one variable set.
 std::vector<std::string> environment_with(const std::string& name, const std::string& value);
@@ -93,5 +93,7 @@ std::optional<std::string> likeliest_cause(std::istream& output);
 /// only fails the write.
 void catch_stop_signals();
 int stop_signal();
+/// By SIGINT, from a user who will not wait for an orderly stop.
+bool was_interrupted_twice();
 
 }  // namespace bellows::cli

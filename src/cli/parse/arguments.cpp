@@ -171,7 +171,7 @@ void add_computation_options(CLI::App& command, wire::Settings& settings) {
           [&settings](const auto& all) {
             settings.mutable_unchecked()->Add(all.begin(), all.end());
           },
-          "Files or libraries that may differ between nodes, such as '*.cache'")
+          "Files, libraries or variables that may differ between nodes, such as '*.cache'")
       ->allow_extra_args(false)
       ->option_text("PATTERN")
       ->group(kJobOptions);

@@ -42,9 +42,9 @@ void add_json_flag(CLI::App& command, bool& json) {
 }
 
 void add_local_commands(CLI::App& app, Arguments& args) {
-  CLI::App& run =
-      add_command(app, args, "run", "Start or resume a job on this machine",
-                  R"(Ctrl-C stops every node; the job can then be resumed from its last checkpoint.
+  CLI::App& run = add_command(
+      app, args, "run", "Start or resume a job on this machine",
+      R"(Ctrl-C or SIGTERM writes a checkpoint and stops the job, which can then be resumed.
 
 Examples:
   bellows run quake --nodes 4 -- kestrel --grid 128,128,128 --steps 2000

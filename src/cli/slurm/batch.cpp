@@ -71,6 +71,7 @@ void BatchScript::run() {
     or_warn([this] { notice_scancel(); });
     or_warn([this] { contend(); });
     or_warn([this] { steps_->look_after(); });
+    if (stop_signal() != 0) steps_->give_notice();
     if (leader_) or_warn([this] { leader_->look_after_job(); });
   }
   or_warn([this] { notice_scancel(); });
@@ -83,6 +84,7 @@ void BatchScript::run() {
   while (steps_->running() && stop_signal() == 0 && has_closing_work()) sleep_for(kPollGap);
   const Seconds deadline = steady_seconds() + kExitPatience;
   while (steps_->running() && steady_seconds() < deadline) sleep_for(kPollGap);
+  if (has_closing_work()) print_line("warning: " + job_.explain_owed_code());
   steps_->check();
 }
 
@@ -142,7 +144,7 @@ void BatchScript::replace_core_at_gate() {
 /// The node that has finished the job runs the code after run(), however long that takes.
 bool BatchScript::has_closing_work() const {
   std::optional<wire::JobStatus> last;
-  if (job_.closing_work().is_owed()) or_warn([&] { last = job_.final_status(); });
+  if (job_.after_run().is_owed()) or_warn([&] { last = job_.final_status(); });
   return last && last->state() == wire::FINISHED &&
          last->coordinator().ends_with("-" + allocation_id());
 }

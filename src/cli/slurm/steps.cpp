@@ -109,6 +109,12 @@ void Steps::end_srun_after_node() {
   first_->kill();
 }
 
+void Steps::give_notice() {
+  if (has_given_notice_ || !node_ || *node_ <= 0 || node_gone_since_) return;
+  has_given_notice_ = true;
+  kill(*node_, SIGTERM);
+}
+
 bool Steps::running() {
   if (first_->running() || std::ranges::any_of(later_, &Child::running)) return true;
   const bool has_time = stop_signal() == 0 && steady_seconds() < began_ + kPatienceWithSlurm;

@@ -24,6 +24,9 @@ class Steps {
   void look_after();
 
   /// Or is about to be tried again.
+  /// Passes a stop signal on, since Slurm can send one to the batch script alone.
+  void give_notice();
+
   bool running();
 
   /// Whether a node exited with an error, as opposed to being killed, or never started.
@@ -46,6 +49,7 @@ class Steps {
   const Seconds began_;
   Seconds next_try_;
   std::optional<Child> first_;
+  bool has_given_notice_ = false;
   std::optional<pid_t> node_;  ///< Only with one machine.
   std::optional<Seconds> node_gone_since_;
   std::list<Child> later_;

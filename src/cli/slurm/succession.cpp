@@ -99,7 +99,7 @@ void clear_up(const Job& job, const wire::JobStatus& last) {
       return last.state() == wire::FINISHED &&
              last.coordinator().ends_with("-" + request.allocation);
     };
-    if (job.closing_work().is_owed()) std::erase_if(requests, has_finished_job);
+    if (job.after_run().is_owed()) std::erase_if(requests, has_finished_job);
     dismiss(job, requests, kExitPatience);
     if (goes_on) cancel_leftovers(job);
     if (!goes_on) dismiss_sentry(job);

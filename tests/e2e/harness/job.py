@@ -14,6 +14,14 @@ from .programs import program
 
 _SANITIZER_REPORT = re.compile(r"^(SUMMARY: \w+Sanitizer|.*: runtime error: ).*", re.MULTILINE)
 
+# Tests make one node differ from the others by these, so a job names them with --unchecked.
+BY_NODE = """
+    ALMANAC_HANGS BALLAST_GATE BALLAST_ODD DAWDLER FICKLE FRAIL_SWITCHES GLIBC_TUNABLES HICCUP
+    HICCUP_ECHO HICCUP_ERROR HICCUP_TRY KESTREL_SLOWDOWN LD_LIBRARY_PATH LD_PRELOAD PROBED_ODD
+    RECIPE_MOOD RECIPE_WALLS SICK_MOUNT SICKNESS_CHART SICKNESS_JOB SICKNESS_SCRATCH
+    SLIPPER_NEWCOMER SOUNDER_TURNS STUMBLE SURVEY_ODD TOIL_COMPUTES TOIL_DISK_MB_S
+""".split()
+
 
 def flags(options):
     """Turns `save_every=2, wait=True` into `--save-every 2 --wait`."""
@@ -36,6 +44,7 @@ class Job:
         self.folder.mkdir(parents=True, exist_ok=True)
         self.path = path or self.folder / "job"
         self.events = History(program("bellows", "events", self.path))
+        self.by_node = BY_NODE
         self.runner = None  # The newest `bellows run`.
         self.nodes = {}  # The newest `bellows node` of each name.
         self._processes = []
@@ -49,9 +58,14 @@ class Job:
 
     # Any command.
 
+    def _line(self, verb, args, options):
+        is_new = verb in ("create", "run", "submit") and "--" in args
+        unchecked = [f"--unchecked={name}" for name in self.by_node if is_new]
+        return program("bellows", verb, self.path, *unchecked, *flags(options), *args)
+
     def attempt(self, verb, *args, **options):
         """Runs a command to its end, whether or not it succeeds."""
-        command = program("bellows", verb, self.path, *flags(options), *args)
+        command = self._line(verb, args, options)
         return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
 
     def command(self, verb, *args, **options):
@@ -69,7 +83,7 @@ class Job:
 
     def spawn(self, verb, *args, env=None, launcher=(), **options):
         """Starts a command in the background. `env` is added to the environment."""
-        command = (*launcher, *program("bellows", verb, self.path, *flags(options), *args))
+        command = (*launcher, *self._line(verb, args, options))
         stem = self.folder / f"{len(self._processes):03}-{verb}-{options.get('name', '')}"
         self._processes.append(Process(command, stem, env and {**os.environ, **env}))
         return self._processes[-1]

@@ -38,6 +38,10 @@ class Node:
     chart: Chart = None
 
 
+# The variables by which chart.py and clocks.py make one node differ from the others.
+BY_NODE = "LD_PRELOAD CLOCK_SKEW_S SICKNESS_CHART SICKNESS_JOB SICKNESS_SCRATCH".split()
+
+
 class Machine(NamedTuple):
     """One of several that share a job. Each has a `Job` of its own, for its own processes."""
 
@@ -87,6 +91,7 @@ class Job:
         command = self.program.command(pace=self._pace, **length)
         options += ("--failure-timeout", self.failure_timeout)
         options += ("--tile", self.program.tile) if self.program.tile else ()
+        options += tuple(f"--unchecked={name}" for name in BY_NODE)
         self.must("create", "--nodes", nodes, *options, "--", *command)
         self.notes.add("ledger", members=len(members))
         for member in members:

@@ -1,0 +1,46 @@
+#include "cli/local/closing.hpp"
+
+#include "base/check.hpp"
+#include "base/clock.hpp"
+#include "cli/local/nodes.hpp"
+#include "cli/show/text.hpp"
+
+namespace bellows::cli {
+namespace {
+
+constexpr Seconds kPollGap = 0.03;
+
+bool is_stopped() {
+  return stop_signal() != 0;
+}
+
+}  // namespace
+
+void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) {
+  const node::AfterRun record = job.after_run();
+  if (!record.is_owed()) return;
+  if (record.attempts() == 0 && !is_stopped()) {  // The node that has finished may be about to.
+    node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).wait_until_deserted();
+  }
+  const std::uint32_t earlier = record.attempts();
+  record.wait_until_idle(is_stopped);
+  // An amended job is no longer a finished one.
+  if (!record.is_owed() || !job.final_status()) return;
+  if ((earlier == 0 || may_repeat) && !is_stopped()) {
+    if (earlier > 0) print_line("running the program's code after run() again");
+    node.name = "after-run";
+    node.closing_attempt = earlier + 1;
+    Child program(node_launch(job, node), log_path(job, node.name));
+    while (program.running() && !is_stopped()) sleep_for(kPollGap);
+    if (program.gave_up())
+      throw Error("{}; see {}/{}/{}.log", program.last_words(), job.name, kLogFolder, node.name);
+    record.wait_until_idle(is_stopped);  // Another may have been quicker.
+  }
+  if (!record.is_owed()) return;
+  throw Error(
+      "the job has finished, but the program's code after run() was cut off or has failed; see "
+      "{0}/logs, and have it run again by `bellows run {0} --nodes 1`",
+      job.name);
+}
+
+}  // namespace bellows::cli

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/client/job.hpp"
+#include "node/options.hpp"
+
+namespace bellows::cli {
+
+/// For a finished job. Returns once the program's code after run() has succeeded, and runs it here
+/// if no node has begun it. Throws Error if it was cut off or has failed, unless it may be
+/// repeated.
+void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat);
+
+}  // namespace bellows::cli

@@ -1,0 +1,78 @@
+#include "node/after_run.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "base/clock.hpp"
+#include "store/disk/posix_disk.hpp"
+
+namespace bellows::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kAtWork = "at-work";
+constexpr const char* kSucceeded = "succeeded";
+constexpr Seconds kPollGap = 0.03;
+
+/// False if it was there already.
+bool make_mark(const fs::path& mark) {
+  const auto disk = store::posix_disk(mark.parent_path());
+  if (!disk->create(mark.filename())) return false;
+  disk->sync_folder("");
+  return true;
+}
+
+}  // namespace
+
+AfterRun::AfterRun(const fs::path& job, const wire::Settings& settings)
+    : folder_(job / settings.computation().folder() / "after-run"), settings_(settings) {}
+
+void AfterRun::prepare() const {
+  fs::create_directories(folder_ / kAtWork);
+}
+
+fs::path AfterRun::mark_of(std::uint32_t attempt) const {
+  return folder_ / fmt::format("attempt-{}", attempt);
+}
+
+bool AfterRun::is_owed() const {
+  constexpr std::uint32_t kFirstFormatWithMarks = 5;
+  std::error_code unknown;
+  return settings_.format() >= kFirstFormatWithMarks &&
+         !fs::exists(folder_ / kSucceeded, unknown) && !unknown;
+}
+
+std::uint32_t AfterRun::attempts() const {
+  std::uint32_t count = 0;
+  for (std::error_code unknown; fs::exists(mark_of(count + 1), unknown);) ++count;
+  return count;
+}
+
+bool AfterRun::wait_until_idle(const std::function<bool()>& gives_up) const {
+  if (attempts() == 0) return true;
+  Lookout lookout(folder_ / kAtWork, settings_);
+  for (; is_owed(); sleep_for(kPollGap)) {
+    const std::vector<Lookout::Other> others = lookout.look();
+    if (others.empty()) break;
+    if (std::ranges::all_of(others, &Lookout::Other::is_in_doubt)) {
+      throw Error(
+          "cannot tell whether {} still runs the code after run(); if it does not, remove {}",
+          others.front().who, fs::canonical(folder_ / kAtWork / others.front().name).string());
+    }
+    if (gives_up()) return false;
+  }
+  return true;
+}
+
+// It shows itself first, so that whoever sees its number and nobody at work knows that it is over.
+int AfterRun::make_attempt(std::uint32_t number, const std::function<int()>& attempt) const {
+  if (!fs::exists(folder_.parent_path()) || !is_owed()) return EXIT_SUCCESS;
+  const Presence presence(folder_ / kAtWork, settings_, Presence::IfAbsent::kStayAbsent);
+  if (!make_mark(mark_of(number))) return EXIT_SUCCESS;
+  const int exit_code = attempt();
+  if (exit_code == EXIT_SUCCESS) make_mark(folder_ / kSucceeded);
+  return exit_code;
+}
+
+}  // namespace bellows::node

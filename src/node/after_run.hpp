@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+
+#include "node/presence.hpp"
+#include "wire/job.pb.h"
+
+namespace bellows::node {
+
+/// What JOB knows of the program's code after run(). Each attempt at that code has a number, which
+/// only one process can take. An amended program begins with none.
+class AfterRun {
+ public:
+  AfterRun(const std::filesystem::path& job, const wire::Settings& settings);
+
+  /// Beside the copy of a new program, since the disk may be too full for a folder later.
+  void prepare() const;
+
+  /// Whether no attempt has succeeded yet. False for an older program, or if JOB cannot be read.
+  bool is_owed() const;
+  std::uint32_t attempts() const;
+
+  /// Waits until no attempt is under way, and gives true, or until `gives_up` does. Throws Error.
+  bool wait_until_idle(const std::function<bool()>& gives_up) const;
+
+  /// Calls `attempt`, unless another process has taken that number or the job has been amended.
+  /// Gives its exit code, or else zero. Throws Error.
+  int make_attempt(std::uint32_t number, const std::function<int()>& attempt) const;
+
+ private:
+  std::filesystem::path mark_of(std::uint32_t attempt) const;
+
+  std::filesystem::path folder_;
+  wire::Settings settings_;
+};
+
+}  // namespace bellows::node
