@@ -153,6 +153,9 @@ void KernelRun::settle(std::uint32_t field) {
     if (!spec.per_tile) Buffer::recycle(std::move(copies_[field].cells));
   }
   check_length(*blueprint_.definition, field, data.list);
+  // Appended items are normal already, and the list may have grown for thousands of supersteps.
+  if (phase_ != nullptr && phase_->any_box && std::ranges::count(phase_->appends, field) > 0)
+    return;
   if (spec.per_tile) return normalise(spec, data.list);
   normalise(spec, shapes_[field], data.cells.data(), shapes_[field].own());
 }
