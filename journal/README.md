@@ -69,6 +69,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [`amend` guesses nothing](amend-guesses-nothing.md): an exact replay and named reductions in place of probes.
 - [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
+- [Kestrel on a real survey](kestrel-surveys.md): a PML that needs no memory of its own, receivers between tiles, and what each feature gains.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
 - [The manual](manual.md): a port from the docs alone, and why they are not half as long.
 - [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.

@@ -38,8 +38,8 @@ was 0.036, hardly below the 0.044 of a velocity 5% off.
 
 With strength 5 and 24 cells it was 0.00006, so the sponge was the whole cause. The longest wave
 is 21 cells. A steep sponge reflects it. The strength is now 3, which also cut the echo in the edge
-test from 1.1% to 0.46%. The analytic test uses a thick sponge. A PML would be better, but needs
-more fields with halos.
+test from 1.1% to 0.46%. The analytic test uses a thick sponge. A PML is better, and we thought that it needed
+more fields with halos: [it does not](kestrel-surveys.md).
 
 ## Speed
 

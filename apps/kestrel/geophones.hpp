@@ -17,19 +17,32 @@ class Geophones {
     float pressure;
   };
 
-  Geophones(Program& program, const Scheme& scheme, const Fields& fields);
+  /// A cell would not tell such receivers apart.
+  struct SampleBetweenCells {
+    std::int32_t shot;
+    std::int32_t trace;  ///< Among the file's live ones.
+    float time_s;
+    float pressure;
+  };
 
-  bellows::TileList<Sample> samples() const { return samples_; }
+  Geophones(Program& program, const Scheme& scheme, const Fields& fields, const Survey& survey);
 
-  /// Adds a sample for each of the shot's receivers in the box.
+  /// Calls `use(list)` with the list of the kind that the survey needs.
+  template <class Use>
+  void with_samples(Use use) const {
+    survey_.has_receivers_between_cells() ? use(between_cells_) : use(on_cells_);
+  }
+
+  /// Adds a sample for each of the shot's receivers in the box. Those between cells read the
+  /// pressure's halo, with its corners.
   void listen(Tile& tile) const;
-
-  void forget(Tile& tile) const { tile.write(samples_).clear(); }
 
  private:
   const Scheme& scheme_;
   const Fields& fields_;
-  bellows::TileList<Sample> samples_;
+  const Survey& survey_;
+  bellows::TileList<Sample> on_cells_;
+  bellows::TileList<SampleBetweenCells> between_cells_;
 };
 
 }  // namespace kestrel

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,21 +7,21 @@
 #include "geophones.hpp"
 #include "input/model_file.hpp"
 #include "misfit.hpp"
-#include "testing/load.hpp"
-#include "testing/noise.hpp"
+#include "update.hpp"
 
 namespace kestrel {
 
 /// The whole Bellows program: its phases, and the order in which they run.
 ///
-///     once, if synthetic:  for each shot: observe (a pass), record
-///     each iteration:      for each shot: forward (a pass), compare, adjoint (a pass), clear
-///                          measure, then descend or retreat
+///     once, if synthetic:  for each band and shot: observe (a pass), record
+///     for each band, for each model:
+///         for each shot: forward (a pass), compare, adjoint (a pass), clear
+///         the update
 class Inversion {
  public:
   /// `model` may be null, to start from the synthetic earth's background. The arguments must
   /// outlive the inversion.
-  Inversion(const Options& options, const Scheme& scheme, const Survey& survey,
+  Inversion(const Options& options, const Bands& bands, const Survey& survey,
             const ModelFile* model);
   Inversion(const Inversion&) = delete;
   Inversion& operator=(const Inversion&) = delete;
@@ -30,48 +29,38 @@ class Inversion {
   const Program& program() const { return program_; }
 
  private:
-  using Phase = bellows::Phase;
-  using Builder = bellows::PhaseBuilder<Globals>;
-  using Kernel = std::function<void(Tile&)>;
-
   void declare_passes();
   void declare_pass_ends();
-  void declare_updates();
-  Phase declare_pass(Builder builder, const std::vector<Field>& summed, Kernel step);
-  Phase declare(Builder& builder, const std::vector<Field>& updated,
-                const std::vector<Field>& cleared, Kernel kernel);
-
+  Phase declare_pass(Builder builder, const std::vector<Field>& summed, Kernel step,
+                     bool reads_corners = false);
+  const Wave& wave_of(const Tile& tile) const { return waves_[tile.globals().band]; }
   void start(Tile& tile) const;
-  void clear(Tile& tile, Field field) const;
-  void measure(Tile& tile) const;
-  void descend(Tile& tile) const;
-  void retreat(Tile& tile) const;
+  void compare(Tile& tile) const;
 
   bool work_on_shot(Loop& loop) const;
-  Loop& run(Loop& loop, Phase phase) const;
+  void add_to_gradient(Loop& loop) const;
   void run_pass(Loop& loop, Phase time_step) const;
-  bool update_model(Loop& loop) const;
   void introduce(Loop& loop) const;
-  std::string synthetic_premise() const;
+  std::string premise() const;
   std::uint64_t expected_steps() const;
 
   const Options& options_;
-  const Scheme& scheme_;
+  const Bands& bands_;
+  const Scheme& scheme_;  ///< For what all bands have in common.
   const Survey& survey_;
   const ModelFile* model_;
   SyntheticEarth earth_;
-  std::optional<Noise> noise_;
-  Load load_;
 
   Program program_;
   Fields fields_;
-  Wave wave_;
+  Phases phases_;
+  std::vector<Wave> waves_;  ///< By band.
+  Receivers receivers_;
   Misfit misfit_;
   std::optional<Geophones> geophones_;
-  bellows::Reduction<double> slope_;
-  bellows::Reduction<double> steepest_;
+  Update update_;
 
-  Phase observe_, record_, forward_, compare_, adjoint_, clear_, measure_, descend_, retreat_;
+  Phase observe_, record_, forward_, listen_, compare_, adjoint_, clear_;
 };
 
 }  // namespace kestrel

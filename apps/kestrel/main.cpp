@@ -1,4 +1,4 @@
-// Kestrel: a 3-D acoustic full-waveform inversion. See docs/kestrel.md.
+// Kestrel: an acoustic full-waveform inversion. See docs/kestrel.md.
 
 #include <fmt/core.h>
 
@@ -46,15 +46,15 @@ int run(Options options) {
   const auto model = options.model_path.empty() ? nullptr : open_model(options);
   if (model) place_grid(*model, options);
   const auto shots = options.observed_path.empty() ? nullptr : open_shots(options);
-  const Scheme scheme(options, choose_extent(options, model.get()),
-                      shots ? std::optional(shots->duration_s()) : std::nullopt);
+  const Bands bands = make_bands(options, choose_extent(options, model.get()),
+                                 shots ? std::optional(shots->duration_s()) : std::nullopt);
   std::unique_ptr<Survey> survey;
   if (shots) {
-    survey = std::make_unique<RecordedSurvey>(*shots, options, scheme);
+    survey = std::make_unique<RecordedSurvey>(*shots, options, bands);
   } else {
-    survey = std::make_unique<SyntheticSurvey>(scheme, options.shots.value_or(kDefaultShots));
+    survey = std::make_unique<SyntheticSurvey>(bands, options.shots.value_or(kDefaultShots));
   }
-  return Inversion(options, scheme, *survey, model.get()).program().run();
+  return Inversion(options, bands, *survey, model.get()).program().run();
 }
 
 }  // namespace

@@ -11,43 +11,40 @@ enum Sum : std::size_t { kModelled, kObserved, kCrossReal, kCrossImaginary, kSum
 
 }  // namespace
 
-Misfit::Misfit(Program& program, const Scheme& scheme, const Fields& fields, const Survey& survey)
-    : scheme_(scheme),
+Misfit::Misfit(Program& program, const Bands& bands, const Fields& fields, const Survey& survey,
+               const Receivers& receivers)
+    : bands_(bands),
       fields_(fields),
       survey_(survey),
+      receivers_(receivers),
       sums_(program.sum<double>(kSums * kFrequencies, "misfit")) {}
 
-// The square of the offset undoes spherical spreading, or the nearest receivers would drown the
-// rest.
-double Misfit::emphasis(const Trace& trace) const {
-  Index square = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const Index offset = trace.cell[axis] - survey_.sources()[trace.shot][axis];
-    square += offset * offset;
-  }
-  return static_cast<double>(square);
+double Misfit::emphasis(const Tile& tile, const Place& receiver) const {
+  return bands_.front().emphasis(squared_distance(receiver, survey_.sources()[shot_of(tile)]));
 }
 
 void Misfit::record(Tile& tile) const {
   for (Trace& trace : tile.write(fields_.traces)) {
-    if (trace.shot == tile.globals().shot) trace.observed = fields_.spectrum_at(tile, trace.cell);
+    if (trace.shot == fields_.shot_in_traces(tile))
+      trace.observed = fields_.spectrum_at(tile, trace.cell);
   }
 }
 
 void Misfit::compare(Tile& tile) const {
   const auto all = tile.partial(sums_);
-  for (const Trace& trace : fields_.shot_traces(tile)) {
-    const Spectrum modelled = fields_.spectrum_at(tile, trace.cell);
-    const double weight = emphasis(trace);
+  receivers_.for_each_in(tile, [&](const Receivers::Heard& heard) {
+    const auto [i, j, k] = heard.place.cell;
+    if (!tile.box().contains(i, j, k)) return;
+    const double weight = emphasis(tile, heard.place);
     for (int f = 0; f < kFrequencies; ++f) {
       const auto sums = all.subspan(f * kSums, kSums);
-      const Complex cross = std::conj(modelled[f]) * trace.observed[f];
-      sums[kModelled] += weight * std::norm(modelled[f]);
-      sums[kObserved] += weight * std::norm(trace.observed[f]);
+      const Complex cross = std::conj(heard.modelled[f]) * heard.observed[f];
+      sums[kModelled] += weight * std::norm(heard.modelled[f]);
+      sums[kObserved] += weight * std::norm(heard.observed[f]);
       sums[kCrossReal] += weight * cross.real();
       sums[kCrossImaginary] += weight * cross.imag();
     }
-  }
+  });
 }
 
 void Misfit::total(Loop& loop) const {
@@ -66,22 +63,19 @@ void Misfit::total(Loop& loop) const {
 // The signature is at a minimum of the misfit, so its own change with the model adds nothing.
 void Misfit::inject_residuals(Tile& tile, const Wave& wave) const {
   const Globals& globals = tile.globals();
-  if (globals.time >= scheme_.burst_steps()) return;
+  const Scheme& scheme = bands_[globals.band];
+  if (globals.time >= scheme.burst_steps()) return;
   std::optional<Spectrum> burst;  // Most boxes have no receiver.
-  for (const Trace& trace : fields_.shot_traces(tile)) {
-    const auto [i, j, k] = trace.cell;
-    if (!tile.box().contains(i, j, k)) continue;
-    if (!burst) burst = scheme_.burst(globals.time);
-    const Spectrum modelled = fields_.spectrum_at(tile, trace.cell);
+  receivers_.for_each_in(tile, [&](const Receivers::Heard& heard) {
+    if (!burst) burst = scheme.burst(globals.time);
     double amplitude = 0;
     for (int f = 0; f < kFrequencies; ++f) {
-      const Complex residual = globals.signature[f] * modelled[f] - trace.observed[f];
+      const Complex residual = globals.signature[f] * heard.modelled[f] - heard.observed[f];
       amplitude +=
           2 * globals.weight[f] * (globals.signature[f] * std::conj(residual) * (*burst)[f]).real();
     }
-    wave.inject(tile, trace.cell, tile.read(fields_.velocity)(i, j, k),
-                emphasis(trace) * amplitude);
-  }
+    wave.inject(tile, heard.window, emphasis(tile, heard.place) * amplitude);
+  });
 }
 
 }  // namespace kestrel

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "receivers.hpp"
 #include "wave.hpp"
 
 namespace kestrel {
@@ -9,7 +10,8 @@ namespace kestrel {
 /// known, so each shot is first scaled by the complex factor that fits best at each frequency.
 class Misfit {
  public:
-  Misfit(Program& program, const Scheme& scheme, const Fields& fields, const Survey& survey);
+  Misfit(Program& program, const Bands& bands, const Fields& fields, const Survey& survey,
+         const Receivers& receivers);
 
   bellows::ArrayReduction<double> reduction() const { return sums_; }
 
@@ -26,11 +28,12 @@ class Misfit {
   void inject_residuals(Tile& tile, const Wave& wave) const;
 
  private:
-  double emphasis(const Trace& trace) const;
+  double emphasis(const Tile& tile, const Place& receiver) const;
 
-  const Scheme& scheme_;
+  const Bands& bands_;
   const Fields& fields_;
   const Survey& survey_;
+  const Receivers& receivers_;
   bellows::ArrayReduction<double> sums_;
 };
 

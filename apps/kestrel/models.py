@@ -11,7 +11,8 @@ import segyio
 def read_model(path):
     """Velocities by (z, y, x). Those of an HDF5 file are read only as they are indexed."""
     if h5py.is_hdf5(path):
-        return h5py.File(path, "r")["velocity"]
+        velocity = h5py.File(path, "r")["velocity"]
+        return velocity if velocity.ndim == 3 else velocity[...][:, None]
     with segyio.open(path) as file:
         by_inline = file.sorting == segyio.TraceSortingFormat.INLINE_SORTING
         return segyio.tools.cube(file).transpose((2, 0, 1) if by_inline else (2, 1, 0))

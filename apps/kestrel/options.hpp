@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace kestrel {
 
@@ -36,12 +37,32 @@ struct Options {
   /// and you know its true spacing. See journal/input-labels.md.
   bool ignore_coordinates = false;
   std::array<double, 2> velocity_range{1500, 3000};
-  std::optional<double> frequency_hz;
+  std::vector<double> frequencies_hz;  ///< One for each band, rising.
   std::optional<double> duration_s;
   std::optional<Index> sponge_cells;
+  /// Absorbs better than a sponge three times as thick. Off, as it would change the result of
+  /// existing commands, and wants sources and receivers clear of it. Turn it on for all real work.
+  /// journal/kestrel-surveys.md has the figures for this and the following options.
+  std::optional<Index> pml_cells;
+  bool free_surface = false;
+  /// Cells cannot hold the steep wave beside a source, so such traces fit no model. Off, as it
+  /// throws data away. Give it about four cells if receivers come that close.
+  double min_offset_m = 0;
+  /// Saves two supersteps a shot, and lets jobs from before format 5 go on. Off, as it harms the
+  /// fit more than a wrong model does. Turn it on only to amend such a job.
+  bool nearest_cells = false;
+
+  /// Steps that L-BFGS remembers. It gets much further in the same number of passes. Off, as each
+  /// step adds 8 bytes to a cell's 44. Turn it on wherever memory or scratch disks allow.
+  int lbfgs = 0;
+  /// Lets deep cells change as fast as shallow ones. Off, as it suits only surveys that are shot
+  /// and heard at the top. Give those 1 or 2.
+  double depth_power = 0;
+  std::optional<double> fixed_above_m;
 
   std::uint64_t snapshot_every = 0;
   bool traces = false;
+  std::string misfits_name;
 
   double pace_s = 0;
   /// Gives a small grid long supersteps on busy cores, which a sleep does not. It only costs time,

@@ -18,8 +18,8 @@ from models import read_model
 
 def output_of(events_path):
     with open(events_path) as lines:
-        events = [json.loads(line) for line in lines]
-    return [event["text"] for event in events if event["event"] == "output"]
+        events = (json.loads(line) for line in lines if '"output"' in line)
+        return [event["text"] for event in events if event["event"] == "output"]
 
 
 def settings(output, topic):
@@ -29,9 +29,13 @@ def settings(output, topic):
 
 
 def misfits(output):
-    """(iteration, misfit) of each model that was kept. A rollback must not draw one twice."""
-    found = (re.fullmatch(r"iteration (\d+) misfit (\S+)", line) for line in output)
-    return sorted({int(match[1]): float(match[2]) for match in found if match}.items())
+    """For each band's frequency, the misfits of the models that were kept, by iteration."""
+    bands, hz = {}, settings(output, "survey:").get("hz")
+    for line in output:
+        hz = settings([line], "band ").get("hz", hz)
+        if match := re.fullmatch(r"iteration (\d+) misfit (\S+)", line):
+            bands.setdefault(hz, {})[int(match[1])] = float(match[2])
+    return bands
 
 
 def synthetic_models(earth, shape):
@@ -44,21 +48,26 @@ def synthetic_models(earth, shape):
     return background + float(earth["anomaly"]) * np.exp(-square / 2), background
 
 
-def draw(sections, curve, spacing):
-    figure, axes = plt.subplots(
-        1, len(sections) + 1, figsize=(3.4 * (len(sections) + 1), 3.2), layout="constrained"
-    )
+def draw(sections, bands, spacing):
+    """Side by side, or in two rows if the sections are long."""
+    depth, width = np.array(sections["Recovered model"].shape) * spacing
+    count = len(sections) + 1
+    rows, size = (2, (12, 5.2)) if width > 2 * depth and count == 4 else (1, (3.4 * count, 3.2))
+    figure, axes = plt.subplots(rows, count // rows, figsize=size, layout="constrained")
+    *panels, curves = axes.flat
     low = min(section.min() for section in sections.values())
     high = max(section.max() for section in sections.values())
-    for axis, (title, section) in zip(axes, sections.items()):
-        depth, width = np.array(section.shape) * spacing
-        image = axis.imshow(section, vmin=low, vmax=high, extent=(0, width, depth, 0))
-        axis.set(title=title, xlabel="x (m)")
-    axes[0].set_ylabel("depth (m)")
-    figure.colorbar(image, ax=axes[:-1], label="velocity (m/s)")
-    axes[-1].semilogy([n for n, _ in curve], [misfit for _, misfit in curve], marker="o")
-    axes[-1].set(title="Misfit", xlabel="iteration")
-    axes[-1].xaxis.set_major_locator(MaxNLocator(integer=True))
+    for axis, (title, section) in zip(panels, sections.items()):
+        image = axis.imshow(section, "turbo", vmin=low, vmax=high, extent=(0, width, depth, 0))
+        axis.set(title=title, xlabel="x (m)", ylabel="depth (m)")
+    figure.colorbar(image, ax=axes, label="velocity (m/s)", location="left", shrink=0.8, pad=0.01)
+    first = 0
+    for hz, curve in bands.items():
+        curves.semilogy([first + n for n in curve], list(curve.values()), ".-", label=f"{hz} Hz")
+        first += max(curve)
+    curves.set(title="Misfit", xlabel="iteration")
+    curves.xaxis.set_major_locator(MaxNLocator(integer=True))
+    curves.legend(loc="upper left", bbox_to_anchor=(1, 1))
     return figure
 
 

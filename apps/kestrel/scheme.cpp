@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numbers>
 #include <stdexcept>
 
@@ -27,13 +28,20 @@ double default_frequency_hz(const Options& options, Index shortest_side) {
   return options.velocity_range[0] / (wave_cells * options.spacing_m * kHighestOverPeak);
 }
 
-double diagonal_cells(const Triple& extent, Index sponge) {
-  double squares = 0;
-  for (const Index side : extent) {
-    const auto inner = static_cast<double>(side - 2 * sponge);
-    squares += inner * inner;
+double diagonal_cells(const Box& box) {
+  Index squares = 0;
+  for (int axis = 0; axis < 3; ++axis) squares += box.size(axis) * box.size(axis);
+  return std::sqrt(static_cast<double>(squares));
+}
+
+Box interior_of(const Triple& extent, Index edge_cells, bool has_free_surface) {
+  Box box{.upper = extent};
+  for (int axis = 0; axis < 3; ++axis) {
+    if (extent[axis] == 1) continue;
+    box.lower[axis] = axis == 2 && has_free_surface ? 0 : edge_cells;
+    box.upper[axis] -= edge_cells;
   }
-  return std::sqrt(squares);
+  return box;
 }
 
 }  // namespace
@@ -47,22 +55,21 @@ Complex portable_exp(Complex exponent) {
   return result;
 }
 
-Scheme::Scheme(const Options& options, const Triple& extent, std::optional<double> recorded_s)
+Scheme::Scheme(const Options& options, const Triple& extent, std::optional<double> recorded_s,
+               std::optional<double> frequency_hz)
     : extent_(extent),
-      sponge_(options.sponge_cells.value_or(shortest_side() / 6)),
+      has_pml_(options.pml_cells),
+      has_free_surface_(options.free_surface),
+      edge_cells_(options.pml_cells.value_or(options.sponge_cells.value_or(shortest_side() / 6))),
+      interior_(interior_of(extent, edge_cells_, has_free_surface_)),
+      min_offset_cells_(options.min_offset_m / options.spacing_m),
       min_velocity_(static_cast<float>(options.velocity_range[0])),
       max_velocity_(static_cast<float>(options.velocity_range[1])),
       time_step_s_(kCourant * options.spacing_m / max_velocity_),
       courant_per_velocity_(static_cast<float>(time_step_s_ / options.spacing_m)),
-      frequency_hz_(options.frequency_hz.value_or(default_frequency_hz(options, shortest_side()))),
+      frequency_hz_(frequency_hz.value_or(default_frequency_hz(options, shortest_side()))),
       burst_steps_(std::llround(kBurstPeriods / (frequency_hz_ * time_step_s_))) {
-  if (shortest_side() < kShortestSide) {
-    throw std::invalid_argument(
-        fmt::format("the grid needs at least {} cells along each side", kShortestSide));
-  }
-  if (shortest_side() - 2 * sponge_ < 4) {
-    throw std::invalid_argument("the sponge leaves no room inside it; lower --sponge");
-  }
+  check_room();
   const double wavelength_cells = min_velocity_ / (frequency_hz_ * options.spacing_m);
   if (wavelength_cells / kHighestOverPeak < kFewestCellsPerWave) {
     throw std::invalid_argument(fmt::format(
@@ -72,37 +79,70 @@ Scheme::Scheme(const Options& options, const Triple& extent, std::optional<doubl
   }
 
   const double burst_s = kBurstPeriods / frequency_hz_;
-  const double crossing_s = diagonal_cells(extent, sponge_) * options.spacing_m / min_velocity_;
+  const double crossing_s = diagonal_cells(interior_) * options.spacing_m / min_velocity_;
   const double duration_s = options.duration_s.value_or(recorded_s.value_or(burst_s + crossing_s));
   if (duration_s < burst_s) {
     throw std::invalid_argument(
         fmt::format("a shot of {:.4g} s is under {} periods at {:.4g} Hz; raise --frequency",
                     duration_s, kBurstPeriods, frequency_hz_));
   }
+  if (duration_s / time_step_s_ >= std::numeric_limits<std::int32_t>::max())
+    throw std::invalid_argument("a shot has over 2^31 time steps; lower --duration");
   steps_per_pass_ = std::llround(duration_s / time_step_s_);
   fading_per_step_ = kFadingPerPass / static_cast<double>(steps_per_pass_);
   build_edges(wavelength_cells);
+  scale_by_depth(options);
 }
 
 Index Scheme::shortest_side() const {
-  return std::ranges::min(extent_);
+  return is_flat() ? std::min(extent_[0], extent_[2]) : std::ranges::min(extent_);
+}
+
+void Scheme::check_room() const {
+  if (shortest_side() < kShortestSide) {
+    throw std::invalid_argument(fmt::format(
+        "the grid needs at least {} cells along each side, or just 1 along y", kShortestSide));
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    if (extent_[axis] == 1 || interior_.size(axis) >= 4) continue;
+    throw std::invalid_argument(has_pml_ ? "the PML leaves no room inside it; lower --pml"
+                                         : "the sponge leaves no room inside it; lower --sponge");
+  }
 }
 
 void Scheme::build_edges(double wavelength_cells) {
-  const double typical_courant = courant_per_velocity_ * (min_velocity_ + max_velocity_) / 2;
-  const auto width = static_cast<double>(sponge_);
+  const auto width = static_cast<double>(edge_cells_);
   for (int axis = 0; axis < 3; ++axis) {
     for (Index index = 0; index < extent_[axis]; ++index) {
-      const auto inside = static_cast<double>(std::min(index, extent_[axis] - 1 - index)) - width;
-      const double depth = inside < 0 ? -inside / width : 0;
-      const double damping = inside < 0 ? kSpongeStrength * typical_courant / width : 0;
+      const auto inside = static_cast<double>(
+          std::min(index - interior_.lower[axis], interior_.upper[axis] - 1 - index));
+      const bool is_damped = inside < 0 && !has_pml_;
+      const double depth = is_damped ? -inside / width : 0;
+      const double damping = is_damped ? kSpongeStrength * typical_courant() / width : 0;
       damping_[axis].push_back(static_cast<float>(damping * depth * depth));
 
-      // Sources and receivers stand at the sponge's inner face, and the gradient is singular there.
-      const double ramp = std::clamp(inside / wavelength_cells, 0.0, 1.0);
+      // Sources and receivers stand near the interior's faces, and the gradient is singular there.
+      const double ramp = extent_[axis] == 1 ? 1 : std::clamp(inside / wavelength_cells, 0.0, 1.0);
       freedom_[axis].push_back(static_cast<float>(ramp * ramp * (3 - 2 * ramp)));
     }
   }
+}
+
+void Scheme::scale_by_depth(const Options& options) {
+  for (Index k = interior_.lower[2]; k < interior_.upper[2]; ++k) {
+    const double depth_m = options.origin_m[2] + static_cast<double>(k) * options.spacing_m;
+    const double share =
+        static_cast<double>(k + 1 - interior_.lower[2]) / static_cast<double>(interior_.size(2));
+    const bool is_fixed = options.fixed_above_m && depth_m < *options.fixed_above_m;
+    freedom_[2][k] *= is_fixed ? 0 : static_cast<float>(std::pow(share, options.depth_power));
+  }
+  if (std::ranges::max(freedom_[2]) == 0)
+    throw std::invalid_argument("--fixed-above leaves no cell free to change; lower it");
+}
+
+double Scheme::emphasis(double square) const {
+  if (square < min_offset_cells_ * min_offset_cells_) return 0;
+  return is_flat() ? std::sqrt(square) : square;
 }
 
 double Scheme::wavelet(Index time) const {
@@ -135,6 +175,19 @@ Spectrum Scheme::burst(Index time) const {
   Spectrum result = phasors(-static_cast<double>(time));
   for (Complex& value : result) value *= 4 * sine * sine / length;  // A Hann window.
   return result;
+}
+
+Bands make_bands(const Options& options, const Triple& extent, std::optional<double> recorded_s) {
+  Bands bands;
+  for (const double hz : options.frequencies_hz)
+    bands.emplace_back(options, extent, recorded_s, hz);
+  if (bands.empty()) bands.emplace_back(options, extent, recorded_s, std::nullopt);
+  return bands;
+}
+
+std::string describe_band(const Bands& bands, int band) {
+  return fmt::format("band {} of {}: hz={:.6g} steps={}", band + 1, bands.size(),
+                     bands[band].frequency_hz(), bands[band].steps_per_pass());
 }
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <array>
 #include <complex>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "options.hpp"
@@ -19,17 +20,26 @@ using Spectrum = std::array<Complex, kFrequencies>;
 /// This one uses only the four operations, so a tile computes the same on every node.
 Complex portable_exp(Complex exponent);
 
-/// How the wave equation is made discrete: the time step, the sponge, the source and the
-/// frequencies. Time is counted in steps unless a name says otherwise.
+/// How the wave equation is made discrete for one band: the time step, the edges, the source and
+/// the frequencies. Time is counted in steps unless a name says otherwise.
 class Scheme {
  public:
   /// `recorded_s` is the length of the observed traces, if there are any. Throws if the options
   /// cannot work on this grid.
-  Scheme(const Options& options, const Triple& extent, std::optional<double> recorded_s);
+  Scheme(const Options& options, const Triple& extent, std::optional<double> recorded_s,
+         std::optional<double> frequency_hz);
 
   const Triple& extent() const { return extent_; }
+  /// A grid that is one cell thick along y is two-dimensional.
+  bool is_flat() const { return extent_[1] == 1; }
   Index shortest_side() const;
-  Index sponge() const { return sponge_; }
+
+  /// The thickness of the absorbing edge, and what lies within it.
+  Index edge_cells() const { return edge_cells_; }
+  const Box& interior() const { return interior_; }
+  bool has_pml() const { return has_pml_; }
+  bool has_free_surface() const { return has_free_surface_; }
+
   float min_velocity() const { return min_velocity_; }
   float max_velocity() const { return max_velocity_; }
 
@@ -40,13 +50,23 @@ class Scheme {
   /// Turns a velocity into cells per step.
   float courant_per_velocity() const { return courant_per_velocity_; }
 
-  /// The damping along one axis, by index. A cell's damping is the sum over the three axes.
+  double typical_courant() const {
+    return courant_per_velocity_ * (min_velocity_ + max_velocity_) / 2;
+  }
+
+  /// The sponge's damping along one axis, by index. A cell's damping is the sum over the three
+  /// axes.
   const float* damping(int axis) const { return damping_[axis].data(); }
 
-  /// How freely a cell's velocity may change: 0 in the sponge, rising to 1 within a wavelength.
+  /// How freely a cell's velocity may change: 0 in the edge, rising to 1 within a wavelength,
+  /// unless it is scaled by depth.
   float freedom(Index i, Index j, Index k) const {
     return freedom_[0][i] * freedom_[1][j] * freedom_[2][k];
   }
+
+  /// The weight of a trace in the misfit, by its squared offset in cells. It undoes the wave's
+  /// spreading over a sphere or a circle, or the nearest receivers would drown the rest.
+  double emphasis(double square) const;
 
   /// The source: a Ricker wavelet that peaks one and a half periods in.
   double wavelet(Index time) const;
@@ -63,10 +83,16 @@ class Scheme {
   Index burst_steps() const { return burst_steps_; }
 
  private:
+  void check_room() const;
   void build_edges(double wavelength_cells);
+  void scale_by_depth(const Options& options);
 
   Triple extent_;
-  Index sponge_;
+  bool has_pml_;
+  bool has_free_surface_;
+  Index edge_cells_;
+  Box interior_;
+  double min_offset_cells_;
   float min_velocity_;
   float max_velocity_;
   double time_step_s_;
@@ -78,5 +104,13 @@ class Scheme {
   std::array<std::vector<float>, 3> damping_;
   std::array<std::vector<float>, 3> freedom_;
 };
+
+/// From the lowest frequency to the highest. They differ in nothing that does not follow from it.
+using Bands = std::vector<Scheme>;
+
+Bands make_bands(const Options& options, const Triple& extent, std::optional<double> recorded_s);
+
+/// The line that begins a band's output.
+std::string describe_band(const Bands& bands, int band);
 
 }  // namespace kestrel

@@ -6,8 +6,9 @@
 
 namespace kestrel {
 
-Fields::Fields(Program& program)
-    : velocity(program.field<float>("velocity")),
+Fields::Fields(Program& program, Index shot_count)
+    : shots(shot_count),
+      velocity(program.field<float>("velocity")),
       gradient(program.field<float>("gradient")),
       change(program.field<float>("change")),
       pressure(program.field<float>("pressure")),
@@ -19,7 +20,7 @@ Fields::Fields(Program& program)
 }
 
 std::span<const Trace> Fields::shot_traces(const Tile& tile) const {
-  return std::ranges::equal_range(tile.read(traces), tile.globals().shot, {}, &Trace::shot);
+  return std::ranges::equal_range(tile.read(traces), shot_in_traces(tile), {}, &Trace::shot);
 }
 
 Spectrum Fields::spectrum_at(const Tile& tile, const Triple& cell) const {

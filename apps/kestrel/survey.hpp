@@ -1,17 +1,24 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
-#include "scheme.hpp"
+#include "place.hpp"
 
 namespace kestrel {
 
-/// What one receiver heard of one shot. It lives in the tile that holds the receiver.
+/// What one receiver heard of one shot in one band. It lives in the tile that has the nearest cell.
 struct Trace {
-  std::int64_t shot = 0;
+  std::int64_t shot = 0;  ///< The count runs on from one band to the next.
   Triple cell{};
   Spectrum observed{};
+};
+
+struct Receiver {
+  Place place;
+  Index trace = 0;  ///< In the file.
 };
 
 /// Where the shots were fired and heard.
@@ -19,11 +26,21 @@ class Survey {
  public:
   virtual ~Survey() = default;
 
-  /// One cell for each shot.
-  virtual const std::vector<Triple>& sources() const = 0;
+  /// One for each shot.
+  virtual const std::vector<Place>& sources() const = 0;
 
-  /// In order of shot.
+  /// In order of band and shot.
   virtual std::vector<Trace> traces_in(const Box& box) const = 0;
+
+  /// If even one is, all count as such.
+  virtual bool has_receivers_between_cells() const { return false; }
+  /// In the order of their traces.
+  virtual std::span<const Receiver> receivers_between_cells(int /*shot*/) const { return {}; }
+
+  bool has_places_between_cells() const {
+    return has_receivers_between_cells() ||
+           std::ranges::any_of(sources(), &Place::is_between_cells);
+  }
 
   /// Of what the traces were made from. Zero if there is none to compare.
   virtual std::uint32_t fingerprint() const { return 0; }

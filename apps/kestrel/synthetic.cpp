@@ -54,14 +54,17 @@ SyntheticEarth::SyntheticEarth(const Scheme& scheme) {
                              top, bottom, contrast_, with_commas(centre), radius);
 }
 
-SyntheticSurvey::SyntheticSurvey(const Scheme& scheme, int shots) {
+SyntheticSurvey::SyntheticSurvey(const Bands& bands, int shots) : bands_(std::ssize(bands)) {
+  const Scheme& scheme = bands.front();
   const Index gap = std::max<Index>(2, scheme.shortest_side() / 20);
   for (int axis = 0; axis < 3; ++axis) {
-    const Index first = scheme.sponge();
-    const Index length = scheme.extent()[axis] - 1 - 2 * first;
+    // A free surface itself has no pressure.
+    const Index first = axis == 2 && scheme.has_free_surface() ? 1 : scheme.interior().lower[axis];
+    const Index length = scheme.interior().upper[axis] - 1 - first;
     const Index gaps = std::max<Index>(1, length / gap);
     for (Index n = 0; n <= gaps; ++n) lattice_[axis].push_back(first + n * length / gaps);
   }
+  if (scheme.is_flat()) lattice_[1] = {0};
 
   const auto along = [this](int axis, double fraction) {
     return between(lattice_[axis].front(), lattice_[axis].back(), fraction);
@@ -69,9 +72,10 @@ SyntheticSurvey::SyntheticSurvey(const Scheme& scheme, int shots) {
   for (int shot = 0; shot < shots; ++shot) {
     // Steps of the golden ratio spread any number of shots evenly round the four walls.
     const double walls = std::fmod(0.125 + 0.381966 * shot, 1.0) * 4;
-    const double x = std::clamp(walls < 2 ? walls : 3 - walls, 0.0, 1.0);
+    const double x =
+        scheme.is_flat() ? shot % 2 : std::clamp(walls < 2 ? walls : 3 - walls, 0.0, 1.0);
     const double y = std::clamp(walls < 3 ? walls - 1 : 4 - walls, 0.0, 1.0);
-    sources_.push_back({along(0, x), along(1, y), along(2, (shot + 0.5) / shots)});
+    sources_.push_back({{along(0, x), along(1, y), along(2, (shot + 0.5) / shots)}});
   }
 }
 
@@ -80,7 +84,8 @@ std::vector<Trace> SyntheticSurvey::traces_in(const Box& box) const {
     return within(lattice_[axis], box.lower[axis], box.upper[axis]);
   };
   const auto on_wall = [this](int axis, Index index) {
-    return index == lattice_[axis].front() || index == lattice_[axis].back();
+    const std::vector<Index>& side = lattice_[axis];
+    return side.size() > 1 && (index == side.front() || index == side.back());
   };
   std::vector<Triple> receivers;
   for (const Index k : inside(2)) {
@@ -93,7 +98,7 @@ std::vector<Trace> SyntheticSurvey::traces_in(const Box& box) const {
     }
   }
   std::vector<Trace> traces;
-  for (std::int64_t shot = 0; shot < std::ssize(sources_); ++shot) {
+  for (std::int64_t shot = 0; shot < bands_ * std::ssize(sources_); ++shot) {
     for (const Triple& cell : receivers) traces.push_back({.shot = shot, .cell = cell});
   }
   return traces;

@@ -29,6 +29,16 @@ class SyntheticEarth {
     return {&bump_[0][i], background_[k], contrast_, bump_[1][j], bump_[2][k]};
   }
 
+  /// The rows of a box, counted from its corner.
+  struct Rows {
+    [[gnu::always_inline]] Row operator()(Index j, Index k) const {
+      return earth.row(corner[0], corner[1] + j, corner[2] + k);
+    }
+
+    const SyntheticEarth& earth;
+    Triple corner;
+  };
+
   /// One line, from which plot.py draws the true and the starting model.
   const std::string& description() const { return description_; }
 
@@ -39,18 +49,19 @@ class SyntheticEarth {
   std::string description_;
 };
 
-/// Receivers cover the surface and four walls of wells, just inside the sponge. The shots go round
-/// the walls, each deeper than the last.
+/// Receivers cover the surface and four walls of wells, just inside the absorbing edge. The shots
+/// go round the walls, each deeper than the last. A flat grid has two wells.
 class SyntheticSurvey : public Survey {
  public:
-  SyntheticSurvey(const Scheme& scheme, int shots);
+  SyntheticSurvey(const Bands& bands, int shots);
 
-  const std::vector<Triple>& sources() const override { return sources_; }
+  const std::vector<Place>& sources() const override { return sources_; }
   std::vector<Trace> traces_in(const Box& box) const override;
   bool is_synthetic() const override { return true; }
 
  private:
-  std::vector<Triple> sources_;
+  Index bands_;
+  std::vector<Place> sources_;
   std::array<std::vector<Index>, 3> lattice_;  ///< Receivers stand on the outside of this.
 };
 

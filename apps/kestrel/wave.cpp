@@ -1,52 +1,34 @@
 #include "wave.hpp"
 
 #include <algorithm>
-#include <cmath>
+#include <functional>
+
+#include "stencil.hpp"
 
 namespace kestrel {
 namespace {
 
-using bellows::View;
-
-// The stencil runs ahead of the wave with ever smaller values, and arithmetic on denormal numbers
-// is many times slower. Dropping them here needs no processor flag.
-constexpr float kFaintest = 1e-18F;
-
 constexpr Index kMostTabledSteps = 1 << 17;
-
-/// The rows of one field on a box. It is all that a loop needs of a view, in a tenth of the bytes.
-template <class T>
-struct Rows {
-  Rows() = default;
-  explicit Rows(const View<T>& view) : first(view.data()), dj(view.stride(1)), dk(view.stride(2)) {}
-
-  /// `j` and `k` count from the box's corner, here and in all that follows.
-  T* operator()(Index j, Index k) const { return first + j * dj + k * dk; }
-
-  T* first = nullptr;
-  Index dj = 0;
-  Index dk = 0;
-};
 
 /// The running sums. They have no ghost cells, and so all the same strides.
 template <class T>
 using Sums = std::array<Rows<T>, Fields::kSpectrumFields>;
 
-/// Calls `visit(i)` along a row, for a stencil too wide for the compiler to prove free of overlaps.
-template <class Visit>
-[[gnu::always_inline]] inline void along_row(Index cells, Visit visit) {
-  BELLOWS_INDEPENDENT
-  for (Index i = 0; i < cells; ++i) visit(i);
-}
-
 /// What a time step needs of a box. Passed by value, so that no store to a field can alias it.
+/// Indices count from the box's corner, here and in all that follows.
 struct Leapfrog {
   Leapfrog(const Scheme& scheme, const Fields& fields, Tile& tile)
       : size{tile.box().size(0), tile.box().size(1), tile.box().size(2)},
+        summed(scheme.has_pml() ? overlap(tile.box(), scheme.interior()) : tile.box()),
+        is_flat(scheme.is_flat()),
         pressure(tile.read(fields.pressure)),
         previous(tile.write(fields.previous)),
         courant_per_velocity(scheme.courant_per_velocity()) {
-    for (int d = 0; d < 3; ++d) damping[d] = scheme.damping(d) + tile.box().lower[d];
+    for (int d = 0; d < 3; ++d) {
+      damping[d] = scheme.damping(d) + tile.box().lower[d];
+      summed.lower[d] -= tile.box().lower[d];
+      summed.upper[d] -= tile.box().lower[d];
+    }
   }
 
   [[gnu::always_inline]] float courant_squared(float velocity) const {
@@ -54,52 +36,59 @@ struct Leapfrog {
     return courant * courant;
   }
 
-  template <class Row>
+  template <int kAxes, class Row>
   [[gnu::always_inline]] void step_row(Index j, Index k, const Row velocity) const {
     const float* const u = pressure(j, k);
     float* const before = previous(j, k);
     const float damping_across = damping[1][j] + damping[2][k];
-    along_row(size[0], [&](Index i) __attribute__((always_inline)) {
+    along_row(0, size[0], [&](Index i) __attribute__((always_inline)) {
       const auto ring = [&](Index r) __attribute__((always_inline)) {
-        return (u[i - r] + u[i + r]) + (u[i - r * pressure.dj] + u[i + r * pressure.dj]) +
-               (u[i - r * pressure.dk] + u[i + r * pressure.dk]);
+        float sum = u[i - r] + u[i + r];
+        if constexpr (kAxes == 3) sum += u[i - r * pressure.dj] + u[i + r * pressure.dj];
+        return sum + (u[i - r * pressure.dk] + u[i + r * pressure.dk]);
       };
-      const float laplacian = 3 * (-205.0F / 72) * u[i] + (8.0F / 5) * ring(1) -
-                              (1.0F / 5) * ring(2) + (8.0F / 315) * ring(3) -
-                              (1.0F / 560) * ring(4);
+      const float laplacian = second_derivatives<kAxes>(u[i], ring);
       const float loss = damping[0][i] + damping_across;
-      const float next =
+      before[i] = unless_faint(
           (2 * u[i] - (1 - loss) * before[i] + courant_squared(velocity[i]) * laplacian) /
-          (1 + loss);
-      before[i] = std::abs(next) < kFaintest ? 0 : next;
+          (1 + loss));
     });
   }
 
+  /// Steps each row, and calls `sum(j, k)` for those that have a spectrum. So all the work on a row
+  /// is done while its pressure is in the cache.
+  template <class Velocities, class Sum>
+  [[gnu::always_inline]] void sweep(const Velocities& velocities, Sum sum) const {
+    for (Index k = 0; k < size[2]; ++k) {
+      for (Index j = 0; j < size[1]; ++j) {
+        is_flat ? step_row<2>(j, k, velocities(j, k)) : step_row<3>(j, k, velocities(j, k));
+        if (summed.contains(summed.lower[0], j, k)) sum(j, k);
+      }
+    }
+  }
+
   Triple size;
+  Box summed;  ///< The cells that have a spectrum and a gradient.
+  bool is_flat;
   Rows<const float> pressure;
   Rows<float> previous;
   std::array<const float*, 3> damping{};
   float courant_per_velocity;
 };
 
-// Both passes do all their work on a row before the next, while its pressure is in the cache. One
-// loop over all the sums also keeps several streams from memory going at once.
-
+// One loop over all the sums keeps several streams from memory going at once.
 template <class Velocities>
 [[gnu::always_inline]] inline void shoot(const Leapfrog& leapfrog, const Sums<float>& sums,
                                          const Weights& weights, const Velocities& velocities) {
-  for (Index k = 0; k < leapfrog.size[2]; ++k) {
-    for (Index j = 0; j < leapfrog.size[1]; ++j) {
-      leapfrog.step_row(j, k, velocities(j, k));
-      const float* const u = leapfrog.pressure(j, k);
-      const Index row = j * sums[0].dj + k * sums[0].dk;
-      along_row(leapfrog.size[0], [&](Index i) __attribute__((always_inline)) {
-        const float pressure = u[i];
-        for (std::size_t n = 0; n < sums.size(); ++n)
-          sums[n].first[row + i] += weights[n] * pressure;
-      });
-    }
-  }
+  const Index from = leapfrog.summed.lower[0], to = leapfrog.summed.upper[0];
+  leapfrog.sweep(velocities, [&](Index j, Index k) __attribute__((always_inline)) {
+    const float* const u = leapfrog.pressure(j, k);
+    const Index row = j * sums[0].dj + k * sums[0].dk;
+    along_row(from, to, [&](Index i) __attribute__((always_inline)) {
+      const float pressure = u[i];
+      for (std::size_t n = 0; n < sums.size(); ++n) sums[n].first[row + i] += weights[n] * pressure;
+    });
+  });
 }
 
 BELLOWS_VECTORISED_512 void shoot_through_model(const Leapfrog leapfrog, const Sums<float> sums,
@@ -109,35 +98,31 @@ BELLOWS_VECTORISED_512 void shoot_through_model(const Leapfrog leapfrog, const S
 }
 
 BELLOWS_VECTORISED_512 void shoot_through_earth(const Leapfrog leapfrog, const Sums<float> sums,
-                                                const Weights weights, const SyntheticEarth& earth,
-                                                const Triple corner) {
-  shoot(leapfrog, sums, weights, [&](Index j, Index k) __attribute__((always_inline)) {
-    return earth.row(corner[0], corner[1] + j, corner[2] + k);
-  });
+                                                const Weights weights,
+                                                const SyntheticEarth::Rows earth) {
+  shoot(leapfrog, sums, weights, earth);
 }
 
 BELLOWS_VECTORISED_512 void step_back(const Leapfrog leapfrog, const Sums<const float> sums,
                                       const Weights weights, const Rows<const float> model,
                                       const Rows<float> gradients) {
-  for (Index k = 0; k < leapfrog.size[2]; ++k) {
-    for (Index j = 0; j < leapfrog.size[1]; ++j) {
-      const float* const velocity = model(j, k);
-      leapfrog.step_row(j, k, velocity);
-      const float* const u = leapfrog.pressure(j, k);
-      float* const gradient = gradients(j, k);
-      const Index row = j * sums[0].dj + k * sums[0].dk;
-      along_row(leapfrog.size[0], [&](Index i) __attribute__((always_inline)) {
-        const float inertia = leapfrog.courant_squared(velocity[i]) * velocity[i];
-        float sum = gradient[i];
-        for (std::size_t n = 0; n < sums.size(); n += 2) {
-          const float acceleration =
-              weights[n] * sums[n].first[row + i] - weights[n + 1] * sums[n + 1].first[row + i];
-          sum += acceleration * u[i] / inertia;
-        }
-        gradient[i] = sum;
-      });
-    }
-  }
+  const Index from = leapfrog.summed.lower[0], to = leapfrog.summed.upper[0];
+  leapfrog.sweep(model, [&](Index j, Index k) __attribute__((always_inline)) {
+    const float* const velocity = model(j, k);
+    const float* const u = leapfrog.pressure(j, k);
+    float* const gradient = gradients(j, k);
+    const Index row = j * sums[0].dj + k * sums[0].dk;
+    along_row(from, to, [&](Index i) __attribute__((always_inline)) {
+      const float inertia = leapfrog.courant_squared(velocity[i]) * velocity[i];
+      float sum = gradient[i];
+      for (std::size_t n = 0; n < sums.size(); n += 2) {
+        const float acceleration =
+            weights[n] * sums[n].first[row + i] - weights[n + 1] * sums[n + 1].first[row + i];
+        sum += acceleration * u[i] / inertia;
+      }
+      gradient[i] = sum;
+    });
+  });
 }
 
 template <class T, class ViewOf>
@@ -162,7 +147,10 @@ Weights weights_of(const Spectrum& spectrum) {
 
 }  // namespace
 
-Wave::Wave(const Scheme& scheme, const Fields& fields) : scheme_(scheme), fields_(fields) {
+Wave::Wave(const Scheme& scheme, const Fields& fields, const std::vector<Place>& sources)
+    : scheme_(scheme), fields_(fields) {
+  if (scheme.has_pml()) layer_.emplace(scheme, fields);
+  for (const Place& source : sources) sources_.emplace_back(source, scheme);
   for (Index time = 0; time < std::min(scheme.steps_per_pass(), kMostTabledSteps); ++time)
     factors_.push_back(work_out_factors(time));
 }
@@ -179,21 +167,40 @@ Wave::Factors Wave::factors(const Tile& tile) const {
   return time < std::ssize(factors_) ? factors_[time] : work_out_factors(time);
 }
 
-void Wave::forward(Tile& tile, const Triple& source) const {
-  const View<const float> velocity = tile.read(fields_.velocity);
-  shoot_through_model({scheme_, fields_, tile}, running_sums(fields_, tile), factors(tile).forward,
-                      Rows(velocity));
-  const auto [i, j, k] = source;
-  if (tile.box().contains(i, j, k))
-    inject(tile, source, velocity(i, j, k), scheme_.wavelet(tile.globals().time));
+template <class Velocity>
+void Wave::inject(Tile& tile, const Window& window, double amplitude, Velocity velocity) const {
+  const auto next = tile.write(fields_.previous);
+  window.for_each_in(tile.box(), [&](Index i, Index j, Index k, double weight) {
+    const double courant = velocity(i, j, k) * scheme_.courant_per_velocity();
+    const double damping = scheme_.damping(0)[i] + scheme_.damping(1)[j] + scheme_.damping(2)[k];
+    next(i, j, k) += static_cast<float>(courant * courant * (weight * amplitude) / (1 + damping));
+  });
 }
 
-void Wave::observe(Tile& tile, const Triple& source, const SyntheticEarth& earth) const {
+void Wave::inject(Tile& tile, const Window& window, double amplitude) const {
+  inject(tile, window, amplitude, tile.read(fields_.velocity));
+}
+
+template <class Velocity>
+void Wave::fire(Tile& tile, Velocity velocity) const {
+  const Window& source = sources_[shot_of(tile)];
+  if (overlap(source.cells, tile.box()).cells() > 0)
+    inject(tile, source, scheme_.wavelet(tile.globals().time), velocity);
+}
+
+void Wave::forward(Tile& tile) const {
+  const auto velocity = tile.read(fields_.velocity);
+  shoot_through_model({scheme_, fields_, tile}, running_sums(fields_, tile), factors(tile).forward,
+                      Rows(velocity));
+  if (layer_) layer_->absorb(tile);
+  fire(tile, std::cref(velocity));
+}
+
+void Wave::observe(Tile& tile, const SyntheticEarth& earth) const {
   shoot_through_earth({scheme_, fields_, tile}, running_sums(fields_, tile), factors(tile).forward,
-                      earth, tile.box().lower);
-  const auto [i, j, k] = source;
-  if (tile.box().contains(i, j, k))
-    inject(tile, source, earth.row(i, j, k)[0], scheme_.wavelet(tile.globals().time));
+                      {earth, tile.box().lower});
+  if (layer_) layer_->absorb(tile, &earth);
+  fire(tile, [&](Index i, Index j, Index k) { return earth.row(i, j, k)[0]; });
 }
 
 void Wave::adjoint(Tile& tile) const {
@@ -201,14 +208,11 @@ void Wave::adjoint(Tile& tile) const {
             sums_of<const float>(fields_, [&](Field field) { return tile.read(field); }),
             factors(tile).adjoint, Rows(tile.read(fields_.velocity)),
             Rows(tile.write(fields_.gradient)));
+  if (layer_) layer_->absorb(tile);
 }
 
-void Wave::inject(Tile& tile, const Triple& cell, float velocity, double amplitude) const {
-  const auto [i, j, k] = cell;
-  const double courant = velocity * scheme_.courant_per_velocity();
-  const double damping = scheme_.damping(0)[i] + scheme_.damping(1)[j] + scheme_.damping(2)[k];
-  tile.write(fields_.previous)(i, j, k) +=
-      static_cast<float>(courant * courant * amplitude / (1 + damping));
+void reflect_at_surface(bellows::View<float> pressure, const Box& ghosts) {
+  ghosts.for_each([&](Index i, Index j, Index k) { pressure(i, j, k) = -pressure(i, j, -k); });
 }
 
 }  // namespace kestrel

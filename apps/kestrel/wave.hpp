@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
+#include "matched_layer.hpp"
 #include "state.hpp"
 #include "synthetic.hpp"
 
@@ -17,19 +19,22 @@ class Wave {
  public:
   static constexpr int kHaloDepth = 4;
 
-  Wave(const Scheme& scheme, const Fields& fields);
+  Wave(const Scheme& scheme, const Fields& fields, const std::vector<Place>& sources);
 
   /// Steps the source's wave through the model, and adds the pressure to its spectrum.
-  void forward(Tile& tile, const Triple& source) const;
+  void forward(Tile& tile) const;
 
   /// The same through the true earth, to make observed data.
-  void observe(Tile& tile, const Triple& source, const SyntheticEarth& earth) const;
+  void observe(Tile& tile, const SyntheticEarth& earth) const;
 
   /// Steps a wave without sources, and adds its product with the forward wave to the gradient.
   void adjoint(Tile& tile) const;
 
-  /// Adds a point source to the step just taken.
-  void inject(Tile& tile, const Triple& cell, float velocity, double amplitude) const;
+  /// Adds a point source to the step just taken through the model.
+  void inject(Tile& tile, const Window& window, double amplitude) const;
+
+  /// With --pml.
+  const std::optional<MatchedLayer>& layer() const { return layer_; }
 
  private:
   /// What one time step multiplies the spectrum's fields by.
@@ -41,9 +46,20 @@ class Wave {
   Factors work_out_factors(Index time) const;
   Factors factors(const Tile& tile) const;
 
+  template <class Velocity>
+  void inject(Tile& tile, const Window& window, double amplitude, Velocity velocity) const;
+  template <class Velocity>
+  void fire(Tile& tile, Velocity velocity) const;
+
   const Scheme& scheme_;
   const Fields& fields_;
+  std::optional<MatchedLayer> layer_;
+  std::vector<Window> sources_;
   std::vector<Factors> factors_;  ///< By time. They take as long as a thousand cells to work out.
 };
+
+/// The ghost cells above a free surface. The top plane of cells has no pressure, and the wave above
+/// it is the image of that below, with the sign changed.
+void reflect_at_surface(bellows::View<float> pressure, const Box& ghosts);
 
 }  // namespace kestrel

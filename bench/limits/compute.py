@@ -11,7 +11,7 @@ def kestrel_command(folder, steps):
     """With observed data, so that Kestrel begins with its forward pass."""
     import h5py
 
-    middle = [10.0 * side / 2 for side in KESTREL_GRID]
+    middle = [10.0 * ((side + 1) // 2) for side in KESTREL_GRID]
     receiver = [middle[0] + 200, *middle[1:]]
     path = folder / "survey.h5"
     with h5py.File(path, "w") as file:

@@ -182,7 +182,7 @@ BAD_FILES = {
     "short shots": ("--observed", ".sgy", lambda path: cut(shots_in(path), 5), "truncated"),
     "whole line": ("--model", ".sgy", lambda p: cut(model_in(p), 24 * (240 + 4 * 17)), "truncated"),
     "whole trace": ("--observed", ".sgy", lambda path: cut_trace(shots_in(path)), "truncated"),
-    "flat": ("--model", ".h5", lambda path: write_model(path, MODEL[0]), "3 dimensions"),
+    "flat": ("--model", ".h5", lambda path: write_model(path, MODEL[0, 0]), "dimensions"),
     "other grid": ("--model", ".h5", lambda path: write_model(path, MODEL[1:]), "24,20,16"),
     "km/s": ("--model", ".h5", lambda path: write_model(path, MODEL / 1000), "--velocity-range"),
     "few rows": ("--observed", ".h5", lambda p: reshaped(shots_in(p), "source", (2, 3)), "shape"),

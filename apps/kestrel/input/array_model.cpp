@@ -15,22 +15,38 @@ std::string choose_dataset(const bellows::DatasetShapes& datasets, const Options
   for (const char* name : {"velocity", "vp", "Vp", "VP"}) {
     if (datasets.contains(name)) return name;
   }
-  std::vector<std::string> cubes;
+  std::vector<std::string> cubes, planes;
   for (const auto& [name, shape] : datasets) {
-    if (shape.size() >= 3) cubes.push_back(name);
+    if (shape.size() >= 2) (shape.size() == 2 ? planes : cubes).push_back(name);
   }
-  if (cubes.size() == 1) return cubes[0];
+  const std::vector<std::string>& models = cubes.empty() ? planes : cubes;
+  if (models.size() == 1) return models[0];
   throw std::runtime_error(
-      cubes.empty()
-          ? options.model_path + " has no dataset with 3 dimensions"
+      models.empty()
+          ? options.model_path + " has no dataset with 2 or 3 dimensions"
           : fmt::format("{} has the datasets {}; name the velocities with --model-dataset",
-                        options.model_path, fmt::join(cubes, ", ")));
+                        options.model_path, fmt::join(models, ", ")));
+}
+
+bellows::InputArray open_velocities(const bellows::DatasetShapes& datasets,
+                                    const Options& options) {
+  const std::string name = choose_dataset(datasets, options);
+  const bool is_plane = datasets.contains(name) && datasets.at(name).size() == 2;
+  bellows::InputArray array({options.model_path, name, "m/s"}, is_plane ? 2 : 3);
+  if (is_plane && array.axes()[1].role == InputAxis::Role::kY) {
+    throw std::runtime_error(
+        fmt::format("'{}' in {} is a map, and a model with 2 dimensions is a section; if its axis "
+                    "'{}' is the depth, name it so",
+                    name, options.model_path, array.axes()[1].name));
+  }
+  return array;
 }
 
 Coordinates coordinates_of(const InputAxis& axis, bool is_spacing_given) {
   if (axis.role == InputAxis::Role::kTime) throw std::runtime_error("it is a time");
   const std::vector<double>& places = axis.coordinates;
   if (places.empty()) return {};
+  if (axis.size == 1) return {.first = places.front() * bellows::unit_factor(axis.units, "m")};
   const auto steps = static_cast<double>(axis.size - 1);
   const double step = (places.back() - places.front()) / steps;
   for (Index n = 0; n < axis.size; ++n) {
@@ -51,7 +67,7 @@ Coordinates coordinates_of(const InputAxis& axis, bool is_spacing_given) {
 ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& options)
     : path_(options.model_path),
       is_spacing_given_(options.is_spacing_given),
-      array_({path_, choose_dataset(datasets, options), "m/s"}, 3) {
+      array_(open_velocities(datasets, options)) {
   // The defaults may not be those of the job that made it, which can have had them from its model.
   const bool is_export = datasets.contains("spectrum0_re") && datasets.contains("gradient");
   const bool lacks_origin = !options.is_origin_given && !options.observed_path.empty();
@@ -62,14 +78,15 @@ ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& op
         path_, options.observed_path.empty() ? "" : " and the --origin"));
   }
   // Coordinates that fall from the first plane on, or are negative, may well be elevations.
-  if (const InputAxis& z = array_.axes()[2]; !z.points_up.has_value() && !z.coordinates.empty() &&
-                                             (z.is_reversed || z.coordinates[0] < 0)) {
+  if (const InputAxis& z = array_.axes().back(); !z.points_up.has_value() &&
+                                                 !z.coordinates.empty() &&
+                                                 (z.is_reversed || z.coordinates[0] < 0)) {
     throw std::runtime_error(
         fmt::format("the axis '{}' of {} may hold depths or heights; set its attribute 'positive' "
                     "to down or up",
                     z.name, path_));
   }
-  if (const InputAxis& z = array_.axes()[2];
+  if (const InputAxis& z = array_.axes().back();
       z.points_up == true && z.coordinates.empty() && !options.ignore_coordinates) {
     throw std::runtime_error(fmt::format(
         "the axis '{}' of {} is a height, and has no coordinates to say which end is the top; add "
@@ -86,18 +103,19 @@ ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& op
 
 Triple ArrayModel::extent() const {
   const std::vector<Index> extent = array_.extent();
-  return {extent[0], extent[1], extent[2]};
+  return {extent[0], is_plane() ? 1 : extent[1], extent.back()};
 }
 
 bool ArrayModel::is_upside_down() const {
-  return array_.axes()[2].points_up.value_or(false) && !array_.axes()[2].coordinates.empty();
+  return array_.axes().back().points_up.value_or(false) &&
+         !array_.axes().back().coordinates.empty();
 }
 
 std::array<Coordinates, 3> ArrayModel::coordinates() const {
   std::array<Coordinates, 3> result;
-  for (int n = 0; n < 3; ++n) {
+  for (int n = 0; n < std::ssize(array_.axes()); ++n) {
     try {
-      result[n] = coordinates_of(array_.axes()[n], is_spacing_given_);
+      result[is_plane() ? 2 * n : n] = coordinates_of(array_.axes()[n], is_spacing_given_);
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(fmt::format(
           "the axis '{}' of {} cannot be laid on the grid: {}; resample the model to cubes in "
@@ -116,7 +134,9 @@ void ArrayModel::read(const Box& box, bellows::View<float> velocity) const {
   Box stored = box;
   if (flips)
     std::tie(stored.lower[2], stored.upper[2]) = std::pair(nz - box.upper[2], nz - box.lower[2]);
-  const std::vector<double> values = array_.read(stored);
+  const std::vector<double> values = array_.read(
+      is_plane() ? Box{{stored.lower[0], stored.lower[2], 0}, {stored.upper[0], stored.upper[2], 1}}
+                 : stored);
   auto next = values.begin();
   stored.for_each([&](Index i, Index j, Index k) {
     velocity(i, j, flips ? nz - 1 - k : k) = static_cast<float>(*next++ * unit_m_per_s_);

@@ -6,7 +6,7 @@
 
 namespace kestrel {
 
-/// A dataset of an HDF5 or NetCDF file.
+/// A dataset of an HDF5 or NetCDF file: (z, y, x), or (z, x) for a flat grid.
 class ArrayModel : public ModelFile {
  public:
   ArrayModel(const bellows::DatasetShapes& datasets, const Options& options);
@@ -17,6 +17,8 @@ class ArrayModel : public ModelFile {
   void read(const Box& box, bellows::View<float> velocity) const override;
 
  private:
+  bool is_plane() const { return array_.axes().size() == 2; }
+
   /// The array counts upwards, and the grid downwards.
   bool is_upside_down() const;
 

@@ -16,29 +16,45 @@ namespace {
 constexpr double kFewestSamplesPerPeriod = 4;  // Of the peak: enough for the highest frequency.
 constexpr std::size_t kTracesInOlderFingerprint = 1024;  // In jobs of formats up to 3.
 
-Triple nearest_cell(const ShotFile::Position& position, const Options& options,
-                    const Triple& extent) {
-  Triple cell{};
+// Less is taken for a rounding in the file, as of feet. It turns the shortest wave by half a
+// degree.
+constexpr double kSmallestOffset = 0.005;
+
+Place place_of(const ShotFile::Position& position, const Options& options, const Scheme& scheme) {
+  const auto refuse = [&](const char* where, const std::string& remedy) {
+    throw std::runtime_error(fmt::format("{} has a source or receiver {}, at {} m; {}",
+                                         options.observed_path, where, with_commas(position),
+                                         remedy));
+  };
+  Place place;
   for (int axis = 0; axis < 3; ++axis) {
-    const double index = std::round((position[axis] - options.origin_m[axis]) / options.spacing_m);
-    if (!(index >= 0 && index < static_cast<double>(extent[axis]))) {
-      throw std::runtime_error(
-          fmt::format("{} has a source or receiver off the grid, at {} m; check the --origin, {}, "
-                      "and the --spacing, {}",
-                      options.observed_path, with_commas(position), with_commas(options.origin_m),
-                      options.spacing_m));
+    const double cells = (position[axis] - options.origin_m[axis]) / options.spacing_m;
+    const double nearest = std::round(cells);
+    if (!(nearest >= 0 && nearest < static_cast<double>(scheme.extent()[axis]))) {
+      refuse("off the grid", fmt::format("check the --origin, {}, and the --spacing, {}",
+                                         with_commas(options.origin_m), options.spacing_m));
     }
-    cell[axis] = static_cast<Index>(index);
+    place.cell[axis] = static_cast<Index>(nearest);
+    const bool is_rounded = options.nearest_cells || scheme.extent()[axis] == 1;
+    if (!is_rounded && std::abs(cells - nearest) >= kSmallestOffset)
+      place.offset[axis] = cells - nearest;
   }
-  return cell;
+  if (scheme.has_free_surface() && place.cell[2] == 0 && place.offset[2] <= 0)
+    refuse("on or above the free surface", "there is no pressure there, so give its true depth");
+  if (const Box cells = Window::cells_of(place, scheme);
+      scheme.has_pml() && overlap(cells, scheme.interior()) != cells) {
+    refuse("in the PML, or between cells that are within four of it",
+           "pad the model, or lower --pml");
+  }
+  return place;
 }
 
 }  // namespace
 
-RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, const Scheme& scheme)
+RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, const Bands& bands)
     : file_(file), path_(options.observed_path) {
   const double interval_s = file.interval_s();
-  if (interval_s * scheme.frequency_hz() * kFewestSamplesPerPeriod > 1) {
+  if (interval_s * bands.back().frequency_hz() * kFewestSamplesPerPeriod > 1) {
     throw std::runtime_error(fmt::format("{} has samples {} s apart; lower --frequency to {:.4g}",
                                          path_, interval_s,
                                          1 / (interval_s * kFewestSamplesPerPeriod)));
@@ -48,61 +64,99 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
     throw std::runtime_error(
         fmt::format("{} has traces of only {:.4g} s; lower --duration", path_, file.duration_s()));
   }
-  for (Index sample = 0; sample < file.samples(); ++sample) {
-    const double time = static_cast<double>(sample) * interval_s / scheme.time_step_s();
-    if (time >= static_cast<double>(scheme.steps_per_pass())) break;
-    phasors_.push_back(scheme.phasors(time));
+  for (const Scheme& band : bands) {
+    std::vector<Spectrum>& phasors = phasors_.emplace_back();
+    for (Index sample = 0; sample < file.samples(); ++sample) {
+      const double time = static_cast<double>(sample) * interval_s / band.time_step_s();
+      if (time >= static_cast<double>(band.steps_per_pass())) break;
+      phasors.push_back(band.phasors(time));
+    }
   }
 
-  std::map<ShotFile::Position, std::int64_t> shots;
+  std::map<ShotFile::Position, std::size_t> shots;
+  Index trace = 0;
   for (const auto& [source, receiver] : file.geometry()) {
-    const Triple source_cell = nearest_cell(source, options, scheme.extent());
-    const auto [shot, is_new] = shots.try_emplace(source, std::ssize(sources_));
-    if (is_new) sources_.push_back(source_cell);
-    entries_.push_back(
-        {shot->second, nearest_cell(receiver, options, scheme.extent()), std::ssize(entries_)});
+    const auto [shot, is_new] = shots.try_emplace(source, sources_.size());
+    if (is_new) {
+      sources_.push_back(place_of(source, options, bands.front()));
+      receivers_.emplace_back();
+    }
+    const Place place = place_of(receiver, options, bands.front());
+    has_receivers_between_cells_ |= place.is_between_cells();
+    receivers_[shot->second].push_back({place, trace++});
   }
-  std::ranges::stable_sort(entries_, {}, &Entry::shot);
-  fingerprint_ = take_fingerprint(entries_.size());
-  sampled_fingerprint_ = take_fingerprint(std::min(entries_.size(), kTracesInOlderFingerprint));
+  check_offsets(bands.front());
+  fingerprint_ = take_fingerprint(file.geometry().size());
+  sampled_fingerprint_ = take_fingerprint(kTracesInOlderFingerprint);
+}
+
+// With no trace left the misfit would be zero, as for a perfect model.
+void RecordedSurvey::check_offsets(const Scheme& scheme) const {
+  for (std::size_t shot = 0; shot < sources_.size(); ++shot) {
+    for (const Receiver& receiver : receivers_[shot]) {
+      if (scheme.emphasis(squared_distance(receiver.place, sources_[shot])) > 0) return;
+    }
+  }
+  throw std::runtime_error(path_ + " has no receiver farther from its source than --min-offset");
 }
 
 // FNV-1a, of all positions, and of the spectra of so many traces from all over the file.
-std::uint32_t RecordedSurvey::take_fingerprint(std::size_t count) const {
+std::uint32_t RecordedSurvey::take_fingerprint(std::size_t most_traces) const {
   std::uint32_t hash = 2166136261U;
   const auto add = [&](const auto& values) {
     for (const std::byte byte : std::as_bytes(std::span(values)))
       hash = (hash ^ std::to_integer<std::uint32_t>(byte)) * 16777619U;
   };
-  add(sources_);
-  add(entries_);
+  const auto add_place = [&](const Place& place) {
+    add(place.cell);
+    if (place.is_between_cells()) add(place.offset);
+  };
+  for (const Place& source : sources_) add_place(source);
+  std::vector<Index> traces;
+  for (Index shot = 0; shot < std::ssize(receivers_); ++shot) {
+    for (const auto& [place, trace] : receivers_[shot]) {
+      add(std::array{shot});
+      add_place(place);
+      add(std::array{trace});
+      traces.push_back(trace);
+    }
+  }
+  const std::size_t count = std::min(most_traces, traces.size());
   for (std::size_t nth = 0; nth < count; ++nth)
-    add(spectrum_of(entries_[nth * entries_.size() / count].number));
+    add(spectra_of(traces[nth * traces.size() / count]));
   return hash | 1;
 }
 
 std::vector<Trace> RecordedSurvey::traces_in(const Box& box) const {
   std::vector<Trace> traces;
-  for (const auto& [shot, cell, number] : entries_) {
-    if (box.contains(cell[0], cell[1], cell[2])) {
-      traces.push_back({shot, cell, spectrum_of(number)});
+  const Index shots = std::ssize(sources_);
+  for (Index shot = 0; shot < shots; ++shot) {
+    for (const auto& [place, trace] : receivers_[shot]) {
+      if (!box.contains(place.cell[0], place.cell[1], place.cell[2])) continue;
+      const std::vector<Spectrum> spectra = spectra_of(trace);
+      for (Index band = 0; band < std::ssize(spectra); ++band)
+        traces.push_back({band * shots + shot, place.cell, spectra[band]});
     }
   }
+  std::ranges::stable_sort(traces, {}, &Trace::shot);
   return traces;
 }
 
 // The scale is arbitrary: the misfit fits each shot's signature anyway.
-Spectrum RecordedSurvey::spectrum_of(Index number) const {
-  const std::vector<float> samples = file_.read(number);
-  Spectrum spectrum{};
-  for (std::size_t n = 0; n < phasors_.size(); ++n) {
-    if (!std::isfinite(samples[n])) {
-      throw std::runtime_error(
-          fmt::format("sample {} of trace {} in {} is not a finite number", n, number, path_));
+std::vector<Spectrum> RecordedSurvey::spectra_of(Index trace) const {
+  const std::vector<float> samples = file_.read(trace);
+  std::vector<Spectrum> spectra;
+  for (const std::vector<Spectrum>& phasors : phasors_) {
+    Spectrum& spectrum = spectra.emplace_back();
+    for (std::size_t n = 0; n < phasors.size(); ++n) {
+      if (!std::isfinite(samples[n])) {
+        throw std::runtime_error(
+            fmt::format("sample {} of trace {} in {} is not a finite number", n, trace, path_));
+      }
+      for (int f = 0; f < kFrequencies; ++f) spectrum[f] += phasors[n][f] * double{samples[n]};
     }
-    for (int f = 0; f < kFrequencies; ++f) spectrum[f] += phasors_[n][f] * double{samples[n]};
   }
-  return spectrum;
+  return spectra;
 }
 
 }  // namespace kestrel

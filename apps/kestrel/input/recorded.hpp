@@ -8,16 +8,19 @@
 
 namespace kestrel {
 
-/// A survey from a file. Every node reads it once, for the fingerprint.
-/// Sources and receivers are moved to the nearest cell, and traces with the same source make a
-/// shot.
+/// A survey from a file. Every node reads it once, for the fingerprint. Traces with the same source
+/// make a shot.
 class RecordedSurvey : public Survey {
  public:
-  /// Throws if a source or receiver is off the grid, or the samples are too far apart.
-  RecordedSurvey(const ShotFile& file, const Options& options, const Scheme& scheme);
+  /// Throws if a source or receiver cannot be placed, or the samples are too far apart.
+  RecordedSurvey(const ShotFile& file, const Options& options, const Bands& bands);
 
-  const std::vector<Triple>& sources() const override { return sources_; }
+  const std::vector<Place>& sources() const override { return sources_; }
   std::vector<Trace> traces_in(const Box& box) const override;
+  bool has_receivers_between_cells() const override { return has_receivers_between_cells_; }
+  std::span<const Receiver> receivers_between_cells(int shot) const override {
+    return receivers_[shot];
+  }
   std::uint32_t fingerprint() const override { return fingerprint_; }
   bool matches(std::uint32_t stored) const override {
     return stored == fingerprint_ || stored == sampled_fingerprint_;
@@ -25,20 +28,18 @@ class RecordedSurvey : public Survey {
   bool is_synthetic() const override { return false; }
 
  private:
-  struct Entry {
-    std::int64_t shot;
-    Triple cell;
-    Index number;  ///< In the file.
-  };
+  void check_offsets(const Scheme& scheme) const;
 
-  Spectrum spectrum_of(Index number) const;
-  std::uint32_t take_fingerprint(std::size_t count) const;
+  /// One for each band.
+  std::vector<Spectrum> spectra_of(Index trace) const;
+  std::uint32_t take_fingerprint(std::size_t most_traces) const;
 
   const ShotFile& file_;
   std::string path_;
-  std::vector<Triple> sources_;
-  std::vector<Entry> entries_;
-  std::vector<Spectrum> phasors_;  ///< For each sample that falls within a pass.
+  std::vector<Place> sources_;
+  std::vector<std::vector<Receiver>> receivers_;  ///< By shot.
+  bool has_receivers_between_cells_ = false;
+  std::vector<std::vector<Spectrum>> phasors_;  ///< By band, for each sample within a pass.
   std::uint32_t fingerprint_ = 0;
   std::uint32_t sampled_fingerprint_ = 0;
 };

@@ -28,7 +28,7 @@ SegyModel::SegyModel(const Options& options)
       first_(file_.header(0)),
       unit_m_per_s_(bellows::unit_factor(options.velocity_unit, "m/s")) {
   choose_lines();
-  find_sides();
+  is_line() ? follow_line() : find_sides();
   orient();
   if (file_.count(false) == SegyFile::Count::kContradicted && options.grid != SegyModel::extent())
     file_.refuse_count("--grid " + with_commas(SegyModel::extent()));
@@ -65,21 +65,35 @@ void SegyModel::choose_positions(Index line) {
   }
 }
 
+bool SegyModel::is_line() const {
+  return options_.grid && (*options_.grid)[1] == 1;
+}
+
+void SegyModel::follow_line() {
+  if (file_.traces() == 1) throw std::runtime_error(options_.model_path + " has only one trace");
+  choose_positions(file_.traces());
+  sides_ = {side_of(file_.traces(), 1), {.size = 1}};
+}
+
 void SegyModel::find_sides() {
-  const auto refuse = [&](const char* complaint) {
+  const auto refuse = [&](const std::string& complaint) {
     throw std::runtime_error(options_.model_path + " " + complaint);
   };
   const Index traces = file_.traces();
+  const std::string as_line = fmt::format("give --grid {},1,{}", traces, file_.samples());
   const auto second = file_.header(std::min<Index>(1, traces - 1)).*lines_;
   if (second == first_.*lines_) {
     refuse(file_.header(traces - 1).*lines_ == std::array<Index, 2>{}
-               ? "has no inline and crossline numbers, in bytes 189 and 193 or in 9 and 21"
+               ? "has no inline and crossline numbers, in bytes 189 and 193 or in 9 and 21; if it "
+                 "is a 2-D line, " +
+                     as_line
                : "is not a whole cube with one trace at each inline and crossline");
   }
   const int slow = second[0] == (first_.*lines_)[0] ? 0 : 1;
   Index line = 1;
   while (line < traces && (file_.header(line).*lines_)[slow] == (first_.*lines_)[slow]) ++line;
-  if (line == traces || line == 1) refuse("is a single 2-D line, and a model has 3 dimensions");
+  if (line == traces || line == 1)
+    refuse("is a single 2-D line; if it has lost no others, " + as_line);
   choose_positions(line);
   sides_ = {side_of(line, 1), side_of((traces + line - 1) / line, line)};
   sides_[1].lines[1 - slow] = 0;  // Each line begins where the first does.
@@ -107,7 +121,8 @@ void SegyModel::orient() {
   const auto reach = [&](int side, int axis) {
     return std::abs(sides_[side].step_m[axis]) * static_cast<double>(sides_[side].size - 1);
   };
-  if (reach(0, 1) + reach(1, 0) > reach(0, 0) + reach(1, 1)) std::swap(sides_[0], sides_[1]);
+  if (!is_line() && reach(0, 1) + reach(1, 0) > reach(0, 0) + reach(1, 1))
+    std::swap(sides_[0], sides_[1]);
   for (const int axis : {0, 1}) {
     const Side& side = sides_[axis];
     if (reach(axis, 1 - axis) > length_of(side.step_m) / 2) {
@@ -149,6 +164,7 @@ std::array<Coordinates, 3> SegyModel::coordinates() const {
                     position_of(file_.header(
                         step > 0 ? 0 : (sides_[axis].size - 1) * sides_[axis].stride))[axis]};
   }
+  if (is_line()) result[1].first = position_of(first_)[1];
   result[2] = depths(result[0].step.value_or(result[1].step.value_or(options_.spacing_m)));
   // The default spacing stands only if the file bears it out.
   if (options_.is_spacing_given || has_positions() ||

@@ -6,7 +6,8 @@
 namespace kestrel {
 
 /// One trace for each column, sorted by inline or by crossline. Traces lie where their coordinates
-/// say. Without those, crosslines count along x and inlines along y.
+/// say. Without those, crosslines count along x and inlines along y. A flat --grid makes all the
+/// traces one line along x.
 class SegyModel : public ModelFile {
  public:
   explicit SegyModel(const Options& options);
@@ -26,6 +27,8 @@ class SegyModel : public ModelFile {
 
   void choose_lines();
   void choose_positions(Index line);
+  bool is_line() const;
+  void follow_line();
   void find_sides();
   Side side_of(Index size, Index stride) const;
   void orient();

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <new>
 
+#include "place.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -16,18 +18,9 @@ Box quarter_box(const Triple& extent, const Triple& position) {
   Box box;
   for (int axis = 0; axis < 3; ++axis) {
     box.lower[axis] = extent[axis] * position[axis] / 4;
-    box.upper[axis] = extent[axis] * (position[axis] + 1) / 4;
+    box.upper[axis] = extent[axis] == 1 ? 1 : extent[axis] * (position[axis] + 1) / 4;
   }
   return box;
-}
-
-Index shared_cells(const Box& a, const Box& b) {
-  Index cells = 1;
-  for (int axis = 0; axis < 3; ++axis) {
-    const Index from = std::max(a.lower[axis], b.lower[axis]);
-    cells *= std::max<Index>(0, std::min(a.upper[axis], b.upper[axis]) - from);
-  }
-  return cells;
 }
 
 /// A chain of arithmetic that takes about as long as a time step on this many cells.
@@ -95,7 +88,7 @@ Load::Load(const Options& options, const Triple& extent) : rounds_per_cell_(opti
 Index Load::extra_cells(const Box& box) const {
   Index cells = 0;
   for (const Region& region : regions_) {
-    cells += (region.times_costlier - 1) * shared_cells(box, region.box);
+    cells += (region.times_costlier - 1) * overlap(box, region.box).cells();
   }
   return cells;
 }

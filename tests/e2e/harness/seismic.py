@@ -36,6 +36,12 @@ def arrival(distance_m, time_s, velocity, hz):
     return (1 - 2 * square) * np.exp(-square) / (4 * np.pi * distance_m / SPACING_M)
 
 
+def line_arrival(distance_m, time_s, velocity, hz):
+    """The same in two dimensions: the sum over a line of such sources, one in each cell."""
+    across_m = SPACING_M * np.arange(-400, 401)
+    return sum(arrival(np.hypot(distance_m, y), time_s, velocity, hz) for y in across_m)
+
+
 def write_model(path, velocity):
     """`velocity` is indexed by (z, y, x). The suffix picks HDF5 or SEG-Y."""
     velocity = np.asarray(velocity, np.float32)

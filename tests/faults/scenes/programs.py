@@ -151,7 +151,7 @@ class Kestrels(Varied):
         wrong = {"nan": numpy.nan, "negative": -2000, "too fast": 3001}
         velocity.flat[self._draw.randrange(velocity.size)] = wrong.get(how, 2000)
         with h5py.File(path, "w") as file:
-            file["velocity"] = velocity[0] if how == "flat" else velocity
+            file["velocity"] = velocity[0, 0] if how == "flat" else velocity
         if how == "cut":
             path.write_bytes(path.read_bytes()[: self._draw.randrange(path.stat().st_size)])
 

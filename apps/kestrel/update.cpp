@@ -1,0 +1,144 @@
+#include "update.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <stdexcept>
+#include <utility>
+
+namespace kestrel {
+namespace {
+
+// In one update, as shares of the lowest velocity.
+constexpr double kLargestChange = 0.05;
+constexpr double kLargestChangeByLbfgs = 0.25;
+
+}  // namespace
+
+Update::Update(Program& program, const Options& options, const Bands& bands, const Fields& fields,
+               const Phases& phases)
+    : bands_(bands),
+      fields_(fields),
+      phases_(phases),
+      iterations_(options.iterations),
+      misfits_name_(options.misfits_name),
+      slope_(program.sum<double>("slope")),
+      steepest_(program.max<double>("steepest")) {
+  const std::vector<Field> model{fields.velocity, fields.change};
+  measure_ = phases.declare(program.phase("measure").reduces(slope_, steepest_), {}, {},
+                            [this](Tile& tile) { measure(tile); });
+  descend_ = phases.declare(program.phase("descend").reduces(slope_), model, {fields.gradient},
+                            [this](Tile& tile) { descend(tile); });
+  retreat_ = phases.declare(program.phase("retreat"), model, {fields.gradient},
+                            [this](Tile& tile) { retreat(tile); });
+  if (bands.size() > 1) {
+    next_band_ = phases.declare(program.phase("next band"), {}, {fields.gradient, fields.change},
+                                [](Tile&) {});
+  }
+  if (options.lbfgs > 0) lbfgs_.emplace(program, bands, fields, phases, options.lbfgs);
+}
+
+bool Update::run(Loop& loop) const {
+  Descent& descent = loop.globals().descent;
+  phases_.run(loop, measure_);
+  const std::int64_t iteration = descent.models_kept;
+  const Descent::Evaluation evaluation{.misfit = std::exchange(loop.globals().misfit, 0),
+                                       .slope = loop.result(slope_),
+                                       .steepest = loop.result(steepest_)};
+  const bool keep = descent.judge(evaluation, kLargestChange * bands_.front().min_velocity());
+  report(loop, iteration, evaluation.misfit, keep);
+  if (!keep) {
+    phases_.run(loop, retreat_);
+  } else if (iterations_ && iteration >= *iterations_) {
+    return begin_next_band(loop);
+  } else {
+    step_on(loop);
+  }
+  return true;
+}
+
+void Update::report(Loop& loop, std::int64_t iteration, double misfit, bool is_kept) const {
+  loop.emit(
+      fmt::format("iteration {} misfit {:.9g}{}", iteration, misfit, is_kept ? "" : " (rejected)"));
+  if (misfits_name_.empty()) return;
+  const int band = loop.globals().band;
+  std::ofstream table(loop.append(misfits_name_));
+  if (band == 0 && iteration == 0) table << "hz,iteration,misfit,kept\n";
+  table << fmt::format("{:.6g},{},{:.9g},{:d}\n", bands_[band].frequency_hz(), iteration, misfit,
+                       is_kept);
+  if (!table.flush())
+    throw std::runtime_error("the misfits cannot be written; is the scratch disk full?");
+}
+
+void Update::step_on(Loop& loop) const {
+  Descent& descent = loop.globals().descent;
+  if (lbfgs_) {
+    if (descent.models_kept > 1) lbfgs_->remember(loop);
+    const double longest = lbfgs_->aim(loop) / bands_.front().min_velocity();
+    // With nothing remembered, the direction's size means nothing.
+    descent.length = longest == 0 ? 0
+                     : descent.steps_remembered == 0
+                         ? kLargestChange / 2 / longest
+                         : std::min(1.0, kLargestChangeByLbfgs / longest);
+  }
+  descent.slope = phases_.run(loop, descend_).result(slope_);
+}
+
+/// Returns whether there is one. Its misfit is another function, so nothing learnt carries over.
+bool Update::begin_next_band(Loop& loop) const {
+  Globals& globals = loop.globals();
+  if (globals.band + 1 == std::ssize(bands_)) return false;
+  phases_.run(loop, next_band_);
+  globals.descent = {};
+  ++globals.band;
+  loop.emit(describe_band(bands_, globals.band));
+  return true;
+}
+
+void Update::measure(Tile& tile) const {
+  const Scheme& scheme = bands_[tile.globals().band];
+  const auto gradient = tile.read(fields_.gradient);
+  const auto change = tile.read(fields_.change);
+  double slope = 0;
+  float steepest = 0;
+  tile.for_each([&](Index i, Index j, Index k) {
+    slope += double{gradient(i, j, k)} * change(i, j, k);
+    steepest = std::max(steepest, std::abs(scheme.freedom(i, j, k) * gradient(i, j, k)));
+  });
+  tile.reduce(slope_, slope);
+  tile.reduce(steepest_, steepest);
+}
+
+void Update::descend(Tile& tile) const {
+  const Scheme& scheme = bands_[tile.globals().band];
+  const auto gradient = tile.read(fields_.gradient);
+  const auto velocity = tile.write(fields_.velocity);
+  const auto change = tile.write(fields_.change);
+  const double length = tile.globals().descent.length;
+  double slope = 0;
+  tile.for_each([&](Index i, Index j, Index k) {
+    const float old = velocity(i, j, k);
+    const auto step = static_cast<float>(
+        lbfgs_ ? length * change(i, j, k) : length * scheme.freedom(i, j, k) * gradient(i, j, k));
+    velocity(i, j, k) = std::clamp(old - step, scheme.min_velocity(), scheme.max_velocity());
+    change(i, j, k) = velocity(i, j, k) - old;
+    slope += double{gradient(i, j, k)} * change(i, j, k);
+  });
+  tile.reduce(slope_, slope);
+}
+
+void Update::retreat(Tile& tile) const {
+  const Scheme& scheme = bands_.front();
+  const auto velocity = tile.write(fields_.velocity);
+  const auto change = tile.write(fields_.change);
+  const auto kept = static_cast<float>(tile.globals().descent.factor);
+  tile.for_each([&](Index i, Index j, Index k) {
+    velocity(i, j, k) = std::clamp(velocity(i, j, k) - (1 - kept) * change(i, j, k),
+                                   scheme.min_velocity(), scheme.max_velocity());
+    change(i, j, k) *= kept;
+  });
+}
+
+}  // namespace kestrel

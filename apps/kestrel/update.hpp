@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "lbfgs.hpp"
+
+namespace kestrel {
+
+/// Changes the model, once all shots have added to the gradient.
+class Update {
+ public:
+  Update(Program& program, const Options& options, const Bands& bands, const Fields& fields,
+         const Phases& phases);
+
+  /// Returns whether the inversion is to go on.
+  bool run(Loop& loop) const;
+
+ private:
+  void report(Loop& loop, std::int64_t iteration, double misfit, bool is_kept) const;
+  void step_on(Loop& loop) const;
+  bool begin_next_band(Loop& loop) const;
+
+  void measure(Tile& tile) const;
+  void descend(Tile& tile) const;
+  void retreat(Tile& tile) const;
+
+  const Bands& bands_;
+  const Fields& fields_;
+  const Phases& phases_;
+  std::optional<std::int64_t> iterations_;
+  std::string misfits_name_;
+  bellows::Reduction<double> slope_;
+  bellows::Reduction<double> steepest_;
+  std::optional<Lbfgs> lbfgs_;
+  Phase measure_, descend_, retreat_, next_band_;
+};
+
+}  // namespace kestrel
