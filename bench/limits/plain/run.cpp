@@ -52,6 +52,7 @@ class Call final : public grid::KernelContext {
     return reinterpret_cast<std::byte*>(partials_.at(reduction).data());
   }
   void emit(std::string_view) override { lacks("output of kernels"); }
+  const std::string& draft(grid::FileKind, std::string_view) override { lacks("files"); }
 
  private:
   Block& block_;
@@ -126,6 +127,7 @@ class Run final : public grid::LoopContext {
     return reinterpret_cast<const std::byte*>(results_.at(reduction).data());
   }
   const std::byte* cell(std::uint32_t, const bellows::Triple&, Index) override { lacks("cells"); }
+  const std::string& draft(grid::FileKind, std::string_view) override { lacks("files"); }
   void emit(std::string_view line) override {
     if (rank_ == 0) fmt::print("{}\n", line);
   }
