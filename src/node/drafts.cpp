@@ -33,12 +33,12 @@ namespace fs = std::filesystem;
 /// A stream swallows the error of a full disk, so a draft is not believed with less room than this.
 constexpr std::uint64_t kLeastRoomBytes = 256 << 10;
 
-/// A full JOB needs the user, and so the job stops and says why. One that is away may come back.
-constexpr Seconds kPatienceWithoutRoom = 10;
+/// A full JOB needs the user, and so the job soon stops and says why. One that is away may come
+/// back.
 constexpr Seconds kPatienceWithOutage = 3600;
 constexpr Seconds kBetweenTries = 1;
 
-[[BELLOWS_OWN_DATA]] std::atomic<const DraftStage*> current_stage = nullptr;
+[[BELLOWS_OWN_DATA]] std::atomic<DraftStage*> current_stage = nullptr;
 
 std::string last_error() {
   return std::generic_category().message(errno);
@@ -79,21 +79,31 @@ bool is_written_by_us(const fs::path& path) {
   return false;
 }
 
+std::string take_folder() {
+  const Inside inside;
+  DraftStage* const stage = current_stage;
+  std::optional<std::string> spare = stage != nullptr ? stage->take_spare() : std::nullopt;
+  // A cleaner of /tmp may have taken it.
+  if (spare && access(spare->c_str(), F_OK) == 0) return std::move(*spare);
+  std::string folder = folder_named("XXXXXX");
+  if (mkdtemp(folder.data()) == nullptr)
+    throw Error("cannot make a folder for a file, as {}: {}", folder, last_error());
+  return folder;
+}
+
 class RealDraft final : public grid::DraftFile {
  public:
-  explicit RealDraft(std::string_view name) : folder_(folder_named("XXXXXX")), name_(name) {
-    const Inside inside;
-    if (mkdtemp(folder_.data()) == nullptr)
-      throw Error("cannot make a folder for a file, as {}: {}", folder_, last_error());
-    path_ = folder_ + '/' + name_;
-  }
+  explicit RealDraft(std::string_view name)
+      : folder_(take_folder()), name_(name), path_(folder_ + '/' + name_) {}
   RealDraft(const RealDraft&) = delete;
   RealDraft& operator=(const RealDraft&) = delete;
   ~RealDraft() override {
     if (is_sandboxed()) return;
     const Inside inside;
+    DraftStage* const stage = current_stage;
+    if (is_empty_ && stage != nullptr && stage->keep_spare(folder_)) return;
     std::error_code ignored;
-    if (rmdir(folder_.c_str()) != 0) fs::remove_all(folder_, ignored);
+    fs::remove_all(folder_, ignored);
   }
 
   const std::string& path() const override { return path_; }
@@ -138,7 +148,8 @@ class RealDraft final : public grid::DraftFile {
     std::error_code why;
     const fs::directory_iterator first(folder_, why);
     if (why) throw Error("cannot read {}: {}", folder_, why.message());
-    if (first == end(first)) return std::nullopt;
+    is_empty_ = first == end(first);
+    if (is_empty_) return std::nullopt;
     return first->path().filename();
   }
 
@@ -158,6 +169,7 @@ class RealDraft final : public grid::DraftFile {
   std::string folder_;
   std::string name_;
   std::string path_;
+  bool is_empty_ = false;  ///< And the program is done with it.
 };
 
 /// For a copy of the process that only seems to write files. It is never found written.
@@ -189,13 +201,30 @@ void lend_drafts() {
 }
 
 DraftStage::DraftStage(std::shared_ptr<store::Disk> disk, store::Staging staging,
-                       std::function<void(const std::string&)> warn)
-    : disk_(std::move(disk)), staging_(std::move(staging)), warn_(std::move(warn)) {
+                       std::optional<Waiting> waiting)
+    : disk_(std::move(disk)), staging_(std::move(staging)), waiting_(std::move(waiting)) {
   current_stage = this;
 }
 
 DraftStage::~DraftStage() {
   current_stage = nullptr;
+  for (const std::string& folder : spares_) rmdir(folder.c_str());
+}
+
+bool DraftStage::keep_spare(const std::string& folder) {
+  constexpr std::size_t kMostSpares = 256;
+  const std::lock_guard lock(mutex_);
+  if (spares_.size() >= kMostSpares) return false;
+  spares_.push_back(folder);
+  return true;
+}
+
+std::optional<std::string> DraftStage::take_spare() {
+  const std::lock_guard lock(mutex_);
+  if (spares_.empty()) return std::nullopt;
+  std::string folder = std::move(spares_.back());
+  spares_.pop_back();
+  return folder;
 }
 
 void DraftStage::stage(store::Disk& folder, const std::string& name, Step step,
@@ -209,11 +238,12 @@ void DraftStage::stage(store::Disk& folder, const std::string& name, Step step,
     } catch (const Error& error) {
       const std::string what =
           fmt::format("'{}' cannot be stored: {}", record.file(), error.what());
-      if (!failing_since && warn_) warn_(what + "; trying again");
+      if (!waiting_) throw grid::beyond_limit(what);
+      if (!failing_since) waiting_->warn(what + "; trying again");
       failing_since = failing_since.value_or(steady_seconds());
       const bool is_full = dynamic_cast<const store::NoRoom*>(&error) != nullptr;
-      const Seconds patience = is_full ? kPatienceWithoutRoom : kPatienceWithOutage;
-      if (!warn_ || steady_seconds() > *failing_since + patience) throw grid::beyond_limit(what);
+      const Seconds patience = is_full ? waiting_->for_room_s : kPatienceWithOutage;
+      if (steady_seconds() > *failing_since + patience) throw grid::beyond_limit(what);
     }
   }
 }

@@ -2,8 +2,12 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "base/types.hpp"
 #include "store/disk/disk.hpp"
 #include "store/publish/staging.hpp"
 
@@ -14,12 +18,18 @@ namespace bellows::node {
 /// records.
 void lend_drafts();
 
-/// Where large drafts go while this lives.
+/// While this lives, large drafts are staged, and the folders of drafts are used again: to remove
+/// one takes a millisecond on a disk that discards its blocks.
 class DraftStage {
  public:
-  /// With `warn`, a disk that fails is waited for.
+  /// How a disk that fails is waited for.
+  struct Waiting {
+    Seconds for_room_s = 0;
+    std::function<void(const std::string&)> warn;
+  };
+
   DraftStage(std::shared_ptr<store::Disk> disk, store::Staging staging,
-             std::function<void(const std::string&)> warn = nullptr);
+             std::optional<Waiting> waiting = {});
   DraftStage(const DraftStage&) = delete;
   DraftStage& operator=(const DraftStage&) = delete;
   ~DraftStage();
@@ -27,10 +37,16 @@ class DraftStage {
   /// Throws Error.
   void stage(store::Disk& folder, const std::string& name, Step step, wire::Event& record) const;
 
+  /// For an empty folder. Says whether there was room for it.
+  bool keep_spare(const std::string& folder);
+  std::optional<std::string> take_spare();
+
  private:
   std::shared_ptr<store::Disk> disk_;
   store::Staging staging_;
-  std::function<void(const std::string&)> warn_;
+  std::optional<Waiting> waiting_;
+  std::mutex mutex_;
+  std::vector<std::string> spares_;
 };
 
 }  // namespace bellows::node

@@ -53,6 +53,7 @@ constexpr Seconds kWaitForTasksAtExit = 0.05;
 constexpr Seconds kWaitForOthers = 5;
 constexpr Seconds kWaitForExport = 300;  // For the one share that is being written.
 constexpr Seconds kPatienceAtExit = 15;  // To clear up, before the watchdog ends the process.
+constexpr double kTimeoutsForRoom = 6;   // In JOB, for a large file of the program's.
 constexpr Seconds kPatienceWithJob = 2;  // For a look at JOB that the node can do without.
 
 // A fenced node lets its tasks end before it rejoins, so that it never holds two sets of tiles.
@@ -128,6 +129,11 @@ class Process {
     return with_input_checks(
         *with_spot_checks(std::move(plain), steady_seconds, proved_slip_, guard), folder_.disk(),
         settings_);
+  }
+
+  DraftStage::Waiting waiting_for_job() const {
+    return {.for_room_s = kTimeoutsForRoom * settings_.failure_timeout_s(),
+            .warn = [log = log_](const std::string& what) { log->info("warning: {}", what); }};
   }
 
   /// Once a job has run, its ledger is waited for as long as it takes.
@@ -395,8 +401,7 @@ class Process {
   const TimedCalls job_calls_{"the job's folder", kPatienceWithJob};
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;
-  const DraftStage stage_{
-      folder_.disk(), {}, [this](const std::string& what) { log_->info("warning: {}", what); }};
+  DraftStage stage_{folder_.disk(), {}, waiting_for_job()};
   const ScratchFolder scratch_;
   Housekeeper housekeeper_;
   const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(

@@ -241,3 +241,9 @@ def test_verify_reads_the_files(job):
         dump.write(b"x")
     result = job.attempt("verify")
     assert result.returncode == 1 and "files/dump/40-0-0.bin has been damaged" in result.stdout
+
+
+def test_the_report_does_not_list_each_record(job):
+    assert job.run(1, annalist("c++", 5), tile=TILE).wait() == 0
+    job.command("report", job.folder / "page.html")
+    assert "log.csv" not in (job.folder / "page.html").read_text()

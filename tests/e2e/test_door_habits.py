@@ -88,7 +88,7 @@ def test_a_large_file_does_not_pass_through_the_history(job):
 def test_a_job_without_room_for_a_large_file_stops_and_can_go_on(job, small_disk):
     folder, resize = small_disk
     resize("2m")
-    job.create(1, misfiler("large", 4), tile=TILE)
+    job.create(1, misfiler("large", 4), tile=TILE, failure_timeout=2)
     (job.path / "staged").symlink_to(folder)
     runner = job.run(1)
     assert runner.wait() == 1 and "'large' cannot be stored" in runner.stderr
