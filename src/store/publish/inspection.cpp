@@ -1,6 +1,7 @@
 #include "store/publish/inspection.hpp"
 
 #include <map>
+#include <optional>
 
 #include "base/file_crc.hpp"
 #include "store/disk/files.hpp"
@@ -8,6 +9,7 @@
 #include "store/publish/file_records.hpp"
 #include "store/publish/progress.hpp"
 #include "store/publish/publisher.hpp"
+#include "store/publish/staging.hpp"
 #include "wire/output.hpp"
 
 namespace bellows::store {
@@ -18,17 +20,21 @@ struct Expected {
   bool is_known = true;  ///< No later record may have changed it.
   std::uint64_t bytes = 0;
   FileCrc carried;
-  std::string staged_crc;
+  std::optional<std::string> staged_crc;
 
   void add(const wire::Event& record) {
     if (record.event() != wire::kAppend) *this = {};
     is_log = record.event() == wire::kAppend;
-    carried.add(bytes, record.data());
-    bytes += record.bytes();
-    staged_crc = record.crc32();
+    if (!is_log && is_staged_path(record.source())) {
+      bytes = record.bytes();
+      staged_crc = record.crc32();
+    } else {
+      carried.add(bytes, record.data());
+      bytes += record.data().size();
+    }
   }
 
-  std::string crc() const { return staged_crc.empty() ? carried.text(bytes) : staged_crc; }
+  std::string crc() const { return staged_crc ? *staged_crc : carried.text(bytes); }
 };
 
 }  // namespace

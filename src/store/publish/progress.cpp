@@ -22,12 +22,12 @@ std::optional<Progress> decode_progress(Bytes bytes) try {
   const auto note = nlohmann::json::parse(without_checksum(std::move(bytes), kProgressFile));
   Progress progress;
   note.at("segment").get_to(progress.place.segment);
-  note.at("offset").get_to(progress.place.offset);
-  note.at("rewinds").get_to(progress.rewinds);
-  note.at("logs").get_to(progress.logs);
+  progress.place.offset = note.at("offset").get_ref<const std::uint64_t&>();
+  progress.rewinds = note.at("rewinds").get_ref<const std::uint64_t&>();
   note.at("refusal").get_to(progress.refusal);
-  for (const auto& [name, length] : progress.logs) {
+  for (const auto& [name, length] : note.at("logs").items()) {
     if (!wire::flaw_of_file_name(name).empty()) return std::nullopt;
+    progress.logs[name] = length.get_ref<const std::uint64_t&>();
   }
   return progress;
 } catch (const Damage&) {
