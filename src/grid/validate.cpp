@@ -1,6 +1,7 @@
 #include "grid/validate.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -77,6 +78,46 @@ void validate_edges(const Definition& definition) {
           "floating-point numbers. For anything else, give edge() a function",
           field.name);
     }
+  }
+}
+
+/// The sides on which some phase reads the field's halo.
+Edges sides_read(const Definition& definition, std::uint32_t field) {
+  Edges sides = 0;
+  for (const PhaseSpec& phase : definition.phases) {
+    for (const FieldUse& use : phase.uses) {
+      for (int side = 0; side < 6 && use.field == field; ++side) {
+        if (use.halo.reach(side / 2, side % 2 == 0 ? -1 : 1) > 0) sides |= kLowX << side;
+      }
+    }
+  }
+  return sides;
+}
+
+/// A rule that is never run leaves the program without the inflow or wall that it asks for.
+void validate_edge_is_used(const Definition& definition, const EdgeSpec& rule) {
+  Edges existing = 0;
+  Edges periodic = 0;
+  for (std::size_t d = 0; d < definition.grid.extent.size(); ++d) {
+    existing |= kEdgesX << (2 * d);
+    if (definition.grid.periodic[d]) periodic |= kEdgesX << (2 * d);
+  }
+  const auto refusal = [&](std::string_view why) {
+    return Error("an edge rule for '{}' can never run {}", definition.fields[rule.field].name, why);
+  };
+  const Edges named = rule.edges & existing;
+  if (named == 0) throw refusal("since it names no edge that the grid has: remove it");
+  // One for all edges asks for none in particular.
+  if ((named & periodic) != 0 && (named != existing || periodic == existing)) {
+    const int side = std::countr_zero(named & periodic);
+    throw refusal(fmt::format(
+        "on the {} {} edge, which is periodic: leave that edge out, or set those cells in a kernel",
+        side % 2 == 0 ? "low" : "high", "xyz"[side / 2]));
+  }
+  if ((named & ~periodic & sides_read(definition, rule.field)) == 0) {
+    throw refusal(
+        "since no phase reads that field beyond its edges: give reads() that halo, or remove the "
+        "rule");
   }
 }
 
@@ -253,6 +294,7 @@ void validate(const Definition& definition) {
     if (phase.any_box) validate_any_box(definition, phase);
     validate_appends(definition, phase);
   }
+  for (const EdgeSpec& rule : definition.edges) validate_edge_is_used(definition, rule);
   validate_frames(definition);
   validate_coarse_fields(definition);
   if (definition.phases.empty()) {

@@ -371,7 +371,11 @@ class Tiled {
     }
     const auto handle = fields_.emplace_back(
         program_.field<Word>(std::to_string(fields_.size()), field.width, field.options));
-    for (int side = 0; side < 6; ++side) {
+    for (int side = 0; side < 2 * std::ssize(recipe_.grid.extent); ++side) {
+      const auto reads = [&](const Phase& phase) {
+        return phase.halos[fields_.size() - 1].reach(side / 2, side % 2 == 0 ? -1 : 1) > 0;
+      };
+      if (recipe_.grid.periodic[side / 2] || std::ranges::none_of(recipe_.phases, reads)) continue;
       if (field.rules[side] == Rule::kMirror) program_.mirror(handle, 1U << side);
       if (field.rules[side] == Rule::kExtend) program_.extend(handle, 1U << side);
     }

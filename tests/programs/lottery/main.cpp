@@ -67,9 +67,23 @@ class Lottery {
  private:
   static Real real_of(std::uint64_t hash) { return static_cast<Real>(hash >> 40) / 4096; }
 
+  /// A rule for any other edge would be refused.
+  bool has_ghosts(std::size_t field, int side) const {
+    for (const Phase& phase : design_.phases) {
+      for (const Output& output : phase.outputs) {
+        for (const Tap& tap : output.taps) {
+          const int depth = halo_of(design_, output, tap).reach(side / 2, side % 2 == 0 ? -1 : 1);
+          if (std::cmp_equal(tap.field, field) && depth > 0)
+            return !design_.grid.periodic[side / 2];
+        }
+      }
+    }
+    return false;
+  }
+
   void declare(const Field& field) {
     const auto handle = program_.template field<Real>(
-        "f" + std::to_string(fields_.size()), field.width,
+        std::string("f").append(std::to_string(fields_.size())), field.width,
         {.outside = static_cast<Real>(design_.has_one_outside ? 1 : fields_.size()),
          .staggered = field.staggered,
          .margin = field.has_margin ? std::optional(bellows::Halo{kDeepest}) : std::nullopt,
@@ -77,7 +91,8 @@ class Lottery {
     fields_.push_back(handle);
     for (std::size_t side = 0; side < 2 * design_.grid.extent.size(); ++side) {
       const bellows::Edges edge = bellows::kLowX << side;
-      const Rule rule = field.rules[side];
+      const Rule rule = has_ghosts(fields_.size() - 1, static_cast<int>(side)) ? field.rules[side]
+                                                                               : Rule::kOutside;
       if (rule == Rule::kMirror || rule == Rule::kNegated)
         program_.mirror(handle, edge, rule == Rule::kMirror ? 1 : -1);
       if (rule == Rule::kExtend) program_.extend(handle, edge);
@@ -96,7 +111,7 @@ class Lottery {
   }
 
   void declare(const Phase& phase) {
-    auto builder = program_.phase("p" + std::to_string(phases_.size()));
+    auto builder = program_.phase(std::string("p").append(std::to_string(phases_.size())));
     for (const Output& output : phase.outputs) {
       if (output.change == Change::kUpdates) builder.updates(fields_[output.field]);
       if (output.change == Change::kWrites) builder.writes(fields_[output.field]);

@@ -270,6 +270,28 @@ TEST(Layouts, TilesKeepToTheProgramsLimits) {
   }
 }
 
+TEST(Layouts, AnEdgeRuleThatCanNeverRunIsRefused) {
+  const auto declaring = [](std::array<bool, 3> periodic, Edges edges, Halo halo = {.depth = 1}) {
+    return [=] {
+      Program<> program({.extent = {10, 10}, .periodic = periodic});
+      const auto u = program.field<double>("u");
+      program.extend(u, edges);
+      program.phase("p").reads(u, halo).kernel([](auto&) {});
+      describe(*repeated(program, 1));
+    };
+  };
+  EXPECT_THAT(declaring({true}, kLowX), throws_error("'u'", "low x edge, which is periodic"));
+  EXPECT_THAT(declaring({false, true}, kLowX | kHighY), throws_error("high y edge"));
+  EXPECT_THAT(declaring({true, true}, kAllEdges), throws_error("periodic"));
+  EXPECT_THAT(declaring({}, kEdgesZ), throws_error("no edge that the grid has"));
+  EXPECT_THAT(declaring({}, 0), throws_error("no edge that the grid has"));
+  EXPECT_THAT(declaring({}, kAllEdges, {.depth = 0}), throws_error("no phase reads"));
+  EXPECT_THAT(declaring({}, kHighX, {.above = {0, 1}}), throws_error("no phase reads"));
+  EXPECT_NO_THROW(declaring({true}, kAllEdges)());
+  EXPECT_NO_THROW(declaring({true}, kEdgesX | kEdgesY)());
+  EXPECT_NO_THROW(declaring({}, kEdgesX, {.above = {0, 1}})());
+}
+
 TEST(Layouts, WhatCannotBeIsRefused) {
   const auto declaring = [](auto declare) {
     return [=] {

@@ -15,7 +15,6 @@ using Kernel2d = std::function<void(bellows::Tile<NoGlobals>&)>;
 struct Wave {
   Wave() {
     program.mirror(u, kLowY, -1);
-    program.mirror(flux, kHighY);
     program.start([this](auto& tile) {
       if (tile.box().contains(5, 5)) tile.write(sources).push_back({5, 5, 0});
       if (is_quiet) return;
