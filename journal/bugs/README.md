@@ -143,6 +143,7 @@ Each departs from promise 5, and costs only time.
 
 - [SIGTERM to `bellows run` threw the save away](a-signal-to-run-dropped-the-save.md)
 - [A result could depend on the environment of a resume](a-result-can-depend-on-the-environment.md)
+- [Two containers of one machine counted as two hosts](two-containers-counted-as-two-hosts.md)
 - [An inflow on a periodic edge was dropped](an-inflow-on-a-periodic-edge-was-dropped.md)
 - [`export` replaced the job's own input](export-replaced-the-jobs-input.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)

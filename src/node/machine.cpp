@@ -44,6 +44,12 @@ std::string host_name() {
   return name.data();
 }
 
+std::string boot_id() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return boot;
+}
+
 std::uint32_t usable_cores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
@@ -56,7 +62,6 @@ std::uint32_t granted_cores() {
 
 Options with_defaults(Options options) {
   if (options.name.empty()) options.name = default_name();
-  if (options.host_id.empty()) options.host_id = host_name();
   if (options.threads == 0) options.threads = granted_cores();
   // Each carries about 4 Gbit/s both ways at once, and only a link that needs them starts them.
   constexpr std::uint32_t kMostLanes = 16;
@@ -93,11 +98,10 @@ std::uint64_t resident_bytes() {
 
 std::uint64_t pid_space() {
   static const std::uint64_t kSpace = [] {
-    std::string boot;
     std::error_code unknown;
     const fs::path pids = fs::read_symlink("/proc/self/ns/pid", unknown);
-    if (unknown || !(std::ifstream("/proc/sys/kernel/random/boot_id") >> boot)) return 0UL;
-    return hash_bytes(boot + pids.string());
+    if (unknown || boot_id().empty()) return 0UL;
+    return hash_bytes(boot_id() + pids.string());
   }();
   return kSpace;
 }

@@ -12,6 +12,9 @@ namespace bellows::node {
 
 std::string host_name();
 
+/// The same in all containers of one machine, until it restarts. Empty if it cannot be read.
+std::string boot_id();
+
 /// Those that this thread may run on.
 std::uint32_t usable_cores();
 /// The same, or fewer if its control group has a quota of processor time.

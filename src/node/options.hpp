@@ -21,7 +21,7 @@ struct Options {
   std::string name;         ///< Default: HOST-PID, and more in a container.
   std::string listen;       ///< A host name, IP address or interface. Default: loopback.
   std::string bulk_listen;  ///< The same, for the bulk lane. Default: as `listen`.
-  std::string host_id;      ///< Default: the host name.
+  std::string host_id;      ///< Default: see default_host_id().
   std::string rack;
   std::string scratch;             ///< Gets a private subfolder. Default: default_scratch().
   std::uint32_t threads = 0;       ///< Default: all the cores that the process may use.

@@ -45,8 +45,7 @@ Seconds beat_gap(const wire::Settings& job) {
 
 /// The same for two processes only if each sees the other's locks in that folder.
 std::string place_of(const fs::path& folder) {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  const std::string boot = boot_id();
   struct stat status{};
   if (boot.empty() || stat(folder.c_str(), &status) != 0) return kNowhere;
   return fmt::format("{:016x}",

@@ -22,6 +22,7 @@
 #include "node/crash.hpp"
 #include "node/door.hpp"
 #include "node/drafts.hpp"
+#include "node/hosts.hpp"
 #include "node/housekeeper.hpp"
 #include "node/interim_beacon.hpp"
 #include "node/job_folder.hpp"
@@ -232,12 +233,21 @@ class Process {
     log_->info("the job's keys are left in etcd: {}", error.what());
   }
 
+  /// A full disk is no reason to turn a node away.
+  std::string find_host_id() const try {
+    return options_.host_id.empty() ? default_host_id(*folder_.disk()) : options_.host_id;
+  } catch (const Error& error) {
+    log_->info("warning: {}; if other containers share this machine, give all one --host-id",
+               error.what());
+    return host_name();
+  }
+
   wire::NodeInfo introduce(NodeId id, const std::string& address) const {
     wire::NodeInfo info;
     info.set_id(id);
     info.set_name(options_.name);
     info.set_address(address);
-    info.set_host(options_.host_id);
+    info.set_host(host_id_);
     info.set_rack(options_.rack);
     info.set_pid(getpid());
     info.set_pid_space(pid_space());
@@ -402,6 +412,7 @@ class Process {
   const std::shared_ptr<const grid::Engine> engine_;
   const std::shared_ptr<spdlog::logger> log_;
   DraftStage stage_{folder_.disk(), {}, waiting_for_job()};
+  const std::string host_id_ = find_host_id();
   const ScratchFolder scratch_;
   Housekeeper housekeeper_;
   const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(

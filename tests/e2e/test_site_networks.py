@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 from harness import GAUNTLET, program
-from harness.machines import Site, need_namespaces
+from harness.machines import Site, after_shell, need_namespaces, with_own_mounts
 
 HEAT = program("heat", 64, 20)
 
@@ -69,7 +69,7 @@ def test_two_machines_find_each_other(site, job, wire_up, hosts, listen):
         there = dict(launcher=machine.launcher, listen=listen.format(name=name))
         if n == 1:
             job.ledger(**there)
-        job.node(name, **there)
+        job.node(name, host_id=name, **there)
     assert [node.wait() for node in job.nodes.values()] == [0, 0]
     assert job.events.wait("step")["nodes"] == 2
 
@@ -95,6 +95,20 @@ def test_containers_with_one_host_name_and_one_pid_get_names_of_their_own(job):
     assert [node.wait() for node in nodes] == [0, 0]
 
 
+def test_containers_of_one_machine_are_one_host(job):
+    need_namespaces()
+    (boot := job.folder / "boot_id").write_text("of-another-machine\n")
+    elsewhere = with_own_mounts(f"mount --bind {boot} /proc/sys/kernel/random/boot_id")
+    job.create(4, GAUNTLET.command(pace=0.1))
+    job.ledger()
+    job.node("bare")
+    for name, machine in ("a", ()), ("b", ()), ("far", elsewhere):
+        job.node(name, launcher=(*machine, "unshare", "--uts", *after_shell(f"hostname {name}")))
+    job.events.wait("saved")
+    hosts = {node["name"]: node["host"] for node in job.status()["nodes"]}
+    assert hosts["bare"] == hosts["a"] == hosts["b"] != hosts["far"] == "far"
+
+
 def start_with_jumbo_frames(site, job, n, small_port=None):
     machine = site.machine(f"m{n}")
     for network, card in enumerate(("eth0", "eth1")):
@@ -103,7 +117,9 @@ def start_with_jumbo_frames(site, job, n, small_port=None):
         site.closet.ip(f"link set m{n}-{card} mtu {1500 if card == small_port else 9000}")
     if n == 1:
         job.ledger(launcher=machine.launcher, listen="eth0")
-    return job.node(f"n{n}", launcher=machine.launcher, listen="eth0", bulk_listen="eth1")
+    return job.node(
+        f"n{n}", launcher=machine.launcher, host_id=machine.name, listen="eth0", bulk_listen="eth1"
+    )
 
 
 def test_newcomers_with_the_wrong_mtu_are_named_and_kept_out(site, job):

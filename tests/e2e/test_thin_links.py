@@ -27,7 +27,7 @@ def late_in_a_shot(job, tmp_path):
         job.create(5, program("shooter", *shot), tile="64,64", save_every=10, failure_timeout=10)
         job.ledger(launcher=site.closet.launcher, listen="10.9.0.250")
         for machine in machines:
-            job.node(machine.name, launcher=machine.launcher, listen="eth0")
+            job.node(machine.name, host_id=machine.name, launcher=machine.launcher, listen="eth0")
         job.events.wait("saved", step=lambda step: step > 470, timeout=300)
         for machine in machines:
             for end, card in ((machine, "eth0"), (site.closet, f"{machine.name}-eth0")):

@@ -41,11 +41,11 @@ def test_a_newcomer_that_loses_large_packets_to_one_member_is_named(job, tmp_pat
         subprocess.run([*machines[2].launcher, "nft", table], check=True)
         there = [dict(launcher=machine.launcher, listen="eth0") for machine in machines]
         job.ledger(**there[0])
-        job.node("n1", **there[0])
+        job.node("n1", host_id="m1", **there[0])
         job.events.wait("joined")
-        job.node("n2", **there[1])
+        job.node("n2", host_id="m2", **there[1])
         job.events.wait("step")
-        newcomer = job.node("n3", **there[2])
+        newcomer = job.node("n3", host_id="m3", **there[2])
         wait_until(lambda: not newcomer.running or job.events.all("joined", node="n3"), "its fate")
         with contextlib.suppress(subprocess.TimeoutExpired):
             newcomer.wait(60)

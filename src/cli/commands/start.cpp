@@ -20,6 +20,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "net/credentials.hpp"
+#include "node/hosts.hpp"
 #include "node/machine.hpp"
 #include "node/memory.hpp"
 #include "node/watchdog.hpp"
@@ -94,8 +95,9 @@ void let_resume(const wire::JobStatus& stop, node::Options& node) {
 }
 
 // Equal nodes get equal shares of the grid, which is what a user who adds some expects.
-void imitate_local_node(const wire::JobStatus& status, node::Options& node) {
-  const std::string host = node.host_id.empty() ? node::host_name() : node.host_id;
+void imitate_local_node(const Job& job, const wire::JobStatus& status, node::Options& node) {
+  std::string host = node.host_id.empty() ? node::host_name() : node.host_id;
+  if (node.host_id.empty()) or_warn([&] { host = node::default_host_id(*job.disk); });
   const auto peer = std::ranges::find(status.nodes(), host,
                                       [](const auto& other) { return other.info().host(); });
   if (peer == status.nodes().end()) return;
@@ -133,7 +135,7 @@ void add_nodes(const std::string& folder, std::uint32_t count, node::Options nod
   if (node.wrap.empty()) check_program(job.folder, job.settings);  // It may run only in there.
   const wire::JobStatus status = status_for_joining(job);
   if (status.state() == wire::SUSPENDED) let_resume(status, node);
-  imitate_local_node(status, node);
+  imitate_local_node(job, status, node);
   share_machine(node, std::max(count, job.settings.nodes()));
 
   const bool tied = tether_is_held(job.path);

@@ -250,7 +250,7 @@ void add_node_options(CLI::App& command, node::Options& node) {
   // measured, and no journal entry covers it. Off, as it needs a second network: give it if there
   // is one.
   add("--bulk-listen", node.bulk_listen, "HOST", "The same for moves and saves, if it differs");
-  add("--host-id", node.host_id, "ID", "Nodes that fail together share one (default: host name)");
+  add("--host-id", node.host_id, "ID", "Nodes that fail together share one (default: the machine)");
   // --rack lets a save outlive a rack, and keeps moves inside racks: in a planned grow from 64 to
   // 117 nodes, those across racks fell from 82% to 11%. Off, as a node cannot tell its rack, unless
   // Slurm does. Give it if racks fail as one or have thin uplinks. See journal/planner-layouts.md.
