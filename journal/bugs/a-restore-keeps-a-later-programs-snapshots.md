@@ -1,4 +1,4 @@
-# A restored job keeps a later program's snapshots that lie behind a link
+# A restored job kept a later program's snapshots that lie behind a link
 
 **How it showed.** Found by an independent tester of the operator's tools. A series is linked to another disk. The user backs JOB up with `cp -a`, amends and runs the job, and restores the backup. The abandoned program's frames stayed in the movie, and `verify` passed.
 
@@ -19,6 +19,12 @@ That left four cases, of which a second tester found the last two:
 
 **Wrong guesses.** A third tester found two. A name that had been set aside was at first refused as doubtful, which stopped plain restores. And `verify` failed a finished backup whose original had merely gone on, so it now spares a copy while the original is there. Also, `links-are-its-own` looked like leave to move the files of any series. But a user who links another job's snapshots only to read them gives that word too.
 
-**Still open.** A finished job keeps a linked series that only the later program began, since that may be another job's. And if the later program was amended with `--unchecked checkpoint`, it may have written before the backup's checkpoint, and those frames stay. The job does not make that stretch again, and an unreported file there may be its own, whose event was lost. To move it would lose a result, and to refuse it would stop a sound job. A snapshot would have to name its program, which changes the format. Back up with `cp -aL`.
+**The last two cases** could not be told from the history. A program that was amended with `--unchecked checkpoint` may write before the backup's checkpoint, even under the name and size of a reported file.
+And a series that only the later program began may as well be another job's. So a snapshot now says who wrote it: the attribute `amendment` has the job's identity, which grows by a random tag with each amendment.
+A file whose stamp has a tag that the restored settings lack is a later program's, wherever it lies. If the history reports that name, the snapshot counts as missing. In a series that the job has never reported,
+the stamp gets the job refused, and nothing is moved, since a copy of the job has the same first identity.
 
-**Tests.** `test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link`, and `tests/e2e/test_restored_series.py`. Each of the four cases was seen to fail without its fix. Two tests there are expected to fail.
+Only an amended job stamps its snapshots, since a later program is always an amended one. So those of other jobs still equal the files of a run alone, byte for byte. A note beside the files would have kept that for all jobs,
+but could go stale when a user moves them. Files from before format 5 have no stamp, and are judged by the history alone.
+
+**Tests.** `test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link`, and `tests/e2e/test_restored_series.py`. Each case was seen to fail without its fix.

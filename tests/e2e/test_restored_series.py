@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from harness import program, wait_until
-from harness.known import still_open
 
 
 def link_series(job, link="snapshots/slice"):
@@ -172,7 +171,6 @@ def test_snapshots_whose_change_was_accepted_stay_in_their_series(job):
     assert changed.read_bytes().endswith(b"a note")
 
 
-@still_open("a-restore-keeps-a-later-programs-snapshots.md")
 def test_a_restore_drops_the_frames_of_a_later_program_that_went_back(job):
     series = link_series(job)
     assert job.run(1).wait() == 0
@@ -181,9 +179,14 @@ def test_a_restore_drops_the_frames_of_a_later_program_that_went_back(job):
         shutil.rmtree(job.path / "checkpoints")
         job.command("amend", "--", *program("album", 4, 1, 0), unchecked="checkpoint")
         assert job.run(1).wait() == 0
+    assert steps_in(series) == [3, 6, 9, 12]
+    assert "up to snapshots/slice/000000000006.h5" in job.refused("run", nodes=1)
     job.command("accept-losses")
-    if job.attempt("run", nodes=1, threads=1).returncode == 0 and 3 in steps_in(series):
-        pytest.fail("the series has snapshots of both programs")
+    assert job.run(1).wait() == 0
+    assert steps_in(series) == [12]
+    assert (series / "movie.xdmf").read_text().count('Name="step ') == 1
+    assert steps_in(job.path, "snapshots/before-restore.*/slice/*.h5") == [3, 6, 9, 12]
+    job.command("verify")
 
 
 def test_setting_aside_on_another_disk_leaves_no_empty_snapshot(small_disk, job):
@@ -198,13 +201,14 @@ def test_setting_aside_on_another_disk_leaves_no_empty_snapshot(small_disk, job)
     assert not steps_in(job.path, "snapshots/before-restore.*/slice/*.h5")
 
 
-@still_open("a-restore-keeps-a-later-programs-snapshots.md")
 def test_a_finished_job_notices_a_series_that_a_later_program_began(job):
     link_series(job, "snapshots")
     assert job.run(1).wait() == 0
     with restored_afterwards(job):
         job.command("amend", "--", *program("album", 4, 2, 0, 23, "later"))
         assert job.run(1).wait() == 0
-    codes = job.attempt("run", nodes=1).returncode, job.attempt("verify").returncode
-    if codes == (0, 0) and steps_in(job.path / "snapshots/later"):
-        pytest.fail("the later program's series passes for the job's")
+    assert "is not the restored job's" in job.refused("run", nodes=1)
+    assert "later/000000000012.h5 is from beyond" in job.attempt("verify").stdout
+    (job.path / "snapshots/later").rename(job.path / "snapshots/later.kept")
+    assert "finished at step 6" in job.command("run", nodes=1)
+    job.command("verify")

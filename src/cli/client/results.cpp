@@ -7,10 +7,12 @@
 #include "cli/client/home.hpp"
 #include "cli/show/text.hpp"
 #include "hdf5/array_file.hpp"
+#include "hdf5/skeleton.hpp"
 #include "node/presence.hpp"
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
+#include "store/disk/identity.hpp"
 #include "store/history/history_reader.hpp"
 #include "store/snapshot/snapshots.hpp"
 #include "store/snapshot/xdmf.hpp"
@@ -119,12 +121,37 @@ std::set<std::pair<std::string, Step>> find_missing_frames(const Job& job, const
   return missing;
 }
 
+std::string series_of(const std::string& file) {
+  return file.substr(0, file.rfind('/'));
+}
+
+bool is_link(const Job& job, const std::string& path) {
+  std::error_code absent;
+  return std::filesystem::is_symlink(job.folder.way() / path, absent);
+}
+
+/// A restore leaves such a series as it was.
+bool is_behind_link(const Job& job, const std::string& series) {
+  return is_link(job, "snapshots") || is_link(job, series);
+}
+
+/// Whether its stamp names an amendment of this job that the settings do not know.
+bool is_later_programs(const Job& job, const std::string& file) {
+  node::watchdog::note_sign_of_life();
+  const std::string stamp = hdf5::stamp_of(job.folder.way() / file);
+  return !stamp.empty() && store::has_branched_off(stamp, job.settings.identity());
+}
+
 Results find_missing(const Job& job) {
   Results missing = apply_history(
       job, {.unfinished = find_unfinished(job), .damage = store::find_damage(*job.disk)});
   missing.frames = find_missing_frames(job, missing);
-  std::erase_if(missing.snapshots,
-                [&](const auto& file) { return has_reported_size(job, file.second); });
+  const bool is_restored = may_be_restored(job);
+  std::erase_if(missing.snapshots, [&](const auto& reported) {
+    const auto& [file, event] = reported;
+    return has_reported_size(job, event) &&
+           !(is_restored && is_behind_link(job, series_of(file)) && is_later_programs(job, file));
+  });
   std::erase_if(missing.unfinished,
                 [&](const auto& file) { return job.disk->size(file.first) > 0U; });
   return missing;
@@ -188,10 +215,6 @@ std::string superseded_place(const Job& job, const std::string& file, std::uint3
   return store::Snapshots(job.disk).superseded_folder(amendment) + file.substr(file.find('/'));
 }
 
-std::string series_of(const std::string& file) {
-  return file.substr(0, file.rfind('/'));
-}
-
 bool is_among(const Job& job, const std::string& folder, const std::set<std::string>& series) {
   return std::ranges::any_of(series, [&](const std::string& other) {
     std::error_code gone;
@@ -199,12 +222,7 @@ bool is_among(const Job& job, const std::string& folder, const std::set<std::str
   });
 }
 
-bool is_link(const Job& job, const std::string& path) {
-  std::error_code absent;
-  return std::filesystem::is_symlink(job.folder.way() / path, absent);
-}
-
-/// Snapshots behind a link that the history does not account for.
+/// Snapshots behind a link that a later program wrote, or that are unreported, from `first` on.
 struct Later {
   std::vector<std::string> own;
   /// In a series of which the job has reported nothing, and which so may be another job's.
@@ -221,19 +239,37 @@ Later find_later_snapshots(const Job& job, const Results& told, Step first) {
   folders.emplace_back("snapshots");
   Later later;
   for (const std::string& folder : folders) {
-    if (!is_link(job, "snapshots") && !is_link(job, folder)) continue;
+    if (!is_behind_link(job, folder)) continue;
     const bool is_own = own_series.contains(folder);
     if (!is_own && is_among(job, folder, own_series)) continue;  // A second name.
-    for (const std::string& entry : snapshots.list_from(folder, first)) {
+    for (const std::string& entry : snapshots.list_from(folder, 0)) {
       const std::string file = fmt::format("{}/{}", folder, entry);
       const auto earlier = told.superseded.find(file);
       const bool is_known =
           earlier == told.superseded.end()
               ? told.snapshots.contains(file) || told.given_up.contains(file)
               : leads_to(job, file, superseded_place(job, file, earlier->second.second));
-      if (!is_known) (is_own ? later.own : later.doubtful).push_back(file);
+      if ((!is_known && std::stoull(entry) >= first) || is_later_programs(job, file))
+        (is_own ? later.own : later.doubtful).push_back(file);
     }
   }
+  return later;
+}
+
+Error doubt_about(const Job& job, const std::string& file) {
+  return Error(
+      "{}/{} is not the restored job's; move such snapshots and their movie away, or if they are "
+      "another job's, give their link or folder a name with a dot",
+      job.name, file);
+}
+
+/// Nobody resumes a finished job, so a series that it has not reported counts only by its stamps.
+Later find_later_than_end(const Job& job) {
+  const auto last = job.final_status();
+  if (!last || last->state() != wire::FINISHED || !may_be_restored(job)) return {};
+  if (job.is_copy && is_original_there(job)) return {};  // They are the original's, which went on.
+  Later later = find_later_snapshots(job, apply_history(job, {}), last->step() + 1);
+  std::erase_if(later.doubtful, [&](const auto& file) { return !is_later_programs(job, file); });
   return later;
 }
 
@@ -293,28 +329,24 @@ void set_aside_later_snapshots(const Job& job) {
     throw Error("cannot tell which snapshots are later than the restored job ({}); try again",
                 checkpoints.failures.begin()->second);
   }
-  if (!doubtful.empty()) {
-    throw Error(
-        "{}/{} is not the restored job's; move such snapshots and their movie away, or if they are "
-        "another job's, give their link or folder a name with a dot",
-        job.name, doubtful.front());
-  }
+  if (!doubtful.empty()) throw doubt_about(job, doubtful.front());
   if (is_link(job, "snapshots"))
     store::Snapshots(job.disk).drop_later_programs_parts(job.settings.amendments());
   move_to_before_restore(job, own);
 }
 
 std::vector<std::string> find_snapshots_beyond_end(const Job& job) {
-  const auto last = job.final_status();
-  if (!last || last->state() != wire::FINISHED || !may_be_restored(job)) return {};
-  if (job.is_copy && is_original_there(job)) return {};  // They are the original's, which went on.
-  return find_later_snapshots(job, apply_history(job, {}), last->step() + 1).own;
+  auto [files, doubtful] = find_later_than_end(job);
+  files.insert(files.end(), doubtful.begin(), doubtful.end());
+  return files;
 }
 
 void set_aside_snapshots_beyond_end(const Job& job) {
-  if (find_snapshots_beyond_end(job).empty()) return;
+  const auto [own, doubtful] = find_later_than_end(job);
+  if (!doubtful.empty()) throw doubt_about(job, doubtful.front());
+  if (own.empty()) return;
   set_aside_revived_snapshots(job);  // Those have a place of their own.
-  move_to_before_restore(job, find_snapshots_beyond_end(job));
+  move_to_before_restore(job, find_later_than_end(job).own);
 }
 
 void refuse_foreign_series(const Job& job) {

@@ -30,12 +30,13 @@ std::map<std::string, std::string> find_revived_snapshots(const Job& job);
 /// Moves them there. For a job that is not running, under its lock.
 void set_aside_revived_snapshots(const Job& job);
 /// A restore leaves what lies behind a link as it was, perhaps by a later program. Moves aside the
-/// snapshots there that are beyond the checkpoint, and were never reported. Under the same terms.
-/// Throws Error, and moves nothing, if it cannot tell whose they are, or read a checkpoint.
+/// snapshots there that have its stamp, or are beyond the checkpoint and were never reported.
+/// Under the same terms. Throws Error, and moves nothing, if it cannot tell whose they are, or read
+/// a checkpoint.
 void set_aside_later_snapshots(const Job& job);
 /// Such snapshots of a job that has finished, and so is not resumed.
 std::vector<std::string> find_snapshots_beyond_end(const Job& job);
-/// Moves them aside too. Under the job's lock.
+/// Moves them aside too, or throws Error if it cannot tell whose they are. Under the job's lock.
 void set_aside_snapshots_beyond_end(const Job& job);
 
 /// Throws Error if a link among the series leads to snapshots of which the job knows nothing.

@@ -95,7 +95,9 @@ class Verifier {
       report(
           fmt::format("{} is an earlier program's; move it to {}, as a resume does", file, place));
     for (const std::string& file : find_snapshots_beyond_end(job_))
-      report(fmt::format("{} is from beyond the job's end; `bellows run` sets it aside", file));
+      report(fmt::format(
+          "{} is from beyond the job's end; `bellows run` sets it aside, or says what to do",
+          file));
     if (without_checksum > 0) {
       complain(fmt::format("warning: an older Bellows reported no checksum for {}",
                            counted(without_checksum, "snapshot")));

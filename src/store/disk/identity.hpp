@@ -20,6 +20,16 @@ inline bool are_of_one_line(const std::string& one, const std::string& other) {
   return (one + '/').starts_with(other + '/') || (other + '/').starts_with(one + '/');
 }
 
+inline bool is_amended(const std::string& identity) {
+  return identity.find('/') != std::string::npos;
+}
+
+/// Whether `other` is of the same job as `own`, but has an amendment that `own` has not.
+inline bool has_branched_off(const std::string& other, const std::string& own) {
+  return other.starts_with(own.substr(0, own.find('/')) + '/') &&
+         !(own + '/').starts_with(other + '/');
+}
+
 /// The bytes of a message, as a part of the job whose disk that is.
 template <class Message>
 Bytes with_identity(const Disk& job, Message part) {
