@@ -20,7 +20,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
-- [A SEG-Y model that has lost whole lines can pass for a smaller one](a-segy-model-can-lose-whole-lines.md). Give `--grid`.
 
 ### Work or records can be lost
 
@@ -142,6 +141,7 @@ Each departs from promise 5, and costs only time.
 
 - [SIGTERM to `bellows run` threw the save away](a-signal-to-run-dropped-the-save.md)
 - [A result could depend on the environment of a resume](a-result-can-depend-on-the-environment.md)
+- [A SEG-Y model that had lost whole lines could pass for a smaller one](a-segy-model-can-lose-whole-lines.md)
 - [A restored job kept a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md)
 - [Two containers of one machine counted as two hosts](two-containers-counted-as-two-hosts.md)
 - [An inflow on a periodic edge was dropped](an-inflow-on-a-periodic-edge-was-dropped.md)

@@ -10,9 +10,8 @@ import h5py
 import numpy as np
 import pytest
 import segyio
-from harness.known import still_open
 from harness.programs import ROOT, program
-from harness.seismic import output_of, run_alone, write_model, write_uniform_shots
+from harness.seismic import output_of, refusal_of, run_alone, write_model, write_uniform_shots
 
 SHAPE = (17, 20, 24)
 MODEL = np.random.default_rng(1).uniform(1900, 2100, SHAPE)
@@ -240,7 +239,6 @@ def test_nor_is_a_synthetic_survey_exchanged_for_a_recorded_one(job, tmp_path):
     assert "a recorded survey where" in job.refused("amend", "--", *kestrel, *recorded)
 
 
-@still_open("a-segy-model-can-lose-whole-lines.md")
 def test_a_model_with_no_count_of_its_traces_may_not_lose_a_line(tmp_path):
     def uncounted(name, model):
         path = write_model(tmp_path / name, model)
@@ -251,8 +249,11 @@ def test_a_model_with_no_count_of_its_traces_may_not_lose_a_line(tmp_path):
 
     short = cut(uncounted("short.sgy", MODEL), SHAPE[2] * (240 + 4 * SHAPE[0]))
     assert short.read_bytes() == uncounted("smaller.sgy", MODEL[:, :-1]).read_bytes()
-    if kestrel("--model", short, "--steps", 1).returncode == 0:
-        pytest.fail("it is read as a smaller model")
+    assert "does not count its traces" in refusal_of("kestrel", "--model", short, "--steps", 1)
+    grid = ",".join(map(str, SHAPE[::-1]))
+    assert "--grid" in refusal_of("kestrel", "--model", short, "--grid", grid, "--steps", 1)
+    whole = uncounted("whole.sgy", MODEL)
+    assert kestrel("--model", whole, "--grid", grid, "--steps", 1).returncode == 0
 
 
 def test_a_job_is_not_amended_with_other_shots(job, tmp_path):

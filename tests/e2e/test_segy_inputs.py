@@ -44,6 +44,7 @@ def by_hand(code=5, order=">", binary=None, texts=(), second=None, trailer=b""):
 
     def write(path):
         head = {(3217, "H"): 10_000, (3221, "H"): NZ, (3225, "h"): code, (3501, "B"): 2}
+        head[3513, "Q"] = NX * NY
         content = packed(3600, order, head | (binary or {})) + b"".join(texts)
         for x, y in BY_INLINE:
             content += packed(240, order, {(189, "i"): y, (193, "i"): x, (169, "h"): -5})
@@ -96,7 +97,7 @@ SAME = {
     "uncounted texts": (by_hand(binary={(3505, "h"): -1}, texts=texts("cp037")), (), 10),
     "uncounted ascii": (by_hand(binary={(3505, "h"): -1}, texts=texts("ascii")), (), 10),
     "offset of traces": (by_hand(binary={(3521, "Q"): 3700}, texts=[bytes(100)]), (), 10),
-    "blanks": (by_hand(binary={(3261, "340s"): b"\x40" * 340}), (), 10),
+    "blanks": (by_hand(binary={(3261, "340s"): b"\x40" * 340}), ("--grid", "10,9,11"), 10),
     "trailer": (by_hand(binary={(3529, "i"): 1}, trailer=bytes(3200)), (), 10),
     "second header": (by_hand(binary=ONE_MORE_HEADER, second=lambda x, y: {}), (), 10),
     "positions as doubles": (
@@ -136,6 +137,7 @@ SAME = {
     "feet": (IN_FEET, ("--velocity-unit", "m/s"), 7.62),
     "bare array": (from_array, ("--spacing", 20), 20),
     "overruled": (spaced(25), ("--spacing", 20, "--ignore-coordinates"), 20),
+    "uncounted": (by_hand(binary={(3513, "Q"): 0}), ("--grid", "10,9,11"), 10),
     "part of a larger file": (by_segyio(binary={"ntrpr": 999}), ("--grid", "10,9,11"), 10),
 }
 
