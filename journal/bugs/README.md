@@ -12,14 +12,12 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 - [A kernel's state on the heap, in many variables or in a library can be missed](a-kernels-state-can-be-missed.md).
 - [A rare read beyond the halo](a-rare-read-beyond-the-halo.md), or [a rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md), can be missed.
-- [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
 - [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [Nodes share a scratch file that `main()` reads through a pipe](a-scratch-model-was-half-made.md), and can get half a model.
 - [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles several ways of making a model in steps.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
-- [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 
 ### Work or records can be lost
 
@@ -33,10 +31,7 @@ At worst the job goes back to its last checkpoint, so keep checkpoints on.
 - [A handover forgets an earlier iteration's `REWIND`](a-units-other-statements-were-not-followed.md), so a file keeps its old record.
 - [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md), and some changes of file are not followed.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
-- [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
-- [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
-- [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
 - [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
@@ -118,6 +113,13 @@ Each departs from promise 5, and costs only time.
 - [Beside faulty newcomers, a drain's commit can stall for 2.7 s](a-drain-beside-faulty-newcomers-stalls.md).
 - [Some stalls and slow recoveries were measured, and never traced](delays-that-are-not-traced.md). Not all have a test.
 
+### Saves can be late
+
+Nothing that was reported is lost, but a crash then has more to compute again.
+
+- [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
+- [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
+
 ### A report can mislead
 
 - [Slurm's own words to a batch script are in no log](slurms-own-words-are-not-logged.md)
@@ -136,6 +138,14 @@ Each departs from promise 5, and costs only time.
 - [A repair can put both copies in one rack](a-repair-gives-up-racks-in-silence.md), and the warning comes only with the next save.
 - [A sick node can be named late, or only as lost](a-sick-node-can-go-unnamed.md).
 - [A coordinator that is paused, or whose mount hangs, reports late](a-stuck-coordinator-reports-late.md).
+
+## Closed as limits
+
+No runtime can see or prevent these. Each page has the argument, and [the manual](../../docs/limits.md) states the limit.
+
+- [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
+- [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
+- [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 
 ## Fixed
 

@@ -7,8 +7,8 @@ So they did for cells of a virtual dataset that no source covers. Found by a rea
 
 **Fix.** Such a dataset is refused when the job is created. So is a file whose writer died or is still at work: its superblock says so, though HDF5 heeds that only in its newest format.
 
-**Still open.** A chunk, or a dataset without chunks, that was written in part still passes if its writer closed the file. HDF5 keeps no record of which of its cells were written, so no reader can tell them from true zeros. A file with half a chunk written, and one with zeros written into the other half, were compared. They are equal byte for byte, with chunks or without.
+**The rest is closed as a limit:** [line 5 of the contract](../../docs/limits.md#5-your-inputs-are-what-you-meant-and-the-disk-keeps-what-it-has-synced). A chunk, or a dataset without chunks, that was written in part still passes if its writer closed the file. HDF5 keeps no record of which of its cells were written, so no reader can tell them from true zeros. A file with half a chunk written, and one with zeros written into the other half, were compared. They are equal byte for byte, with chunks or without.
 
 **Cost.** A dataset that was left sparse on purpose must be written out in full. Compression keeps it small.
 
-**Test.** `Load.CellsThatWereNeverWrittenAreRefused` and `Load.SoAreThoseOfAVirtualDataset`, and `test_a_file_whose_writer_died_is_refused`. `test_a_chunk_that_is_half_written_is_refused` is expected to fail.
+**Test.** `Load.CellsThatWereNeverWrittenAreRefused` and `Load.SoAreThoseOfAVirtualDataset`, and `test_a_file_whose_writer_died_is_refused`.

@@ -5,7 +5,7 @@ No line that `events` has printed is lost. Nor is the program's output, since no
 
 **Cause.** The events wait in memory.
 
-**Still open.** JOB and the ledger are all that outlasts the nodes, so with both away no fix can store them. The job could only stand still so that nothing happens, but it promises to go on through a full disk and without the ledger.
+**Closed as [a limit](../../docs/limits.md#faults).** JOB and the ledger are all that outlasts the nodes, so with both away no fix can store them. The job could only stand still so that nothing happens, but it promises to go on through a full disk and without the ledger.
 Room set aside in the history's file would put the loss off on a full disk, and do nothing for a failed mount. That was reasoned about, and not built.
 
-**Test.** `test_events_outlast_the_loss_of_disk_ledger_and_nodes`, in `tests/e2e/test_commands_end.py`, is expected to fail.
+**Test.** `test_only_unreported_events_are_lost_with_disk_ledger_and_nodes`, in `tests/e2e/test_commands_end.py`.

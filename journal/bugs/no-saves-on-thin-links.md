@@ -5,7 +5,7 @@
 **Cause.** On those links a whole save took about 70 s, and a drain 93 s. A drain displaces the save under way, and makes one of its own, which counts only at its end.
 Grows are not to blame: in 24 scripted scenes on such links, every gap of over two minutes had a drain in it, and every grow ended.
 
-**Still open.** Saves are now [spaced so as to leave room for a drain](a-drain-put-more-than-three-minutes-at-risk.md), which keeps the three minutes while a save takes up to about 30 s and no more than half of the nodes go.
+**Still open,** and it costs only time: no reported save is lost. Saves are now [spaced so as to leave room for a drain](a-drain-put-more-than-three-minutes-at-risk.md), which keeps the three minutes while a save takes up to about 30 s and no more than half of the nodes go.
 At the rates above no order of work can keep them. Even with one save after another, 70 s are at risk when a save begins. Let a node be asked back 40 s into it.
 To finish the save and then drain takes 30 + 93 s, and the leaver is late, and is killed with its copies. To drain first puts 70 + 40 + 93 s at risk.
 Nor does it help to finish the save and then move it to the three that stay. Their next save takes 93 s, and cannot begin before the seeds have crossed, so over 70 + 23 + 93 s are at risk.

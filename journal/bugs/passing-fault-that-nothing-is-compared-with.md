@@ -12,4 +12,4 @@ For a result that matters, run the job twice on other machines, and compare the 
 
 **Test.** `test_a_second_run_shows_a_processors_error_that_no_audit_met`.
 
-**Still open,** and `test_a_processors_error_stops_a_job` is expected to fail. The manual warns of it in [line 1 of the contract](../../docs/limits.md#1-the-processor-computes-correctly). Running each kernel twice on its own node was weighed. It needs no second machine, but costs up to the kernels' whole time again, and misses a fault that lasts. A second job finds both kinds, and needs no code.
+**Closed as a limit:** [line 1 of the contract](../../docs/limits.md#1-the-processor-computes-correctly). Running each kernel twice on its own node was weighed. It needs no second machine, but costs up to the kernels' whole time again, and misses a fault that lasts. A second job finds both kinds, and needs no code.

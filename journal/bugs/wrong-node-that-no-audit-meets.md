@@ -26,4 +26,4 @@ To close what is left, a save would have to wait for a kernel of the next supers
 
 **Test.** Those of `MissedErrors`, and `Dispute.AJobWhoseKernelsThrowStopsAndSaysWhy...`, in `tests/scripted/disputes_test.cpp`; and `test_a_second_run_shows_a_processors_error_that_no_audit_met`.
 
-**Still open,** and `test_a_processors_error_stops_a_job` is expected to fail. The manual warns of it in [line 1 of the contract](../../docs/limits.md#1-the-processor-computes-correctly). One rule could close the third case: trust a saved state only once every node that computed it has passed a later audit. But a dead node passes none, so every crash would go back behind the last reported save, unless each save waited for an audit. That was not built, and would leave the first two cases.
+**Closed as a limit:** [line 1 of the contract](../../docs/limits.md#1-the-processor-computes-correctly). One rule could close the third case: trust a saved state only once every node that computed it has passed a later audit. But a dead node passes none, so every crash would go back behind the last reported save, unless each save waited for an audit. That was not built, and would leave the first two cases.

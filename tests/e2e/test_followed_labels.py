@@ -7,10 +7,9 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray
-from harness.known import still_open
 from harness.labelled import CLASSIC, CUBE, METRES, by_h5py
 from harness.programs import program
-from harness.seismic import output_of, refusal_of, run_alone, write_uniform_shots
+from harness.seismic import output_of, refusal_of, write_uniform_shots
 
 MAP = CUBE[0]
 FALLING = METRES[::-1]
@@ -452,14 +451,6 @@ def test_a_file_whose_writer_died_is_refused(path, library):
     assert "has not closed the file" in refusal(path, "u")
     h5py.File(path, "r+").close()
     output_of("loader", path, "u", "f64")
-
-
-@still_open("cells-that-were-never-written.md")
-def test_a_chunk_that_is_half_written_is_refused(path):
-    with h5py.File(path, "w") as file:
-        file.create_dataset("u", MAP.shape, "f8", chunks=MAP.shape)[:6] = MAP[:6]
-    if run_alone("loader", path, "u", "f64").returncode == 0:
-        pytest.fail("the other half is loaded as zeros")
 
 
 def test_an_export_that_has_been_damaged_is_refused(job, path):

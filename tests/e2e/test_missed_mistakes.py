@@ -1,4 +1,4 @@
-"""Mistakes of programs and processors that the checks miss, and one that they see in vain."""
+"""Mistakes of programs that the checks miss, and one that they see in vain."""
 
 import shutil
 import sys
@@ -66,28 +66,6 @@ def test_a_stray_access_in_a_single_superstep_stops_a_job(tmp_path, slip):
         return job.runner.wait() == 0
 
     fail_if_wrong(tmp_path, finishes)
-
-
-@pytest.mark.parametrize(
-    "fault",
-    [
-        pytest.param(
-            "odd_once", marks=still_open("passing-fault-that-nothing-is-compared-with.md")
-        ),
-        pytest.param("odd_here", marks=still_open("wrong-node-that-no-audit-meets.md")),
-    ],
-)
-def test_a_processors_error_stops_a_job(tmp_path, reference, fault):
-    command = program("fickle", "--steps", 20)
-
-    def has_wrong_answer(job):
-        job.create(2, command, tile="16,16", no_balancing=True)
-        job.ledger()
-        nodes = [job.node(name, env={"FICKLE": fault}) for name in "ab"]
-        has_finished = [node.wait() for node in nodes] == [0, 0]
-        return has_finished and job.digest() != reference(command, tile="16,16")
-
-    fail_if_wrong(tmp_path, has_wrong_answer)
 
 
 @still_open("a-static-timer-stops-a-correct-program.md")
