@@ -25,7 +25,7 @@
 namespace bellows {
 
 namespace node {
-int run_program(std::shared_ptr<const grid::Definition> definition,
+int run_program(std::shared_ptr<grid::Definition> definition,
                 std::optional<std::string>& final_globals);
 }
 
@@ -230,7 +230,9 @@ class Program {
   /// Runs as a node of a job if `bellows` started this process, and otherwise runs the whole job
   /// here on one thread. Returns the exit status. In a job it returns only once, with zero, in a
   /// new process that is started when the job has finished.
-  [[nodiscard]] int run() const { return node::run_program(definition(), final_globals_); }
+  [[nodiscard]] int run() const {
+    return node::run_program(std::make_shared<grid::Definition>(definition_), final_globals_);
+  }
 
   /// As the loop has left them. Only for after run() has returned zero.
   Globals final_globals() const {

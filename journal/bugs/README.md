@@ -11,7 +11,7 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
 - [A kernel's state on the heap, in many variables or in a library can be missed](a-kernels-state-can-be-missed.md).
-- [A rare read beyond the halo](a-rare-read-beyond-the-halo.md), or [a rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md), can be missed.
+- [A rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md) can be missed.
 - [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [Nodes share a scratch file that `main()` reads through a pipe](a-scratch-model-was-half-made.md), and can get half a model.
@@ -144,6 +144,7 @@ Nothing that was reported is lost, but a crash then has more to compute again.
 No runtime can see or prevent these. Each page has the argument, and [the manual](../../docs/limits.md) states the limit.
 
 - [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
+- [A rare read deeper than the halo](a-rare-read-beyond-the-halo.md) lands on another cell. One of a corner is stopped, or right.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 

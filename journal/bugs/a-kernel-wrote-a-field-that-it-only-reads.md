@@ -18,4 +18,4 @@ That was tried on a 7-point stencil of 128³ cells: it took 15 to 28% longer, wh
 **Cost.** Each save reads and hashes the unchanged fields once, off the compute threads. That was not timed apart; it is one pass over memory, where a changed field is copied, hashed and sent.
 Hashing a constant field's halo added about 1% to that stencil, in tiles of 32³ cells, which is less than the runs differed.
 
-**Still open,** and `test_a_stray_access_in_a_single_superstep_stops_a_job` is expected to fail. The manual warns of it in [line 2 of the contract](../../docs/limits.md#2-a-kernel-keeps-to-its-declared-cells-keeps-no-state-and-leaves-no-stray-bytes-in-padding). Protecting the input's pages around each kernel made Kestrel 1.9 times as slow. A const pointer from `bellows_read` needs a second type of view, which breaks every C kernel, and stops neither a cast nor Fortran.
+**Still open,** and `test_a_stray_write_in_a_single_superstep_stops_a_job` is expected to fail. The manual warns of it in [line 2 of the contract](../../docs/limits.md#2-a-kernel-keeps-to-its-declared-cells-keeps-no-state-and-leaves-no-stray-bytes-in-padding). Protecting the input's pages around each kernel made Kestrel 1.9 times as slow. A const pointer from `bellows_read` needs a second type of view, which breaks every C kernel, and stops neither a cast nor Fortran.

@@ -17,6 +17,7 @@
 #include "base/explain.hpp"
 #include "base/fiber.hpp"
 #include "grid/call.hpp"
+#include "grid/check/tripwire.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/loop/takeover.hpp"
 #include "grid/program.hpp"
@@ -213,10 +214,11 @@ std::string play_part(const std::shared_ptr<const grid::Definition>& definition,
 
 // The argument lies among the caller's variables, which are watched, so it is not moved from.
 // NOLINTNEXTLINE(performance-unnecessary-value-param)
-int run_program(std::shared_ptr<const grid::Definition> definition,
+int run_program(std::shared_ptr<grid::Definition> definition,
                 std::optional<std::string>& final_globals) {
   if (std::get_terminate() == report_uncaught_error) std::set_terminate(usual_terminate);
   grid::set_traps_aside();
+  grid::declare_corners_without_wires(*definition);
   give_threads_large_stacks();
   lend_drafts();
   watched_inputs();  // It reads these two.

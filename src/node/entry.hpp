@@ -37,7 +37,7 @@ inline constexpr int kDescriptionDescriptor = 3;
 /// node of a job (options.hpp), or else runs the whole program in this process. It returns only
 /// then, or in a job's closing process. It gives the exit code, and either sets `final_globals` or
 /// prints one line.
-int run_program(std::shared_ptr<const grid::Definition> definition,
+int run_program(std::shared_ptr<grid::Definition> definition,
                 std::optional<std::string>& final_globals);
 
 }  // namespace bellows::node

@@ -21,7 +21,7 @@ def test_a_second_run_shows_a_processors_error_that_no_audit_met(job, reference,
         assert job.digest() != reference(command, tile="16,16")
 
 
-@pytest.mark.parametrize("slip", ["rare-label", "rare-write-between-changes"])
+@pytest.mark.parametrize("slip", ["rare-deep", "rare-write-between-changes"])
 def test_check_mode_finds_a_stray_access_in_a_single_superstep(slip):
     environment = {**os.environ, "BELLOWS_TILE": "16,16", "BELLOWS_CHECK": "1"}
     command = program("slipper", slip, 120)

@@ -50,19 +50,10 @@ def test_nor_is_that_in_a_result_which_python_has_cached(tmp_path, monkeypatch):
     fail_if_a_resume_loses_state(tmp_path, [*command, "10"], command)
 
 
-@pytest.mark.parametrize(
-    "slip",
-    [
-        pytest.param("rare-label", marks=still_open("a-rare-read-beyond-the-halo.md")),
-        pytest.param(
-            "rare-write-between-changes",
-            marks=still_open("a-kernel-wrote-a-field-that-it-only-reads.md"),
-        ),
-    ],
-)
-def test_a_stray_access_in_a_single_superstep_stops_a_job(tmp_path, slip):
+@still_open("a-kernel-wrote-a-field-that-it-only-reads.md")
+def test_a_stray_write_in_a_single_superstep_stops_a_job(tmp_path):
     def finishes(job):
-        job.run(2, program("slipper", slip, 120), tile="16,16")
+        job.run(2, program("slipper", "rare-write-between-changes", 120), tile="16,16")
         return job.runner.wait() == 0
 
     fail_if_wrong(tmp_path, finishes)

@@ -26,7 +26,7 @@ def expect_stop(job, *words):
 
 
 def test_a_slip_that_is_caught_late_stops_the_job_with_its_save_and_blames_no_node(job):
-    start(job, "corner", save_every=5)
+    start(job, "deep", save_every=5)
     expect_stop(job, "'kind' outside its declared halo")
     assert not job.events.all("lost")
     assert job.events.all("checkpoint")[-1]["step"] >= job.events.all("saved")[-1]["step"] > 0
@@ -52,6 +52,13 @@ def test_a_slip_that_is_caught_in_a_shadow_stops_the_job(job):
 def test_a_slip_stops_an_undisturbed_job(job, slip, complaint):
     start(job, slip, 200, save_every=20)
     expect_stop(job, complaint)
+
+
+@pytest.mark.parametrize("slip", ["label", "trapped"])
+def test_a_corner_that_can_hold_no_nan_has_its_true_cell(job, reference, slip):
+    start(job, f"rare-{slip}", 120)
+    declared = program("slipper", f"declared-{slip}", 120)
+    assert ending(job).get("digest") == reference(declared, tile="16,16")
 
 
 def test_a_kernel_that_reads_a_variable_of_the_loop_stops_the_job(job):

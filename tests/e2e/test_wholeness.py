@@ -229,7 +229,7 @@ def test_and_goes_on_once_it_is_amended(job, reference):
 
 
 def test_the_export_of_a_job_in_doubt_says_so_without_its_final_status(job):
-    job.start("abc", program("slipper", "corner", 10**6), tile="16,16", save_every=5)
+    job.start("abc", program("slipper", "deep", 10**6), tile="16,16", save_every=5)
     assert "in doubt" in job.events.wait("failed")["why"]
     for node in job.nodes.values():
         node.wait()

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <bellows/bellows.hpp>
+#include <cfenv>
 #include <chrono>
 #include <cstdlib>
 #include <string>
@@ -46,10 +47,16 @@ int main(int argc, char** argv) {
       out(i, j) = in(i, j) + rate * (in(i - 1, j) + in(i, j + 1) - 2 * in(i, j)) / kinds(i, j);
     });
     const bool is_rare_step = tile.step() == kRareStep;
-    if (slip == "corner" && tile.step() >= kRareStep && x + y == 0) out(x, y) += kinds(-1, -1);
+    if (slip == "deep" && tile.step() >= kRareStep && x + y == 0) out(x, y) += kinds(-2, 0);
     if (slip == "corner-on-newcomer" && is_newcomer) out(x, y) += in(x - 1, y - 1);
     if (slip == "rare-corner" && is_rare_step) out(x, y) += in(x - 1, y - 1);
-    if (slip == "rare-label" && is_rare_step) out(x, y) += kinds(x - 1, y - 1);
+    if (slip == "rare-deep" && is_rare_step) out(x, y) += kinds(x - 2, y);
+    if (slip.ends_with("label") && is_rare_step) {
+      tile.for_each([&](Index i, Index j, Index) { out(i, j) += kinds(i - 1, j - 1); });
+    }
+    if (slip.ends_with("trapped") && is_rare_step) {
+      tile.for_each([&](Index i, Index j, Index) { out(i, j) += in(i - 1, j - 1); });
+    }
     if (slip == "rare-write" && is_rare_step) const_cast<int&>(kinds(x + 5, y + 5)) = 7;
     if (slip == "rare-halo-write" && is_rare_step) const_cast<int&>(kinds(x - 1, y)) = 7;
     if (slip == "random" || (slip == "rare-random" && is_rare_step))
@@ -58,7 +65,9 @@ int main(int argc, char** argv) {
     if (slip == "rare-static" && is_rare_step) out(x, y) += 1e-9 * ++calls;
     if (slip == "rare-write-between-changes" && is_rare_step) const_cast<int&>(kinds(x, y)) = 7;
   };
-  const auto spread = program.phase("spread").reads({u, kind}, {}).writes(u).kernel(kernel);
+  if (slip.ends_with("trapped")) feenableexcept(FE_INVALID);
+  const bellows::Halo halo{.corners = slip.starts_with("declared")};
+  const auto spread = program.phase("spread").reads({u, kind}, halo).writes(u).kernel(kernel);
   const auto warm = program.phase("warm").updates(u).kernel([=](auto& tile) {
     tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) += 100; });
     if (slip == "rare-noise" && tile.step() == kRareStep)

@@ -183,7 +183,7 @@ class Run final : public grid::LoopContext {
 }  // namespace
 }  // namespace plain
 
-int bellows::node::run_program(std::shared_ptr<const grid::Definition> definition,
+int bellows::node::run_program(std::shared_ptr<grid::Definition> definition,
                                std::optional<std::string>& /*final_globals*/) {
   int provided = 0;
   MPI_Init_thread(nullptr, nullptr, MPI_THREAD_FUNNELED, &provided);

@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <cfenv>
 #include <cstring>
+#include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
 
 #include "grid/call.hpp"
+#include "grid/float_mode.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "grid/tile/blueprint.hpp"
@@ -35,6 +38,10 @@ std::string number_of(const CellType& type) {
 
 std::string number_of(const FieldSpec& spec) {
   return spec.type == "opaque" ? number_of(spec.cell) : spec.type;
+}
+
+bool has_nans(const FieldSpec& spec) {
+  return number_of(spec) == "f32" || number_of(spec) == "f64";
 }
 
 template <class Word>
@@ -98,7 +105,7 @@ Tripwire::Tripwire(const Definition& definition, const PhaseSpec& phase)
   for (std::uint32_t field = 0; field < of_all.size(); ++field) {
     const FieldSpec& spec = definition.fields[field];
     const std::string number = number_of(spec);
-    if (of_phase[field].depth == 0 || (number != "f32" && number != "f64")) continue;
+    if (of_phase[field].depth == 0 || !has_nans(spec)) continue;
     Halo with_corners = of_all[field];
     with_corners.corners = true;
     Wire wire{.field = field, .halo = with_corners, .may_gain_corners = gains_corners[field]};
@@ -167,6 +174,25 @@ void Tripwire::inspect(KernelContext& real) const {
   throw slip(fmt::format(
       "it computed with a corner of '{}', outside its declared halo: give reads() .corners = true",
       fmt::join(names, "' or '")));
+}
+
+void declare_corners_without_wires(Definition& definition) {
+  const int dimensions = std::min(3, static_cast<int>(definition.grid.extent.size()));
+  for (PhaseSpec& phase : definition.phases) {
+    // A phase may declare one field's halo in several parts.
+    std::map<std::uint32_t, std::set<int>> crossed;
+    for (const FieldUse& use : phase.uses) {
+      for (int d = 0; d < dimensions; ++d) {
+        if (use.halo.reach(d, -1) > 0 || use.halo.reach(d, 1) > 0) crossed[use.field].insert(d);
+      }
+    }
+    for (FieldUse& use : phase.uses) {
+      if (use.field >= definition.fields.size() || crossed[use.field].size() < 2) continue;
+      const bool has_wire =
+          has_nans(definition.fields[use.field]) && (program_traps & FE_INVALID) == 0;
+      use.halo.corners = use.halo.corners || !has_wire;
+    }
+  }
 }
 
 }  // namespace bellows::grid

@@ -44,4 +44,9 @@ class Tripwire {
   std::vector<Wire> wires_;
 };
 
+/// Where no wire can be laid, a stray read of a corner would pass. So those corners are delivered,
+/// which makes the read a right one: in fields of anything but reals, and in all fields of a
+/// program that traps invalid operations. To be called after set_traps_aside().
+void declare_corners_without_wires(Definition& definition);
+
 }  // namespace bellows::grid

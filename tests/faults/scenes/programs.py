@@ -98,7 +98,7 @@ class Slips(Varied):
 
     @staticmethod
     def program(draw):
-        slips = ["corner", "rare-corner", "rare-write", "rare-halo-write", "random", "rate"]
+        slips = ["deep", "rare-corner", "rare-write", "rare-halo-write", "random", "rate"]
         slips += ["rare-random", "rare-noise"]
         return Program(f"slipper {draw.choice(slips)} {{steps}}", can_pace=False, tile="8,8")
 
