@@ -152,6 +152,7 @@ No runtime can see or prevent these. Each page has the argument, and [the manual
 
 - [SIGTERM to `bellows run` threw the save away](a-signal-to-run-dropped-the-save.md)
 - [A result could depend on the environment of a resume](a-result-can-depend-on-the-environment.md)
+- [A file that had grown to gigabytes was read whole](an-oversized-file-was-read-whole.md)
 - [A SEG-Y model that had lost whole lines could pass for a smaller one](a-segy-model-can-lose-whole-lines.md)
 - [A restored job kept a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md)
 - [Two containers of one machine counted as two hosts](two-containers-counted-as-two-hosts.md)

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
@@ -26,9 +25,10 @@ std::vector<Member> read_members(const fs::path& job) {
        at.increment(error)) {
     if (at->path().extension() != ".json") continue;
     // The parser would let a failed read throw.
-    std::ostringstream text;
-    text << std::ifstream(at->path()).rdbuf();
-    auto json = nlohmann::json::parse(text.str(), nullptr, false);
+    constexpr std::size_t kMaxBytes = 4096;
+    std::string text(kMaxBytes, '\0');
+    text.resize(std::ifstream(at->path()).read(text.data(), kMaxBytes).gcount());
+    auto json = nlohmann::json::parse(text, nullptr, false);
     if (!json.is_object() || !json["client_url"].is_string() || !json["peer_url"].is_string()) {
       continue;
     }

@@ -135,7 +135,16 @@ Credentials write_member(const Identity& authority, const std::string& names,
   return files;
 }
 
+/// OpenSSL, curl and etcd read such a file whole.
+void check_size(const fs::path& path) {
+  constexpr std::uintmax_t kMaxBytes = 64 << 10;
+  std::error_code unknown;
+  if (const auto bytes = fs::file_size(path, unknown); !unknown && bytes > kMaxBytes)
+    throw Error("{} is damaged: it has {} bytes", path.string(), bytes);
+}
+
 Identity read_authority(const fs::path& job) {
+  check_size(authority_key_of(job));
   const File certificate(BIO_new_file(load_credentials(job).authority.c_str(), "r"));
   const File key(BIO_new_file(authority_key_of(job).c_str(), "r"));
   require(certificate && key);
@@ -153,6 +162,7 @@ void require_sound(bool is_sound, const fs::path& path) {
 
 /// `issuer` is null for an authority.
 Identity read_sound_identity(const fs::path& certificate, const fs::path& key, X509* issuer) {
+  check_size(key);
   Identity read;
   if (const File file{BIO_new_file(certificate.c_str(), "r")})
     read.certificate.reset(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr));
@@ -190,6 +200,7 @@ Credentials load_credentials(const fs::path& job) {
       throw Error("cannot read {}: {}; only a job's owner can join or control it", path.string(),
                   std::strerror(errno));
     }
+    check_size(path);
   }
   return files;
 }

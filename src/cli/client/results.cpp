@@ -107,7 +107,7 @@ std::set<std::pair<std::string, Step>> find_missing_frames(const Job& job, const
   }
   std::set<std::pair<std::string, Step>> missing;
   for (const auto& [movie, snapshots] : files) {
-    Bytes text = store::read_file(*job.disk, movie).value_or("");
+    Bytes text = store::read_text(*job.disk, movie);
     if (text.find('\0') != Bytes::npos) text.clear();  // No viewer would open it.
     const auto shown = store::xdmf_steps(text);
     for (const auto& [step, file] : snapshots) {

@@ -490,8 +490,9 @@ std::vector<std::string> command_for(const Job& job, const std::string& role) {
 }
 
 void keep_command(const Job& job) try {
-  store::write_verified(*job.disk, kKeptCommand, "new",
-                        store::read_file(*store::posix_disk("/proc/self"), "exe").value());
+  store::write_verified(
+      *job.disk, kKeptCommand, "new",
+      store::read_file(*store::posix_disk("/proc/self"), "exe", UINT64_MAX).value());
   std::filesystem::permissions(job.folder.way() / kKeptCommand, std::filesystem::perms::owner_all);
   ask(kept_command(job, {"--version"}));
 } catch (const std::exception& error) {

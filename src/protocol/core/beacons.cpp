@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "store/disk/files.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -42,7 +43,9 @@ std::vector<wire::Beacon> read_beacons(store::Disk& job) {
     const auto path = fmt::format("{}/{}", kFolder, file);
     wire::Beacon beacon;
     try {
-      if (!beacon.ParseFromString(job.read(path, 0, job.size(path).value_or(0)))) continue;
+      if (!beacon.ParseFromString(
+              job.read(path, 0, std::min(job.size(path).value_or(0), store::kMaxRecordBytes))))
+        continue;
     } catch (const Error& error) {
       failure = error.what();
       continue;

@@ -34,13 +34,29 @@ Bytes without_checksum(Bytes bytes, std::string_view path) {
   throw Damage("{} is truncated or damaged", path);
 }
 
-std::optional<Bytes> read_file(Disk& disk, const std::string& path) {
+std::optional<Bytes> read_file(Disk& disk, const std::string& path, std::uint64_t most) {
   const auto size = disk.size(path);
   if (!size) return std::nullopt;
   // A longer file may have taken its place since. Only a read that comes short has reached the end.
-  for (std::uint64_t most = *size + 1;; most *= 2) {
-    Bytes bytes = disk.read(path, 0, most);
-    if (bytes.size() < most) return bytes;
+  for (std::uint64_t least = *size; least <= most;) {
+    const std::uint64_t asked = least == *size ? least + 1 : 2 * least;
+    Bytes bytes = disk.read(path, 0, asked);
+    if (bytes.size() < asked && bytes.size() <= most) return bytes;
+    least = bytes.size();
+  }
+  throw Damage("{} is damaged: it has over {} bytes", path, most);
+}
+
+Bytes read_text(Disk& disk, const std::string& path) {
+  constexpr std::uint64_t kFirstBytes = 16 << 20;
+  const std::uint64_t size = disk.size(path).value_or(0);
+  if (size == 0) return "";
+  // Each read is from the start, so that the text is that of one file, though it is being replaced.
+  for (std::uint64_t asked = std::min(size + 1, kFirstBytes);; asked *= 2) {
+    Bytes text = disk.read(path, 0, asked);
+    if (const std::size_t zero = text.find('\0'); zero != Bytes::npos)
+      return text.substr(0, zero + 1);
+    if (text.size() < asked) return text;
   }
 }
 

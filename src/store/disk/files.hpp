@@ -20,8 +20,17 @@ Bytes with_checksum(Bytes bytes, std::string_view path);
 /// Undoes with_checksum(). Throws Error, naming `path`, if the checksum does not match.
 Bytes without_checksum(Bytes bytes, std::string_view path);
 
-/// Gives nothing if the file is absent.
-std::optional<Bytes> read_file(Disk& disk, const std::string& path);
+/// Far more than any of a job's records has. The largest is a manifest with an iteration's results.
+inline constexpr std::uint64_t kMaxRecordBytes = 256 << 20;
+
+/// Gives nothing if the file is absent. Throws Damage, unread, for one that is larger than `most`:
+/// a wrong truncate or a repair of the file system can leave any size.
+std::optional<Bytes> read_file(Disk& disk, const std::string& path,
+                               std::uint64_t most = kMaxRecordBytes);
+
+/// For text of any length. It ends with the first zero byte, if there is one, since no text has
+/// any. Empty if the file is absent.
+Bytes read_text(Disk& disk, const std::string& path);
 
 /// Of a file's first `size` bytes, as FileCrc::text() gives it.
 std::string crc_of(

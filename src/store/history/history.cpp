@@ -452,6 +452,8 @@ std::optional<wire::JobStatus> read_final_status(Disk& job) {
   std::optional<Bytes> bytes;
   try {
     bytes = read_file(job, path);
+  } catch (const Damage&) {
+    bytes.emplace();  // Which fails its checksum.
   } catch (const Error&) {
     if (job.size(path)) throw;  // Otherwise the job has just been resumed.
   }

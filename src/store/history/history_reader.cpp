@@ -70,11 +70,27 @@ void give_events(std::string_view lines, const HistoryReader::LineHandler& handl
   }
 }
 
-/// Of bytes that belong to no batch. A write that failed leaves some, but is never vouched for.
-bool was_vouched_for(std::string_view bytes) {
-  constexpr std::size_t kLeastBatchBytes = 64;
-  const std::size_t first = bytes.find_first_not_of(kVoucher);
-  return first != bytes.npos && bytes.find(kVoucher, first + kLeastBatchBytes) != bytes.npos;
+/// Bytes that belong to no batch.
+struct Stray {
+  bool was_vouched_for = false;  ///< A write that failed leaves some, but is never vouched for.
+  std::optional<std::uint64_t> first_zero;
+};
+
+Stray look_at_stray(Disk& job, const std::string& path, std::uint64_t begin, std::uint64_t end) {
+  constexpr std::uint64_t kLeastBatchBytes = 64;
+  constexpr std::uint64_t kBlockBytes = 1 << 20;
+  Stray stray;
+  std::optional<std::uint64_t> batch_end;  // At the earliest.
+  for (std::uint64_t at = begin; at < end; at += kBlockBytes) {
+    const Bytes bytes = job.read(path, at, std::min(kBlockBytes + kVoucher.size() - 1, end - at));
+    if (const auto zero = bytes.find('\0'); zero != Bytes::npos && !stray.first_zero)
+      stray.first_zero = at + zero;
+    if (const auto first = bytes.find_first_not_of(kVoucher); first != Bytes::npos && !batch_end)
+      batch_end = at + first + kLeastBatchBytes;
+    if (batch_end && bytes.find(kVoucher, std::max(*batch_end, at) - at) != Bytes::npos)
+      stray.was_vouched_for = true;
+  }
+  return stray;
 }
 
 /// The offset of the first batch that was whole once, and is not now.
@@ -83,19 +99,19 @@ std::optional<std::uint64_t> find_damaged_batch(Disk& job, const Span& file, boo
   bool is_damaged = false;
   scan_batches(job, file, 0, [&](const Batch& batch) {
     if (batch.begin > end + kVoucher.size()) {
-      const Bytes gap = job.read(file.path, end, batch.begin - end);
+      const Stray gap = look_at_stray(job, file.path, end, batch.begin);
       // The header was synced first, so zeros there are of a file that was emptied under its
       // writer.
-      is_damaged = was_vouched_for(gap) || (end == 0 && gap.starts_with('\0'));
+      is_damaged = gap.was_vouched_for || gap.first_zero == 0U;
     }
     if (!is_damaged) end = batch.end;
     return !is_damaged;
   });
   if (is_damaged) return end;
-  const Bytes rest = job.read(file.path, end, file.length - end);
+  const Stray rest = look_at_stray(job, file.path, end, file.length);
   // A power cut can leave zeros in what was never synced, and the next coordinator makes up for it.
-  const bool was_cut_off = !is_newest && rest.find('\0') != Bytes::npos;
-  return was_vouched_for(rest) && !was_cut_off ? std::optional(end) : std::nullopt;
+  const bool was_cut_off = !is_newest && rest.first_zero;
+  return rest.was_vouched_for && !was_cut_off ? std::optional(end) : std::nullopt;
 }
 
 /// Of a segment that follows none. Its writer may have found the earlier ones deleted.

@@ -148,6 +148,11 @@ void scan_batches(Disk& job, const Span& span, std::uint64_t from,
       batch->end = from + consumed;
       if (!handle(std::move(*batch))) return;
     }
+    // No batch has a zero byte, so nothing before one need be kept.
+    if (const std::size_t zero = more.rfind('\0'); zero != Bytes::npos) {
+      consumed = std::max(consumed, buffer.size() - more.size() + zero + 1);
+      line_start = std::max(line_start, consumed);
+    }
     buffer.erase(0, consumed);
     line_start -= consumed;
     from += consumed;

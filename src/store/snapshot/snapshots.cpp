@@ -29,6 +29,17 @@ std::vector<std::string> list_if_folder(Disk& disk, const std::string& path) try
   return {};
 }
 
+/// Frames behind a hole of zeros are kept, unless the zeros may be more than fit in memory.
+Bytes read_movie(Disk& disk, const std::string& path) {
+  const std::uint64_t size = disk.size(path).value_or(0);
+  if (size == 0) return "";
+  const bool is_huge = size > kMaxRecordBytes;
+  Bytes movie = is_huge ? read_text(disk, path) : disk.read(path, 0, size);
+  if (movie.size() != size && !(is_huge && movie.ends_with('\0')))
+    throw Error("{} was read short", path);
+  return movie;
+}
+
 /// Replaces the movie by what `edit` makes of it. Whoever does so first makes a draft, then removes
 /// those of others, and only then reads. So a writer that has stalled since it read has lost its
 /// draft, and cannot put an old movie back.
@@ -42,9 +53,7 @@ void edit_movie(Disk& disk, const std::string& folder, NodeId writer,
       if (entry.starts_with(kMovie) && entry.ends_with(".tmp") && entry != draft_path(kMovie, tag))
         disk.remove(fmt::format("{}/{}", folder, entry));
     }
-    const std::uint64_t size = disk.size(path).value_or(0);
-    const Bytes before = size == 0 ? "" : disk.read(path, 0, size);
-    if (before.size() != size) throw Error("{} was read short", path);
+    const Bytes before = read_movie(disk, path);
     const std::string movie = edit(before);
     if (movie == before) return next.discard();
     next.file().append(movie);
