@@ -140,6 +140,7 @@ void Connection::finish() {
 
 void Connection::close() {
   owner_ = nullptr;
+  if (role_ == Role::kDialler && socket_.is_open()) tune_abandoned(socket_.native_handle());
   asio::error_code ignored;
   socket_.close(ignored);
 }

@@ -5,8 +5,10 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <limits>
 #include <string_view>
 
@@ -23,13 +25,16 @@ constexpr int kMinRetransmitMicroseconds = 20'000;
 constexpr int kMaxRetransmitOption = 44;
 constexpr int kMaxRetransmitMilliseconds = 1000;
 
+// Long enough for a leaver's last words to get through a congested link.
+constexpr int kAbandonedMilliseconds = 30'000;
+
 constexpr int kKeepaliveIdleSeconds = 60;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbes = 6;
 
-// A kernel that lacks an option still carries the traffic, so a refusal is ignored.
-void set_option(int socket, int level, int name, int value) {
-  setsockopt(socket, level, name, &value, sizeof value);
+// A kernel that lacks an option still carries the traffic, so a refusal is no error.
+bool set_option(int socket, int level, int name, int value) {
+  return setsockopt(socket, level, name, &value, sizeof value) == 0;
 }
 
 }  // namespace
@@ -40,6 +45,20 @@ void tune_dialled(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, std::numeric_limits<int>::max());
   set_option(socket, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds);
   set_option(socket, IPPROTO_TCP, kMaxRetransmitOption, kMaxRetransmitMilliseconds);
+}
+
+void tune_abandoned(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kAbandonedMilliseconds);
+}
+
+bool can_retransmit_quickly() {
+  const int trial = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (trial < 0) return true;  // Nothing is known.
+  const bool can =
+      set_option(trial, IPPROTO_TCP, kMinRetransmitOption, kMinRetransmitMicroseconds) ||
+      errno != ENOPROTOOPT;
+  close(trial);
+  return can;
 }
 
 void limit_segments(int socket, int bytes) {

@@ -8,6 +8,13 @@ namespace bellows::net {
 /// to its Link.
 void tune_dialled(int socket);
 
+/// Before such a connection is closed. No Link watches it then, and the kernel would go on sending
+/// to a silent peer for weeks.
+void tune_abandoned(int socket);
+
+/// False before Linux 6.15, where a lost packet at the end of a message costs 200 ms or more.
+bool can_retransmit_quickly();
+
 /// Before it connects, so that the other end is told too.
 void limit_segments(int socket, int bytes);
 

@@ -9,6 +9,13 @@ constexpr long kMaxCertificateBytes = 4096;
 constexpr std::array<unsigned char, 7> kIdentity{'b', 'e', 'l', 'l', 'o', 'w', 's'};
 constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
 
+/// X25519 takes half the time, but a site in FIPS mode may have only P-256.
+bool offer_groups(SSL_CTX* context) {
+  if (SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1) return true;
+  ERR_clear_error();
+  return SSL_CTX_set1_groups_list(context, "P-256") == 1;
+}
+
 }  // namespace
 
 TlsContext::TlsContext(const Credentials& credentials)
@@ -16,8 +23,7 @@ TlsContext::TlsContext(const Credentials& credentials)
   SSL_CTX* context = context_.get();
   const bool loaded =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-      SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 && offer_groups(context) &&
       SSL_CTX_load_verify_file(context, credentials.authority.c_str()) == 1 &&
       SSL_CTX_use_certificate_file(context, credentials.certificate.c_str(), SSL_FILETYPE_PEM) ==
           1 &&

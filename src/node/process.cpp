@@ -17,6 +17,7 @@
 #include "hdf5/skeleton.hpp"
 #include "ledger/directory.hpp"
 #include "ledger/members.hpp"
+#include "net/socket_options.hpp"
 #include "net/tcp.hpp"
 #include "node/closing.hpp"
 #include "node/crash.hpp"
@@ -106,6 +107,8 @@ class Process {
     shelf_->sleep_by(sleep_for);
     if (const auto limit = scratch_limit(options)) shelf_->limit_disk(limit->bytes, limit->why);
     for (const std::string& what : shortcomings(options)) log_->info("warning: {}", what);
+    if (!net::can_retransmit_quickly())
+      log_->info("this Linux is older than 6.15, so a lost packet can cost a superstep 200 ms");
   }
 
   int run() {

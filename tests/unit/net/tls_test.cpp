@@ -44,6 +44,24 @@ class KeyRenewal : public ::testing::Test {
   std::vector<char> room_ = std::vector<char>(4096 + TlsSession::kCarriedBytes);
 };
 
+TEST(Tls, APeerThatHasOnlyP256IsAnswered) {
+  const Owned<SSL_CTX, SSL_CTX_free> only_p256(SSL_CTX_new(TLS_method()));
+  ASSERT_EQ(SSL_CTX_set1_groups_list(only_p256.get(), "P-256"), 1);
+  const Owned<SSL, SSL_free> peer(SSL_new(only_p256.get()));
+  SSL_set_bio(peer.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_connect(peer.get());
+  Bytes hello(4096, '\0');
+  hello.resize(BIO_read(SSL_get_wbio(peer.get()), hello.data(), static_cast<int>(hello.size())));
+
+  const testing::TempFolder job;
+  const TlsContext context(create_credentials(job.path()));
+  TlsSession acceptor(context, Role::kAcceptor);
+  std::vector<char> room(hello.size() + TlsSession::kCarriedBytes);
+  Bytes answer;
+  EXPECT_TRUE(acceptor.open(hello, room, answer));
+  EXPECT_EQ(answer.at(0), SSL3_RT_HANDSHAKE);
+}
+
 TEST_F(KeyRenewal, EachEndRenewsItsKeyAgainAndAgain) {
   for (int record = 0; record < 300; ++record) {
     const std::size_t due = record > 0 && record % 3 == 0 ? 1 : 0;

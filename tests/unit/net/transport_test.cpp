@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <fstream>
@@ -247,6 +248,31 @@ TEST_F(TransportTest, DisconnectingDropsTheQueueQuietly) {
   ASSERT_TRUE(run_until({&a, &b}, [&] { return !b.arrivals.empty(); }));
   EXPECT_EQ(b.arrivals[0].message.news().version(), 2U);
   EXPECT_TRUE(a.failures.empty());
+}
+
+int user_timeout_of(int socket) {
+  int milliseconds = 0;
+  socklen_t size = sizeof milliseconds;
+  getsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, &size);
+  return milliseconds;
+}
+
+TEST_F(TransportTest, AClosedConnectionDoesNotGoOnSendingForWeeks) {
+  End a(options());
+  End b(options());
+  establish(a, b);
+  std::vector<int> patient;
+  for (int socket = 0; socket < 256; ++socket) {
+    if (user_timeout_of(socket) > 60'000) patient.push_back(socket);
+  }
+  ASSERT_FALSE(patient.empty());
+  for (int& socket : patient) socket = dup(socket);
+  a.transport.reset();
+  b.transport.reset();
+  for (const int socket : patient) {
+    EXPECT_LE(user_timeout_of(socket), 60'000);
+    close(socket);
+  }
 }
 
 TEST_F(TransportTest, EachRingEndsAPoll) {
