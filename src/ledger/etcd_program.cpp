@@ -59,11 +59,11 @@ bool is_dated(const std::string& line) {
 }  // namespace
 
 std::optional<EtcdVersion> version_of(const std::string& program) {
-  static const std::regex kVersion(R"((\d{1,4})\.(\d{1,4})\.\d)");
+  static const std::regex kVersion(R"((\d{1,4})\.(\d{1,4})\.(\d{1,4}))");
   const std::string text = first_output_of(program, "--version");
   std::smatch numbers;
   if (!std::regex_search(text, numbers, kVersion)) return std::nullopt;
-  return EtcdVersion{std::stoi(numbers[1]), std::stoi(numbers[2])};
+  return EtcdVersion{std::stoi(numbers[1]), std::stoi(numbers[2]), std::stoi(numbers[3])};
 }
 
 // A Go program gives the cause first, and then its help or a backtrace. So the cause is the first

@@ -11,6 +11,7 @@ namespace bellows::ledger {
 struct EtcdVersion {
   int major = 0;
   int minor = 0;
+  int patch = 0;
 
   auto operator<=>(const EtcdVersion&) const = default;
 };

@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "ledger/etcd_command.hpp"
 #include "ledger/etcd_program.hpp"
 #include "ledger/founding.hpp"
 #include "ledger/gateway.hpp"
@@ -100,52 +101,45 @@ bool is_running(const fs::path& job, const Member& member) {
   return gateway.call("/v3/cluster/member/list", nlohmann::json::object()).has_value();
 }
 
-/// A machine with several interfaces may dial from another address than it listens on. An etcd that
-/// cannot tell its version will not start either, and then says why.
-std::string flag_for_any_peer_address(const std::string& program) {
+std::optional<EtcdVersion> usable_version_of(const std::string& program) {
   const auto version = version_of(program);
   if (version && version < EtcdVersion{3, 4}) {
     throw Error("{} is version {}.{}; put etcd 3.4 or later on the PATH", program, version->major,
                 version->minor);
   }
-  return version >= EtcdVersion{3, 6} ? "--peer-skip-client-san-verification"
-                                      : "--experimental-peer-skip-client-san-verification";
+  return version;
 }
 
-std::vector<std::string> etcd_command(const std::string& program, const Member& member,
-                                      const fs::path& data, const net::Credentials& files,
-                                      bool listens_on_files) {
+nlohmann::json usual_flags(const Member& member, const fs::path& data,
+                           const net::Credentials& files, const MemberOptions& options) {
   const auto listening = [&](const std::string& url, const std::string& file) {
-    return listens_on_files ? "unixs://" + file : url;
+    return options.listens_on_files ? "unixs://" + file : url;
   };
-  std::vector<std::string> command = {
-      program,
-      "--name=" + member.name,
-      "--data-dir=" + data.string(),
-      "--listen-client-urls=" + listening(member.client_url, kClientFile),
-      "--advertise-client-urls=" + member.client_url,
-      "--listen-peer-urls=" + listening(member.peer_url, kPeerFile),
-      "--initial-advertise-peer-urls=" + member.peer_url,
-      flag_for_any_peer_address(program),
-      "--heartbeat-interval=50",
-      "--election-timeout=500",
-      "--pre-vote",
+  nlohmann::json flags = {
+      {"name", member.name},
+      {"data-dir", data.string()},
+      {"listen-client-urls", listening(member.client_url, kClientFile)},
+      {"advertise-client-urls", member.client_url},
+      {"listen-peer-urls", listening(member.peer_url, kPeerFile)},
+      {"initial-advertise-peer-urls", member.peer_url},
+      {"heartbeat-interval", 50},
+      {"election-timeout", 500},
+      {"pre-vote", true},
       // Only the newest record matters, so keep few of them on disk and in memory.
-      "--auto-compaction-mode=revision",
-      "--auto-compaction-retention=16",
-      "--snapshot-count=1000",
-      // With its usual quota, which is much the same, etcd maps 10 GB and fails under `ulimit -v`.
-      "--quota-backend-bytes=2000000000",
-      "--logger=zap",
-      "--log-level=error",
+      {"auto-compaction-mode", "revision"},
+      {"auto-compaction-retention", "16"},
+      {"snapshot-count", 100},
+      {"quota-backend-bytes", options.quota_bytes},
+      {"logger", "zap"},
+      {"log-level", "error"},
   };
-  for (const std::string prefix : {"--", "--peer-"}) {
-    command.push_back(prefix + "client-cert-auth");
-    command.push_back(prefix + "trusted-ca-file=" + files.authority.string());
-    command.push_back(prefix + "cert-file=" + files.certificate.string());
-    command.push_back(prefix + "key-file=" + files.key.string());
+  for (const std::string prefix : {"", "peer-"}) {
+    flags[prefix + "client-cert-auth"] = true;
+    flags[prefix + "trusted-ca-file"] = files.authority.string();
+    flags[prefix + "cert-file"] = files.certificate.string();
+    flags[prefix + "key-file"] = files.key.string();
   }
-  return command;
+  return flags;
 }
 
 bool has_data(const fs::path& job, const fs::path& data) {
@@ -153,11 +147,11 @@ bool has_data(const fs::path& job, const fs::path& data) {
 }
 
 /// The token keeps a member of an earlier founding from taking part in this one.
-std::vector<std::string> first_start_flags(const Member& member, const Enrolment& enrolment) {
+nlohmann::json first_start_flags(const Member& member, const Enrolment& enrolment) {
   if (enrolment.cluster)
-    return {"--initial-cluster=" + *enrolment.cluster, "--initial-cluster-state=existing"};
-  return {"--initial-cluster=" + member.name + "=" + member.peer_url,
-          fmt::format("--initial-cluster-token=founding-{}", enrolment.founding)};
+    return {{"initial-cluster", *enrolment.cluster}, {"initial-cluster-state", "existing"}};
+  return {{"initial-cluster", member.name + "=" + member.peer_url},
+          {"initial-cluster-token", fmt::format("founding-{}", enrolment.founding)}};
 }
 
 }  // namespace
@@ -226,10 +220,10 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
   member.client_url = choose_url(address, ports, member.client_url, member.peer_url);
 
   const fs::path folder = data.parent_path();
-  MemberLaunch launch{
-      etcd_command(program, member, data, net::issue_credentials(job, address.to_string(), folder),
-                   options.listens_on_files),
-      member.client_url};
+  nlohmann::json flags =
+      usual_flags(member, data, net::issue_credentials(job, address.to_string(), folder), options);
+  const auto version = usable_version_of(program);
+  MemberLaunch launch{etcd_command(program, version, flags, folder), member.client_url};
   if (options.listens_on_files) {
     launch.doors = {member.client_url.substr(kScheme.size()), kClientFile,
                     member.peer_url.substr(kScheme.size()), kPeerFile};
@@ -245,7 +239,8 @@ MemberLaunch prepare_member(const MemberOptions& options) try {
       alone ? Enrolment{last_founding(job), std::nullopt} : enrol(job, member);
   set_wiped(job, options.name, false);
   note_founding(data, enrolment.founding);
-  std::ranges::move(first_start_flags(member, enrolment), std::back_inserter(launch.command));
+  flags.update(first_start_flags(member, enrolment));
+  launch.command = etcd_command(program, version, flags, folder);
   publish_member(job, member);
   return launch;
 } catch (const fs::filesystem_error& error) {

@@ -19,6 +19,8 @@ struct MemberOptions {
   std::filesystem::path folder = {};  ///< For its data and certificate. Default: JOB/ledger/NAME.
   bool may_move = false;              ///< As in Member.
   bool listens_on_files = false;      ///< In its working folder. Another process serves its ports.
+  /// With its usual quota, which is much the same, etcd maps 10 GB and fails under `ulimit -v`.
+  std::uint64_t quota_bytes = 2'000'000'000;
 };
 
 /// How to run one member of a job's private etcd. Give it an empty environment, so that no ETCD_

@@ -154,7 +154,7 @@ def test_create_says_why_it_is_not_let_in(job, tmp_path, password_file):
     "script, cause",
     [
         ('exec {etcd} --no-such-flag "$@"', "not defined: -no-such-flag; see"),
-        ('exec {etcd} "$@" --data-dir=/dev/null/data', "not a directory; see"),
+        ("exec {etcd} --logger=zap --data-dir=/dev/null/data", "not a directory; see"),
         ('ulimit -v 1800000; exec {etcd} "$@"', "check `ulimit -v`"),
         ("exit 7", "exit code 7"),
         ("echo etcd Version: 3.3.25", "3.4 or later"),

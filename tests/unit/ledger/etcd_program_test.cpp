@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "ledger/etcd_command.hpp"
+
 namespace bellows::ledger {
 namespace {
 
@@ -16,6 +18,22 @@ WARNING: 2027/01/08 10:16:42 grpc: reconnecting
 EtcdFailure failure_after_routine(const std::string& end) {
   std::istringstream output(kRoutine + end);
   return failure_in(output).value_or(EtcdFailure());
+}
+
+TEST(EtcdCommand, EachVersionGetsTheFlagsThatItKnows) {
+  const auto command = [](EtcdVersion version) {
+    return etcd_command("etcd", version, {{"name", "a"}, {"pre-vote", true}}, "/nowhere");
+  };
+  using Words = std::vector<std::string>;
+  const std::string any_address = "peer-skip-client-san-verification=true";
+  const std::string entries = "snapshot-catchup-entries=16";
+  EXPECT_EQ(command({3, 5, 13}),
+            (Words{"etcd", "--experimental-" + any_address, "--name=a", "--pre-vote=true"}));
+  EXPECT_EQ(command({3, 5, 14}),
+            (Words{"etcd", "--experimental-" + any_address, "--experimental-" + entries, "--name=a",
+                   "--pre-vote=true"}));
+  EXPECT_EQ(command({3, 6, 0}),
+            (Words{"etcd", "--name=a", "--" + any_address, "--pre-vote=true", "--" + entries}));
 }
 
 TEST(EtcdFailure, ABadFlagIsNotBlamedOnTheHelp) {

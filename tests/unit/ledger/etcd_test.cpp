@@ -89,13 +89,25 @@ TEST_F(EtcdTest, SwapsOnlyFromTheExpectedStamp) {
 }
 
 TEST_F(EtcdTest, APrivateLedgerThatOutgrewItsQuotaTakesWritesAgain) {
-  const RunningMember member({job_.path(), "a"}, {"--quota-backend-bytes=4000000"});
+  const RunningMember member({.job = job_.path(), .name = "a", .quota_bytes = 4'000'000});
   std::string stamp;
   for (int version = 1; version <= 12; ++version) {
     const Entry next{std::to_string(version), Bytes(1'000'000, 'x')};
     stamp = swap(etcd_, stamp, next).stamp;
     ASSERT_EQ(stamp, next.stamp);
   }
+}
+
+TEST_F(EtcdTest, APrivateLedgerDoesNotKeepOldRecordsInMemory) {
+  constexpr std::uint64_t kRecords = 600;
+  constexpr std::uint64_t kRecordBytes = 200'000;
+  const auto member = start("a");
+  std::string stamp;
+  for (std::uint64_t version = 1; version <= kRecords; ++version)
+    stamp = swap(etcd_, stamp, {std::to_string(version), Bytes(kRecordBytes, 'x')}).stamp;
+  const std::uint64_t bytes = member->heap_bytes();
+  EXPECT_GT(bytes, 0U);
+  EXPECT_LT(bytes, kRecords * kRecordBytes);
 }
 
 TEST_F(EtcdTest, AValueTooLongForOneRequestIsSwappedWholeAndLeavesNothingBehind) {

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <string>
 #include <vector>
 
@@ -15,9 +16,7 @@ namespace bellows::ledger {
 /// A real etcd, which is killed when this goes.
 class RunningMember {
  public:
-  explicit RunningMember(const MemberOptions& options, const std::vector<std::string>& flags = {})
-      : launch_(prepare_member(options)) {
-    launch_.command.insert(launch_.command.end(), flags.begin(), flags.end());
+  explicit RunningMember(const MemberOptions& options) : launch_(prepare_member(options)) {
     const std::vector<char*> command = c_strings(launch_.command);
     const std::vector<char*> environment{nullptr};
     pid_ = fork();
@@ -35,6 +34,14 @@ class RunningMember {
 
   void signal(int number) const {
     if (pid_ > 0) kill(pid_, number);
+  }
+  std::uint64_t heap_bytes() const {
+    std::ifstream status("/proc/" + std::to_string(pid_) + "/status");
+    std::string word;
+    while (status >> word && word != "RssAnon:") continue;
+    std::uint64_t kib = 0;
+    status >> kib;
+    return kib << 10;
   }
   const std::string& endpoint() const { return launch_.endpoint; }
 
