@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kCacheLine = 64;
 constexpr std::size_t kHugePage = 2 << 20;
-constexpr std::size_t kLargestSlab = 64 << 20;
 // A few such fit in what a process sets aside for itself.
 constexpr std::size_t kLargestOutOfTurn = 8 << 20;
 constexpr int kPatiencesOfRest = 12;
@@ -105,6 +104,11 @@ void BufferPool::set_ceiling(std::uint64_t bytes, std::chrono::milliseconds pati
   patience_ = patience;
 }
 
+void BufferPool::limit_slabs(std::size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  largest_slab_ = std::min(largest_slab_, bytes);
+}
+
 std::byte* BufferPool::take_pooled(std::size_t size) {
   auto& spares = bins_[size].spares;
   if (spares.empty()) return take_unbacked(size);
@@ -167,7 +171,7 @@ void BufferPool::keep(BlockCounts spares) {
 void BufferPool::add_slab(Bin& bin, std::size_t size) {
   const std::size_t stride = stride_of(size);
   const std::size_t blocks =
-      std::max<std::size_t>(1, std::min(bin.blocks / 2, kLargestSlab / stride));
+      std::max<std::size_t>(1, std::min(bin.blocks / 2, largest_slab_ / stride));
   Slab slab{round_up(blocks * stride, page_bytes()), blocks};
   slab.unbacked.reserve(blocks);
   std::byte* start = map_slab(slab.bytes);

@@ -34,6 +34,8 @@ class BufferPool {
   std::byte* take_in_turn(std::size_t size);
   /// There is none at first, so a program of one thread never waits.
   void set_ceiling(std::uint64_t bytes, std::chrono::milliseconds patience);
+  /// A slab stays mapped while any of its blocks is in use. One block is never split.
+  void limit_slabs(std::size_t bytes);
   /// Never blocks, so a whole save may be dropped on any thread.
   void give_back(std::byte* block, std::size_t size) noexcept;
 
@@ -90,6 +92,7 @@ class BufferPool {
   std::uint64_t spare_bytes_ = 0;
   std::uint64_t calls_ = 0;
   std::uint64_t ceiling_bytes_ = UINT64_MAX;
+  std::size_t largest_slab_ = 64 << 20;
   std::chrono::milliseconds patience_{};
   std::set<std::byte*> in_turn_;  ///< The large blocks that were taken so.
   std::condition_variable came_back_;

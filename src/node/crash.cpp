@@ -1,4 +1,5 @@
 #include "node/crash.hpp"
+#include "node/address_space.hpp"
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -199,6 +200,8 @@ void die_for_want_of_memory() {
   alarm(kWedgedAfterS);
   Line what;
   what.add("the node ran out of memory during superstep {}", grid::present_step());
+  if (const auto limit = space_limit())
+    what.add(", under {} of {} MiB", limit->name, limit->bytes >> 20);
   write_last_words(grid::present_step(), what);
   for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
 }

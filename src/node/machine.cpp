@@ -19,6 +19,7 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "node/address_space.hpp"
 #include "node/cgroup.hpp"
 #include "node/resources.hpp"
 
@@ -72,6 +73,11 @@ Options with_defaults(Options options) {
   allowance = std::min(allowance, limit);
   options.memory_bytes =
       options.memory_bytes == 0 ? allowance : std::min(options.memory_bytes, limit);
+  // Each process has this one to itself, so it is no part of the allowance that nodes share.
+  if (const auto space = space_limit()) {
+    options.memory_bytes =
+        std::min(options.memory_bytes, memory_within(*space, options.threads + options.lanes));
+  }
   if (options.scratch.empty()) options.scratch = default_scratch();
   return options;
 }

@@ -8,6 +8,7 @@
 
 #include "base/buffer_pool.hpp"
 #include "base/clock.hpp"
+#include "node/address_space.hpp"
 #include "node/machine.hpp"
 
 namespace bellows::node {
@@ -51,7 +52,7 @@ std::uint64_t memory_for_budget(std::uint64_t budget_bytes) {
 MemoryGovernor::MemoryGovernor(std::uint64_t memory_bytes)
     : memory_bytes_(memory_bytes), tight_(is_tight()) {
   buffer_pool().set_ceiling(tile_budget(memory_bytes), kPatienceForRoom);
-  mallopt(M_ARENA_MAX, kArenas);
+  if (!space_limit()) mallopt(M_ARENA_MAX, kArenas);
   tune_malloc(tight_, memory_bytes_);
 }
 

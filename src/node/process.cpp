@@ -1,4 +1,5 @@
 #include "node/process.hpp"
+#include "node/address_space.hpp"
 
 #include <unistd.h>
 
@@ -435,6 +436,7 @@ int run_node(std::shared_ptr<const grid::Definition> definition,
              const std::shared_ptr<StateGuard>& guard, const Options& options) {
   watch_tls_allocations();
   raise_file_limit();
+  spare_address_space();
   watchdog::holds_nothing(EXIT_SUCCESS, "released before it had joined");
   watchdog::must_not_hang(options.patience_s);
   for (const auto& [name, value] : options.variables) setenv(name.c_str(), value.c_str(), 1);

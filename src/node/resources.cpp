@@ -10,6 +10,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "node/address_space.hpp"
 #include "node/machine.hpp"
 #include "store/disk/safe_path.hpp"
 
@@ -83,7 +84,11 @@ std::vector<std::string> shortcomings(const Options& given) {
         "{} threads have only {} of this machine's cores; see how the node is bound, and its quota",
         node.threads, granted_cores()));
   }
-  if (node.memory_bytes < given.memory_bytes) {
+  if (const auto space = space_limit();
+      space && node.memory_bytes == memory_within(*space, node.threads + node.lanes)) {
+    all.push_back(fmt::format("--memory is taken as {} MiB, which is what {} of {} MiB leaves",
+                              node.memory_bytes >> 20, space->name, space->bytes >> 20));
+  } else if (node.memory_bytes < given.memory_bytes) {
     all.push_back(fmt::format("--memory is taken as {} MiB, the limit of the node's control group",
                               node.memory_bytes >> 20));
   }

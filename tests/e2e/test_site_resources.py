@@ -51,6 +51,18 @@ def test_a_control_groups_limits_hold(job):
     assert "--memory is taken as 300 MiB" in process.stderr
 
 
+@pytest.mark.parametrize("limit", ["-v", "-d"])
+def test_saves_spill_under_a_limit_on_the_address_space(job, limit):
+    job.create(2, program("kestrel", "--state-mib", 400, "--noise", 3, "--steps", 12), save_every=3)
+    job.ledger()
+    limited = after_shell(f"ulimit {limit} {1150 << 10}")
+    nodes = [job.node(name, host_id=name, scratch=job.folder, launcher=limited) for name in "ab"]
+    assert [node.wait() for node in nodes] == [0, 0]
+    assert job.events.all("saved") and job.events.all("finished")
+    assert "bad_alloc" not in job.command("events")
+    assert f"`ulimit {limit}` of 1150 MiB" in nodes[0].stderr
+
+
 def test_threads_that_lack_cores_are_told_of(job):
     job.run(1, program("heat", 64, 5), threads=3, launcher=ON_TWO_CORES)
     job.digest()

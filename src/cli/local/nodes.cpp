@@ -80,7 +80,7 @@ void claim_name(const Job& job, const std::string& name) try {
 void share_machine(node::Options& node, std::uint32_t nodes) {
   const node::Options whole = node::with_defaults({});
   if (node.threads == 0) node.threads = std::max(1U, whole.threads / nodes);
-  node.memory_allowance_bytes = whole.memory_bytes / nodes;
+  node.memory_allowance_bytes = whole.memory_allowance_bytes / nodes;
   if (node.memory_bytes == 0) node.memory_bytes = node.memory_allowance_bytes;
 }
 
