@@ -104,6 +104,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [Making room for a save](room.md): why saves stalled supersteps where fresh memory is slow, and how they stopped.
 - [The command line](command-line.md): leaving no process behind, and resuming.
 - [Slurm](slurm.md): one malleable job out of many rigid ones.
+- [What a site really has](what-a-site-has.md): older kernels, etcd's memory, FIPS, and `ulimit -v`.
 - [Ordinary sites](sites.md): bound cores, scratch in memory, several network cards, and a wrong MTU.
 - [The time of each phase](phase-times.md): where the totals are kept, and a chart that one spike does not flatten.
 
