@@ -55,8 +55,6 @@ def test_node_options_that_cannot_work(running):
     assert "nowhere" in job.refused("add", nodes=1, listen="nowhere.invalid")
     assert "--scratch" in job.refused("add", nodes=1, scratch=job.path / "settings.json")
     assert "comma" in job.refused("node", name="a,b")
-    assert "slash" in job.refused("node", name="../x", trace=job.folder / "traces")
-    assert not (job.folder / "x.json").exists()
     assert_unharmed(job, 1)
 
 

@@ -85,12 +85,9 @@ void share_machine(node::Options& node, std::uint32_t nodes) {
 }
 
 void check_node_options(const node::Options& node) {
-  const auto unfit = [](unsigned char letter) {
-    return letter <= ' ' || letter == ',' || letter == '/';
-  };
+  const auto unfit = [](unsigned char letter) { return letter <= ' ' || letter == ','; };
   if (node.name.size() > kMaxNameLength || std::ranges::any_of(node.name, unfit)) {
-    throw Error("a node's name has at most {} characters, and no space, comma or slash",
-                kMaxNameLength);
+    throw Error("a node's name has at most {} characters, and no space or comma", kMaxNameLength);
   }
   net::local_address(node.listen);
   net::local_address(node.bulk_listen);
