@@ -66,13 +66,10 @@ bool AfterRun::wait_until_idle(const std::function<bool()>& gives_up) const {
 }
 
 // It shows itself first, so that whoever sees its number and nobody at work knows that it is over.
-int AfterRun::make_attempt(std::uint32_t number, const std::function<int()>& attempt) const {
-  if (!fs::exists(folder_.parent_path()) || !is_owed()) return EXIT_SUCCESS;
+void AfterRun::make_attempt(std::uint32_t number, const std::function<bool()>& attempt) const {
+  if (!fs::exists(folder_.parent_path()) || !is_owed()) return;
   const Presence presence(folder_ / kAtWork, settings_, Presence::IfAbsent::kStayAbsent);
-  if (!make_mark(mark_of(number))) return EXIT_SUCCESS;
-  const int exit_code = attempt();
-  if (exit_code == EXIT_SUCCESS) make_mark(folder_ / kSucceeded);
-  return exit_code;
+  if (make_mark(mark_of(number)) && attempt()) make_mark(folder_ / kSucceeded);
 }
 
 }  // namespace bellows::node

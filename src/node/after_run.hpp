@@ -26,8 +26,8 @@ class AfterRun {
   bool wait_until_idle(const std::function<bool()>& gives_up) const;
 
   /// Calls `attempt`, unless another process has taken that number or the job has been amended.
-  /// Gives its exit code, or else zero. Throws Error.
-  int make_attempt(std::uint32_t number, const std::function<int()>& attempt) const;
+  /// It gives whether it has succeeded. Throws Error.
+  void make_attempt(std::uint32_t number, const std::function<bool()>& attempt) const;
 
  private:
   std::filesystem::path mark_of(std::uint32_t attempt) const;

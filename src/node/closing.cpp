@@ -23,6 +23,7 @@
 #include "node/computation/computation.hpp"
 #include "node/entry.hpp"
 #include "node/job_folder.hpp"
+#include "node/signals.hpp"
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -119,18 +120,26 @@ pid_t spawn_closing_process(const wire::Settings& job, const Options& options) {
   return child;
 }
 
-int wait_for_exit_code(pid_t child) {
+int wait_for(pid_t child) {
   int status = 0;
   while (waitpid(child, &status, 0) < 0) {
     if (errno != EINTR)
       throw Error("cannot wait for the code after run(): {}", std::strerror(errno));
   }
-  if (WIFSIGNALED(status))
-    throw Error("the code after run() was cut off: {}", strsignal(WTERMSIG(status)));
-  if (status != 0)
+  return status;
+}
+
+/// Gives the node's exit code. A scheduler that wants the node back signals all of its processes.
+int explain_failure(int status) {
+  if (WIFEXITED(status)) {
     fmt::print(stderr, "bellows: the code after run() failed with status {}\n",
                WEXITSTATUS(status));
-  return WEXITSTATUS(status);
+    return WEXITSTATUS(status);
+  }
+  fmt::print(stderr, "bellows: the code after run() was cut off: {}\n",
+             strsignal(WTERMSIG(status)));
+  const sigset_t stops = stop_signals();
+  return sigismember(&stops, WTERMSIG(status)) == 1 ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 /// Python's output has no buffer in a job.
@@ -150,16 +159,28 @@ std::optional<wire::Settings> settings_for(const Options& options, store::Disk& 
 }  // namespace
 
 int run_closing_process(const Options& options, std::uint32_t attempt) {
-  watchdog::holds_nothing(EXIT_SUCCESS,
-                          "the node is wanted back, so the code after run() is cut off");
+  const auto allow_for_job = [&] {
+    watchdog::must_move_on(options.patience_s, EXIT_SUCCESS,
+                           "the job has finished, but this node cannot note that its code after "
+                           "run() has run; see `bellows status`");
+  };
+  allow_for_job();
   const store::Folder folder = find_job_folder(options.job, options.computation);
   const std::optional<wire::Settings> job = settings_for(options, *store::posix_disk(folder));
   if (!job) return EXIT_SUCCESS;
   flush_output();
   std::signal(SIGCHLD, SIG_DFL);
-  return AfterRun(folder.way(), *job).make_attempt(attempt, [&] {
-    return outside_fence([&] { return wait_for_exit_code(spawn_closing_process(*job, options)); });
+  int exit_code = EXIT_SUCCESS;
+  AfterRun(folder.way(), *job).make_attempt(attempt, [&] {
+    watchdog::holds_nothing(EXIT_SUCCESS,
+                            "the node is wanted back, so the code after run() is cut off");
+    const int status =
+        outside_fence([&] { return wait_for(spawn_closing_process(*job, options)); });
+    allow_for_job();
+    if (status != 0) exit_code = explain_failure(status);
+    return status == 0;
   });
+  return exit_code;
 }
 
 std::string begin_closing(const grid::Definition& definition, const Options& options) {

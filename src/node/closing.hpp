@@ -12,8 +12,8 @@
 // return.
 namespace bellows::node {
 
-/// On a node of a finished job: makes that attempt (see AfterRun), and waits for it. Gives the exit
-/// code, having printed a line if that is not zero. Throws Error.
+/// On a node of a finished job: makes that attempt (see AfterRun), and waits for it. Gives the
+/// node's exit code, having printed a line unless the attempt has succeeded. Throws Error.
 int run_closing_process(const Options& options, std::uint32_t attempt);
 
 /// In the closing process, at run(). Gives the job's final globals, and lets the program print from

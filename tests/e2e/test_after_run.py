@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, is_alive, program, wait_until
+from harness.processes import signal_all
 from test_slurm import story_of
 from test_slurm_faults import site  # noqa: F401
 
@@ -128,6 +129,26 @@ def test_a_failure_is_reported_and_is_the_nodes_exit_code(job):
     Path("mended").touch()
     job.command("run", nodes=1)
     assert "code after run()" not in job.command("status")
+
+
+@pytest.mark.parametrize("to_all", [False, True])
+def test_a_node_that_is_asked_back_does_not_wait_for_it(job, to_all):
+    job.start(["a"], closing_with(HELD))
+    closer, sleeper = held_processes()
+    signal_all([job.nodes["a"].pid, *([closer] if to_all else [])], signal.SIGTERM)
+    assert job.nodes["a"].wait() == 0 and "cut off" in job.nodes["a"].stderr
+    os.kill(sleeper, signal.SIGKILL)
+    assert "code after run()" in job.command("status")
+
+
+def test_run_sees_to_it_if_no_node_has_begun_it(job):
+    job.command("run", "--", *program("closer", 10), nodes=1, threads=1)
+    for mark in job.path.glob("program/*/after-run/*"):
+        if mark.is_file():  # As if the node had died just as the job finished.
+            mark.unlink()
+    TOTALS.unlink()
+    runs = [job.spawn("run", nodes=1) for _ in range(3)]
+    assert [run.wait() for run in runs] == [0, 0, 0] and TOTALS.read_text() == "55\n"
 
 
 def test_amend_waits_for_it(job):

@@ -160,7 +160,8 @@ void Supervisor::tell_progress() {
   // The history may be unable to say so.
   if (status->state() == wire::RUNNING) has_its_nodes_ = true;
   has_other_nodes_ = std::ranges::any_of(status->nodes(), [this](const wire::NodeStatus& node) {
-    return !crew_.includes(static_cast<pid_t>(node.info().pid()));
+    return !crew_.runs(node.info().name()) &&
+           !crew_.includes(static_cast<pid_t>(node.info().pid()));
   });
   if (!has_ended(*status)) screen_.show_progress(*status);
 }

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/clock.hpp"
 #include "cli/local/nodes.hpp"
 
 namespace bellows::cli {
@@ -34,13 +35,15 @@ std::vector<Crew::Exit> Crew::take_roll() {
 }
 
 void Crew::give_notice() {
-  const auto notify = [this](pid_t pid) {
-    if (pid > 0 && notified_.insert(pid).second) kill(pid, SIGTERM);
-  };
+  constexpr Seconds kGap = 1;
+  if (notified_at_ && steady_seconds() < *notified_at_ + kGap) return;
+  notified_at_ = steady_seconds();
   for (auto& [name, child] : own_) {
-    if (child.running()) notify(child.pid());
+    if (child.running()) kill(child.pid(), SIGTERM);
   }
-  for (const auto& [pid, socket] : tether_.tied()) notify(pid);
+  for (const auto& [pid, socket] : tether_.tied()) {
+    if (pid > 0) kill(pid, SIGTERM);
+  }
 }
 
 bool Crew::empty() {

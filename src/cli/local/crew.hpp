@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,7 +32,7 @@ class Crew {
   /// Notes who has come and gone. Gives those of its own that have since failed or been killed.
   std::vector<Exit> take_roll();
 
-  /// Sends SIGTERM to those that have not had it yet.
+  /// Sends SIGTERM to all, and does so again now and then, for those that have only just started.
   void give_notice();
 
   bool empty();
@@ -46,7 +47,7 @@ class Crew {
   Tether tether_;
   std::map<std::string, Child> own_;
   std::set<pid_t> known_;
-  std::set<pid_t> notified_;
+  std::optional<Seconds> notified_at_;
 };
 
 }  // namespace bellows::cli

@@ -423,6 +423,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   const wire::Computation& computation = settings.computation();
   const fs::path folder = computation.folder();
   check_program_is_ours(job, folder);
+  if (!computation.runs_in_place()) check_not_purged(job, binary_in(settings));
   if (name != node::kVerifyVariable) refuse_shared_outputs(job, settings);
   give_copies_their_times(job, computation);
   Launch launch{{settings.command().begin(), settings.command().end()},
@@ -442,7 +443,6 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   }
   check_fit_for_loader(job.path() / folder / "lib");
   const fs::path binary = binary_in(settings);
-  check_not_purged(job, binary);
   launch.file = job.path() / binary;
   launch.way = copies / binary.lexically_relative(folder);
   if (const fs::path copy = job.way() / binary; job.is_pinned() && looks_beside_itself(copy))
