@@ -56,7 +56,9 @@ bool Ending::awaits_files() {
   const bool has_finished = state_.order().cursor().finished();
   files.insist_on(has_finished ? kLast : kThorough);
   if (state_.event_log.has_published_files()) return false;
-  if (!has_finished && (state_.event_log.is_in_trouble() || state_.is_a_leaver_due())) return false;
+  const bool is_pressed =
+      state_.event_log.is_in_trouble() || files.is_slow() || state_.is_a_leaver_due();
+  if (!has_finished && is_pressed) return false;
   return !state_.context.has_passed(files.failing_since() + tuning::kPatienceWithFiles);
 }
 

@@ -77,6 +77,8 @@ std::optional<std::string> EarlierVersions::find(const wire::Event& record) {
 }
 
 void EarlierVersions::tidy(bool needs_none) {
+  const auto is_kept = [](const std::string& name) { return numbers_in(name).size() == 3; };
+  if (!stock_ && std::ranges::none_of(job_->list(kStagedFolder), is_kept)) return;
   const Stock& now = stock();
   for (const auto& [source, until] : now.kept) {
     if (needs_none || !now.needs(first_step_of(source), until))

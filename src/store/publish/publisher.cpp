@@ -98,6 +98,7 @@ Publisher::Report Publisher::catch_up(Round round) {
     plan = make_plan(*records, true);
     round = std::max(round, Round::kThorough);
   }
+  check_in_office(*job_, term_);  // So none of those records is a successor's.
   publish(*records, std::move(plan), report);
   if (round != Round::kRoutine) cut_foreign_ends(report);
   versions_.tidy(round == Round::kLast);

@@ -22,9 +22,14 @@ void FilePublishing::insist_on(Round round) {
 }
 
 void FilePublishing::advance() {
+  if (is_busy_ && !is_slow_ && context_.due(began_at_ + tuning::kSlowPublishing)) {
+    is_slow_ = true;
+    warn_("the program's files are slow to be published, and the job cannot finish without them");
+  }
   if (is_busy_ || !wanted_ || !context_.due(next_round_)) return;
   const Round round = *std::exchange(wanted_, std::nullopt);
   is_busy_ = true;
+  began_at_ = context_.now();
   tasks_.run(
       Pool::kPublish, "publish files", {},
       [publisher = publisher_, round] { return publisher->catch_up(round); },
@@ -33,7 +38,7 @@ void FilePublishing::advance() {
 
 void FilePublishing::end_round(Round round, Result<store::Publisher::Report> result) {
   BELLOWS_CHECK(is_busy_);
-  is_busy_ = false;
+  is_busy_ = is_slow_ = false;
   // A round that is slow leaves the disk to others for as long.
   const Seconds pause =
       std::max(result.took, result.value ? tuning::kBetweenPublishings : tuning::kRetry);

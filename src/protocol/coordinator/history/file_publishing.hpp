@@ -29,6 +29,8 @@ class FilePublishing {
   void advance();
 
   bool is_idle() const { return !wanted_ && !is_busy_; }
+  /// The round under way has taken very long, as on a disk that hangs.
+  bool is_slow() const { return is_slow_; }
   /// Why the job must not go on until it is amended, if it must not.
   const std::string& refusal() const { return refusal_; }
   /// Of the last round, if that failed, and since when all have.
@@ -46,6 +48,8 @@ class FilePublishing {
   std::optional<Round> wanted_;
   Round asked_ = Round::kRoutine;  ///< The most that has been, since the last wake().
   bool is_busy_ = false;
+  bool is_slow_ = false;
+  Seconds began_at_ = 0;
   std::string refusal_;
   std::string error_;
   Seconds failing_since_ = kNever;

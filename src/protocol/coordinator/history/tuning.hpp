@@ -11,6 +11,8 @@ namespace bellows::protocol::tuning {
 inline constexpr Seconds kBetweenWarnings = 300;
 /// Between two rounds of publishing the program's files, each of which syncs a few.
 inline constexpr Seconds kBetweenPublishings = 0.25;
+/// A round of that which takes longer is warned of, and no suspension waits for it.
+inline constexpr Seconds kSlowPublishing = 120;
 /// For files that cannot be published, before a job that has finished is suspended instead.
 inline constexpr Seconds kPatienceWithFiles = 10;
 

@@ -1,0 +1,139 @@
+// What the loop writes through the door comes out once, wherever another takes the loop over.
+
+#include "grid/drafts.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "support/time_loop.hpp"
+#include "wire/output.hpp"
+
+namespace bellows::grid::loop_tests {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct File {
+  Bytes bytes;
+  bool is_open = true;
+};
+std::map<std::string, File> files;
+
+class DraftInMemory final : public DraftFile {
+ public:
+  ~DraftInMemory() override { files.erase(path_); }
+
+  static std::unique_ptr<DraftFile> make(std::string_view) {
+    return std::make_unique<DraftInMemory>();
+  }
+
+  const std::string& path() const override { return path_; }
+  Look look() override {
+    if (!files.contains(path_)) return {};
+    return {files[path_].is_open ? State::kOpen : State::kClosed, files[path_].bytes.size()};
+  }
+  Bytes read() override { return files.at(path_).bytes; }
+  void stage(Step step, wire::Event& record) override { record.set_source(std::to_string(step)); }
+  void remove() override { files.erase(path_); }
+  std::optional<std::string> leftover() override { return std::nullopt; }
+
+ private:
+  std::string path_ = fmt::format("{}", fmt::ptr(this));
+};
+
+void write(const std::string& path, Bytes bytes) {
+  files[path] = {std::move(bytes), false};
+}
+
+class Door : public TimeLoop {
+ protected:
+  Door() { draft_maker = DraftInMemory::make; }
+  ~Door() override { draft_maker = nullptr; }
+
+  /// One log is open across supersteps, and another is written twice between two.
+  Body logging(std::uint64_t iterations) {
+    return [=, this](Loop<Globals>& loop) {
+      if (loop.iteration() == 0) write(loop.append("short"), "heading;");
+      const std::string open = loop.append("long");
+      for (int stage = 0; stage < 3; ++stage) {
+        loop.run(add);
+        files[open].bytes += fmt::format("{};", loop.step());
+        write(loop.append("short"), fmt::format("{}", loop.step()));
+        write(loop.append("short"), ";");
+      }
+      files[open].is_open = false;
+      return loop.iteration() + 1 < iterations;
+    };
+  }
+
+  static void expect_two_iterations(const Job& job) {
+    std::map<std::string, Bytes> logs;
+    for (const std::string& line : job.output)
+      logs[wire::event_of(line).file()] += wire::event_of(line).data();
+    EXPECT_EQ(logs["long"], "1;2;3;4;5;6;");
+    EXPECT_EQ(logs["short"], "heading;1;2;3;4;5;6;");
+  }
+};
+
+TEST_F(Door, AReplayAtEverySuperstepRepeatsNoAppend) {
+  Job job(engine(logging(2)));
+  while (job.decision.phase) {
+    job.engine = engine(logging(2));
+    job.advance();
+  }
+  expect_two_iterations(job);
+}
+
+TEST_F(Door, NorDoesAnAmendmentAnywhere) {
+  for (Step stop = 0; stop <= 6; ++stop) {
+    for (const bool has_finished : {false, true}) {
+      program.stop_after(has_finished ? stop : 1000);
+      Job job(engine(logging(has_finished && stop <= 3 ? 1 : 2)));
+      job.output = job.decision.output;
+      while (job.step < stop) job.advance();
+      program.stop_after(1000);
+      job.amend(engine(logging(2)));
+      job.finish();
+      SCOPED_TRACE(stop);
+      expect_two_iterations(job);
+    }
+  }
+}
+
+TEST_F(Door, AnAmendedProgramReplacesWhatTheJobEndedWith) {
+  const auto ending = [this](const Bytes& result) {
+    return engine([=, this](Loop<Globals>& loop) {
+      write(loop.run(add).replace("result"), result);
+      return false;
+    });
+  };
+  Job job(ending("wrong"));
+  job.finish();
+  job.amend(ending("right"));
+  EXPECT_EQ(wire::event_of(job.output.back()).data(), "right");
+}
+
+TEST_F(Door, ReplacementsAreStagedOnceTheyAreLargeOrMany) {
+  Drafts drafts;
+  for (const std::size_t bytes : {20'000, 600, 600, 100})
+    write(drafts.open(FileKind::kReplace, "name"), Bytes(bytes, 'x'));
+  write(drafts.open(FileKind::kAppend, "log"), Bytes(20'000, 'x'));
+  std::vector<std::size_t> carried;
+  for (const std::string& line : drafts.collect(1, 1000))
+    carried.push_back(wire::event_of(line).data().size());
+  EXPECT_THAT(carried, ElementsAre(0, 600, 0, 100, 20'000));
+}
+
+TEST_F(Door, AShadowIsComparedByItsLinesAndNotByItsFiles) {
+  const auto hash = [](const Bytes& line, const Bytes& contents) {
+    Drafts drafts;
+    write(drafts.open(FileKind::kAppend, "log"), contents);
+    return Partial(0, {}, {line, drafts.collect(1, 0).at(0)}).hash();
+  };
+  EXPECT_EQ(hash("line", "12:00"), hash("line", "12:01"));
+  EXPECT_NE(hash("line", "12:00"), hash("other", "12:00"));
+}
+
+}  // namespace
+}  // namespace bellows::grid::loop_tests
