@@ -1,5 +1,7 @@
 # Four detours around the rule for files
 
+All that this page says of writes and commands has since given way to [the fence](fence.md).
+
 ## The problem
 
 [Open files](open-files.md) left four gaps that were known only by argument. `tests/programs/steward.cpp` has a small program for each. Each ran 40 supersteps, was stopped at the 20th and resumed, and was compared with one process.

@@ -1,5 +1,7 @@
 # One rule for files
 
+All that this page says of writes and commands has since given way to [the fence](fence.md).
+
 ## The problem
 
 Six bugs were open, and five of them could change an answer or lose a log in silence. Each had been narrowed several times.

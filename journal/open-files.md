@@ -1,5 +1,7 @@
 # Files that every process has open
 
+All that this page says of writes and commands has since given way to [the fence](fence.md).
+
 ## The problem
 
 [The rule for files](files.md) left three gaps, each with a test that failed: a loop that sought once and read on, an output that served as a switch, and logs that lost lines.

@@ -15,7 +15,7 @@ endforeach()
 if(BELLOWS_SANITIZE)
   get_directory_property(targets DIRECTORY programs BUILDSYSTEM_TARGETS)
   list(REMOVE_ITEM targets album annalist beads-c beads-fortran clerk cores echoes-c echoes-fortran foreigner
-       gauntlet keeper lottery seesaw survey tour)
+       gauntlet keeper lottery seesaw survey tour trespasser)
   foreach(target ${targets})
     get_target_property(type ${target} TYPE)
     if(type STREQUAL EXECUTABLE)

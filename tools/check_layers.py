@@ -10,7 +10,7 @@ from pathlib import Path
 # sub-folder must be listed. Files that are not listed lie above all that is.
 ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node bindings cli",
-    "src/grid": "tiling call slip float_mode repeat_watch user_code drafts chapters "
+    "src/grid": "tiling call slip float_mode in_copy user_code drafts chapters "
     "coarse frames transit validate reduce engine tile loop skew check",
     "src/plan": "apartness problem geometry planner owners",
     "src/protocol": "carrier task_clock world copies core bulk member work coordinator",

@@ -14,8 +14,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 - [A rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md) can be missed.
 - [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
-- [Nodes share a scratch file that `main()` reads through a pipe](a-scratch-model-was-half-made.md), and can get half a model.
-- [`amend` can skip a set-up command](amend-skipped-the-mesher.md) whose environment, folder or set of sources has changed, and mishandles several ways of making a model in steps.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 
@@ -23,17 +21,9 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [A leaver's own buffer lands beside its file](a-leavers-own-buffer-was-dropped.md), if its lines are like no others in the file.
-- [A call that is only repeated can still change files](some-writes-escape-a-repeat.md).
-- [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md).
-- [A C++ stream that the loop opens by the step's number is closed after a handover](a-replay-failed-an-open-stream.md), and drops its lines.
-- [After a rollback, a stream keeps a buffer that the loop gave it for a while](a-rollback-left-half-an-iteration.md).
-- [A handover forgets an earlier iteration's `REWIND`](a-units-other-statements-were-not-followed.md), so a file keeps its old record.
-- [A log that is rotated by its size can lose lines](a-successor-wrote-to-the-first-log.md), and some changes of file are not followed.
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 - [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
 - [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
-- [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
 ### A release can be late, or cost a rollback
 
@@ -81,7 +71,6 @@ Nothing is lost.
 - [If `amend` runs on a faulty processor, the job can stop and blame healthy nodes](amend-cast-doubt-on-sound-nodes.md).
 - [Tiles that wait in `JOB/audits` for another node to check them can take the room that a checkpoint needs](a-wrong-node-went-without-an-audit.md).
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
-- [Three ordinary habits are misjudged](five-ordinary-habits-were-misjudged.md): a command ahead of a first dump, closing code that aborts without a command's answer, and a `chmod` of a distant source.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
 - [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
@@ -123,9 +112,6 @@ Nothing that was reported is lost, but a crash then has more to compute again.
 ### A report can mislead
 
 - [Slurm's own words to a batch script are in no log](slurms-own-words-are-not-logged.md)
-- [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md), if the kernel reads an open file or a command's output.
-- [In check mode, such a program's loop writes its lines twice](check-mode-repeats-the-loops-lines.md). Some correct loops fail there.
-- [A heading's lines after a command's are written twice](a-heading-after-a-command-is-doubled.md).
 - [A job that fails on its only node has its last lines only after a resume](a-failure-in-a-skewed-stretch.md).
 - [Three calls of the C interface give live values after a failure](three-calls-give-live-values-after-a-failure.md), not zeros.
 - [A NaN keeps its sign in some classes](a-nan-in-a-class-keeps-its-sign.md), so digests can differ between builds.
@@ -157,6 +143,22 @@ No runtime can see or prevent these. Each page has the argument, and [the manual
 - [A restored job kept a later program's snapshots](a-restore-keeps-a-later-programs-snapshots.md)
 - [Two containers of one machine counted as two hosts](two-containers-counted-as-two-hosts.md)
 - [An inflow on a periodic edge was dropped](an-inflow-on-a-periodic-edge-was-dropped.md)
+- [A pattern for files turned off the probe](a-pattern-turned-off-the-probe.md)
+- [A handover waited for a hung JOB](a-handover-waited-for-a-hung-job-folder.md)
+- [A heading's lines after a command's are written twice](a-heading-after-a-command-is-doubled.md)
+- [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md)
+- [A leaver's own buffer was dropped](a-leavers-own-buffer-was-dropped.md)
+- [A rollback left half an iteration's doings in the process](a-rollback-left-half-an-iteration.md)
+- [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md)
+- [A replay put a C++ stream into a failed state](a-replay-failed-an-open-stream.md)
+- [A successor wrote to a log that the loop had long closed](a-successor-wrote-to-the-first-log.md)
+- [After a handover, `ENDFILE`, `REWIND` and `FLUSH` went wrong](a-units-other-statements-were-not-followed.md)
+- [A call that is only repeated can still change files](some-writes-escape-a-repeat.md)
+- [A program that runs alone repeats some of a kernel's lines](spot-checks-repeat-a-kernels-lines-alone.md)
+- [Alone in check mode, the loop writes its own lines twice](check-mode-repeats-the-loops-lines.md)
+- [A scratch model was half made](a-scratch-model-was-half-made.md)
+- [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md)
+- [Five ordinary habits of programs were misjudged](five-ordinary-habits-were-misjudged.md)
 - [`export` replaced the job's own input](export-replaced-the-jobs-input.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)
 - [A launch script's monitor ignored SIGTERM](a-scripts-monitor-ignores-sigterm.md)

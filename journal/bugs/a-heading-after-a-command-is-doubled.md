@@ -1,6 +1,6 @@
 # A heading's lines after a command's are written twice
 
-**Still open.** An independent tester of programs found it.
+An independent tester of programs found it.
 
 **How it shows.** `main()` writes its log's title, has a command add to it (`date >> log`), and then writes the columns' names. With no fault, the log has those names twice.
 
@@ -8,4 +8,6 @@
 
 **Not tried.** To pass over the lines that only the log has. That could drop an amended program's heading. Run the command last.
 
-**Test.** `test_a_heading_that_a_command_adds_to_is_written_once`, in `tests/e2e/test_next_process.py`.
+**The end of it.** [The fence](../fence.md) refuses every command before `run()` has returned, and the code that is described here is gone. `main()` writes no heading either: iteration 0 does, through `append()`.
+
+**Test.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`.

@@ -15,6 +15,8 @@ Such lines come late.
 
 **Cost.** A true footer also makes that file and its warning, if the tried process wrote none or worded it differently. If it wrote none, a footer that is only a row of numbers lands among the records.
 
-**Still open:** such lines, and binary records before a closing one, have to be put back by hand. The calls are the same as for a footer. Empty the buffer within the call that fills it.
+**What that left open:** such lines, and binary records before a closing one, have to be put back by hand. The calls are the same as for a footer. Empty the buffer within the call that fills it.
 
-**Tests.** Those from `test_a_leaver_may_empty_its_own_buffer` on, in `tests/e2e/test_output_habits.py`. `test_a_leaver_may_empty_a_buffer_of_one_line` is expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, within the iteration that has the lines. No leaver runs the code after `run()`.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_through_a_join_a_handover_crashes_a_resume_and_an_amendment`, in `tests/e2e/test_door.py`.

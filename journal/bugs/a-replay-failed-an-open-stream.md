@@ -10,6 +10,8 @@ An independent tester of programs found it.
 
 **Wrong guess.** That any `open` in the replay's superstep is a second try. Another independent tester found that a loop which calls it in every iteration then emptied its log each time.
 
-**Still open.** After a handover or a resume that stream is closed, and drops its lines silently until the loop next opens it. Open it whenever it is not open. No fix was tried: to stop each write to a closed stream would also stop a program whose log is switched off.
+**What that left open.** After a handover or a resume that stream is closed, and drops its lines silently until the loop next opens it. Open it whenever it is not open. No fix was tried: to stop each write to a closed stream would also stop a program whose log is switched off.
 
-**Tests.** The last three in `tests/e2e/test_next_process.py`, of which the last is expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, whose file is closed when the iteration ends, so no stream outlives a handover.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_through_a_join_a_handover_crashes_a_resume_and_an_amendment`, in `tests/e2e/test_door.py`.

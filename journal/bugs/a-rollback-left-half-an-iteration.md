@@ -10,6 +10,8 @@ An independent tester of programs found it. A rollback gives up the loop's body 
 
 **Cost.** Each iteration asks for its working folder.
 
-**Still open** for anything else that the body changes for a while, such as a stream's buffer: with `old = out.rdbuf(other); run; out.rdbuf(old)`, all later lines go to the other file. Undo such a change in a destructor, or Python's `finally`. No fix was tried, since the buffer to put back may have been freed.
+**It stayed open** for anything else that the body changes for a while, such as a stream's buffer: with `old = out.rdbuf(other); run; out.rdbuf(old)`, all later lines go to the other file. Undo such a change in a destructor, or Python's `finally`. No fix was tried, since the buffer to put back may have been freed.
 
-**Tests.** `test_a_rollback_leaves_no_half_iteration`, in `tests/e2e/test_next_process.py`. The one after it is expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, whose file is closed when the iteration ends, so no stream outlives a rollback.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_through_a_join_a_handover_crashes_a_resume_and_an_amendment`, in `tests/e2e/test_door.py`.

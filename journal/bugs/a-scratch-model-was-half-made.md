@@ -26,10 +26,11 @@ The note of an edit never ended either, and froze the model in silence: `amend` 
 - `amend` wrote a deck afresh, left out its filter, and meshed the raw deck. The filter is now run, or `amend` refused.
 - `mv w/model .` seemed to succeed in its first attempt, which is to replace `.` itself, so the old model stayed.
 
-**Still open.** A scratch file that `main()` reads only through another command, as by `popen("sort m")`, is not refused. Four nodes finished with half a model in 3 runs of 8. No fix was tried: `create` does not watch what commands read.
+**What that left open.** A scratch file that `main()` reads only through another command, as by `popen("sort m")`, is not refused. Four nodes finished with half a model in 3 runs of 8. No fix was tried: `create` does not watch what commands read.
 `test_a_scratch_file_that_main_reads_through_a_pipe_is_refused` is expected to fail.
 
 **Cost.** Such a program is refused even where it worked: on one node, or with the file in `/tmp` and one node to a machine. So is one that opens the file and then renames it. The changelog has the step.
 
-**Tests.** In `tests/e2e/test_own_files.py`, from `test_amend_makes_all_of_a_deck_that_only_a_command_reads` to `test_a_scratch_file_may_be_private_or_unchecked`.
-`test_so_it_is_if_main_uses_up_what_it_makes` held that such a program runs on one node. It now holds that it is refused, and gives the same digest with `--unchecked`.
+**The end of it.** [The fence](../fence.md) refuses every command before `run()` has returned, and the code that is described here is gone. Scratch lies in a folder that each process has to itself.
+
+**Test.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`.

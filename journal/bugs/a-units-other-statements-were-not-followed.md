@@ -10,7 +10,8 @@ An independent tester of programs found these.
 
 **Cost.** Fortran programs are linked with a wrap for `FLUSH`.
 
-**Still open,** as another independent tester found. A `REWIND` in an earlier iteration is forgotten, so the next process adds its record to the old one. And `REWIND` with `ENDFILE` does not empty a unit that this process has yet to open. Rewind just before the `WRITE`. No fix was tried.
+**It stayed open,** as another independent tester found. A `REWIND` in an earlier iteration is forgotten, so the next process adds its record to the old one. And `REWIND` with `ENDFILE` does not empty a unit that this process has yet to open. Rewind just before the `WRITE`. No fix was tried.
 
-**Tests.** `test_a_unit_goes_on_as_it_was_left` and `test_an_endfile_spares_what_others_have_added`, in `tests/e2e/test_next_process.py`.
-`test_also_if_an_earlier_iteration_has_rewound_it` is expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, whose unit is closed when the iteration ends, so no position outlives it.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_through_a_join_a_handover_crashes_a_resume_and_an_amendment`, in `tests/e2e/test_door.py`.

@@ -39,12 +39,13 @@ A fifth tester found two regressions in what landed. The new trial really made f
 And one text that is run in two folders was counted twice for the first: each run now has its own record.
 One cost stays. A command that only looks at its old result, as `cmp -s a m || cp a m` does, is refused until that is removed.
 
-**Still open.** `main()` adds its own lines to a command's model once more at each `amend`. And with `cat a > t` and `mv t model` as two commands, every later `main()` leaves a stray `t`, by which a second `amend` misses an edit of `a`.
+**What that left open.** `main()` adds its own lines to a command's model once more at each `amend`. And with `cat a > t` and `mv t model` as two commands, every later `main()` leaves a stray `t`, by which a second `amend` misses an edit of `a`.
 Counting `t` as made by `mv` was considered and dropped: nodes would race for it. Likewise `mesher deck > model && rm deck` leaves a stray deck on a node, which hides the new one from `amend`.
 A step that is new and appends, that `popen` starts, or that worked on an intermediate file and is dropped, also gives another model than a fresh run.
 Five testers have each found more such ways. Guessing which of `main()`'s commands to repeat cannot be made right, and a later design should have `amend` run all of them in a private copy of the folder.
 
 The job also keeps the old model, silently, if only the command's environment or working folder has changed, or a source that it found by a pattern has gone. Remove the model before `amend`. No fix was tried: `create` would have to record what each command reads, and it does not watch them.
 
-**Tests.** `test_amend_makes_an_input_again_from_an_edited_deck` and those after it, in `tests/e2e/test_own_files.py`.
-`test_amend_sees_any_other_reason_for_a_new_mesh` and the four after it are expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every command before `run()` has returned, and the code that is described here is gone. The user runs the mesher before `bellows run` or `amend`, and its model is a plain input.
+
+**Test.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`.

@@ -12,6 +12,8 @@ Found by the developer of [the fix for streams' formats](a-replay-kept-a-passing
 
 **Cost.** Three copies for each superstep. These figures are of two: that run went from 0.27 to 0.63 s. Each copy replays the iteration from its top, so long iterations of short supersteps pay far more. On a busy machine an independent tester measured 56 s for 1,500 supersteps that had taken 1.2 s, and 50 s in place of 2.3 s for 100 supersteps after 0.3 s of the loop's own work.
 
-**Still open** for a program that fails in a copy, and so is checked as before. That is one which reads an open file or a command's output. So is a loop whose replay fails amid what its real run has done. An independent tester saw correct ones stop, crash or leave other files: with a Fortran unit or an HDF5 file that is open across a superstep, a log that is closed between two, the removal of old dumps, and `chdir`. A loop that emits whether its log has closed well, or whether a dump was there, is called impure: the second run finds what the first has left. That came back with [the later copy](check-mode-missed-the-loops-state.md), and is less harmful than the state that was missed. And where only the copy after the real run fails, check mode does not see state that this turn keeps.
+**It stayed open** for a program that fails in a copy, and so is checked as before. That is one which reads an open file or a command's output. So is a loop whose replay fails amid what its real run has done. An independent tester saw correct ones stop, crash or leave other files: with a Fortran unit or an HDF5 file that is open across a superstep, a log that is closed between two, the removal of old dumps, and `chdir`. A loop that emits whether its log has closed well, or whether a dump was there, is called impure: the second run finds what the first has left. That came back with [the later copy](check-mode-missed-the-loops-state.md), and is less harmful than the state that was missed. And where only the copy after the real run fails, check mode does not see state that this turn keeps.
 
-**Tests.** `test_the_loop_writes_each_line_once_in_check_mode`, in `tests/e2e/test_loop_state.py`, and `test_check_mode_leaves_the_same_bytes`, in `tests/e2e/test_file_idioms.py`. The first three in `tests/e2e/test_check_mode_lines.py` are expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, also when it runs alone. No command starts.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_alone_they_go_to_the_current_folder_and_begin_anew`, in `tests/e2e/test_door.py`.

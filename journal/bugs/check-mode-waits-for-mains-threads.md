@@ -8,4 +8,4 @@
 
 **Not taken: a time limit.** That copy serves kernels that compute for long, and its silence counts against the program.
 
-**Test.** `test_a_kernel_that_waits_for_a_thread_of_main_does_not_hang`, in `tests/e2e/test_check_mode_lines.py`.
+**Test.** `test_a_kernel_that_waits_for_a_thread_of_main_does_not_hang`, in `tests/e2e/test_check_mode_threads.py`.

@@ -16,6 +16,8 @@ A job that called `run()` off Python's main thread was given the same words, sin
 
 **Two wrong guesses,** which an independent tester of programs found. A source's name, size, time and first 16 KiB did not tell two models of one archive apart, and the job went on in the old one. And `echo dump_* >> index` or `echo END >> dump` does take a dump: both ran ahead of it, silently.
 
-**Still open.** A `chmod` of a source in any other folder, or beyond those 256 MiB, still counts as an edit. A rehearsal that dies of a signal, as by an uncaught C++ exception, still fails. Any other command ahead of a first dump still stops the job, since to guess wrongly would lose the dump.
+**What that left open.** A `chmod` of a source in any other folder, or beyond those 256 MiB, still counts as an edit. A rehearsal that dies of a signal, as by an uncaught C++ exception, still fails. Any other command ahead of a first dump still stops the job, since to guess wrongly would lose the dump.
 
-**Tests.** Those from `test_amend_keeps_a_mesh_whose_sources_were_only_shared` on, in `tests/e2e/test_own_files.py`, of which the last two are expected to fail. In `tests/e2e/test_output_habits.py`, `test_a_log_may_be_flushed_by_endfile_and_backspace`, and `test_but_not_for_a_command_that_takes_no_file` with the two after it, of which the last is expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every command before `run()` has returned, and the code that is described here is gone. So there is nothing left to judge, and the code after `run()` is never rehearsed.
+
+**Test.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`.

@@ -14,6 +14,8 @@ The same rule mends two harms of skipping every `system()`, which the same devel
 
 **Option.** To confine the command, as a later `main()`'s is, would make `mv`, `mkdir` and `gzip` fail on what their first run has done. And a kernel's thread has a seccomp listener already, so it can have no second.
 
-**Still open.** A repeat runs a command that has a pipe or a folder of its own, or comes from a plain `fork()`. So it does any but `system()` in a kernel that has written files, or once the job has seen such a command, or one that fails, or has read a scratch or `--unchecked` file. A chain that mixes `system()` with those is run only in part, and a kernel's first repeat can lack a folder that one command makes for the next to run in. It still changes an `--unchecked` file that is open both ways or mapped, and a large HDF5 file. A thread that it starts writes in earnest. Where file times are whole seconds, [a replay can misjudge the files of one second](a-quick-turns-result-was-overwritten.md). Use `emit` for lines, and snapshots for fields.
+**What that left open.** A repeat runs a command that has a pipe or a folder of its own, or comes from a plain `fork()`. So it does any but `system()` in a kernel that has written files, or once the job has seen such a command, or one that fails, or has read a scratch or `--unchecked` file. A chain that mixes `system()` with those is run only in part, and a kernel's first repeat can lack a folder that one command makes for the next to run in. It still changes an `--unchecked` file that is open both ways or mapped, and a large HDF5 file. A thread that it starts writes in earnest. Where file times are whole seconds, [a replay can misjudge the files of one second](a-quick-turns-result-was-overwritten.md). Use `emit` for lines, and snapshots for fields.
 
-**Tests.** In `tests/e2e/test_output_habits.py`: `test_a_repeated_kernel_adds_no_lines`, `test_a_repeat_hears_that_its_command_has_failed` and `test_a_kernel_may_compute_through_scratch_files` pass. `test_nor_does_its_command_whose_output_it_reads` is expected to fail. Those chains, mappings, large files, threads and times have no test.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, where a repeat really writes, and its record is dropped. No command starts.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_through_a_join_a_handover_crashes_a_resume_and_an_amendment`, in `tests/e2e/test_door.py`.

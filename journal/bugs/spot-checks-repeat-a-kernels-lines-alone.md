@@ -12,6 +12,8 @@ Found by an independent tester of the clients.
 
 **Cost.** A copy took about 7 ms on a busy machine, so fewer very small tiles are checked when a phase first runs. There, single runs of `heat 64 10` went from 0.06 to 0.16 s, and of `heat 6000 100` from 9.3 to 9.6 s.
 
-**Still open** for a program that cannot run in a copy: one whose kernel reads a file that stays open or a command's output, or whose check computes for over 10 s.
+**It stayed open** for a program that cannot run in a copy: one whose kernel reads a file that stays open or a command's output, or whose check computes for over 10 s.
 
-**Tests.** `test_a_kernel_writes_each_line_once_when_it_runs_alone`, in `tests/e2e/test_file_idioms.py`. `test_also_if_it_reads_a_commands_output` is expected to fail.
+**The end of it.** [The fence](../fence.md) refuses every such write before it has effect, and the code that is described here is gone. A program writes through `append()` and `replace()`, also when it runs alone. No command starts.
+
+**Tests.** `test_it_is_refused_alone_and_at_create`, in `tests/e2e/test_fence.py`, and `test_alone_they_go_to_the_current_folder_and_begin_anew`, in `tests/e2e/test_door.py`.

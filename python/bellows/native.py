@@ -90,6 +90,7 @@ def _bind(name: str, result: Any, *arguments: Any, library: ctypes.CDLL = _LOCKE
 
 
 P = c_void_p
+raise_fence = _bind("raise_fence", None)
 create = _bind("create", P, c_int, P, P)
 add_globals = _bind("add_globals", P, P, ctypes.c_size_t)
 add_field = _bind("add_field", Handle, P, c_char_p, c_int, P)

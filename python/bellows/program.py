@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from bellows import buffers, calls, held_writes, launch, native, read_only, records, state
+from bellows import buffers, calls, fence, launch, native, read_only, records, state
 from bellows.handles import Box, Edge, Field, Halo, Phase, Reduction, TileList, box_of
 from bellows.loop import Loop
 from bellows.modes import Modes
@@ -257,8 +257,7 @@ class Program:
         for stream in (sys.stdout, sys.stderr):
             stream.flush()
         launch.refuse_other_thread()
-        if launch.IS_FOR_JOB:
-            buffers.refuse_open_archives()
+        fence.put_up()
         calls.import_rest_of_numpy()
         # No sooner, since Numba copies the values of variables into the code.
         for compile_kernel in self._to_compile:
@@ -276,10 +275,10 @@ class Program:
                     compiled.prepare(self._watch.compiled)
                 if launch.IS_FOR_JOB:
                     buffers.drop_all()
-                    buffers.follow_writers()
                 status = native.run(program, callback, None)
             finally:
                 self._watch.release()
+                fence.adopt_variables()
         if status != 0:
             sys.exit(status)
         launch.forget_job()
@@ -349,21 +348,18 @@ class Program:
             calls.keep_thread_state()
             self._modes.adopt()
             self._watch.enter_thread()
-            with held_writes.in_call():
-                kernel(Tile(address, self._dimensions, self._globals_type, halos))
+            kernel(Tile(address, self._dimensions, self._globals_type, halos))
             self._watch.check()
 
         calls.serve(call)
 
     def _iterate(self, body: Callable[[Loop], bool], address: int) -> bool:
         def check_state() -> None:
-            buffers.flush_writers()
             self._watch.check(is_loop=True)
 
         self._modes.adopt()
         self._watch.enter_thread()
-        with held_writes.in_call(is_loop=True):
-            goes_on = body(Loop(address, self._dimensions, self._globals_type, check_state))
+        goes_on = body(Loop(address, self._dimensions, self._globals_type, check_state))
         if goes_on is None:
             raise TypeError("the loop's body must return whether to go on")
         check_state()

@@ -29,8 +29,7 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   # See node/computation/fortran_calls.cpp. A weak reference brings in nothing from a static library.
   set(wraps -Wl,--undefined=_gfortran_st_open,--undefined=_gfortran_st_inquire)
   string(APPEND wraps ,--undefined=_gfortran_st_flush)
-  foreach(call st_open st_inquire st_read st_write st_write_done st_rewind st_backspace st_endfile
-               st_flush fseek_sub)
+  foreach(call st_open st_inquire st_read st_write st_write_done st_rewind st_endfile fseek_sub)
     string(APPEND wraps ,--wrap=_gfortran_${call})
   endforeach()
   set(BELLOWS_FORTRAN_LINK_FLAGS ${wraps} CACHE INTERNAL "What every Fortran program is linked with")

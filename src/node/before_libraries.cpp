@@ -4,6 +4,7 @@
 #include "node/before_libraries.hpp"
 
 #include "node/binding.hpp"
+#include "node/entry.hpp"
 
 namespace bellows::node {
 namespace {
@@ -17,6 +18,10 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_bindi
 }
 
 [[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
+
+[[gnu::constructor(102)]] void raise_fence_before_main() {
+  raise_fence();
+}
 
 }  // namespace
 

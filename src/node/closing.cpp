@@ -21,6 +21,7 @@
 #include "base/own_data.hpp"
 #include "node/after_run.hpp"
 #include "node/computation/computation.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/entry.hpp"
 #include "node/job_folder.hpp"
 #include "node/signals.hpp"
@@ -28,6 +29,7 @@
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
+#include "node/computation/caller.hpp"
 
 // Each is null unless the program has that library.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
@@ -67,6 +69,7 @@ std::vector<std::string> first_environment() {
 [[gnu::constructor(101)]] void prepare_for_closing() {
   if (std::getenv(kCloseVariable) != nullptr) prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (std::getenv(kNodeVariable) == nullptr) return;
+  const Inside inside;  // The thread is not the program's.
   origin.process = getpid();
   origin.environment = new std::vector(first_environment());
   sem_init(&origin.has_errand, 0, 0);
@@ -205,6 +208,7 @@ void exit_without_returning(int exit_code) {
   if (__gcov_exit != nullptr) __gcov_exit();
   if (__gmon_start__ != nullptr) _mcleanup();
   if (__lsan_do_leak_check != nullptr) __lsan_do_leak_check();
+  remove_private_folder();
   std::_Exit(exit_code);
 }
 

@@ -23,7 +23,8 @@
 #include "grid/call.hpp"
 #include "grid/user_code.hpp"
 #include "node/backtrace.hpp"
-#include "node/computation/inputs.hpp"
+#include "node/computation/caller.hpp"
+#include "node/computation/fence.hpp"
 #include "store/last_words.hpp"
 
 namespace bellows::node {
@@ -97,6 +98,7 @@ void write_last_words(Step step, const Line& what) {
 /// Returns only if the thread was not in one of the program's functions. It may then be one that
 /// the protocol cannot do without.
 void crash(const Line& cause) {
+  const Inside inside;  // The files that are used here are not the program's.
   const auto call = grid::own_call();
   if (has_crashed.exchange(true)) {
     if (call) stay_for_good();
@@ -117,11 +119,25 @@ void crash(const Line& cause) {
   if (call->tile) fault->set_tile(*call->tile);
   static const wire::Fault* const bare = new wire::Fault(*fault);  // Never freed: it may be read.
   first_crash = bare;
-  const Inside inside;  // The files that a backtrace reads are not the kernel's.
   fault->set_backtrace(readable_backtrace());
   first_crash = fault;
   report_from = 0;
   stay_for_good();
+}
+
+/// No other node would fare better, so it is a breach, and the job stops at once.
+void report_refusal(const char* line) {
+  if (has_crashed.exchange(true)) return;
+  const Inside inside;
+  alarm(kWedgedAfterS);
+  const auto call = grid::own_call();
+  auto* const fault = new wire::Fault;
+  fault->set_kind(wire::Fault::BREACH);
+  fault->set_step(call ? call->step : grid::present_step());
+  if (call && call->tile) fault->set_tile(*call->tile);
+  fault->set_what(grid::one_line(call ? grid::describe(*call, "failed") + ": " + line : line));
+  fmt::print(stderr, "bellows: {}\n", fault->what());
+  first_crash = fault;
 }
 
 void on_fatal_signal(int number, siginfo_t* info, void* /*context*/) {
@@ -188,6 +204,7 @@ void catch_crashes(const std::filesystem::path& job, NodeId node) {
   protocol_thread = gettid();
   earlier_terminate = std::set_terminate(on_terminate);
   write_raw_backtrace(-1);  // The first call loads a library.
+  fence::report_to(report_refusal);
   grid::before_first_call(give_thread_a_signal_stack);
   struct sigaction action{};
   action.sa_sigaction = on_fatal_signal;
@@ -245,7 +262,6 @@ extern "C" void quick_exit(int status) noexcept {
 
 extern "C" void _Exit(int status) noexcept {
   bellows::node::on_exit_call(status);
-  bellows::node::Inputs::exiting();
   for (;;) syscall(SYS_exit_group, status);
 }
 

@@ -64,8 +64,6 @@ std::shared_ptr<const grid::Definition> with_input_checks(const grid::Definition
   // Never destroyed, since a kernel may outlast the node.
   auto* const watch = new InputWatch(*inputs, job, settings);
   grid::call_watch = watch;
-  inputs->turns().watch(
-      [settings](const std::string& name) { return is_exempt(input_named(name), settings); });
   checked->starts.emplace_back([watch](grid::KernelContext&) { watch->check_large_inputs(); });
   return checked;
 }

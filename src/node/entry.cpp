@@ -25,9 +25,11 @@
 #include "node/before_libraries.hpp"
 #include "node/closing.hpp"
 #include "node/computation/computation.hpp"
+#include "node/computation/fence.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/main_files.hpp"
 #include "node/computation/premise.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
@@ -59,6 +61,7 @@ void report_uncaught_error() {
   } catch (const Error& error) {
     std::fflush(stdout);
     fmt::print(stderr, "bellows: {}\n", message_for(error));
+    remove_private_folder();
     std::_Exit(EXIT_FAILURE);
   } catch (...) {  // NOLINT(bugprone-empty-catch): the usual handler says what it was.
   }
@@ -154,11 +157,6 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   if (asked.wants_repeat()) return repeat_self(*definition, asked, folder);
   if (const auto difference = find_difference(*definition, job, store::posix_disk(folder)))
     throw Error("{}", *difference);
-  // A trial is a repeat that never ends, so not even what it leaves open reaches a file.
-  if (Inputs* const inputs = watched_inputs()) {
-    inputs->turns().watch([](const std::string&) { return false; });
-    inputs->turns().begin_repeat(/*is_unwinding=*/false);
-  }
   auto amended = std::make_shared<grid::Definition>(*definition);
   amended->takeover = grid::takeover_of(job.computation());
   const auto engine = grid::make_engine(std::move(amended), job.schema());
@@ -166,7 +164,6 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   if (asked.has_cursor())
     engine->take_over(cursor.step(), cursor.globals(), cursor.trail(),
                       grid::chapters_in(cursor.chapters()));
-  Turns::remove_folders_of_repeat();
   if (take_variable(kJudgeVariable)) {
     wire::Computation found;
     found.set_agrees_with_deposits(
@@ -204,13 +201,18 @@ std::string play_part(const std::shared_ptr<const grid::Definition>& definition,
     exit_without_returning(be_node(definition, decode_options(*options), frame));
   if (const auto options = take_variable(kCloseVariable)) {
     std::string globals = begin_closing(*definition, decode_options(*options));
-    if (inputs != nullptr) inputs->kept().leave_private_copies();
+    Inputs::switch_off();
     return globals;
   }
+  const fence::Alone alone;
   return run_solo(definition, frame);
 }
 
 }  // namespace
+
+void raise_fence() {
+  std::getenv(kCloseVariable) == nullptr ? fence::raise() : enter_private_folder();
+}
 
 // The argument lies among the caller's variables, which are watched, so it is not moved from.
 // NOLINTNEXTLINE(performance-unnecessary-value-param)
@@ -221,9 +223,9 @@ int run_program(std::shared_ptr<grid::Definition> definition,
   grid::declare_corners_without_wires(*definition);
   give_threads_large_stacks();
   lend_drafts();
-  watched_inputs();  // It reads these two.
+  fence::heed_children();
+  watched_inputs();  // It reads that variable.
   const bool is_of_job = take_variable(kKeptInputsVariable).has_value();
-  unsetenv(kEarlierFolderVariable);
   try {
     // The runtime's own follow the program's.
     final_globals = play_part(definition, __builtin_frame_address(0))

@@ -40,4 +40,7 @@ inline constexpr int kDescriptionDescriptor = 3;
 int run_program(std::shared_ptr<grid::Definition> definition,
                 std::optional<std::string>& final_globals);
 
+/// Before main(). The process that runs the code after run() gets only its private folder.
+void raise_fence();
+
 }  // namespace bellows::node

@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/environment.hpp"
 #include "node/address_space.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/machine.hpp"
 #include "store/disk/safe_path.hpp"
 
@@ -42,7 +43,7 @@ bool is_usable_local_disk(const fs::path& folder) try {
 }
 
 fs::path temporary_folder() {
-  const std::string chosen = variable("TMPDIR");
+  const std::string chosen = machines_temporary_folder();
   return chosen.empty() ? "/tmp" : chosen;
 }
 

@@ -13,6 +13,7 @@
 #include <mutex>
 
 #include "base/check.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/machine.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
@@ -21,9 +22,6 @@ namespace bellows::node {
 namespace {
 
 namespace fs = std::filesystem;
-
-// A folder younger than this may be one whose maker has yet to lock it.
-constexpr std::time_t kYoungSeconds = 60;
 
 // For one file. A busy disk can take seconds, but a drain must still fit in a leaver's two minutes.
 constexpr Seconds kPatience = 20;
@@ -39,32 +37,11 @@ int open_folder(const fs::path& path) {
   return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
 
-/// Only what Bellows puts there, since a colleague can give any folder of ours that name.
-void clear_away(const fs::path& way, const fs::path& name) {
-  std::error_code ignored;
-  for (const char* part : {"spill", kLedgerFolder}) fs::remove_all(way / part, ignored);
-  rmdir(name.c_str());
-}
-
-void remove_if_abandoned(const fs::path& path) {
-  const int folder = open_folder(path);
-  if (folder < 0) return;
-  struct stat status{};
-  if (fstat(folder, &status) == 0 && status.st_uid == geteuid() &&
-      std::time(nullptr) - status.st_mtime > kYoungSeconds &&
-      flock(folder, LOCK_EX | LOCK_NB) == 0) {
-    clear_away(fmt::format("/proc/self/fd/{}", folder), path);
-  }
-  close(folder);
-}
-
 store::Folder make_folder_in(const fs::path& parent) {
   std::error_code error;
   fs::create_directories(parent, error);
   store::check_safe_folder(parent);
-  for (fs::directory_iterator at(parent, error), end; !error && at != end; at.increment(error)) {
-    if (at->path().filename().string().starts_with(prefix())) remove_if_abandoned(at->path());
-  }
+  clear_abandoned_folders(parent, prefix(), {"spill", kLedgerFolder});
   std::string name = parent / (prefix() + "XXXXXX");
   if (mkdtemp(name.data()) == nullptr) {
     throw Error("cannot make a folder in {}: {}; choose another --scratch", parent.string(),
@@ -102,7 +79,7 @@ class ScratchFolder::State {
   void end() {
     is_ended_ = true;
     std::error_code ignored;
-    clear_away(folder.way(), fs::read_symlink(folder.way(), ignored));
+    clear_folder(folder.way(), fs::read_symlink(folder.way(), ignored), {"spill", kLedgerFolder});
   }
 
   const store::Folder folder;

@@ -12,11 +12,10 @@
 #include "grid/check/box_check.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/check/tripwire.hpp"
-#include "grid/repeat_watch.hpp"
+#include "grid/in_copy.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
-#include "node/computation/first_use.hpp"
 #include "node/draws.hpp"
 #include "node/list_rota.hpp"
 #include "node/main_thread.hpp"
@@ -149,13 +148,6 @@ class SpotChecker {
     return rehearse(real, {}, kWide);
   }
 
-  Outcome rehearse_first(grid::KernelContext& real) const {
-    FirstUse use;  // NOLINT(misc-const-correctness): each repeat reports to it.
-    Outcome clean = rehearse_watching_writes(real);
-    if (clean && use.has_written() && rehearse(real, {}, kWide)) use.hand_in();
-    return clean;
-  }
-
   void check(grid::KernelContext& real) try {
     const std::size_t first = real.is_debut ? 0 : ++later_checks_;
     grid::run_check([&] {
@@ -182,7 +174,7 @@ class SpotChecker {
 
   /// A long kernel is given only one poison each time, so they take turns.
   void check_call(grid::KernelContext& real, Seconds until, std::size_t first) const {
-    const Outcome clean = rehearse_first(real);
+    const Outcome clean = rehearse_watching_writes(real);
     if (real.box != real.whole) rehearse(real, grid::kPoisonForWrites, watched(kAsReal));
     for (std::size_t tried = 0; tried < grid::kPoisons.size(); ++tried) {
       const grid::Poison& poison = grid::kPoisons[(first + tried) % grid::kPoisons.size()];

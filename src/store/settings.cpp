@@ -33,8 +33,9 @@ void check_not_newer(const std::string& text) {
 }
 
 /// Keys that older formats had, and that nothing reads any more.
-constexpr std::array kRetiredKeys{"/computation/probe/reduced", "/computation/is_wrapped"};
-constexpr const char* kRetiredIngredientKey = "first_hash";
+constexpr std::array kRetiredKeys{"/computation/probe/reduced", "/computation/outputs",
+                                  "/computation/is_wrapped"};
+constexpr std::array kRetiredIngredientKeys{"first_hash", "writable", "is_private"};
 
 std::string without_retired_keys(const std::string& text) {
   using Json = nlohmann::ordered_json;
@@ -46,9 +47,13 @@ std::string without_retired_keys(const std::string& text) {
     settings[key.parent_pointer()].erase(key.back());
     has_changed = true;
   }
-  if (const Json::json_pointer list("/computation/ingredients"); settings.contains(list)) {
-    for (Json& ingredient : settings[list])
-      has_changed |= ingredient.is_object() && ingredient.erase(kRetiredIngredientKey) > 0;
+  for (const char* const name : {"/computation/ingredients", "/computation/probe/results"}) {
+    const Json::json_pointer list(name);
+    if (!settings.contains(list)) continue;
+    for (Json& ingredient : settings[list]) {
+      for (const char* const retired : kRetiredIngredientKeys)
+        has_changed |= ingredient.is_object() && ingredient.erase(retired) > 0;
+    }
   }
   return has_changed ? settings.dump() : text;
 }

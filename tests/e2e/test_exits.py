@@ -15,7 +15,7 @@ from harness.processes import signal_all
 @pytest.fixture
 def loading_node(job, tmp_path):
     """A node whose program is in its main(), until the file `loaded` is made."""
-    job.create(1, program("dawdler"))
+    job.create(1, program("dawdler"), unchecked="loading")
     (tmp_path / "slow to load").touch()
     node = job.node("slow", env={"DAWDLER": str(tmp_path)})
     wait_until((tmp_path / "loading").exists, "main() to begin")
@@ -30,7 +30,7 @@ def test_sigterm_does_not_wait_for_a_long_main(loading_node):
 
 def test_its_last_line_is_not_lost_to_a_log_that_is_slow(job, tmp_path):
     """The node gives its main() 5 s after the signal, and its log 3 s more."""
-    job.create(1, program("dawdler"))
+    job.create(1, program("dawdler"), unchecked="loading")
     (tmp_path / "slow to load").touch()
     os.mkfifo(log := tmp_path / "log")
     with open(os.open(log, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
@@ -72,7 +72,7 @@ def test_sigterm_releases_a_node_that_has_not_started_its_program_yet(job):
 
 @pytest.mark.long
 def test_a_node_whose_mount_hangs_before_it_has_joined_gives_up(job, tmp_path):
-    job.create(1, program("dawdler"), failure_timeout=2, release_within=20)
+    job.create(1, program("dawdler"), unchecked="loading", failure_timeout=2, release_within=20)
     (tmp_path / "slow to load").touch()
     node = job.node("stuck", env={"DAWDLER": str(tmp_path)})
     wait_until((tmp_path / "loading").exists, "main() to begin")
@@ -90,7 +90,7 @@ def test_a_node_whose_mount_hangs_before_it_has_joined_gives_up(job, tmp_path):
 @pytest.mark.skipif(not os.path.exists("/proc/self/io"), reason="the kernel counts no reads")
 def test_a_node_whose_mount_is_only_slow_does_not_give_up(job, tmp_path):
     """Like some file systems, a pipe counts no blocks, and a slow one takes no processor time."""
-    job.create(1, program("dawdler"), failure_timeout=0.5, release_within=5)
+    job.create(1, program("dawdler"), unchecked="loading", failure_timeout=0.5, release_within=5)
     (tmp_path / "slow to load").touch()
     node = job.node("slow", env={"DAWDLER": str(tmp_path)})
     wait_until((tmp_path / "loading").exists, "main() to begin")
@@ -109,7 +109,7 @@ def test_a_node_whose_mount_is_only_slow_does_not_give_up(job, tmp_path):
 
 def test_a_main_that_waits_is_told_of_and_left_alone(job, tmp_path):
     """It wakes a hundred times a second to look for a file, which is no sign of progress."""
-    job.create(1, program("dawdler"), failure_timeout=0.5, release_within=5)
+    job.create(1, program("dawdler"), unchecked="loading", failure_timeout=0.5, release_within=5)
     (tmp_path / "slow to load").touch()
     node = job.node("slow", env={"DAWDLER": str(tmp_path)})
     wait_until(lambda: "main() has been waiting" in node.stderr, "it to say so")

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BIN, program, wait_until
+from harness import BIN, program
 
 FIRST_STEP = 20  # In which `clerk` uses its file.
 LATE = ["kernel", "thread", "loop"]
@@ -50,7 +50,7 @@ def finish(job):
 @pytest.mark.parametrize(
     "where, way",
     [(where, "read") for where in LATE]
-    + [("kernel", f"read-{how}") for how in ("both-ways", "r+", "a+", "mapped")]
+    + [("kernel", "read-mapped")]
     + [("thread", "bare-read"), pytest.param("kernel", "bare-read", marks=pytest.mark.sanitize)],
 )
 def test_to_read_a_file_that_is_no_input_stops_the_job_until_it_is_declared(job, file, where, way):
@@ -105,7 +105,7 @@ def test_a_thread_may_watch_a_file_that_is_declared(job, file):
 
 
 @pytest.mark.parametrize("where", ["main", "kernel", "loop"])
-@pytest.mark.parametrize("way", ["read", "read-both-ways", "read-r+", "read-a+", "read-mapped"])
+@pytest.mark.parametrize("way", ["read", "read-mapped"])
 def test_a_deck_that_main_opens_is_held_fixed(job, file, where, way):
     command = clerk(where, way, way)
     expected = alone(command)
@@ -121,6 +121,13 @@ def test_a_deck_that_fortran_only_opens_in_main_is_held_fixed(job, file):
     job.create(2, command)
     file.write_text("44")
     assert finish(job) == expected != alone(command)
+
+
+@pytest.mark.parametrize("name", ["logbook", "logbook_static"])
+def test_kernels_may_name_a_record_of_an_open_deck(job, file, name):
+    command = program(name, 30, "kernel-record", file)
+    job.create(2, command)
+    assert finish(job) == alone(command)
 
 
 @pytest.mark.parametrize("way", ["next-of-stream", "next-of-descriptor", "next"])
@@ -151,8 +158,7 @@ def test_a_bare_call_may_read_an_input_only_while_it_is_unchanged(new_job, file)
     "where, way, change",
     [(where, "ask", change) for where in LATE for change in ("comes", "goes")]
     + [("kernel", "bare-ask", "comes"), ("thread", "bare-ask", "goes")]
-    + [("kernel", "size", "grows"), ("loop", "consume", "comes")]
-    + [("loop", "ask-by-opening", change) for change in ("comes", "goes")],
+    + [("kernel", "size", "grows")],
 )
 def test_a_question_must_get_the_answer_that_it_would_have_at_create(job, file, where, way, change):
     def put(text):
@@ -201,90 +207,22 @@ def test_a_node_is_refused_if_main_gets_another_answer(job, file, way, change):
     assert finish(job) == alone(command)
 
 
-@pytest.mark.parametrize("change", ["comes", "goes"])
-def test_to_open_a_file_both_ways_is_a_question_of_main_too(job, file, change):
-    if change == "comes":
-        file.unlink()
-    job.create(1, clerk("main", "ask-by-opening"))
-    file.touch() if change == "comes" else file.unlink()
-    assert f"{file} has come or gone" in job.refused("run", nodes=1)
-
-
-@pytest.mark.parametrize("is_new", [False, True])
-def test_a_log_may_have_a_line_of_main_that_is_still_in_a_buffer(job, file, is_new):
-    if is_new:
-        file.unlink()
-    job.create(2, program("logbook", 30, "heading", file))
-    finish(job)
-    assert {"heading", "30"} <= set(file.read_text().split())
-
-
-@pytest.mark.parametrize("way", ["read-and-add", "read-and-remove"])
-def test_create_refuses_a_file_that_is_read_and_changed(job, file, way):
-    line = job.refused("create", "--", *clerk("main", way), nodes=1)
-    assert f"reads and changes {file}," in line
-
-
-@pytest.mark.parametrize("way", ["read-and-add", "add-and-read"])
-def test_the_loop_may_not_read_and_change_an_input(job, file, way):
-    job.create(2, clerk("loop", way, "read"))
-    assert f"reads and changes {file}," in breach(job)
-    assert next(job.path.glob("program/*/inputs/**/file")).read_text() == "3\n"
-
-
-@pytest.mark.parametrize("where", ["main", "kernel", "loop"])
-@pytest.mark.parametrize("way", ["log", "log-r+", "log-a+", "log-both-ways", "log-after-opening"])
-def test_a_log_needs_no_declaring(job, file, where, way):
-    job.create(2, clerk(where, way))
-    digest = finish(job)
-    lines = file.read_text().split()
-    assert lines[0] == "3"
-    assert lines.count("line") == 1 if where == "main" else lines.count("line") >= 20
-    assert digest == alone(clerk(where, way))
-
-
-@pytest.mark.parametrize(
-    "where, way",
-    [(where, "log-in-folder") for where in ("main", "kernel", "loop")]
-    + [(where, "log-in-commands-folder") for where in ("main", "loop")],
-)
-@pytest.mark.parametrize("folder", ["new", "old", "cleared away"])
-def test_the_program_may_make_its_output_folder(job, where, way, folder):
-    command = clerk(where, way)
-    expected = alone(command)
-    if folder == "new":
-        shutil.rmtree("file")
-    job.create(2, command)
-    if folder == "cleared away":
-        shutil.rmtree("file")
-    assert finish(job) == expected
-    assert "line" in Path("file/a/log").read_text()
-
-
 @pytest.mark.parametrize("where", ["main", *LATE])
-@pytest.mark.parametrize(
-    "way", ["scratch", pytest.param("machine", marks=pytest.mark.sanitize), "commands"]
-)
-def test_scratch_files_the_machines_own_and_commands_are_free(job, where, way, monkeypatch):
+@pytest.mark.sanitize
+def test_the_machines_own_files_are_free(job, where, monkeypatch):
     monkeypatch.setenv("TZ", "Europe/Paris")
     monkeypatch.setenv("BELLOWS_TILE", "16")
-    job.run(2, clerk(where, way), threads=2, tile=16)
-    assert job.digest() == alone(clerk(where, way))
+    job.run(2, clerk(where, "machine"), threads=2, tile=16)
+    assert job.digest() == alone(clerk(where, "machine"))
 
 
-def test_a_command_of_the_loop_may_outlive_its_node(job):
-    job.start(["a"], clerk("loop", "late-command"))
-    assert job.nodes["a"].wait() == 0
-    wait_until(lambda: Path("file").exists() and Path("file").read_text(), "the command's output")
-
-
-def test_only_threads_that_run_kernels_are_filtered(job):
+def test_only_threads_that_run_kernels_have_their_reads_filtered(job):
     def filters(task):
-        return (task / "status").read_text().split("Seccomp_filters:")[1].split()[0]
+        return int((task / "status").read_text().split("Seccomp_filters:")[1].split()[0])
 
     job.start(["a"], program("recipe", 10**9))
     job.events.wait("step")
     tasks = Path(f"/proc/{job.status()['nodes'][0]['pid']}/task").iterdir()
-    filtered = [task for task in tasks if filters(task) != filters(Path("/proc/self"))]
+    filtered = [task for task in tasks if filters(task) > filters(Path("/proc/self")) + 1]
     pools = {(task / "comm").read_text().split()[0] for task in filtered}
     assert pools - {"idle"} == {"compute"}

@@ -95,17 +95,19 @@ def test_so_does_a_link_to_its_folder_or_to_another_link(job, way, is_gone):
     assert job.digest() == expected
 
 
-def test_a_node_whose_main_no_longer_finds_a_deck_is_refused(job):
+def test_a_deck_that_main_finds_by_a_listing_may_go(job):
     Path("decks").mkdir()
     Path("deck").rename("decks/only")
+    expected = alone(homebody("listed", LATE))
     job.create(1, homebody("listed", LATE))
     Path("decks/only").unlink()
-    assert "decks/only is no longer found by main()" in job.refused("run", nodes=1)
+    job.run(1)
+    assert job.digest() == expected
 
 
 def test_a_cache_may_take_the_place_of_a_deck(job):
     command = homebody("cached")
-    job.run(2, command)
+    job.run(2, command, unchecked="cache")
     assert job.digest() == alone(command)
     assert "warning" not in job.runner.stderr
 
@@ -183,7 +185,7 @@ def test_a_node_is_refused_if_main_meets_an_error_of_the_disk(job, way, call, er
 
 
 STREAMS = ["fread", "fgets", "fscanf", "fgetwc", "ifstream", "readv", "ftell", "lseek"]
-LISTINGS = ["readdir", "scandir", "glob", "nftw", "filesystem"]
+LISTINGS = ["readdir", "scandir", "glob", "filesystem"]
 
 
 def stumbler(*args):
@@ -193,7 +195,7 @@ def stumbler(*args):
     return program("stumbler", *args)
 
 
-@pytest.mark.parametrize("way", STREAMS + LISTINGS)
+@pytest.mark.parametrize("way", [*STREAMS, "nftw"])
 def test_a_node_is_refused_if_main_meets_an_error_inside_the_c_library(job, way):
     command = stumbler(way)
     assert alone(command) != alone(command, STUMBLE="1")
@@ -203,6 +205,16 @@ def test_a_node_is_refused_if_main_meets_an_error_inside_the_c_library(job, way)
     assert node.wait() != 0
     assert "could not be read on this node" in node.stderr
     job.node("good")
+    assert job.digest() == alone(command)
+
+
+@pytest.mark.parametrize("way", LISTINGS)
+def test_a_listing_on_record_meets_no_such_error(job, way):
+    command = stumbler(way)
+    assert alone(command) != alone(command, STUMBLE="1")
+    job.create(1, command)
+    job.ledger()
+    job.node("hit", env={"STUMBLE": "1"})
     assert job.digest() == alone(command)
 
 
@@ -269,7 +281,6 @@ def test_an_error_on_a_detour_to_a_deck_costs_no_node(job):
 
 
 def test_an_error_that_is_the_truth_about_a_file_costs_no_node(job):
-    os.mkfifo("queue")
     os.mkfifo("unused-queue")
     Path("circle").symlink_to("circle")
     Path("dangling").symlink_to("nowhere")
@@ -278,35 +289,15 @@ def test_an_error_that_is_the_truth_about_a_file_costs_no_node(job):
     assert job.digest() == expected
 
 
-def hdf5_deck(rate, name="deck.h5"):
-    with h5py.File(name, "w") as file:
-        file["rate"] = float(rate)
-    os.utime(name, (1, 1))
-
-
-@pytest.mark.parametrize("name", ["deck.h5", "linked.h5"])
-def test_a_deck_that_hdf5_opens_for_writing_too_is_kept(job, name):
-    hdf5_deck(3, name)
-    if name != "deck.h5":
-        Path("deck.h5").symlink_to(name)
-    command = homebody("writable", LATE)
-    expected = alone(command)
-    hdf5_deck(3, name)
-    job.create(3, command)
-    hdf5_deck(4, name)
-    job.run(3)
-    assert job.digest() == expected
-    assert not job.events.all("refused")
-
-
-def test_such_a_deck_is_refused_if_it_is_left_open(job):
-    hdf5_deck(3)
-    assert "for reading only" in job.refused("create", "--", *homebody("left-open"), nodes=1)
-
-
-@pytest.mark.parametrize("first", [0, LATE])
-def test_a_deck_that_the_program_adds_to_is_refused(job, first):
-    assert "reads and changes" in job.refused("create", "--", *homebody("signed", first), nodes=1)
+@pytest.mark.parametrize("way, name", [("writable", "deck.h5"), ("signed", "deck")])
+def test_a_deck_may_not_be_opened_for_writing_too(job, way, name):
+    with h5py.File("deck.h5", "w") as file:
+        file["rate"] = 3.0
+    before = Path(name).stat().st_ctime_ns
+    line = job.refused("create", "--", *homebody(way), nodes=1)
+    assert f"would write {Path(name).absolute()}," in line
+    assert ("for reading only" in line) == (way == "writable")
+    assert Path(name).stat().st_ctime_ns == before
 
 
 @pytest.mark.parametrize("loses_times", [False, True])
@@ -328,7 +319,7 @@ def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
 
 
 def test_a_long_kernel_is_not_run_again_on_the_thread_of_main(job):
-    job.run(1, homebody("slow-scratch"), tile=16)
+    job.run(1, homebody("slow-scratch"), tile=16, unchecked="on-main")
     job.digest()
     assert not Path("on-main").exists()
 

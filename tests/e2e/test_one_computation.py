@@ -141,8 +141,8 @@ def test_edited_decks_and_a_new_build_disturb_nothing(job, tmp_path, monkeypatch
     monkeypatch.setenv("LD_LIBRARY_PATH", str(tmp_path))
     for name in ("recipe", "libseasoning.so"):
         shutil.copy(BIN / name, tmp_path)
-    ways = ("stream", "open", "fortran", "stdio", "size", "late")
-    command = ["./recipe", "300", "log", write(tmp_path / "log", "an earlier run").name]
+    ways = ("stream", "open", "stdio", "size", "late")
+    command = ["./recipe", "300"]
     command += ["glance", "/proc/self/stat"]
     for way in ways:
         command += [way, write(tmp_path / way, "0.5").name]
@@ -254,6 +254,26 @@ def test_matmul_gets_only_processors_of_one_kind(job):
     assert "libgfortran" in job.refused("run", nodes=1)
 
 
+@pytest.mark.parametrize("word", ["libgfortran*", "*"])
+def test_a_pattern_for_files_turns_off_no_check(job, word):
+    job.create(1, program("labels"), unchecked=word)
+    pretend_that_it_differed(job, "kind of processor")
+    assert "libgfortran" in job.refused("run", nodes=1)
+
+
+@pytest.mark.parametrize("word", ["probe*", "probe"])
+def test_only_its_very_name_turns_off_the_probe(job, word):
+    job.create(1, program("fickle", "--steps", 3, "--pace", 0), unchecked=word)
+
+    def change(settings):
+        settings["computation"]["probe"]["machine"] = "1"
+        settings["computation"]["probe"]["results"][0]["hash"] = "2"
+
+    edit_settings(job, change)
+    run = job.attempt("run", nodes=1, threads=1)
+    assert (run.returncode == 0) == (word == "probe") == ("a probe tile" not in run.stderr)
+
+
 def test_long_double_functions_are_compared_if_they_are_called(job):
     job.create(1, program("recipe", 5, "long", "0.5"))
     pretend_that_it_differed(job, "expl")
@@ -295,13 +315,11 @@ def test_a_library_counts_though_it_is_named_like_the_runtimes(job, tmp_path, na
     assert plugin.name in job.refused("run", nodes=1)
 
 
-def test_a_deck_that_was_empty_or_absent_stays_so(job, tmp_path):
-    decks = [write(tmp_path / "empty", ""), tmp_path / "absent"]
-    command = program("recipe", 5, "fortran", decks[0], "fortran", decks[1])
+def test_a_deck_that_was_empty_stays_so(job, tmp_path):
+    command = program("recipe", 5, "open", write(tmp_path / "deck", ""))
     job.create(1, command)
     expected = solo(command)
-    for deck in decks:
-        write(deck, "0.5")
+    write(tmp_path / "deck", "0.5")
     job.run(1)
     assert job.digest() == expected
 
@@ -326,16 +344,6 @@ def test_a_deck_on_a_disk_that_is_mounted_below_run_is_kept(job, tmp_path, folde
     job.ledger()
     job.node("a", launcher=with_deck(0.625))
     assert job.digest() == solo([*with_deck(0.5), *command])
-
-
-def test_an_empty_file_that_is_written_later_is_no_deck(job, tmp_path):
-    diary, log = tmp_path / "diary", tmp_path / "log"
-    command = program("recipe", 300, "diary", diary, "log", log)
-    suspend_midway(job, command)
-    job.run(2)
-    digest = job.digest()
-    assert diary.read_text().startswith("begun") and log.read_text().startswith("process")
-    assert digest == solo(command)
 
 
 def test_a_further_part_of_a_library_is_held_to_its_first_version(job, tmp_path):
@@ -385,46 +393,6 @@ def test_the_loop_may_not_wait_inside_a_parallel_region(job, monkeypatch):
     job.run(1, program("crowd"))
     assert job.runner.wait() == 1
     assert "inside an OpenMP parallel region" in job.runner.stderr
-
-
-@pytest.mark.parametrize("way", ["append", "keep"])
-def test_a_log_of_a_fortran_loop_is_no_input(job, tmp_path, way):
-    command = program("logbook", 300, way, tmp_path / "log")
-    expected = solo(command)
-    suspend_midway(job, command)
-    job.run(2)
-    assert job.digest() == expected
-
-
-@pytest.mark.parametrize("way", ["early", "greeting"])
-def test_a_log_that_main_opens_may_have_earlier_lines(job, tmp_path, way):
-    log = write(tmp_path / "log", "an earlier run\n")
-    command = program("logbook", 300, way, log)
-    suspend_midway(job, command)
-    job.run(2)
-    digest = job.digest()
-    lines = log.read_text().splitlines()
-    assert lines[0] == "an earlier run" and {str(step) for step in range(1, 301)} <= set(lines)
-    assert digest == solo(command)
-
-
-def test_a_file_that_main_opens_may_be_rewound_and_written_again(job, tmp_path):
-    job.run(1, program("logbook", 12, "latest", tmp_path / "log"))
-    job.digest()
-    assert (tmp_path / "log").read_text() == "12\n"
-
-
-@pytest.mark.parametrize(
-    "way",
-    ["appended", "updated"],
-)
-def test_a_loop_may_insist_that_its_log_is_written(job, tmp_path, way):
-    command = program("recipe", 300, way, write(tmp_path / "log", "earlier\n"))
-    suspend_midway(job, command)
-    runner = job.spawn("run", nodes=2, threads=1)
-    if runner.wait() != 0:
-        pytest.fail(runner.stderr)
-    assert job.digest() == solo(command)
 
 
 def expect_the_first_answer_or_a_stop(job, command, change):
@@ -499,25 +467,6 @@ def test_a_folder_that_main_only_asks_for_may_not_vanish(job, tmp_path, way, ste
     assert job.digest() == expected
 
 
-@pytest.mark.parametrize("call", ["", "-creat", "-renameat", "-link", "-symlink"])
-def test_main_does_not_hear_of_a_log_that_the_loop_has_begun(job, tmp_path, call):
-    """The program by itself is the standard, and that never continues its log."""
-    expected = solo(program("recipe", 300, f"continued{call}", tmp_path / "alone"))
-    suspend_midway(job, program("recipe", 300, f"continued{call}", tmp_path / "log"))
-    job.run(2)
-    assert job.digest() == expected
-    assert (tmp_path / "log").read_text() == (tmp_path / "alone").read_text() == "begun\n"
-
-
-def test_a_file_that_main_asks_for_to_no_effect_may_appear(job, tmp_path, monkeypatch):
-    monkeypatch.setenv("RECIPE_HURRY", "1")
-    command = program("recipe", 5, "scratch", tmp_path / "stamp")
-    job.create(1, command)
-    (tmp_path / "stamp").unlink()
-    job.run(1)
-    assert job.digest() == solo(command)
-
-
 def test_nodes_that_ask_at_once_may_not_find_otherwise(job, tmp_path):
     """As with a file on a node's own disk. Both ask before either has put its answer on record."""
     switch = tmp_path / "switch"
@@ -548,20 +497,6 @@ def run_with_a_file_that_has_come(job, way, cue):
 
 def test_a_kernel_does_not_wait_for_a_file_that_has_long_been_there(job, tmp_path):
     run_with_a_file_that_has_come(job, "gate", tmp_path / "cue")
-
-
-def test_a_kernel_stops_the_dumps_that_a_file_has_turned_off(job, tmp_path):
-    run_with_a_file_that_has_come(job, "dump", tmp_path / "cue")
-    made_at = (tmp_path / "cue").stat().st_mtime
-    dumps = [dump.name for dump in tmp_path.glob("cue-*") if dump.stat().st_mtime > made_at]
-    assert not dumps
-
-
-def test_a_kernel_may_look_for_what_it_makes_itself(job, tmp_path):
-    command = program("recipe", 300, "lazy-scratch", tmp_path / "scratch")
-    suspend_midway(job, command)
-    job.run(2)
-    assert job.digest() == solo(command)
 
 
 def test_a_file_that_a_kernel_cannot_do_without_may_be_supplied_later(job, tmp_path):

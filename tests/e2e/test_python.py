@@ -115,7 +115,7 @@ def test_a_loop_that_was_waiting_in_a_node_that_was_given_up_does_no_harm(job):
 
 
 @pytest.mark.parametrize("kernel", ["numpy", "numba"])
-def test_the_script_its_modules_and_their_caches_are_held_fixed(job, home, monkeypatch, kernel):
+def test_the_script_and_its_modules_are_held_fixed(job, home, monkeypatch, kernel):
     if kernel == "numba":
         monkeypatch.setenv("NUMBA", "1")
     command = python("tour.py", 8)
@@ -128,7 +128,7 @@ def test_the_script_its_modules_and_their_caches_are_held_fixed(job, home, monke
     job.run(2)
     assert job.digest() == expected
     kept = {path.suffix for path in job.path.glob("program/*/inputs/**/tour_physics*")}
-    assert kept >= ({".py", ".nbi", ".nbc"} if kernel == "numba" else {".py"})
+    assert ".py" in kept
 
 
 def test_a_compiled_kernel_sees_what_another_does(job):
@@ -158,9 +158,8 @@ def test_numpys_traps_hold_in_every_thread(job):
     assert "FloatingPointError" in job.events.wait("failed")["why"]
 
 
-@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
-def test_what_a_pool_reads_is_held_fixed(job, method):
-    command = python("pooler.py", method)
+def test_what_a_pool_reads_is_held_fixed(job):
+    command = python("pooler.py")
     np.save("source", np.ones(16))
     job.create(2, command, tile="8")
     expected = digest_alone(command, "8")
@@ -171,14 +170,14 @@ def test_what_a_pool_reads_is_held_fixed(job, method):
 
 def test_so_is_what_a_pool_looks_for_in_vain(job):
     np.save("source", np.ones(16))
-    job.create(1, python("pooler.py", "fork"), tile="8")
+    job.create(1, python("pooler.py"), tile="8")
     Path("doubled").touch()
     assert "doubled has come or gone" in job.refused("run", nodes=1)
 
 
-@pytest.mark.parametrize("child", ["fork", "subprocess", "posix_spawn", "loop"])
+@pytest.mark.parametrize("child", ["main", "loop"])
 def test_a_program_can_terminate_its_children(job, child):
-    command = python("pooler.py", "fork", child)
+    command = python("pooler.py", child)
     np.save("source", np.ones(16))
     job.run(1, command, tile="8")
     assert job.digest() == digest_alone(command, "8")

@@ -216,12 +216,14 @@ def test_the_loop_may_use_each_of_numpys_writers(job, tmp_path, monkeypatch):
         idle = program.phase("idle")(lambda tile: None)
         def iterate(loop):
             step = [loop.run(idle).step]
-            np.save("a", step), np.savez_compressed("b", step=step), np.savetxt("c.txt", step)
+            np.save(loop.replace("a.npy"), step), np.savetxt(loop.replace("c.txt"), step)
+            np.savez_compressed(loop.replace("b.npz"), step=step)
             return loop.step < 3
         program.run(iterate)
         """
     (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
     assert job.run(2, [sys.executable, "model.py"]).wait() == 0, job.runner.stderr
+    monkeypatch.chdir(job.path / "files")
     assert np.load("a.npy") == np.load("b.npz")["step"] == np.loadtxt("c.txt") == 3
 
 

@@ -44,14 +44,8 @@ int first_byte(int file) {
   return byte;
 }
 
-int first_byte(FILE* file) {
-  const int byte = std::fgetc(file);
-  std::fclose(file);
-  return byte;
-}
-
 int read_mapped(Path path) {
-  const int file = open(path.c_str(), O_RDWR);
+  const int file = open(path.c_str(), O_RDONLY);
   return *static_cast<const char*>(mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0));
 }
 
@@ -60,31 +54,6 @@ int count_matches(Path path) {
   const int count = glob((path + "*").c_str(), 0, nullptr, &found) == 0 ? found.gl_pathc : 0;
   globfree(&found);
   return count;
-}
-
-int add_line(Path path, const char* mode, bool reads) {
-  FILE* const file = std::fopen(path.c_str(), mode);
-  const int byte = reads ? std::fgetc(file) : 0;
-  std::fseek(file, 0, SEEK_END);
-  std::fputs("line\n", file);
-  return byte + std::fclose(file);
-}
-
-int write_log(Path path) {
-  if (!fs::exists(path)) std::ofstream(path) << "header\n";
-  std::ofstream(path, std::ios::app) << "line\n";
-  return 0;
-}
-
-int log_in_commands_folder(Path path) {
-  const int status = fs::exists(path) ? 0 : std::system(("mkdir -p " + path + "/a").c_str());
-  return status + write_log(path + "/a/log");
-}
-
-int log_after_opening(Path path) {
-  const bool is_new = !std::ifstream(path).good();
-  std::ofstream(path, std::ios::app) << (is_new ? "header\nline\n" : "line\n");
-  return 0;
 }
 
 // main() leaves these open.
@@ -109,18 +78,6 @@ int seek_and_read_held(Path path) {
   return std::fgetc(held_stream) + read_held_descriptor(path);
 }
 
-int use_scratch(Path path) {
-  std::string name = path + "XXXXXX";
-  close(mkstemp(name.data()));
-  std::ofstream(name) << 'x';
-  const int byte = std::ifstream(name).get();
-  fs::remove(name);
-  FILE* const file = std::tmpfile();
-  std::fputc(byte, file);
-  std::rewind(file);
-  return first_byte(file);
-}
-
 /// The C library reads files of its own for each of these.
 int use_machine(Path /*path*/) {
   const std::time_t time = 0;
@@ -136,64 +93,28 @@ int use_machine(Path /*path*/) {
   return sysconf(_SC_NPROCESSORS_ONLN) > 0 && dlopen("libanl.so.1", RTLD_NOW) != nullptr ? 1 : 0;
 }
 
-int run_commands(Path path) {
-  FILE* const output = popen("cat /dev/null && echo 7", "r");
-  const int byte = std::fgetc(output);
-  return byte + pclose(output) + std::system(("ls / >" + path).c_str());
-}
-
-/// The command goes on once this process has ended.
-int leave_command(Path path) {
-  const std::string wait = "while kill -0 $PPID; do sleep 0.1; done";
-  return std::system(("(" + wait + "; ls / >" + path + ") >/dev/null 2>&1 &").c_str());
-}
-
 Way way_named(const std::string& name) {
   const std::map<std::string, Way> ways{
       {"none", [](Path) { return 0; }},
       {"read", [](Path path) { return std::ifstream(path).get(); }},
-      {"read-both-ways", [](Path path) { return std::fstream(path).get(); }},
-      {"read-r+", [](Path path) { return first_byte(std::fopen(path.c_str(), "r+")); }},
-      {"read-a+", [](Path path) { return first_byte(std::fopen(path.c_str(), "a+")); }},
       {"read-mapped", read_mapped},
       {"bare-read",
        [](Path path) { return first_byte(syscall(SYS_openat, AT_FDCWD, path.c_str(), 0)); }},
       {"ask", [](Path path) { return access(path.c_str(), F_OK); }},
       {"bare-ask",
        [](Path path) -> int { return syscall(SYS_faccessat, AT_FDCWD, path.c_str(), F_OK); }},
-      {"ask-by-opening", [](Path path) { return close(open(path.c_str(), O_RDWR)); }},
       {"ask-at-home",
        [](Path path) {
          return access((std::getenv("HOME") + ("/.config/" + path)).c_str(), F_OK);
        }},
       {"size", [](Path path) -> int { return fs::file_size(path); }},
-      {"consume", [](Path path) { return fs::exists(path) && fs::remove(path) ? 1 : 0; }},
       {"list", count_matches},
       {"load", [](Path path) { return dlopen(path.c_str(), RTLD_NOW) != nullptr ? 1 : 0; }},
-      {"log", write_log},
-      {"log-r+", [](Path path) { return add_line(path, "r+", false); }},
-      {"log-a+", [](Path path) { return add_line(path, "a+", false); }},
-      {"log-both-ways",
-       [](Path path) { return std::fstream(path).seekp(0, std::ios::end) << "line\n" ? 0 : 1; }},
-      {"log-in-folder",
-       [](Path path) { return fs::create_directories(path + "/a"), write_log(path + "/a/log"); }},
-      {"read-and-add", [](Path path) { return add_line(path, "r+", true); }},
-      {"add-and-read", [](Path path) { return write_log(path), std::ifstream(path).get(); }},
-      {"read-and-remove",
-       [](Path path) {
-         const int byte = std::ifstream(path).get();
-         return fs::remove(path) ? byte : 0;
-       }},
-      {"log-in-commands-folder", log_in_commands_folder},
-      {"log-after-opening", log_after_opening},
       {"hold", hold},
       {"next-of-stream", [](Path) { return std::fgetc(held_stream); }},
       {"next-of-descriptor", read_held_descriptor},
       {"seek-and-read", seek_and_read_held},
-      {"scratch", use_scratch},
-      {"machine", use_machine},
-      {"commands", run_commands},
-      {"late-command", leave_command}};
+      {"machine", use_machine}};
   return ways.at(name);
 }
 

@@ -74,7 +74,7 @@ bool hears_honest_errors_of_streams() {
     std::fclose(file);
     return has_failed;
   };
-  return fails(".", "re") && fails("log", "we");
+  return fails(".", "re") && fails((fs::temp_directory_path() / "log").c_str(), "we");
 }
 
 /// Calls that fail for a good reason, and alike on every node.
@@ -82,10 +82,10 @@ bool hears_honest_errors() {
   std::array<char, 1> byte{};
   const auto fails = [](auto outcome, int error) { return outcome < 0 && errno == error; };
   const int folder = open(".", O_RDONLY | O_CLOEXEC);
-  const int queue = open("queue", O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  std::array<int, 2> ends{};
+  const int queue = pipe2(ends.data(), O_NONBLOCK) == 0 ? ends[0] : -1;
   const bool are_plain =
       fails(read(folder, byte.data(), 1), EISDIR) && fails(read(queue, byte.data(), 1), EAGAIN) &&
-      fails(open(".", O_RDWR | O_CLOEXEC), EISDIR) &&
       fails(open("deck/more", O_RDONLY | O_CLOEXEC), ENOTDIR) &&
       fails(open("circle", O_RDONLY | O_CLOEXEC), ELOOP) &&
       fails(access(std::string(300, 'x').c_str(), F_OK), ENAMETOOLONG) &&
@@ -106,13 +106,13 @@ bool hears_honest_errors() {
 }
 
 /// HDF5 then marks the file as open, and clears the mark as it closes that.
-double read_as_if_to_write(bool closes) {
+double read_as_if_to_write() {
   double rate = 1;
   const hid_t file = H5Fopen("deck.h5", H5F_ACC_RDWR, H5P_DEFAULT);
   const hid_t data = H5Dopen2(file, "rate", H5P_DEFAULT);
   H5Dread(data, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, &rate);
   H5Dclose(data);
-  if (closes) H5Fclose(file);
+  H5Fclose(file);
   return rate;
 }
 
@@ -139,7 +139,7 @@ double rate_by(const std::string& way) {
   if (way == "listed") {
     for (const fs::path& deck : fs::directory_iterator("decks")) return read_deck(deck);
   }
-  if (way == "writable" || way == "left-open") return read_as_if_to_write(way == "writable");
+  if (way == "writable") return read_as_if_to_write();
   if (way == "signed") {
     const double rate = read_deck("deck");
     std::ofstream("deck", std::ios::app) << "\nread";

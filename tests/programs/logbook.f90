@@ -1,11 +1,5 @@
 ! Diffusion that uses a file as Fortran programs do, with no `action` in OPEN.
 ! Usage: logbook STEPS WAY FILE. The ways are
-!   append: the loop opens the file, adds a line and closes it;
-!   keep:   the loop opens it once, and adds lines;
-!   early:  the main program opens it, and the loop adds lines;
-!   heading: the same, after a line of the main program's;
-!   greeting: the main program opens and closes it, and the loop does as for append;
-!   latest: the main program opens it, and the loop puts a line in place of the last;
 !   deck:   the kernel reads a number from it, if it has one;
 !   opened-deck: the same, after the main program has opened and closed it;
 !   next, rewound, record, position: the main program opens it, and the loop reads from there;
@@ -62,22 +56,13 @@ contains
 
   logical function iterate(loop)
     type(bellows_loop), intent(in) :: loop
-    logical :: is_open
     character :: digit
     call loop%run(diffuse)
     iterate = loop%step() < steps
-    if (index(way, 'deck') > 0 .or. way == 'switch' .or. way == 'kernel-record') return
     if (way == 'rewound') rewind (log)
     if (way == 'next' .or. way == 'rewound') read (log, *) digit
     if (way == 'record') read (log, rec=1) digit
     if (way == 'position') read (log, pos=1) digit
-    if (any(way == ['next    ', 'rewound ', 'record  ', 'position'])) return
-    inquire (log, opened=is_open)
-    if (.not. is_open) open (log, file=path, position='append')
-    if (way == 'latest') rewind (log)
-    write (log, '(i0)') loop%step()
-    flush (log)
-    if (way == 'append' .or. way == 'greeting') close (log)
   end function
 end module
 
@@ -89,10 +74,8 @@ program main
   read (way, *) steps
   call get_command_argument(2, way)
   call get_command_argument(3, path)
-  if (any(way == ['early   ', 'greeting', 'heading '])) open (log, file=path, position='append')
-  if (way == 'heading') write (log, '(a)') 'heading'
-  if (way == 'latest' .or. way == 'opened-deck') open (log, file=path)
-  if (way == 'greeting' .or. way == 'opened-deck') close (log)
+  if (way == 'opened-deck') open (log, file=path)
+  if (way == 'opened-deck') close (log)
   if (way == 'next' .or. way == 'rewound') open (log, file=path)
   if (index(way, 'record') > 0) open (log, file=path, access='direct', recl=1)
   if (way == 'position') open (log, file=path, access='stream')

@@ -1,30 +1,14 @@
-// minutes SIZE LOG: main() empties LOG, and each iteration adds a line and takes a snapshot.
-// minutes SIZE LOG adds|removes|closes: LOG is first touched in iteration 4 of 6, or after run().
+// Logs each superstep, and takes a snapshot of it. Usage: minutes SIZE LOG.
 
 #include <unistd.h>
 
 #include <bellows/bellows.hpp>
-#include <cstdio>
-#include <cstdlib>
+#include <fstream>
 #include <string>
 
-namespace {
-
-void sign(const char* name) {
-  FILE* const file = std::fopen(name, "a");
-  if (file == nullptr) std::abort();
-  std::fputs("signed\n", file);
-  std::fclose(file);
-}
-
-}  // namespace
-
 int main(int argc, char** argv) {
-  if (argc != 3 && argc != 4) return 2;
-  const std::string late = argc == 4 ? argv[3] : "";
+  if (argc != 3) return 2;
   const bellows::Index size = std::stoi(argv[1]);
-  FILE* const log = std::fopen(late.empty() ? argv[2] : "/dev/null", "w");
-  if (log == nullptr) return 2;
   bellows::Program program({.extent = {size, size}});
   const auto u = program.field<double>("u");
   const auto fill = [=](auto& tile) {
@@ -36,14 +20,9 @@ int main(int argc, char** argv) {
   const auto go = program.phase("go").writes(u).kernel(fill);
   program.loop([=](auto& loop) {
     loop.run(go);
-    std::fputs((std::to_string(loop.step()) + '\n').c_str(), log);
-    std::fflush(log);
+    std::ofstream(loop.append(argv[2])) << loop.step() << '\n';
     loop.snapshot(u);
-    if (late == "adds" && loop.step() == 4) sign(argv[2]);
-    if (late == "removes" && loop.step() == 4) std::remove(argv[2]);
-    return late.empty() || loop.step() < 6;
+    return true;
   });
-  const int code = program.run();
-  if (late == "closes") sign(argv[2]);
-  return code;
+  return program.run();
 }

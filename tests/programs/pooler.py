@@ -1,49 +1,36 @@
-"""Has other processes read its input. Usage: pooler.py START_METHOD [CHILD_TO_TERMINATE]"""
+"""Has other processes read its input. Usage: pooler.py [WHERE_IT_TERMINATES_A_CHILD]"""
 
 import multiprocessing
 import os
 import signal
-import subprocess
 import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
-from multiprocessing.shared_memory import SharedMemory
 
 import bellows
 import numpy as np
 
 
-def prepare(name, memory):
-    if not os.path.exists("cache.npy"):
-        np.save("cache", np.arange(16))
+def prepare(name):
     with tempfile.TemporaryDirectory() as scratch:
-        np.save(f"{scratch}/sum", np.load(name) + np.load("cache.npy"))
-        cells = np.load(f"{scratch}/sum.npy") * (2 if os.path.exists("doubled") else 1)
-    memory.buf[:] = cells.tobytes()
+        np.save(f"{scratch}/sum", np.load(name) + np.arange(16))
+        return np.load(f"{scratch}/sum.npy") * (2 if os.path.exists("doubled") else 1)
 
 
-def terminate(kind):
-    if kind == "subprocess":
-        child = subprocess.Popen(["sleep", "20"])
-        id = child.pid
-    elif kind == "posix_spawn":
-        id = os.posix_spawnp("sleep", ["sleep", "20"], os.environ)
-    elif (id := os.fork()) == 0:
+def terminate():
+    if (id := os.fork()) == 0:
         time.sleep(20)
         os._exit(0)
     os.kill(id, signal.SIGTERM)
     assert os.waitpid(id, 0)[1] == signal.SIGTERM
 
 
-def main(method, child=""):
-    memory = SharedMemory(create=True, size=16 * 8)
-    with ProcessPoolExecutor(1, multiprocessing.get_context(method)) as pool:
-        pool.submit(prepare, "source.npy", memory).result()
-    source = np.frombuffer(bytes(memory.buf))
-    memory.unlink()
-    if child not in ("", "loop"):
-        terminate(child)
+def main(child=""):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        source = pool.submit(prepare, "source.npy").result()
+    if child == "main":
+        terminate()
 
     program = bellows.Program((16,))
     u = program.field("u")
@@ -54,7 +41,7 @@ def main(method, child=""):
 
     def iterate(loop):
         if child == "loop":
-            terminate("fork")
+            terminate()
         return loop.run(fill).step < 2
 
     program.run(iterate)

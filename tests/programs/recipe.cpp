@@ -42,10 +42,8 @@ double take(const std::string& way, const char* path) {
   double value = 0;
   if (way == "stream") std::ifstream(path) >> value;
   if (way == "open") value = read_descriptor(open(path, O_RDONLY));
-  if (way == "fortran") value = read_descriptor(open(path, O_RDWR | O_CREAT, 0666));
   if (way == "stdio") value = read_descriptor(dup(fileno(std::fopen(path, "r"))));
   if (way == "size") value = take("open", path) + 1e-3 * std::filesystem::file_size(path);
-  if (way == "log") dprintf(open(path, O_RDWR | O_CREAT, 0666), "process %d\n", getpid());
   if (way == "long") value = static_cast<double>(std::exp(std::strtold(path, nullptr)));
   if (way == "traps") feenableexcept(FE_UNDERFLOW | FE_INVALID);
   if (way == "trapping" && fegetexcept() == 0) throw std::runtime_error("the traps are off");
@@ -53,7 +51,6 @@ double take(const std::string& way, const char* path) {
   if (way == "exists") value = std::filesystem::exists(path) ? 1 : 0;
   if (way == "thread") std::thread([&] { value = take("stream", path); }).join();
   if (way == "optional" && std::filesystem::exists(path)) value = take("stream", path);
-  if (way == "scratch" && !std::filesystem::exists(path)) std::ofstream(path) << 1;
   if (way == "needed" && !(std::ifstream(path) >> value)) throw std::runtime_error("no table");
   if (way == "glance") take("stream", path);
   if (way == "hesitant") usleep(300'000), take("exists", path), usleep(300'000);
@@ -72,20 +69,6 @@ const char* map(const char* path) {
   return static_cast<const char*>(bytes);
 }
 
-void begin_log(const std::string& call, const std::string& log) {
-  const bool is_direct = call.empty() || call == "creat";
-  const std::string draft = is_direct ? log : log + std::to_string(getpid());
-  if (call == "creat") {
-    dprintf(creat(log.c_str(), 0666), "begun\n");
-  } else {
-    std::ofstream(draft) << "begun\n";
-  }
-  if (call == "renameat") renameat(AT_FDCWD, draft.c_str(), AT_FDCWD, log.c_str());
-  std::error_code is_there;
-  if (call == "link") std::filesystem::create_hard_link(draft, log, is_there);
-  if (call == "symlink") std::filesystem::create_symlink(draft, log, is_there);
-}
-
 bool is_node_before_run() {
   return std::getenv("BELLOWS_NODE") != nullptr;
 }
@@ -99,25 +82,15 @@ struct Globals {
 int main(int argc, char** argv) {
   const std::uint64_t steps = std::atol(argv[1]);
   double spice = 0;
-  std::string late;        // Each tile's start reads this one.
-  int held = -1;           // And this one, which stays open.
-  int diary = -1;          // Opened as Fortran does, and written by the loop.
-  FILE* record = nullptr;  // The loop adds lines, and stops if it cannot.
-  std::string log;         // The loop begins it, or continues it if main() has found it.
-  std::string log_maker;   // The call by which it begins that.
-  bool has_log = false;
+  std::string late;  // Each tile's start reads this one.
+  int held = -1;     // And this one, which stays open.
   bool is_brief = false;
   const char* mapped = "0";
   std::array<std::string, 2> lazy;  // The way and the file, of what only the kernel takes.
   for (int at = 2; at + 1 < argc; at += 2) {
     const std::string way = argv[at];
     if (way.starts_with("lazy-")) lazy = {way.substr(5), argv[at + 1]};
-    if (way == "diary") diary = open(argv[at + 1], O_RDWR | O_CREAT, 0666);
-    if (way == "appended" || way == "updated")
-      record = std::fopen(argv[at + 1], way == "updated" ? "r+" : "a");
     if (way == "brief") is_brief = std::filesystem::exists(argv[at + 1]);
-    if (way.starts_with("continued")) has_log = std::filesystem::exists(log = argv[at + 1]);
-    if (way.starts_with("continued-")) log_maker = way.substr(10);
     if (way == "mapped") mapped = map(argv[at + 1]);
     spice = spice / 2 + take(way, argv[at + 1]);
     if (way == "late") late = argv[at + 1];
@@ -165,10 +138,6 @@ int main(int argc, char** argv) {
     const bool is_switched_late = was_there || (lazy[0].ends_with("rare-switch") && is_there());
     if (lazy[0] == "busy-rare-switch") close(open("/dev/null", O_WRONLY));
     while (lazy[0] == "gate" && !is_there() && tile.step() + 1 >= steps) sleep(1);
-    if (lazy[0] == "dump" && !is_there() && tile.step() > steps / 2 && tile.step() % 10 == 0)
-      std::ofstream(lazy[1] + "-" + std::to_string(tile.step())) << "dump\n";
-    if (lazy[0] == "dump" && tile.step() % 10 == 0)
-      std::ofstream(lazy[1] + ".progress") << tile.step();
     const double shift = spice + table + (is_switched_late && tile.step() == steps ? 1 : 0) +
                          (is_switched ? 1 : 0) + (*mapped - '0');
     const auto in = tile.read(u);
@@ -181,13 +150,6 @@ int main(int argc, char** argv) {
   });
   program.loop([=](auto& loop) {
     loop.run(stir);
-    if (diary >= 0 && loop.step() == 1) dprintf(diary, "begun\n");
-    if (!log.empty() && (loop.step() == 1 || loop.step() == steps)) {
-      if (has_log) std::ofstream(log, std::ios::app) << "continued\n";
-      if (!has_log) begin_log(log_maker, log);
-    }
-    if (record != nullptr && (std::fputs("step\n", record) < 0 || std::fflush(record) != 0))
-      return false;
     return loop.step() < steps - (is_brief ? 1 : 0);
   });
   return program.run();

@@ -171,8 +171,6 @@ void make_own(Job& copy, const JobLock& lock) {
   const std::string original = copy.settings.home().path();
   check_may_become_own(copy);
   remember_restore(copy);
-  if (is_original_there(copy))
-    store::replace_file(*copy.disk, original_note(copy.settings), "new", original);
   fs::remove_all(ledger::ledger_folder(copy.folder.way()));
   fs::remove_all(copy.folder.way() /
                  "credentials");  // In a copy made of hard links, they are shared.
@@ -189,10 +187,6 @@ void make_own(Job& copy, const JobLock& lock) {
   if (copy.is_of_this_format()) lock.write_settings(copy);
   copy.disk->remove(kOwnLinksMark);
   copy.is_copy = false;
-}
-
-std::string original_note(const wire::Settings& settings) {
-  return fs::path(settings.computation().folder()) / "original";
 }
 
 wire::Home home_of(const fs::path& folder) {

@@ -37,9 +37,6 @@ void part_from_any_later_ledger(Job& job);
 /// resume the job, and writes the settings first.
 void settle_restore(Job& job);
 
-/// The file that names a copy's original, for as long as both have the same program and outputs.
-std::string original_note(const wire::Settings& settings);
-
 /// 128 random bits.
 std::string unique_name();
 

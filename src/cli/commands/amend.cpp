@@ -18,10 +18,8 @@
 #include "cli/slurm/queue.hpp"
 #include "grid/schema.hpp"
 #include "node/computation/contents.hpp"
-#include "node/computation/file_names.hpp"
 #include "node/computation/premise.hpp"
 #include "node/computation/probe.hpp"
-#include "node/computation/version.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -274,7 +272,7 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   if (options.settings.portable_math()) amended.set_portable_math(true);
   amended.set_amendments(amended.amendments() + 1);
   amended.set_identity(store::amended_identity(amended.identity(), unique_name()));
-  adopt_program(job.path, amended, {});
+  adopt_program(amended, {});
   *amended.mutable_schema() = grid::as_stored(amended.schema(), job.settings.schema());
   check_state_fits(job.settings, amended);
   refuse_to_miss_inputs(job, amended);

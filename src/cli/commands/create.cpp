@@ -151,7 +151,7 @@ Job create_job(const std::string& folder, JobOptions options) {
   if (options.max_nodes != 0 && options.max_nodes < settings.nodes()) {
     throw Error("--max-nodes is {}, but the job starts on {}", options.max_nodes, settings.nodes());
   }
-  adopt_program({}, settings, options.tile, options.max_nodes);
+  adopt_program(settings, options.tile, options.max_nodes);
   settings.set_job_id(unique_name());
   settings.set_identity(unique_name());
 

@@ -105,7 +105,9 @@ void run_to_end(const Launch& launch, const Capture& exchange) {
   if (!status) throw Error("{} did not reach program.run() in {} s", program, kTimeout);
 
   if (*status != 0) {
-    const std::string complaint = as_one_line(complaints.read(kMaxComplaintBytes));
+    std::string complaint = as_one_line(complaints.read(kMaxComplaintBytes));
+    if (constexpr std::string_view kOurs = "bellows: "; complaint.starts_with(kOurs))
+      complaint.erase(0, kOurs.size());
     if (!complaint.empty()) throw Error("{}", complaint);
     if (WIFSIGNALED(*status)) throw Error("{} died: {}", program, strsignal(WTERMSIG(*status)));
     throw Error("{} exited with status {}", program, WEXITSTATUS(*status));

@@ -11,7 +11,9 @@
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/machine.hpp"
+#include "node/resources.hpp"
 #include "store/disk/safe_path.hpp"
 #include "wire/promises.hpp"
 
@@ -119,6 +121,8 @@ Launch node_launch(const Job& job, node::Options node) {
   node.computation = job.settings.computation().folder();
   Launch launch = program_launch(job.folder, job.settings, node::kNodeVariable,
                                  node::encode_options(with_absolute_paths(node)));
+  launch.set(node::kScratchVariable,
+             node.scratch.empty() ? node::default_scratch() : fs::absolute(node.scratch));
   launch.holds_stop_signals = true;
   return launch;
 }

@@ -21,13 +21,14 @@
 #include "cli/local/inventory.hpp"
 #include "node/after_run.hpp"
 #include "node/computation/arithmetic.hpp"
-#include "node/computation/commands.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/contents.hpp"
+#include "node/computation/fence_rules.hpp"
 #include "node/computation/file_index.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/inputs.hpp"
 #include "node/computation/linkage.hpp"
+#include "node/computation/listings.hpp"
 #include "node/computation/mapped_file.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/teams.hpp"
@@ -48,50 +49,6 @@ constexpr const char* kTunables = "GLIBC_TUNABLES";
 constexpr const char* kLibraryPath = "LD_LIBRARY_PATH";
 constexpr std::int64_t kMaxLibraryBytes = std::int64_t{256} << 20;
 
-/// The program may name a file as both input and output. It has ended by now, and emptied its
-/// buffers, so the file is an output only if it has changed.
-bool settle_as_output(const Ingredient& file, wire::Computation& computation) {
-  auto& outputs = *computation.mutable_outputs();
-  const auto output = std::find(outputs.begin(), outputs.end(), file.name());
-  if (output == outputs.end()) return false;
-  if (!node::version_of(file.name()).looks_like({file.size(), file.modified_ns()})) return true;
-  outputs.erase(output);
-  return false;
-}
-
-void settle_main_files(wire::MainFiles& main_files, const auto& is_exempt) {
-  node::Commands::forget(main_files, is_exempt);
-  auto& files = *main_files.mutable_files();
-  const auto is_left_alone = [&](const auto& file) { return is_exempt(file.name()); };
-  for (const wire::MainFiles::File& file : files) {
-    if (!file.is_held_by_library() || (is_left_alone(file) && !file.is_begun())) continue;
-    throw Error(
-        "main() creates {0} and leaves it open or mapped, so every node would write it and spoil "
-        "it; close "
-        "it before run() and let the loop open it, with `--unchecked {0}`",
-        file.name());
-  }
-  // A later main() finds these as they are. Like all that it has not made, it cannot empty them.
-  files.erase(std::remove_if(files.begin(), files.end(), is_left_alone), files.end());
-}
-
-/// What the job's processes have noted of its logs holds for the next program too.
-void keep_marks(const fs::path& earlier, const fs::path& folder, const std::string& moved_from,
-                const std::string& moved_to) {
-  const fs::path marks = earlier / node::Outputs::kLastingFolder;
-  if (!fs::exists(marks)) return;
-  fs::copy(marks, folder / marks.filename());
-  node::Outputs(folder).move_marks(moved_from, moved_to);
-}
-
-/// The job of which this is a copy, while that exists and both have the same outputs.
-std::optional<std::string> find_original(const store::Folder& job, const wire::Settings& settings) {
-  auto original = store::read_file(*store::posix_disk(job), original_note(settings));
-  std::error_code gone;
-  if (!original || job.path() == *original || !fs::exists(*original, gone)) return std::nullopt;
-  return original;
-}
-
 /// One that the user may build again. The system's are the same on every node, or refused.
 bool is_users_own(const std::string& library) {
   struct stat file{};
@@ -100,7 +57,10 @@ bool is_users_own(const std::string& library) {
          file.st_size <= kMaxLibraryBytes;
 }
 
-void forbid_teams(Launch& launch) {
+void set_runtimes_variables(Launch& launch, const wire::Settings& settings) {
+  launch.set(node::fence::kUncheckedVariable,
+             fmt::format("{}", fmt::join(settings.unchecked(), "\n")));
+  launch.set("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");  // A node may be killed at any time.
   for (const char* name : node::kTeamSizeVariables) launch.set(name, "1");
 }
 
@@ -244,16 +204,13 @@ void hash_large_inputs(const fs::path& job, const wire::Computation& computation
 }
 
 /// As it runs by itself, with one more variable: where it lies, and with its own input files.
-/// `job` is empty if there is none yet.
-Launch plain_launch(const fs::path& job, const wire::Settings& settings, const Preloads& preloads,
+Launch plain_launch(const wire::Settings& settings, const Preloads& preloads,
                     const std::string& name, const std::string& value) {
   Launch launch{{settings.command().begin(), settings.command().end()},
                 environment_with(name, value),
                 settings.directory()};
   launch.set(node::kKeptInputsVariable, "");
-  if (const std::string& folder = settings.computation().folder(); !job.empty() && !folder.empty())
-    launch.set(node::kEarlierFolderVariable, job / folder);
-  forbid_teams(launch);
+  set_runtimes_variables(launch, settings);
   if (settings.portable_math())
     launch.set(kTunables, node::with_hwcaps(launch.get(kTunables), node::hwcaps_to_match(true)));
   preload(launch, preloads);
@@ -262,8 +219,7 @@ Launch plain_launch(const fs::path& job, const wire::Settings& settings, const P
 
 /// What a node has not repeated may differ from one run to the next anyway, as when the first has
 /// left a cache. But if one process does repeat it, the job would compute something else than that.
-void check_node_is_like_one_process(const fs::path& job, const wire::Computation& as_node,
-                                    wire::Candidacy asked) {
+void check_node_is_like_one_process(const wire::Computation& as_node, wire::Candidacy asked) {
   const wire::Settings& settings = asked.settings();
   const auto counts = [&](const Ingredient& result) { return !node::is_exempt(result, settings); };
   if (as_node.sought_size() == settings.computation().sought_size() &&
@@ -271,7 +227,7 @@ void check_node_is_like_one_process(const fs::path& job, const wire::Computation
     return;
   asked.set_is_plain(true);
   const wire::Computation plain = verify_program(
-      plain_launch(job, settings, preloads_of(settings.computation()), node::kVerifyVariable, ""),
+      plain_launch(settings, preloads_of(settings.computation()), node::kVerifyVariable, ""),
       asked);
   for (const std::string& name : plain.sought()) {
     if (std::ranges::count(as_node.sought(), name) == 0)
@@ -295,7 +251,7 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
   asked.set_wants_repeat(true);
   wire::Computation repeated =
       verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
-  check_node_is_like_one_process(job.path(), repeated, asked);
+  check_node_is_like_one_process(repeated, asked);
   repeated.mutable_probe()->clear_unlike();
   *settings.mutable_computation()->mutable_probe() = repeated.probe();
   *settings.mutable_computation()->mutable_sought() = repeated.sought();
@@ -303,18 +259,13 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
 
 }  // namespace
 
-void adopt_program(const fs::path& job, wire::Settings& settings,
-                   const std::vector<std::int64_t>& tile, std::uint32_t max_nodes) {
+void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
+                   std::uint32_t max_nodes) {
   if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
   const Preloads preloads = admit_command(settings);
-  const std::string earlier_directory = settings.directory();
   settings.set_directory(fs::current_path());
-  Launch launch = plain_launch(job, settings, preloads, node::kDescribeVariable,
+  Launch launch = plain_launch(settings, preloads, node::kDescribeVariable,
                                fmt::format("{}", fmt::join(tile, ",")));
-  if (!job.empty()) {
-    launch.set(node::kMovedFromVariable, earlier_directory);
-    launch.set(node::kMovedToVariable, settings.directory());
-  }
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
@@ -328,17 +279,18 @@ void adopt_program(const fs::path& job, wire::Settings& settings,
   *computation.mutable_arguments() = settings.command();
   computation.clear_ingredients();
   for (const Ingredient& ingredient : answer.computation().ingredients()) {
-    if (node::is_exempt(ingredient, settings) || settle_as_output(ingredient, computation))
-      continue;
-    if (ingredient.writable()) throw Error("{}", node::explain_mixed_use(ingredient.name()));
-    *computation.add_ingredients() = ingredient;
+    if (!node::is_exempt(ingredient, settings)) *computation.add_ingredients() = ingredient;
   }
   const auto is_exempt = [&](const std::string& name) {
     return node::is_exempt(node::input_named(name), settings);
   };
   for (auto* const names : {computation.mutable_sought(), computation.mutable_asked()})
     names->erase(std::remove_if(names->begin(), names->end(), is_exempt), names->end());
-  settle_main_files(*computation.mutable_main_files(), is_exempt);
+  auto& listings = *computation.mutable_listings();
+  const auto is_unchecked = [&](const wire::Computation::Listing& listing) {
+    return is_exempt(listing.folder()) || is_exempt(listing.folder() + '/');
+  };
+  listings.erase(std::remove_if(listings.begin(), listings.end(), is_unchecked), listings.end());
   for (const Ingredient& result : computation.probe().unlike()) {
     if (!node::is_exempt(result, settings)) throw node::bound_to_main(result);
   }
@@ -347,7 +299,6 @@ void adopt_program(const fs::path& job, wire::Settings& settings,
 void keep_program(const store::Folder& job, wire::Settings& settings) {
   wire::Computation& computation = *settings.mutable_computation();
   computation.set_schema_hash(node::hash_of(settings.schema()));
-  const std::string earlier_folder = computation.folder();
   // Nodes know the job's folder by this name: see node::JobFolder. Nobody else can guess it.
   computation.set_folder(fmt::format("{}/{}-{}", kFolder, settings.amendments(), unique_name()));
   const fs::path folder = computation.folder();
@@ -362,14 +313,7 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
   for (const auto& [name, path] : libraries_to_keep(settings))
     copy_into(job, path, folder / "lib" / name);
   node::write_real_names(*store::posix_disk(job), computation);
-  node::FirstMain::write(*store::posix_disk(job), computation);
-  node::Commands::write(*store::posix_disk(job), computation);
-  computation.clear_main_files();
-  if (!earlier_folder.empty()) {
-    const wire::Settings earlier = store::read_settings(*store::posix_disk(job)).value_or(settings);
-    keep_marks(job.way() / earlier_folder, job.way() / folder, earlier.directory(),
-               settings.directory());
-  }
+  node::Listings::write(*store::posix_disk(job), computation);
   node::FileIndex::write(*store::posix_disk(job), settings);
   check_fit_for_loader(job.path() / folder / "lib");
   hash_large_inputs(job.way(), computation);
@@ -394,17 +338,6 @@ void keep_program(const store::Folder& job, wire::Settings& settings) {
   write_inventory(job, settings);
 }
 
-void refuse_shared_outputs(const store::Folder& job, const wire::Settings& settings) {
-  if (!node::Outputs(job.way() / settings.computation().folder()).is_marked_as_writer()) return;
-  const auto original = find_original(job, settings);
-  if (!original) return;
-  throw Error(
-      "this is a copy of {}, and its program would write over that job's files in {}; run `bellows "
-      "amend` on it in a copy of that folder, or in the same one if it is to take the original's "
-      "place",
-      *original, settings.directory());
-}
-
 void drop_other_programs(const fs::path& job, const wire::Settings& settings) {
   std::error_code ignored;
   const std::vector<fs::path> folders(fs::directory_iterator(job / kFolder, ignored), {});
@@ -424,7 +357,6 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   const fs::path folder = computation.folder();
   check_program_is_ours(job, folder);
   if (!computation.runs_in_place()) check_not_purged(job, binary_in(settings));
-  if (name != node::kVerifyVariable) refuse_shared_outputs(job, settings);
   give_copies_their_times(job, computation);
   Launch launch{{settings.command().begin(), settings.command().end()},
                 program_environment(job, settings),
@@ -432,9 +364,7 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   launch.set(name, value);
   const fs::path copies = hand_down(job, folder, launch);
   launch.set(node::kKeptInputsVariable, copies / "inputs");
-  if (const auto original = find_original(job, settings))
-    launch.set(node::kOriginalVariable, *original);
-  forbid_teams(launch);
+  set_runtimes_variables(launch, settings);
   launch.set(kTunables, node::with_hwcaps(launch.get(kTunables), computation.hwcaps()));
   if (computation.runs_in_place()) {
     store::check_safe_path(launch.program());
@@ -457,7 +387,6 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
 
 void check_program(const store::Folder& job, const wire::Settings& settings,
                    const wire::Cursor* cursor) {
-  refuse_shared_outputs(job, settings);
   hash_large_inputs(job.way(), settings.computation());
   wire::Candidacy asked;
   *asked.mutable_settings() = settings;

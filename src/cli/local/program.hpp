@@ -16,8 +16,8 @@ namespace bellows::cli {
 
 /// Runs the command in `settings` in this folder, and fills in the schema and the computation.
 /// `tile` overrides the extent of a tile, and may be empty. `max_nodes` is zero if unknown.
-void adopt_program(const std::filesystem::path& job, wire::Settings& settings,
-                   const std::vector<std::int64_t>& tile, std::uint32_t max_nodes = 0);
+void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
+                   std::uint32_t max_nodes = 0);
 
 /// Makes the copies for an adopted program, and tries them. Those of an earlier one stay.
 void keep_program(const store::Folder& job, wire::Settings& settings);
@@ -44,8 +44,5 @@ bool judge_deposits(const store::Folder& job, const wire::Settings& settings);
 /// Has an amended program leave an audit sample in place of the earlier program's at that path.
 void hand_on_deposit(const store::Folder& job, const wire::Settings& amended,
                      const std::string& path, const std::string& checkpoint, bool is_alike);
-
-/// Throws Error for a copy of a job whose program is known to write its original's files.
-void refuse_shared_outputs(const store::Folder& job, const wire::Settings& settings);
 
 }  // namespace bellows::cli

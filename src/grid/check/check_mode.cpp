@@ -8,7 +8,7 @@
 #include "base/check.hpp"
 #include "grid/check/box_check.hpp"
 #include "grid/check/rehearsal.hpp"
-#include "grid/repeat_watch.hpp"
+#include "grid/in_copy.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
 

@@ -12,7 +12,6 @@
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/reduce/column.hpp"
-#include "grid/repeat_watch.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/box_call.hpp"
 #include "grid/tile/edges.hpp"
@@ -325,7 +324,6 @@ Bytes Rehearsal::result_of(std::uint32_t field, Copy& copy) {
 }
 
 void Rehearsal::call_kernel(std::span<const Box> parts) {
-  const InRepeat repeat;
   const auto call = [this](KernelContext& context) {
     fill_edges(definition_, halos_, context);
     phase_.kernel(context);

@@ -11,7 +11,6 @@
 #include "grid/loop/format_keeper.hpp"
 #include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
-#include "grid/repeat_watch.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/cell_reading.hpp"
 #include "grid/tile/gathering.hpp"
@@ -66,7 +65,6 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
 // ---- Outside the fiber.
 
 bool LoopRun::replay(Step last) {
-  if (RepeatWatch* const watch = repeat_watch.load(std::memory_order_acquire)) watch->begin_run();
   replay_until_ = last;
   differences_.in_phases = last < step;
   if (FormatKeeper* const keeper = format_keeper) keeper->forget_run();

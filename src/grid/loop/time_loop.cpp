@@ -9,7 +9,6 @@
 #include "grid/loop/loop_run.hpp"
 #include "grid/loop/results.hpp"
 #include "grid/loop/takeover.hpp"
-#include "grid/repeat_watch.hpp"
 #include "grid/slip.hpp"
 
 namespace bellows::grid {
@@ -40,7 +39,6 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
 
 /// The body is unwound, which one process would never have done.
 void abandon(std::unique_ptr<LoopRun> run) {
-  const InRepeat repeat(run != nullptr, /*is_unwinding=*/true);
   if (FormatKeeper* const keeper = format_keeper; keeper != nullptr && run) keeper->forget_run();
   run.reset();
 }
@@ -71,9 +69,8 @@ Call TimeLoop::call(Step step) const {
   return {.function = "the loop", .step = step};
 }
 
-Decision TimeLoop::keep(std::unique_ptr<LoopRun> run, InTurns& turns) const {
+Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {
   Decision decision = run->take_decision();
-  turns.decided(decision.phase.has_value());
   if (decision.phase) abandon(std::unique_ptr<LoopRun>(kept_.exchange(run.release())));
   return decision;
 }
@@ -86,11 +83,9 @@ Decision TimeLoop::begin(const Partial& start) const {
     if (reductions.size() > definition_.reductions.size()) reductions.clear();
     record_results(definition_, reductions, 0, start, trail);
     auto run = std::make_unique<LoopRun>(definition_, definition_.first_globals, std::move(trail));
-    InTurns turns;
-    turns.begin(Turn::kAfterResults, 0);
     run->replay(0);
     run->hold_opening(start.lines());
-    return keep(std::move(run), turns);
+    return keep(std::move(run));
   });
 }
 
@@ -100,22 +95,13 @@ Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globa
   return run_loop_code(call(step), [&] {
     if (has_contradicted_itself_) give_up();
     std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
-    InTurns turns;
-    const auto replay = [&] {
+    if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) {
       abandon(std::move(run));
       run = std::make_unique<LoopRun>(definition_, globals, parse(trail), chapters);
-      turns.begin(Turn::kReplay, run->last_step());
       if (!run->replay(step - 1) || !is_at(*run, step - 1, phase, globals)) give_up();
-    };
-    if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) replay();
-    const bool has_results = !definition_.phases[phase].reductions.empty();
-    turns.begin(has_results ? Turn::kAfterResults : Turn::kMayBeEarly, step);
-    run->advance(total);
-    if (turns.wants_replay()) {
-      replay();
-      run->advance(total);
     }
-    return keep(std::move(run), turns);
+    run->advance(total);
+    return keep(std::move(run));
   });
 }
 
@@ -132,14 +118,8 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
   Decision decision = run_loop_code(call(step), [&] {
     try {
       const wire::Trail whole = unsealed(parse(trail), chapters);
-      InTurns turns;
-      turns.begin(Turn::kTakeover, whole.first_step());
       std::unique_ptr<LoopRun> run = take_over_loop(definition_, step, globals, whole);
-      if (turns.wants_replay()) {
-        abandon(std::move(run));
-        run = take_over_loop(definition_, step, globals, whole);
-      }
-      return keep(std::move(run), turns);
+      return keep(std::move(run));
     } catch (const TakeoverRefused& refused) {
       refusal = refused.what();
       return Decision();

@@ -12,7 +12,6 @@
 
 namespace bellows::grid {
 
-class InTurns;
 class LoopRun;
 
 /// Whatever they emitted.
@@ -42,7 +41,7 @@ class TimeLoop {
 
  private:
   [[noreturn]] void give_up() const;
-  Decision keep(std::unique_ptr<LoopRun> run, InTurns& turns) const;
+  Decision keep(std::unique_ptr<LoopRun> run) const;
 
   const Definition& definition_;
   mutable std::atomic<LoopRun*> kept_ = nullptr;  ///< Owned. A caller takes it out to use it.

@@ -1,7 +1,6 @@
 #include "node/computation/computation.hpp"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 
 #include <algorithm>
 #include <map>
@@ -79,6 +78,15 @@ std::optional<std::string> find_other_use(Inputs& inputs, const wire::Settings& 
         "on it",
         others.front());
   }
+  for (const auto& [name, use] : inputs.uses_by_main()) {
+    if (use.is_listed && use.is_on_first_thread && inputs.listings().lacks(name) &&
+        !is_exempt(input_named(name + '/'), job) && !is_exempt(input_named(name), job)) {
+      return fmt::format(
+          "main() lists {}, and does not find what it did when the job was created; undo that, or "
+          "adopt it with `bellows amend`",
+          name);
+    }
+  }
   for (const std::string& name : missed_by_main(inputs, job.computation())) {
     if (find_input(name, job.computation()) != nullptr && !has_read_unchecked(inputs, job))
       return explain(input_named(name),
@@ -111,13 +119,6 @@ std::optional<std::string> find_other_arithmetic(const grid::Definition& definit
       result->name());
 }
 
-std::string explain_extra(const Ingredient& ingredient, const wire::Settings& job) {
-  if (ingredient.kind() == Ingredient::INPUT &&
-      is_output(*watched_inputs(), ingredient.name(), job))
-    return explain_mixed_use(ingredient.name());
-  return explain(ingredient, "is in use here, and was not when the job was created");
-}
-
 }  // namespace
 
 std::string explain(const Ingredient& ingredient, std::string_view how) {
@@ -148,32 +149,18 @@ std::string explain(const Ingredient& ingredient, std::string_view how) {
 }
 
 bool is_exempt(const Ingredient& ingredient, const wire::Settings& job) {
-  if (ingredient.kind() == Ingredient::DECLARATIONS) return false;
-  const std::string& name =
-      ingredient.kind() == Ingredient::ARITHMETIC ? ingredient.path() : ingredient.name();
-  if (name.empty()) return false;
-  const auto matches = [&](const std::string& pattern) {
-    return fnmatch(pattern.c_str(), name.c_str(), 0) == 0 ||
-           fnmatch(("*/" + pattern).c_str(), name.c_str(), 0) == 0;
+  // A check goes by its very name, so that a pattern for files cannot turn it off.
+  const auto names_it = [&](const std::string& word) {
+    return ingredient.kind() == Ingredient::ARITHMETIC ? !word.empty() && word == ingredient.path()
+                                                       : fence::matches(word, ingredient.name());
   };
-  return std::ranges::any_of(job.unchecked(), matches);
-}
-
-bool is_output(Inputs& inputs, const std::string& name, const wire::Settings& job) {
-  return std::ranges::count(job.computation().outputs(), name) > 0 || inputs.outputs().has(name);
-}
-
-std::string explain_mixed_use(const std::string& name) {
-  return fmt::format(
-      "the program both reads and changes {0}, so the job cannot hold it fixed; open it for "
-      "reading only or for writing only, or pass `--unchecked {0}` if no result depends on it",
-      name);
+  return ingredient.kind() != Ingredient::DECLARATIONS &&
+         std::ranges::any_of(job.unchecked(), names_it);
 }
 
 std::optional<std::string> find_unreadable_file(Inputs& inputs, const wire::Settings& job) {
   for (const auto& [name, error] : inputs.unreadable()) {
-    const bool is_input = find_input(name, job.computation()) != nullptr;
-    if (is_exempt(input_named(name), job) || (!is_input && is_output(inputs, name, job))) continue;
+    if (is_exempt(input_named(name), job)) continue;
     return fmt::format("the input file {} could not be read on this node: {}", name,
                        std::generic_category().message(error));
   }
@@ -225,7 +212,7 @@ std::optional<std::string> find_difference(const grid::Definition& definition,
   for (const Ingredient& ours : found.ingredients()) {
     if (is_exempt(ours, job)) continue;
     const auto [jobs, end] = expected.equal_range({ours.kind(), ours.name()});
-    if (jobs == end) return explain_extra(ours, job);
+    if (jobs == end) return explain(ours, "is in use here, and was not when the job was created");
     if (!are_same(ours, *jobs->second)) {
       const std::string why = explain(ours, "has changed since the job was created");
       if (ours.kind() != Ingredient::DECLARATIONS) return why;

@@ -43,12 +43,6 @@ std::optional<std::string> find_edited_schema(const wire::Settings& job);
 /// The line for an ingredient that differs. `how` completes a sentence about a file.
 std::string explain(const wire::Ingredient& ingredient, std::string_view how);
 
-/// The line for a file that the program uses both as an input and as an output.
-std::string explain_mixed_use(const std::string& name);
-
-/// Whether the program has made or written this, as far as this process can tell.
-bool is_output(Inputs& inputs, const std::string& name, const wire::Settings& job);
-
 /// Whether the job lets this differ from node to node.
 bool is_exempt(const wire::Ingredient& ingredient, const wire::Settings& job);
 

@@ -1,4 +1,4 @@
-// The C library's calls that take a file's name, lseek(), dup(), those that read or write, and
+// The C library's calls that open or ask for a file by name, those that read, lseek(), dup() and
 // pthread_create(). Defined in the program itself, these are found before the library's own, by
 // C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which
 // file is meant. Most are weak, so a program may define its own.
@@ -9,11 +9,8 @@
 #include <fcntl.h>
 #include <link.h>
 #include <pthread.h>
-#include <sys/mman.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
@@ -23,17 +20,12 @@
 #include <cstring>
 #include <filesystem>
 #include <memory>
-#include <span>
 #include <string_view>
 #include <tuple>
 #include <type_traits>
 #include <utility>
 
-#include "grid/call.hpp"
-#include "node/computation/call_filter.hpp"
-#include "node/computation/file_names.hpp"
-#include "node/computation/name_changes.hpp"
-#include "node/computation/repeated_commands.hpp"
+#include "node/computation/fence.hpp"
 #include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
@@ -46,107 +38,16 @@ bool wants_more(void* /*status*/) {
   return false;
 }
 
-void before_reading(int descriptor) {
-  Inputs* const inputs = programs_inputs();
-  if (inputs == nullptr) return;
-  inputs->streams().bypassed(descriptor);
-  inputs->reading(descriptor);
-}
-
 void before_reading_on(int descriptor) {
-  before_reading(descriptor);
   Inputs* const inputs = programs_inputs();
   if (inputs != nullptr && !inputs->is_in_main())
     report([&] { inputs->left_open().reading_on(descriptor); });
 }
 
-[[maybe_unused]] void before_mapping(int descriptor, bool writes) {
-  Inputs* const inputs = programs_inputs();
-  if (inputs == nullptr) return;
-  if (writes) inputs->mapping(descriptor);
-  inputs->streams().mapped(descriptor);
-  inputs->reading(descriptor);
-}
-
-/// On any thread, since a library empties its buffers as the process ends.
-void before_writing(int descriptor) {
-  Inputs* const inputs = Inputs::of_process();
-  if (inputs == nullptr) return;
-  inputs->streams().bypassed(descriptor);
-  inputs->writing(descriptor);
-}
-
-using Parts = std::span<const iovec>;
-
-Parts parts_of(const void* parts, int count) {
-  return {static_cast<const iovec*>(parts), static_cast<std::size_t>(std::max(count, 0))};
-}
-
-std::array<iovec, 1> one_part(const void* from, std::size_t bytes) {
-  return {{{const_cast<void*>(from), bytes}}};
-}
-
-ssize_t bytes_in(Parts parts) {
-  std::size_t bytes = 0;
-  for (const iovec& part : parts) bytes += part.iov_len;
-  return static_cast<ssize_t>(bytes);
-}
-
-ssize_t swallow(int descriptor, Parts parts) {
-  for (const iovec& part : parts) {
-    const std::string_view bytes(static_cast<const char*>(part.iov_base), part.iov_len);
-    if (Repeat::for_writes()->swallow(descriptor, bytes))
-      report([&] { lseek(descriptor, std::ssize(bytes), SEEK_CUR); });
-  }
-  return bytes_in(parts);
-}
-
-template <class Write>
-ssize_t write_watched(int descriptor, Parts parts, Write write) {
-  Inputs* const inputs = Inputs::of_process();
-  if (inputs == nullptr) return write();
-  before_writing(descriptor);
-  const bool swallows = is_write_swallowed(descriptor);
-  report([&] {
-    const auto begun = inputs->logs().writing(descriptor, swallows);
-    if (begun && grid::own_call() && Repeat::for_writes() == nullptr)
-      inputs->retries().beginning(*begun);
-  });
-  const ssize_t bytes = swallows ? swallow(descriptor, parts) : write();
-  report([&] { inputs->logs().wrote(descriptor, bytes); });
-  return bytes;
-}
-
-/// Linux sends even these to the end of a file that appends.
-template <class Write>
-ssize_t write_at_place(int descriptor, Parts parts, Write write) {
-  if (is_write_swallowed(descriptor)) return bytes_in(parts);
-  std::optional<int> other;
-  if (Inputs* const inputs = Inputs::of_process())
-    report([&] { other = inputs->logs().for_chosen_place(descriptor); });
-  const ssize_t bytes = write(other.value_or(descriptor));
-  if (other) report([&] { close(*other); });
-  return bytes;
-}
-
-template <class Truncate>
-int truncate_watched(int descriptor, off_t size, Truncate truncate) {
-  before_writing(descriptor);
-  if (is_write_swallowed(descriptor)) {
-    Repeat::for_writes()->swallow_cut(descriptor, size);
-    return 0;
-  }
-  Inputs* const inputs = Inputs::of_process();
-  return inputs == nullptr || inputs->truncating(descriptor, size) ? truncate() : 0;
-}
-
 template <class Seek>
-off_t seek_watched(int descriptor, off_t offset, int whence, Seek seek_by) {
-  const auto seek = [&] { return seek_by(offset); };
+off_t seek_watched(int descriptor, off_t offset, int whence, Seek seek) {
   if (Inputs* const inputs = Inputs::of_process()) {
-    inputs->streams().bypassed(descriptor);
     report([&] {
-      offset += inputs->logs().seeking(descriptor, offset, whence, nullptr);
       // One who is told that a file is at its start may skip the seek there.
       if (inputs->may_place() && (whence != SEEK_CUR || (offset == 0 && seek() == 0)))
         inputs->left_open().placing(descriptor);
@@ -170,10 +71,6 @@ template <class Detail, class Ask>
 int ask_watched(int folder, const char* path, Detail detail, Ask ask) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return ask(path);
-  if (const char* const first = inputs->asking(folder, path))
-    return pass_on([&] { return ask(first); });
-  if (const char* const draft = name_changes::asking(folder, path))
-    return pass_on([&] { return ask(draft); });
   const char* const place = place_to_ask(*inputs, folder, path);
   const int outcome =
       call_watched({folder, path, place, wants_more(detail)}, [&] { return ask(place); });
@@ -209,7 +106,7 @@ ssize_t read_link(int folder, const char* path, char* to, std::size_t bytes, Cal
 }
 
 /// For a question that does not follow links, and has had the `outcome`. It is about the
-/// original: a copy is no link, except that a private one always is.
+/// original: a copy is no link.
 int tell_of_link(int outcome, int folder, const char* path, void* status) {
   const RealName* const real = outcome == 0 ? real_name(folder, path) : nullptr;
   if (real == nullptr) return outcome;
@@ -223,76 +120,7 @@ int tell_of_link(int outcome, int /*folder*/, const char* /*path*/, int /*rights
   return outcome;
 }
 
-int as_result(int error) {
-  if (error != 0) errno = error;
-  return error != 0 ? -1 : 0;
-}
-
-template <class Call>
-int make_watched(int folder, const char* path, const char* target, Call call) {
-  Inputs* const inputs = path == nullptr ? nullptr : programs_inputs();
-  const bool seems_absent = inputs != nullptr && inputs->making(folder, path, /*is_afresh=*/false);
-  const name_changes::Outcome spared = name_changes::making(folder, path, target);
-  const int outcome = spared ? as_result(*spared) : pass_on(call);
-  return outcome != 0 && errno == EEXIST && seems_absent ? 0 : outcome;
-}
-
-bool is_left_out(int folder, const char* path) {
-  Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
-  return inputs != nullptr && inputs->is_left_out(folder, path);
-}
-
-template <class Call>
-int remove_watched(int folder, const char* path, Call call) {
-  if (is_left_out(folder, path)) return 0;
-  Inputs* const inputs = path == nullptr ? nullptr : programs_inputs();
-  if (inputs == nullptr) return call();
-  const std::optional<int> spared = inputs->removing(folder, path);
-  const int outcome = spared ? as_result(*spared) : call();
-  if (outcome == 0) inputs->removed(folder, path);
-  return outcome;
-}
-
-template <class Call>
-int unlink_watched(int folder, const char* path, Call call) {
-  return remove_watched(folder, path, [&] {
-    const name_changes::Outcome spared = name_changes::removing(folder, path);
-    return spared ? as_result(*spared) : call();
-  });
-}
-
-template <class Call>
-int rename_watched(int source, const char* from, int folder, const char* to, Call call) {
-  if (is_left_out(folder, to)) return 0;
-  if (Inputs* const any = from == nullptr || to == nullptr ? nullptr : Inputs::of_process())
-    any->taking(source, from);
-  Inputs* const inputs = to == nullptr ? nullptr : programs_inputs();
-  const bool may_replace = inputs == nullptr || inputs->replacing(folder, to);
-  if (inputs != nullptr && from != nullptr && inputs->confines_children()) {
-    report([&] {
-      inputs->first_main().renaming(name_of(source, from), name_of(folder, to), may_replace);
-    });
-  }
-  return remove_watched(source, from, [&] {
-    if (const auto spared = name_changes::renaming(source, from, folder, to))
-      return as_result(*spared);
-    if (may_replace) return pass_on(call);
-    pass_on([&] { unlinkat(source, from, 0); });
-    return 0;
-  });
-}
-
-template <class Call>
-int make_scratch(const char* pattern, Call call) {
-  const int outcome = pass_on(call);
-  if (outcome < 0) return outcome;
-  name_changes::made_scratch(pattern);
-  if (Inputs* const inputs = programs_inputs()) inputs->made_scratch(pattern);
-  return outcome;
-}
-
 int note_copy(int descriptor, int copy) {
-  if (Repeat* const repeat = Repeat::for_names()) repeat->opened(copy);
   if (Inputs* const inputs = copy < 0 ? nullptr : programs_inputs())
     inputs->duplicated(descriptor, copy);
   return copy;
@@ -309,7 +137,7 @@ void* start_thread(void* given) {
   const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(given));
   set_own_work(Work::kProgram);
   LeftOpen::inherit(start.placed);
-  call_filter::watch_programs_thread(start.inherits_filter);
+  fence::watch_reads(start.inherits_filter);
   return start.function(start.argument);
 }
 
@@ -325,6 +153,14 @@ FILE* stream_of(int /*file*/) {
 FILE* stream_of(FILE* file) {
   return file;
 }
+template <class File>
+File failure() {
+  if constexpr (std::is_pointer_v<File>)
+    return nullptr;
+  else
+    return -1;
+}
+
 int discard(int file) {
   close(file);
   return -1;
@@ -334,48 +170,23 @@ FILE* discard(FILE* file) {
   return nullptr;
 }
 
-[[gnu::alias("write")]] ssize_t our_write(int, const void*, std::size_t);
-
-thread_local bool is_in_fortran_open = false;
-thread_local const char* units_path = nullptr;
 /// Plus one. In a stripped program, one that began other than zero would seem a constant of main().
 thread_local int last_opened = 0;
 
-/// libgfortran and libstdc++ write by write(), writev() and ftruncate() alone. That helps unless
-/// the program or a sanitizer has defined its own.
-Opener plain_writer() {
-  static const bool is_ours = dlsym(RTLD_DEFAULT, "write") == reinterpret_cast<void*>(our_write);
-  return is_ours ? Opener::kShowsWrites : Opener::kOther;
-}
-/// So that no call of the program's sets that variable: see BELLOWS_OWN_DATA.
-[[maybe_unused]] const Opener kAskedEarly = plain_writer();
-
-Opener find_opener(const void* code) {
+bool is_in_library_that_keeps_places(const void* code) {
   Dl_info place{};
-  if (code == nullptr || dladdr(code, &place) == 0 || place.dli_fname == nullptr)
-    return Opener::kOther;
+  if (code == nullptr || dladdr(code, &place) == 0 || place.dli_fname == nullptr) return false;
   const std::string library = std::filesystem::path(place.dli_fname).filename();
   const auto is = [&](const char* name) { return library.starts_with(name); };
-  if (is("libhdf5") || is("libnetcdf") || is("libcfitsio")) return Opener::kKeepsPlaces;
-  return is("libgfortran") || is("libstdc++") ? plain_writer() : Opener::kOther;
+  return is("libhdf5") || is("libnetcdf") || is("libcfitsio");
 }
 
 /// The search is slow, and takes the loader's lock.
-Opener opener_of(const void* code) {
-  if (is_in_fortran_open) return plain_writer();
+bool keeps_places(const void* code) {
   thread_local const void* last = nullptr;
-  thread_local Opener found = Opener::kOther;
-  if (std::exchange(last, code) != code) found = find_opener(code);
+  thread_local bool found = false;
+  if (std::exchange(last, code) != code) found = is_in_library_that_keeps_places(code);
   return found;
-}
-
-/// Whatever takes a file's place is there already, and may be a link.
-int flags_for(const char* place, const char* path, int flags) {
-  return place == path ? flags : flags & ~(O_EXCL | O_NOFOLLOW);
-}
-std::string mode_for(const char* place, const char* path, std::string mode) {
-  if (place != path) std::erase(mode, 'x');
-  return mode;
 }
 
 /// `open` takes the path to open.
@@ -384,23 +195,28 @@ auto open_watched(int folder, const char* path, int flags, Open open,
                   const void* caller = nullptr) {
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return open(path);
-  const bool wants_more = (flags & (O_ACCMODE | O_CREAT | O_NOATIME)) != O_RDONLY;
-  const bool is_programs = inputs->is_in_main() || own_work() == Work::kProgram;
-  const Opener opener = is_programs ? pass_on([&] { return opener_of(caller); }) : Opener::kOther;
+  const bool only_reads = (flags & fence::kWritingFlags) == 0 || fence::MayOnlyRead::is_so();
   const char* const place =
-      name_changes::opening(folder, path, inputs->opening(folder, path, flags), flags, opener);
-  const auto call = [&] { return open(place); };
-  const bool is_answered = place == FirstMain::kNoFile;
-  auto file = only_writes(flags) || is_answered
-                  ? pass_on(call)
-                  : call_watched({folder, path, place, wants_more}, call);
+      only_reads && !only_writes(flags) ? inputs->kept().substitute(folder, path) : path;
+  // The fence judges an opening that may write, and must know it for the program's.
+  const bool may_write = (flags & fence::kWritingFlags) != 0;
+  // A copy is never written, not even in the process that has no fence.
+  if (may_write && place != path) {
+    errno = EROFS;
+    return failure<decltype(open(path))>();
+  }
+  auto file = may_write ? open(place)
+                        : call_watched({folder, path, place, (flags & O_NOATIME) != 0},
+                                       [&] { return open(place); });
   if (descriptor_of(file) < 0) {
-    if (!only_writes(flags) && !is_answered) inputs->could_not_open(folder, path, flags, errno);
-  } else if (!inputs->opened({folder, path, flags, descriptor_of(file), stream_of(file), opener})) {
+    if (!only_writes(flags)) inputs->could_not_open(folder, path, flags, errno);
+    return file;
+  }
+  const bool is_librarys = own_work() == Work::kProgram && keeps_places(caller);
+  if (!inputs->opened({folder, path, flags, descriptor_of(file), stream_of(file), is_librarys})) {
     file = discard(file);
     errno = ESTALE;
   }
-  if (Repeat* const repeat = Repeat::for_names()) repeat->opened(descriptor_of(file));
   last_opened = descriptor_of(file) + 1;
   return file;
 }
@@ -436,16 +252,15 @@ bool takes_mode(int flags) {
 #define BELLOWS_OPENS(suffix)                                                                      \
   BELLOWS_STANDS_IN(open##suffix, int, const char* path, int flags, ...) {                         \
     BELLOWS_TAKE_MODE;                                                                             \
-    if (units_path != nullptr && !Inside::flag()) path = units_path;                               \
     return open_watched(                                                                           \
         AT_FDCWD, path, flags,                                                                     \
-        [&](const char* at) { return next_open##suffix()(at, flags_for(at, path, flags), mode); }, \
+        [&](const char* at) { return next_open##suffix()(at, flags, mode); },                      \
         __builtin_return_address(0));                                                              \
   }                                                                                                \
   BELLOWS_STANDS_IN(openat##suffix, int, int folder, const char* path, int flags, ...) {           \
     BELLOWS_TAKE_MODE;                                                                             \
     return open_watched(folder, path, flags, [&](const char* at) {                                 \
-      return next_openat##suffix()(folder, at, flags_for(at, path, flags), mode);                  \
+      return next_openat##suffix()(folder, at, flags, mode);                                       \
     });                                                                                            \
   }                                                                                                \
   BELLOWS_STANDS_IN(__open##suffix##_2, int, const char* path, int flags) {                        \
@@ -462,31 +277,12 @@ bool takes_mode(int flags) {
   BELLOWS_ALWAYS_STANDS_IN(fopen##suffix, FILE*, const char* path, const char* mode) {             \
     return open_watched(                                                                           \
         AT_FDCWD, path, flags_of(mode),                                                            \
-        [&](const char* at) {                                                                      \
-          return next_fopen##suffix()(at, mode_for(at, path, mode).c_str());                       \
-        },                                                                                         \
+        [&](const char* at) { return next_fopen##suffix()(at, mode); },                            \
         __builtin_return_address(0));                                                              \
   }                                                                                                \
   BELLOWS_STANDS_IN(freopen##suffix, FILE*, const char* path, const char* mode, FILE* file) {      \
-    return reopen_watched(path, flags_of(mode), file, [&](const char* at) {                        \
-      return next_freopen##suffix()(at, mode_for(at, path, mode).c_str(), file);                   \
-    });                                                                                            \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(creat##suffix, int, const char* path, mode_t mode) {                           \
-    return open_watched(AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC,                              \
-                        [&](const char* at) { return next_creat##suffix()(at, mode); });           \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(mkstemp##suffix, int, char* pattern) {                                         \
-    return make_scratch(pattern, [&] { return next_mkstemp##suffix()(pattern); });                 \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(mkostemps##suffix, int, char* pattern, int tail, int flags) {                  \
-    return make_scratch(pattern, [&] { return next_mkostemps##suffix()(pattern, tail, flags); });  \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(mkostemp##suffix, int, char* pattern, int flags) {                             \
-    return make_scratch(pattern, [&] { return next_mkostemp##suffix()(pattern, flags); });         \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(mkstemps##suffix, int, char* pattern, int ending) {                            \
-    return make_scratch(pattern, [&] { return next_mkstemps##suffix()(pattern, ending); });        \
+    return reopen_watched(path, flags_of(mode), file,                                              \
+                          [&](const char* at) { return next_freopen##suffix()(at, mode, file); }); \
   }
 
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
@@ -518,7 +314,6 @@ BELLOWS_ASKS_AT(fstatat, void*)
 BELLOWS_ASKS_AT(fstatat64, void*)
 
 BELLOWS_STANDS_IN(statx, int, int folder, const char* path, int flags, unsigned wanted, void* to) {
-  // A copy in memory is reached through a link.
   return ask_watched(folder, path, to, [&](const char* at) {
     return next_statx()(folder, at, at == path ? flags : flags & ~AT_SYMLINK_NOFOLLOW, wanted, to);
   });
@@ -562,104 +357,6 @@ BELLOWS_STANDS_IN(__realpath_chk, char*, const char* path, char* to, std::size_t
   return bytes >= PATH_MAX ? stand_in_realpath(path, to) : next___realpath_chk()(path, to, bytes);
 }
 
-// A sanitizer calls these before any code that it watches can run.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-BELLOWS_STANDS_IN(mkdir, int, const char* path, mode_t mode) {
-  return make_watched(AT_FDCWD, path, /*target=*/nullptr, [&] { return next_mkdir()(path, mode); });
-}
-
-#define BELLOWS_MAPS(name)                                                                 \
-  BELLOWS_STANDS_IN(name, void*, void* at, std::size_t bytes, int rights, int flags,       \
-                    int descriptor, off_t from) {                                          \
-    if ((flags & MAP_ANONYMOUS) == 0)                                                      \
-      before_mapping(descriptor, (flags & MAP_SHARED) != 0 && (rights & PROT_WRITE) != 0); \
-    return next_##name()(at, bytes, rights, flags, descriptor, from);                      \
-  }
-BELLOWS_MAPS(mmap)
-BELLOWS_MAPS(mmap64)
-#endif
-
-BELLOWS_STANDS_IN(mkdtemp, char*, char* pattern) {
-  const auto make = [&] { return next_mkdtemp()(pattern) == nullptr ? -1 : 0; };
-  return make_scratch(pattern, make) == 0 ? pattern : nullptr;
-}
-
-// One who is told that a file is absent may touch it, and make it only if that fails.
-BELLOWS_STANDS_IN(utimensat, int, int folder, const char* path, const void* times, int flags) {
-  Inputs* const inputs = path == nullptr ? nullptr : programs_inputs();
-  const bool seems_absent = inputs != nullptr && inputs->asking(folder, path) == FirstMain::kNoFile;
-  if (const char* const draft = inputs == nullptr ? nullptr : name_changes::asking(folder, path))
-    return next_utimensat()(folder, draft, times, 0);
-  return next_utimensat()(folder, seems_absent ? FirstMain::kNoFile : path, times, flags);
-}
-
-BELLOWS_STANDS_IN(chmod, int, const char* path, mode_t mode) {
-  return name_changes::asking(AT_FDCWD, path) != nullptr ? 0 : next_chmod()(path, mode);
-}
-
-BELLOWS_STANDS_IN(mkdirat, int, int folder, const char* path, mode_t mode) {
-  return make_watched(folder, path, /*target=*/nullptr,
-                      [&] { return next_mkdirat()(folder, path, mode); });
-}
-
-BELLOWS_STANDS_IN(rename, int, const char* from, const char* to) {
-  return rename_watched(AT_FDCWD, from, AT_FDCWD, to, [&] { return next_rename()(from, to); });
-}
-
-BELLOWS_STANDS_IN(renameat, int, int source, const char* from, int folder, const char* to) {
-  return rename_watched(source, from, folder, to,
-                        [&] { return next_renameat()(source, from, folder, to); });
-}
-
-BELLOWS_STANDS_IN(renameat2, int, int source, const char* from, int folder, const char* to,
-                  unsigned flags) {
-  return rename_watched(source, from, folder, to,
-                        [&] { return next_renameat2()(source, from, folder, to, flags); });
-}
-
-BELLOWS_STANDS_IN(unlink, int, const char* path) {
-  return unlink_watched(AT_FDCWD, path, [&] { return next_unlink()(path); });
-}
-
-BELLOWS_STANDS_IN(remove, int, const char* path) {
-  return unlink_watched(AT_FDCWD, path, [&] { return next_remove()(path); });
-}
-
-BELLOWS_STANDS_IN(rmdir, int, const char* path) {
-  return unlink_watched(AT_FDCWD, path, [&] { return next_rmdir()(path); });
-}
-
-BELLOWS_STANDS_IN(unlinkat, int, int folder, const char* path, int flags) {
-  return unlink_watched(folder, path, [&] { return next_unlinkat()(folder, path, flags); });
-}
-
-BELLOWS_STANDS_IN(link, int, const char* from, const char* to) {
-  return make_watched(AT_FDCWD, to, from, [&] { return next_link()(from, to); });
-}
-
-BELLOWS_STANDS_IN(linkat, int, int source, const char* from, int folder, const char* to,
-                  int flags) {
-  return make_watched(folder, to, from,
-                      [&] { return next_linkat()(source, from, folder, to, flags); });
-}
-
-BELLOWS_STANDS_IN(symlinkat, int, const char* target, int folder, const char* path) {
-  const int outcome =
-      make_watched(folder, path, target, [&] { return next_symlinkat()(target, folder, path); });
-  Inputs* const inputs = outcome == 0 ? programs_inputs() : nullptr;
-  if (inputs != nullptr && inputs->is_in_main())
-    report([&] { inputs->first_main().linked(name_of(folder, path), target); });
-  return outcome;
-}
-
-BELLOWS_STANDS_IN(symlink, int, const char* target, const char* path) {
-  return stand_in_symlinkat(target, AT_FDCWD, path);
-}
-
-BELLOWS_STANDS_IN(mkfifo, int, const char* path, mode_t mode) {
-  return make_watched(AT_FDCWD, path, "/dev/null", [&] { return next_mkfifo()(path, mode); });
-}
-
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   before_reading_on(descriptor);
   return read_watched(descriptor, [&] { return next_read()(descriptor, to, bytes); });
@@ -679,7 +376,6 @@ BELLOWS_STANDS_IN(readv, ssize_t, int descriptor, const void* parts, int count) 
 #define BELLOWS_READS(suffix)                                                                    \
   BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes,         \
                     off_t from) {                                                                \
-    before_reading(descriptor);                                                                  \
     return read_watched(descriptor,                                                              \
                         [&] { return next_pread##suffix()(descriptor, to, bytes, from); });      \
   }                                                                                              \
@@ -690,7 +386,6 @@ BELLOWS_STANDS_IN(readv, ssize_t, int descriptor, const void* parts, int count) 
   }                                                                                              \
   BELLOWS_STANDS_IN(preadv##suffix, ssize_t, int descriptor, const void* parts, int count,       \
                     off_t from) {                                                                \
-    before_reading(descriptor);                                                                  \
     return read_watched(descriptor,                                                              \
                         [&] { return next_preadv##suffix()(descriptor, parts, count, from); });  \
   }                                                                                              \
@@ -701,53 +396,14 @@ BELLOWS_STANDS_IN(readv, ssize_t, int descriptor, const void* parts, int count) 
 BELLOWS_READS()
 BELLOWS_READS(64)
 
-BELLOWS_STANDS_IN(write, ssize_t, int descriptor, const void* from, std::size_t bytes) {
-  return write_watched(descriptor, one_part(from, bytes),
-                       [&] { return next_write()(descriptor, from, bytes); });
-}
-
-BELLOWS_STANDS_IN(writev, ssize_t, int descriptor, const void* parts, int count) {
-  return write_watched(descriptor, parts_of(parts, count),
-                       [&] { return next_writev()(descriptor, parts, count); });
-}
-
-#define BELLOWS_WRITES(suffix)                                                                     \
-  BELLOWS_STANDS_IN(pwrite##suffix, ssize_t, int descriptor, const void* from, std::size_t bytes,  \
-                    off_t at) {                                                                    \
-    return write_at_place(descriptor, one_part(from, bytes),                                       \
-                          [&](int file) { return next_pwrite##suffix()(file, from, bytes, at); }); \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(pwritev##suffix, ssize_t, int descriptor, const void* parts, int count,        \
-                    off_t at) {                                                                    \
-    return write_at_place(descriptor, parts_of(parts, count), [&](int file) {                      \
-      return next_pwritev##suffix()(file, parts, count, at);                                       \
-    });                                                                                            \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(truncate##suffix, int, const char* path, off_t size) {                         \
-    if (programs_inputs() == nullptr && !is_left_out(AT_FDCWD, path))                              \
-      return next_truncate##suffix()(path, size);                                                  \
-    const int file = stand_in_open(path, O_WRONLY | O_CLOEXEC | O_NONBLOCK);                       \
-    if (file < 0) return -1;                                                                       \
-    const int outcome = ftruncate(file, size);                                                     \
-    report([&] { close(file); });                                                                  \
-    return outcome;                                                                                \
-  }                                                                                                \
-  BELLOWS_STANDS_IN(ftruncate##suffix, int, int descriptor, off_t size) {                          \
-    return truncate_watched(descriptor, size,                                                      \
-                            [&] { return next_ftruncate##suffix()(descriptor, size); });           \
-  }
-
-BELLOWS_WRITES()
-BELLOWS_WRITES(64)
-
 BELLOWS_STANDS_IN(lseek, off_t, int descriptor, off_t offset, int whence) {
   return seek_watched(descriptor, offset, whence,
-                      [&](off_t by) { return next_lseek()(descriptor, by, whence); });
+                      [&] { return next_lseek()(descriptor, offset, whence); });
 }
 
 BELLOWS_STANDS_IN(lseek64, off_t, int descriptor, off_t offset, int whence) {
   return seek_watched(descriptor, offset, whence,
-                      [&](off_t by) { return next_lseek64()(descriptor, by, whence); });
+                      [&] { return next_lseek64()(descriptor, offset, whence); });
 }
 
 BELLOWS_STANDS_IN(dup, int, int descriptor) {
@@ -778,22 +434,12 @@ BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* 
                   void* (*function)(void*), void* argument) {
   Inputs* const inputs = programs_inputs();
   if (inputs == nullptr) return next_pthread_create()(thread, attributes, function, argument);
-  auto start = std::make_unique<ThreadStart>(
-      ThreadStart{function, argument, call_filter::is_installed_here()});
+  auto start =
+      std::make_unique<ThreadStart>(ThreadStart{function, argument, fence::watches_reads()});
   if (inputs->may_place()) report([&] { start->placed = inputs->left_open().placed(); });
   const int error = next_pthread_create()(thread, attributes, start_thread, start.get());
   if (error == 0) std::ignore = start.release();
   return error;
-}
-
-BELLOWS_STANDS_IN(system, int, const char* command) {
-  if (Inputs* const programs = programs_inputs()) programs->turns().note_change();
-  if (command == nullptr) return next_system()(command);
-  if (Inputs::leaves_out_closing_command() || is_left_out(AT_FDCWD, ".")) return 0;
-  return repeated_commands::system(command, [&] {
-    Inputs* const inputs = programs_inputs();
-    return inputs == nullptr ? next_system()(command) : inputs->run_command(command, next_system());
-  });
 }
 
 BELLOWS_STANDS_IN(dlclose, int, void* handle) {
@@ -806,30 +452,13 @@ BELLOWS_STANDS_IN(dlclose, int, void* handle) {
 }
 // NOLINTEND(bugprone-macro-parentheses, bugprone-reserved-identifier, cert-dcl50-cpp)
 
-void set_in_fortran_open(bool is_in, const char* path) {
-  units_path = path;
-  is_in_fortran_open = is_in;
-}
-
 int last_opened_descriptor() {
   return last_opened - 1;
 }
 
-bool is_write_swallowed(int descriptor) {
-  Inputs* const inputs = descriptor >= 0 && grid::own_call() ? Inputs::of_process() : nullptr;
-  if (inputs != nullptr && grid::repeat_watch != nullptr &&
-      (descriptor > STDERR_FILENO || pass_on([&] { return inputs->logs().has(descriptor); })))
-    inputs->turns().note_change();
-  if (inputs != nullptr && grid::repeat_watch != nullptr && inputs->logs().may_have(descriptor))
-    inputs->turns().note_output(descriptor);
-  const Repeat* const repeat = Repeat::for_writes();
-  return repeat != nullptr && repeat->swallows(descriptor);
-}
-
 Inputs* watched_inputs() {
-  link_child_calls();
+  link_process_calls();
   link_listing_calls();
-  link_print_calls();
   link_stream_calls();
   link_zlib_calls();
   return Inputs::of_process();

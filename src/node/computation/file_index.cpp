@@ -34,7 +34,6 @@ std::vector<fs::path> folders_of(const wire::Settings& settings) {
   for (const wire::Ingredient& input : settings.computation().ingredients()) {
     if (input.kind() == wire::Ingredient::INPUT) add(input.name());
   }
-  for (const std::string& output : settings.computation().outputs()) add(output);
   // Libraries look there for settings, as NetCDF does at its first call.
   if (const std::string home = variable("HOME"); !home.empty())
     folders.emplace_back(name_of(AT_FDCWD, home.c_str()));

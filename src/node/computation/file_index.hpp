@@ -23,8 +23,8 @@ Answer answer_of(const std::string& name);
 bool agrees(Answer answer, Answer at_create);
 
 /// What was there when the job was created. It has the names that main() looked for, and all that
-/// is in the job's folders: the working one, the home, and those of the arguments, inputs and
-/// outputs. Calls throw Error if JOB's disk fails.
+/// is in the job's folders: the working one, the home, and those of the arguments and inputs.
+/// Calls throw Error if JOB's disk fails.
 class FileIndex {
  public:
   /// Once, as the job is created.

@@ -94,28 +94,15 @@ std::string entry_of(const std::string& name) {
   return target_of(fs::path(name).parent_path()) / fs::path(name).filename();
 }
 
-std::string moved(const std::string& name, const std::string& from, const std::string& to) {
-  return name.starts_with(from + '/') ? to + name.substr(from.size()) : name;
-}
-
 std::string path_of(int descriptor) {
   return fmt::format("/proc/self/fd/{}", descriptor);
 }
 
-void reopen(int descriptor, const std::string& name) {
-  const int flags = fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND);
-  const int file = open(name.c_str(), flags | O_CREAT | O_CLOEXEC, 0666);
-  lseek(file, lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
-  dup3(file, descriptor, (fcntl(descriptor, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
-  close(file);
-}
-
 bool is_the_machines(const std::string& name) {
-  if (name.find("/bellows-draft-") != name.npos) return true;
   static const auto* const libc_folders = new std::vector(find_libc_folders());  // Never freed.
   const std::string plain = (name.starts_with("/var/run/") ? name.substr(4) : name) + "/";
   const auto holds_it = [&](std::string_view folder) { return plain.starts_with(folder); };
-  if (std::ranges::any_of(*libc_folders, holds_it)) return true;
+  if (std::ranges::any_of(*libc_folders, holds_it) || holds_it("/dev/shm/sem.")) return true;
   if (std::ranges::none_of(kMachineFolders, holds_it) ||
       std::ranges::any_of(kUsersFolders, holds_it))
     return false;

@@ -14,14 +14,8 @@ std::string name_of(int folder, const char* path);
 std::string target_of(const std::string& name);
 std::string entry_of(const std::string& name);
 
-/// What `name` is called once the folder `from` has become `to`.
-std::string moved(const std::string& name, const std::string& from, const std::string& to);
-
 /// A path that leads to whatever the descriptor has open.
 std::string path_of(int descriptor);
-
-/// Gives `descriptor` another file, with the same flags and position.
-void reopen(int descriptor, const std::string& name);
 
 /// Such as /proc, /etc and time zones. They describe the machine, and rightly differ between nodes.
 bool is_the_machines(const std::string& name);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <stdio_ext.h>
 #include <algorithm>
 #include <filesystem>
 #include <optional>
@@ -10,14 +11,14 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "base/environment.hpp"
 #include "grid/slip.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
-#include "node/computation/file_buffers.hpp"
+#include "node/computation/fence.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/main_files.hpp"
+#include "node/computation/private_folder.hpp"
 
 namespace bellows::node {
 namespace {
@@ -53,10 +54,6 @@ std::string explain_reading_on(const std::string& name) {
       name);
 }
 
-bool is_in_kernel() {
-  return grid::own_call()->tile.has_value();
-}
-
 }  // namespace
 
 InputWatch::InputWatch(Inputs& inputs, const std::shared_ptr<store::Disk>& job,
@@ -68,31 +65,29 @@ InputWatch::InputWatch(Inputs& inputs, const std::shared_ptr<store::Disk>& job,
       loadings_seen_(library_loadings()),
       libraries_(library_paths(inputs.closed_libraries())),
       files_(inputs.not_kept()) {
-  call_filter::start();
   const Inside inside;
   for (const auto& [name, version] : files_) watch(name, version);
 }
 
 void InputWatch::begin() {
-  if (is_in_kernel()) call_filter::begin_kernel();
+  // The first thread goes on to run the protocol, and to start the runtime's other threads.
+  if (!fence::watches_reads() && grid::own_call()->tile && gettid() != getpid())
+    fence::watch_reads();
 }
 
 void InputWatch::end() {
-  file_buffers::flush_touched();
-  Retries::end_call();
-  if (is_in_kernel()) call_filter::end_kernel();
+  if (__fpending(stdout) > 0) std::fflush(stdout);  // A node may be killed at any time.
+  fence::heed_children();
   const Inside inside;
-  inputs_.outputs().make_owed_marks();
   FileUses uses = inputs_.take_uses_by_call();
-  if (const auto changed = inputs_.kept().find_changed()) uses[*changed].has_spoilt_copy = true;
   // Whoever takes the threads' uses has cleared `is_at_ease_` before, so that is read later.
   if (!uses.empty() || inputs_.may_have_uses_by_threads() || inputs_.has_unreadable() ||
       library_loadings() != loadings_seen_ || !is_at_ease_ || has_watched_changed())
     check(std::move(uses));
 }
 
-void InputWatch::begin_iteration(Step first_step) {
-  inputs_.begin_iteration(first_step);
+void InputWatch::begin_iteration(Step /*first_step*/) {
+  inputs_.begin_iteration();
 }
 
 void InputWatch::check(FileUses uses) {
@@ -107,8 +102,6 @@ void InputWatch::check(FileUses uses) {
   loadings_seen_ = std::max<std::uint64_t>(loadings, loadings_seen_);
   for (auto file = pending_.begin(); file != pending_.end(); file = pending_.erase(file))
     judge(file->first, file->second);
-  if (call_filter::has_overflowed())
-    fail_for_breach("the program names too many files by bare system calls; use the C library's");
   look_at_watched();
   if (may_watch_too_many_ && !watched_.empty()) return;
   last_watched_ = std::make_shared<WatchedFiles>(watched_);
@@ -117,63 +110,38 @@ void InputWatch::check(FileUses uses) {
 }
 
 void InputWatch::judge(const std::string& name, const FileUse& use) {
-  if (use.is_the_originals) {
-    fail_for_breach(
-        fmt::format("this is a copy of {}, and its program would write over that job's {}; run "
-                    "`bellows amend` on it in a copy of the working folder, or in the same one if "
-                    "it is to take the original's place",
-                    variable(kOriginalVariable), name));
-  }
-  if (use.is_a_childs) {
-    fail_for_breach(fmt::format(
-        "a command that main() has left running writes {}, as it would on every node; wait for it "
-        "before run(), and let the program itself write what comes later",
-        name));
-  }
   if (is_exempt(input_named(name), settings_)) return;
-  if (use.is_stray) {
-    fail_for_breach(fmt::format(
-        "the program writes {0}, since only an earlier process has opened that unit; open it "
-        "before run(), or whenever it is not open, or pass `--unchecked {0}`",
-        name));
-  }
-  if (use.is_misplaced) {
-    fail_for_breach(fmt::format(
-        "the program writes {0} at a place that differs between nodes, which would spoil it; only "
-        "add to its end, or seek before every write, or pass `--unchecked {0}`",
-        name));
-  }
+  if (use.is_left_open || is_scratch(name)) return judge_scratch(name, use);
   if (const Ingredient* const input = find_input(name, settings_.computation()))
     return judge_input(*input, use);
-  if (use.is_read_on && name.starts_with(kPipePrefix)) fail_for_breach(explain_reading_on(name));
-  if (use.is_made && use.is_removed) return;  // A scratch file.
-  if (use.is_too_late) {
-    fail_for_breach(fmt::format(
-        "the loop has run ahead to a renaming or a command before kernels wrote {0}; write it in a "
-        "phase of its own or one with a reduction, or pass `--unchecked {0}` if the loop does not "
-        "use it",
-        name));
-  }
   if (is_installed(name)) {
     if (use.read && *use.read != kAbsent) take_file(name, *use.read);
   } else if (use.read) {
-    fail_for_breach(
-        use.is_written || (!use.opened_both_ways && is_output(inputs_, name, settings_))
-            ? explain_mixed_use(name)
-            : explain_undeclared("reads", name, "open it in main() too, for reading only", name));
-  } else if (use.is_listed && !is_output(inputs_, name, settings_)) {
-    fail_for_breach(explain_undeclared("lists", name, "do that in main()", name));
+    fail_for_breach(explain_undeclared("reads", name, "open it in main() too", name));
+  } else if (use.is_listed && inputs_.listings().lacks(name)) {
+    if (!is_exempt(input_named(name + '/'), settings_))
+      fail_for_breach(explain_undeclared("lists", name, "do that in main() too", name));
   } else {
-    for (const Answer answer : use.answers) judge_answer(name, answer, use);
+    for (const Answer answer : use.answers) judge_answer(name, answer);
   }
+}
+
+/// Another process may make the next call, and has other scratch.
+void InputWatch::judge_scratch(const std::string& name, const FileUse& use) {
+  const bool is_mains = inputs_.is_mains_scratch(name);
+  if (is_mains && use.is_read_on) fail_for_breach(explain_reading_on(name));
+  const auto is_file = [](Answer answer) { return answer != kNotFound && answer != kFoundFolder; };
+  const bool has_met = use.is_listed || std::ranges::any_of(use.answers, is_file);
+  if (!use.is_left_open && !(is_mains ? use.is_changed : use.read || (has_met && !use.is_made)))
+    return;
+  fail_for_breach(fmt::format(
+      "the program uses the scratch file {} from one call to the next, which no save holds; let "
+      "each call make and close its own, and keep what lasts in the globals or a field",
+      name));
 }
 
 void InputWatch::judge_input(const Ingredient& input, const FileUse& use) {
   const std::string& name = input.name();
-  // The original of a kept input may be written, as long as nothing reads the copy afterwards.
-  const bool may_read = use.read || !input.kept();
-  if (use.has_spoilt_copy || (may_read && (use.is_written || inputs_.outputs().has(name))))
-    fail_for_breach(explain_mixed_use(name));
   if (use.is_read_on) fail_for_breach(explain_reading_on(name));
   const auto is_as_then = [&](Answer answer) { return agrees(answer, input.size()); };
   if (!std::ranges::all_of(use.answers, is_as_then)) fail(input, kChangedSinceCreate);
@@ -185,14 +153,9 @@ void InputWatch::judge_input(const Ingredient& input, const FileUse& use) {
 }
 
 /// Each name has at most one answer that is allowed, so no two calls can go on from different ones.
-void InputWatch::judge_answer(const std::string& name, Answer answer, const FileUse& use) {
-  // To open a log, or to remove it, takes a look at it first.
-  const bool is_handled = answer != kNotFound && (use.opened_both_ways || use.is_removed);
+void InputWatch::judge_answer(const std::string& name, Answer answer) {
   const std::optional<Answer> at_create = index_.find(name);
-  const bool is_allowed = is_handled  ? at_create != kNotFound
-                          : at_create ? agrees(answer, *at_create)
-                                      : answer == kFoundFolder;
-  if (is_allowed || is_output(inputs_, name, settings_)) return;
+  if (at_create ? agrees(answer, *at_create) : answer == kFoundFolder) return;
   if (!at_create) fail_for_breach(explain_undeclared("looks for", name, "do that in main()", name));
   fail_for_breach(fmt::format(
       "the program looks for {0}, which has changed, come or gone since the job was created, so "
@@ -271,7 +234,7 @@ void InputWatch::watch(const std::string& name, const Version& version) {
 std::map<std::string, Version> InputWatch::changed_among(const WatchedFiles& files) {
   std::map<std::string, Version> changed;
   for (const auto& [name, file] : files) {
-    const auto now = call_filter::status_of(name);
+    const auto now = fence::status_of(name);
     if (now && now->st_ino == file.inode && version_of(*now) != file.version)
       changed.emplace(name, version_of(*now));
   }

@@ -22,7 +22,8 @@ namespace bellows::node {
 
 /// Enforces the rule for files after run(). A kernel, the loop or a thread of the program may
 ///  - read the job's inputs, while they are unchanged;
-///  - write, and ask whether what the program writes exists;
+///  - list the folders that main() has listed;
+///  - use scratch that the same call has made, and read what main() has left there;
 ///  - ask for a name in the FileIndex, while the answer is as it was;
 ///  - use the machine's own files, and those that are named with --unchecked;
 ///  - read the system's installed files, and load more parts of the job's libraries. The first node
@@ -55,7 +56,8 @@ class InputWatch final : public grid::CallWatch {
   void check(FileUses uses);
   void judge(const std::string& name, const FileUse& use);
   void judge_input(const wire::Ingredient& input, const FileUse& use);
-  void judge_answer(const std::string& name, Answer answer, const FileUse& use);
+  void judge_scratch(const std::string& name, const FileUse& use);
+  void judge_answer(const std::string& name, Answer answer);
   bool is_part_of_known_library(const std::string& path) const;
   void take_libraries();
   void take_file(const std::string& name, const Version& opened);

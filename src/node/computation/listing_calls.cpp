@@ -5,26 +5,30 @@
 #include <ftw.h>
 #include <glob.h>
 
+#include <algorithm>
+#include <cstring>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "node/computation/file_calls.hpp"
-#include "node/computation/name_changes.hpp"
 #include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
 namespace {
 
-void before_listing(int folder, const char* path) {
-  name_changes::listing(folder, path);
-  if (Inputs* const inputs = programs_inputs()) inputs->listing(folder, path);
+void before_walking(const char* path) {
+  if (Inputs* const inputs = programs_inputs()) inputs->walking(path);
 }
 
 /// Only `errno` tells an error from the end of the folder.
 template <class Read>
 void* read_entry(DIR* folder, Read read) {
   if (own_work() == Work::kRuntime) return read();
+  if (Inputs* const inputs = Inputs::of_process()) {
+    if (const auto kept = inputs->next_entry(dirfd(folder))) return const_cast<void*>(*kept);
+  }
   const int before = errno;
-  before_listing(dirfd(folder), "");
   void* entry = nullptr;
   const int outcome = read_watched(dirfd(folder), [&] {
     errno = 0;
@@ -33,6 +37,28 @@ void* read_entry(DIR* folder, Read read) {
   });
   if (outcome == 0) errno = before;
   return entry;
+}
+
+using Pick = int(const dirent*);
+using Order = int(const dirent**, const dirent**);
+
+/// The library's own scandir() would pass readdir() by.
+int scan(const char* path, dirent*** to, Pick* pick, Order* order) {
+  DIR* const folder = opendir(path);
+  if (folder == nullptr) return -1;
+  std::vector<const dirent*> found;
+  while (const dirent* const entry = readdir(folder)) {
+    if (pick != nullptr && pick(entry) == 0) continue;
+    void* const copy = std::memcpy(std::malloc(entry->d_reclen), entry, entry->d_reclen);
+    found.push_back(static_cast<dirent*>(copy));
+  }
+  closedir(folder);  // An error has been reported, and this process is no longer trusted.
+  if (order != nullptr)
+    std::ranges::stable_sort(found,
+                             [&](auto* one, auto* other) { return order(&one, &other) < 0; });
+  *to = static_cast<dirent**>(std::calloc(found.size() + 1, sizeof(dirent*)));
+  std::ranges::copy(found, const_cast<const dirent**>(*to));
+  return static_cast<int>(found.size());
 }
 
 /// As in the library's own glob(), the question is about the original, and is not put on record.
@@ -68,7 +94,7 @@ class Walk {
 
   Walk(const char* root, Visit* visit)
       : root_{AT_FDCWD, root, root}, visit_(visit), outer_(std::exchange(innermost, this)) {
-    before_listing(AT_FDCWD, root);
+    before_walking(root);
     errno = 0;
   }
   Walk(const Walk&) = delete;
@@ -81,6 +107,7 @@ class Walk {
   static int visit(Args... args) {
     Walk& walk = *innermost;
     walk.heed_error();
+    before_walking(std::get<0>(std::tie(args...)));
     walk.is_stopped_ = true;  // If it throws.
     const int outcome = walk.visit_(args...);
     walk.is_stopped_ = outcome != 0;
@@ -109,7 +136,6 @@ using NewWalk = Walk<const char*, const void*, int, void*>;
 }  // namespace
 
 BELLOWS_STANDS_IN(opendir, DIR*, const char* path) {
-  name_changes::asking(AT_FDCWD, path);
   DIR* const folder = call_watched({AT_FDCWD, path, path}, [&] { return next_opendir()(path); });
   if (Inputs* const inputs = programs_inputs()) inputs->asked(AT_FDCWD, path, folder != nullptr);
   return folder;
@@ -120,10 +146,10 @@ BELLOWS_STANDS_IN(opendir, DIR*, const char* path) {
   BELLOWS_STANDS_IN(readdir##suffix, void*, DIR* folder) {                                       \
     return read_entry(folder, [&] { return next_readdir##suffix()(folder); });                   \
   }                                                                                              \
-  BELLOWS_STANDS_IN(scandir##suffix, int, const char* path, void* to, void* pick, void* order) { \
-    before_listing(AT_FDCWD, path);                                                              \
-    return call_watched({AT_FDCWD, path, path},                                                  \
-                        [&] { return next_scandir##suffix()(path, to, pick, order); });          \
+  BELLOWS_STANDS_IN(scandir##suffix, int, const char* path, dirent*** to, Pick* pick,            \
+                    Order* order) {                                                              \
+    return programs_inputs() != nullptr ? scan(path, to, pick, order)                            \
+                                        : next_scandir##suffix()(path, to, pick, order);         \
   }                                                                                              \
   BELLOWS_STANDS_IN(glob##suffix, int, const char* pattern, int flags, void* warn, glob_t* to) { \
     return glob_watched(flags, to,                                                               \

@@ -12,9 +12,8 @@ namespace bellows::node {
 /// Where the name of a kept input led when the job was created. The copy cannot tell, and a program
 /// may look for further files beside the original, as HDF5 does for a virtual dataset.
 struct RealName {
-  std::string path;         ///< As realpath() gave it.
-  std::string link;         ///< Its text, if the name itself was a link.
-  bool is_private = false;  ///< As the ingredient is. That is needed before the settings are read.
+  std::string path;  ///< As realpath() gave it.
+  std::string link;  ///< Its text, if the name itself was a link.
 };
 
 /// Once, as the job is created. Throws Error.

@@ -19,6 +19,7 @@
 #include <csignal>
 #include <cstddef>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <memory>
@@ -42,6 +43,9 @@ constexpr std::array kHarmlessCalls{
     SYS_madvise, SYS_exit_group, SYS_gettid, SYS_getpid, SYS_sched_getaffinity};
 /// These must succeed, or a program that checks its log would take another course.
 constexpr std::array kPrintingCalls{SYS_write, SYS_writev};
+
+constexpr std::size_t kRefusalBytes = 2048;
+[[BELLOWS_OWN_DATA]] char* refusal_goes_to = nullptr;
 
 constexpr int kCrashed = 128 + SIGSEGV;
 
@@ -141,6 +145,7 @@ void confine(Seconds limit, const void* answer, const std::optional<Sight>& sigh
   limit_time(limit);
   if (!lead_descriptors_nowhere() || !protect_shared_memory(answer)) end_copy();
   if (sight) return fake_output(*sight);
+  fence::divert([](int, siginfo_t*, void*) { end_copy(); });
   Filter filter;
   filter.answer(SYS_clock_gettime, SCMP_ACT_ALLOW);
   if (!filter.install()) end_copy();
@@ -174,7 +179,13 @@ void leave_on_signals() {
   prctl(PR_SET_DUMPABLE, 0);
   struct sigaction action{};
   action.sa_handler = end_copy;
-  for (int number = 1; number < SIGRTMIN; ++number) sigaction(number, &action, nullptr);
+  for (int number = 1; number < SIGRTMIN; ++number) {
+    if (number != SIGSYS) sigaction(number, &action, nullptr);
+  }
+  fence::end_copy_by([](const char* line) {
+    if (refusal_goes_to != nullptr) std::strncpy(refusal_goes_to, line, kRefusalBytes - 1);
+    end_copy();
+  });
   // A sanitizer may put off a handler for as long as the code spins.
   for (const int timer : {SIGPROF, SIGALRM}) std::signal(timer, SIG_DFL);
   sigprocmask(SIG_SETMASK, &action.sa_mask, nullptr);
@@ -204,12 +215,12 @@ void fake_output(const Sight& sight) {
         SYS_getrandom,    SYS_sched_yield,  SYS_preadv2,     SYS_close, SYS_readlink,
         SYS_pwritev,      SYS_memfd_create, SYS_exit,        SYS_rseq,  SYS_set_robust_list})
     filter.answer(call, SCMP_ACT_ALLOW);
-  for (const int call : {SYS_ftruncate, SYS_fallocate, SYS_fadvise64, SYS_fsync, SYS_fdatasync,
-                         SYS_flock, SYS_fchmod, SYS_chmod, SYS_utimensat})
+  for (const int call :
+       {SYS_ftruncate, SYS_fallocate, SYS_fadvise64, SYS_fsync, SYS_fdatasync, SYS_flock})
     filter.answer(call, Filter::kFake);
   for (const int call : {SYS_futex, SYS_clock_nanosleep})
     filter.allow_if(call, {4, SCMP_CMP_EQ, kVetted, 0});
-  filter.allow_if(SYS_open, {1, SCMP_CMP_MASKED_EQ, faked_world::kWritingFlags, 0});
+  filter.allow_if(SYS_open, {1, SCMP_CMP_MASKED_EQ, fence::kWritingFlags, 0});
   if (sight.may_measure) {
     allow_asking(SYS_lseek);
     if (sight.may_roam())
@@ -236,6 +247,7 @@ struct Sandbox::Answer {
   std::array<std::uint64_t, kMaxWords> words{};
   std::size_t count = 0;
   std::atomic<bool> is_whole = false;
+  std::array<char, kRefusalBytes> refusal{};
 };
 
 Sandbox::Sandbox(Seconds limit, const std::optional<Sight>& sight) {
@@ -244,7 +256,9 @@ Sandbox::Sandbox(Seconds limit, const std::optional<Sight>& sight) {
   if (pages == MAP_FAILED) return;
   answer_ = new (pages) Answer;
   child_ = fork();
-  if (is_inside()) confine(limit, answer_, sight);
+  if (!is_inside()) return;
+  refusal_goes_to = answer_->refusal.data();
+  confine(limit, answer_, sight);
 }
 
 Sandbox::~Sandbox() {
@@ -273,6 +287,10 @@ std::optional<Words> Sandbox::wait(Seconds patience) {
   if (answer_ == nullptr || !answer_->is_whole) return std::nullopt;
   const auto* const first = answer_->words.data();
   return Words(first, first + std::min(answer_->count, kMaxWords));
+}
+
+std::string Sandbox::refusal() const {
+  return answer_ == nullptr ? "" : answer_->refusal.data();
 }
 
 std::optional<Words> run_in_sandbox(const std::function<Words()>& code, Seconds limit,

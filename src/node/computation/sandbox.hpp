@@ -35,6 +35,8 @@ class Sandbox {
   std::optional<Words> wait(Seconds patience);
   /// After that: whether it ended at a bad address, or in a trap of its arithmetic.
   bool has_crashed() const { return has_crashed_; }
+  /// And the line with which the fence has stopped it, or an empty one.
+  std::string refusal() const;
 
  private:
   struct Answer;

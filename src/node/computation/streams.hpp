@@ -1,9 +1,6 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <atomic>
-#include <cstdint>
 #include <cstdio>
 #include <functional>
 #include <map>
@@ -15,38 +12,26 @@
 
 namespace bellows::node {
 
-/// The program's open FILEs that can be read. The C library's own reads and writes reach no
-/// stand-in, so a stream's state has to tell of them. That lasts until the stream is moved, cleared
-/// or closed, and C demands a move between a read and a write. Thread-safe.
+/// The FILEs that the program has open for reading. The C library's own reads reach no stand-in, so
+/// only a stream's flag tells that one has failed. That lasts until the stream is moved, cleared or
+/// closed. Thread-safe.
 class Streams {
  public:
-  enum class Event : std::uint8_t { kRead, kWritten, kFailed };
-  struct Stream {
-    FILE* file;
-    std::string name;
-    bool is_writable;
-    off_t position = 0;                  ///< When it was added.
-    std::optional<Event> reported = {};  ///< The last since then.
-    bool may_have_been_read = false;     ///< Whatever its position says.
-  };
-  using Report = std::function<void(const Stream&, Event)>;
+  using Report = std::function<void(const std::string& name)>;
+  explicit Streams(Report failed) : failed_(std::move(failed)) {}
 
-  explicit Streams(Report report) : report_(std::move(report)) {}
-
-  void add(Stream stream);
-  /// Reports on a stream that is about to lose its state, and gives it up.
-  std::optional<Stream> take(FILE* file);
-  /// The descriptor is used directly, as C++'s streams do, so its stream has nothing to tell.
-  void bypassed(int descriptor);
-  /// Its file may be read through memory, though the stream does not move.
-  void mapped(int descriptor);
+  void add(FILE* file, std::string name);
+  /// Reports on a stream that is about to lose its flag, forgets it, and gives its name.
+  std::optional<std::string> take(FILE* file);
   void report_all();
 
  private:
-  void report(Stream& stream) const;
-  std::optional<Stream> extract(int descriptor);
+  struct Stream {
+    FILE* file;
+    std::string name;
+  };
 
-  const Report report_;
+  const Report failed_;
   DescriptorHint hint_;
   std::atomic<bool> is_empty_ = true;
   std::mutex mutex_;

@@ -2,11 +2,9 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
 #include <array>
 #include <ctime>
 
-#include "base/clock.hpp"
 #include "base/hash.hpp"
 #include "node/computation/mapped_file.hpp"
 
@@ -17,23 +15,6 @@ constexpr std::int64_t kBillion = 1'000'000'000;
 
 std::int64_t nanoseconds(const timespec& time) {
   return time.tv_sec * kBillion + time.tv_nsec;
-}
-
-std::int64_t now_ns(clockid_t clock) {
-  timespec now{};
-  clock_gettime(clock, &now);
-  return nanoseconds(now);
-}
-
-// Linux stamps a file by either clock, and the coarse one can be more than a tick behind.
-std::int64_t wait_for_next(std::int64_t unit_ns) {
-  const auto upcoming = [&] { return (now_ns(CLOCK_REALTIME) / unit_ns + 1) * unit_ns; };
-  std::int64_t next = upcoming();
-  while (file_time_ns() < next) {
-    sleep_for(0.001);
-    next = std::min(next, upcoming());  // The clock may be set back.
-  }
-  return next;
 }
 
 }  // namespace
@@ -69,19 +50,6 @@ std::uint64_t hash_of_input(std::string_view bytes, bool is_whole) {
 std::uint64_t hash_of_file(const std::string& path) {
   const MappedFile file(path);
   return hash_of_input(file.bytes(), file.bytes().size() <= kMaxKeptFileBytes);
-}
-
-std::int64_t file_time_ns() {
-  return now_ns(CLOCK_REALTIME_COARSE);
-}
-
-std::int64_t next_file_time_ns() {
-  struct stat here{};
-  return wait_for_next(stat(".", &here) == 0 && here.st_ctim.tv_nsec == 0 ? kBillion : 1);
-}
-
-std::int64_t next_tick_ns() {
-  return wait_for_next(1);
 }
 
 }  // namespace bellows::node

@@ -36,12 +36,4 @@ inline constexpr std::uint64_t kMaxKeptFileBytes = std::uint64_t{64} << 20;
 /// That, for a file that may or may not come to be kept. Throws Error.
 std::uint64_t hash_of_file(const std::string& path);
 
-/// No change from now on gets an earlier time. One of the last few milliseconds may have a later.
-std::int64_t file_time_ns();
-/// Waits for a time that is also later than that of every change so far. That takes a few
-/// milliseconds, or up to a second if the working folder's file system keeps only whole ones.
-std::int64_t next_file_time_ns();
-/// As that, for a running job: it never waits for a whole second.
-std::int64_t next_tick_ns();
-
 }  // namespace bellows::node

@@ -1,7 +1,6 @@
 // Stand-ins for zlib's reads and seeks, which it mostly serves from a buffer: see file_calls.cpp
 // and LeftOpen.
 
-#include <cstring>
 #include <map>
 #include <mutex>
 
@@ -28,12 +27,6 @@ void* note_opened(void* file, int descriptor) {
   return known().files[descriptor] = file;
 }
 
-void* note_opened(void* file, const char* path, const char* mode) {
-  Inputs* const inputs = file == nullptr ? nullptr : programs_inputs();
-  if (inputs != nullptr && std::strchr(mode, 'r') == nullptr) inputs->compressing(path);
-  return note_opened(file, last_opened_descriptor());
-}
-
 void before(void (LeftOpen::*use)(int), void* file) {
   Inputs* const inputs = programs_inputs();
   if (inputs == nullptr || !inputs->may_place()) return;
@@ -47,7 +40,8 @@ void before(void (LeftOpen::*use)(int), void* file) {
 
 #define BELLOWS_OPENS_AND_SEEKS(suffix)                                            \
   BELLOWS_STANDS_IN(gzopen##suffix, void*, const char* path, const char* mode) {   \
-    return note_opened(next_gzopen##suffix()(path, mode), path, mode);             \
+    void* const file = next_gzopen##suffix()(path, mode);                          \
+    return note_opened(file, last_opened_descriptor());                            \
   }                                                                                \
   BELLOWS_STANDS_IN(gzseek##suffix, off_t, void* file, off_t offset, int whence) { \
     if (whence == SEEK_SET) before(&LeftOpen::placing, file);                      \

@@ -475,31 +475,17 @@ bool StateGuard::kernel_differs_for_good(const Call& call, const Results& theirs
          ask_new_copy(call, with_setters, {.may_measure = is_in_values}) == theirs;
 }
 
-// It is, if the copy has seen nothing which could have been otherwise for this process, or decides
-// the same however that was. One that throws has not been told what this process was.
+// It is, if the copy has seen nothing which could have been otherwise for this process.
 bool StateGuard::is_proof(const Call& call, const Results& theirs, bool with_setters) const {
   const bool is_in_values = theirs.values != call.results.values;
   const auto agrees = [&](const Results& results) {
     return is_in_values ? results.values == theirs.values : results == theirs;
   };
-  Sight narrow{.may_measure = is_in_values,
-               .may_read_clock = is_in_values,
-               .files_unchanged_since = call.iterations_start};
-  for (unsigned guesses = 0; narrow.noes < 1U << guesses; ++narrow.noes) {
-    const auto followed = follow_in_new_copy(call, with_setters, narrow);
-    if (!followed) return false;
-    if (!agrees(followed->results) && (narrow.noes == 0 || followed->results != Results{}))
-      return false;
-    guesses = std::max(guesses, followed->guesses);
-  }
-  narrow.noes = 0;
-  // An output may have failed here, which it never does in a copy.
-  const auto minds = [&](Sight::Failing failing) {
-    narrow.failing = failing;
-    const std::optional<Results> results = ask_new_copy(call, with_setters, narrow);
-    return results && results != Results{} && !agrees(*results);
-  };
-  return !minds(Sight::Failing::kOpening) && !minds(Sight::Failing::kWriting);
+  const Sight narrow{.may_measure = is_in_values,
+                     .may_read_clock = is_in_values,
+                     .files_unchanged_since = call.iterations_start};
+  const std::optional<Results> results = ask_new_copy(call, with_setters, narrow);
+  return results && agrees(*results);
 }
 
 // Failing a proof, copies must take sides by whether they have what the loop has set.

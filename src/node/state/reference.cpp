@@ -15,7 +15,7 @@
 #include "grid/check/frozen_input.hpp"
 #include "grid/check/rehearsal.hpp"
 #include "grid/drafts.hpp"
-#include "grid/repeat_watch.hpp"
+#include "grid/in_copy.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/edges.hpp"
 #include "grid/tile/normal_form.hpp"
@@ -231,7 +231,6 @@ Results Reference::repeat_kernel(FunctionId kernel, const Bytes& input) const tr
 }
 
 Results Reference::repeat_here(FunctionId kernel, const Bytes& input) const try {
-  const grid::InRepeat in_repeat;
   const grid::Findings found = grid::run_check([&] {
     const Results results = repeat_kernel(kernel, input);
     return grid::Findings{results.values, results.lines};
@@ -260,7 +259,7 @@ std::optional<Reference::Followed> Reference::follow(const Copy& copy, const Que
   const std::optional<Bytes> answer = copy->ask(head_of(Subject::kFollow, question), input);
   if (!answer) return std::nullopt;
   std::string_view rest = *answer;
-  Followed followed{take<Results>(rest), take<unsigned>(rest), std::nullopt};
+  Followed followed{take<Results>(rest), std::nullopt};
   if (!rest.empty()) followed.footprint = {take<Seconds>(rest), take_list<Patch>(rest)};
   return followed;
 }
@@ -328,7 +327,6 @@ Bytes Reference::follow_in_copy(const Question& question, const Bytes& input) {
   spent_following_ -= processor_time();
   put(answer, repeat_decision(input, true));
   spent_following_ += processor_time();
-  put(answer, faked_world::guesses());
   if (!question.wants_footprint || !can_rewind()) return answer;
   if (const auto patches = changed_memory()) {
     put(answer, spent_following_);
@@ -381,7 +379,6 @@ Bytes Reference::answer(std::string_view head, const Bytes& input) {
     put_list(answer, set);
   }
   limit_time(0);
-  faked_world::end_if_misled();
   return answer;
 }
 

@@ -67,7 +67,6 @@ class Reference {
 
   struct Followed {
     Results results;
-    unsigned guesses = 0;  ///< See Sight::noes.
     std::optional<Footprint> footprint;
   };
 

@@ -24,6 +24,7 @@
 #include <utility>
 
 #include "base/own_data.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/computation/sandbox.hpp"
 
 namespace bellows::node {
@@ -50,9 +51,8 @@ constexpr std::array kAllowedCalls{
     SYS_fstat,     SYS_newfstatat, SYS_statx,     SYS_access,       SYS_faccessat,
     SYS_ioctl,     SYS_exit_group, SYS_getcwd,    SYS_readlink,     SYS_sched_getaffinity};
 /// They give zero. From brk() that is a refusal, so malloc() turns to mmap().
-constexpr std::array kFakedCalls{SYS_brk,    SYS_munmap,         SYS_mprotect,        SYS_fdatasync,
-                                 SYS_fsync,  SYS_rt_sigprocmask, SYS_clock_nanosleep, SYS_ftruncate,
-                                 SYS_rename, SYS_mkdir,          SYS_unlink,          SYS_link};
+constexpr std::array kFakedCalls{SYS_brk,   SYS_munmap,         SYS_mprotect,        SYS_fdatasync,
+                                 SYS_fsync, SYS_rt_sigprocmask, SYS_clock_nanosleep, SYS_ftruncate};
 
 struct Range {
   Address begin;
@@ -144,7 +144,7 @@ void on_trapped_call(int /*signal*/, siginfo_t* info, void* context) {
   } else if (call == SYS_mremap || call == SYS_madvise) {
     all[REG_RAX] = -EINVAL;
   } else if (call == SYS_openat && (all[REG_RDX] & O_CREAT) == 0) {
-    end_unless(faked_world::is_runtimes(reinterpret_cast<const char*>(all[REG_RSI])));
+    end_unless(is_draft(reinterpret_cast<const char*>(all[REG_RSI])));
     all[REG_RAX] = -ENOENT;
   } else if (call == SYS_openat) {
     const int nth = std::countr_one(open_outputs);
@@ -227,8 +227,7 @@ void take_signals() {
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   action.sa_sigaction = on_fault;
   sigaction(SIGSEGV, &action, nullptr);
-  action.sa_sigaction = on_trapped_call;
-  sigaction(SIGSYS, &action, nullptr);
+  fence::divert(on_trapped_call, SA_ONSTACK);
 }
 
 /// Linux notes there which core the thread is on, and kills it if that fails.

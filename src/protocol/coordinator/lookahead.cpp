@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "grid/repeat_watch.hpp"
 #include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
@@ -13,12 +12,6 @@ namespace {
 /// If not, the coordinator has to act on it, and so there is a barrier.
 bool is_routine(const grid::Decision& decision) {
   return decision.phase && decision.output.empty() && decision.snapshots.empty();
-}
-
-bool must_be_awaited(const grid::Engine& engine, std::uint32_t phase) {
-  grid::RepeatWatch* const watch = grid::repeat_watch;
-  return engine.has_reductions(phase) ||
-         (watch != nullptr && watch->writes_files(engine.phase_name(phase)));
 }
 
 }  // namespace
@@ -69,7 +62,7 @@ void Lookahead::look_ahead(const grid::Engine& engine, Step step, const grid::De
   for (std::size_t ahead = 0; ahead < limits.steps && last->phase; last = &early_[ahead++]) {
     const std::uint32_t phase = *last->phase;
     length += time_of(phase);
-    if (length >= limits.length || must_be_awaited(engine, phase)) return;
+    if (length >= limits.length || engine.has_reductions(phase)) return;
     if (ahead > 0 && !fits(*last, limits)) return;
     if (ahead < early_.size()) continue;
     try {

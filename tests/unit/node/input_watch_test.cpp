@@ -12,6 +12,7 @@
 #include <csignal>
 #include <thread>
 
+#include "node/computation/fence.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "support/temp_folder.hpp"
 
@@ -51,7 +52,7 @@ class Watching {
   std::optional<InputWatch> watch_;
 };
 
-thread_local std::function<void(long folder)> on_look;
+thread_local std::function<void(long sixth)> on_look;
 thread_local const Watching* trapped = nullptr;
 /// As a fifth argument, which the system ignores, it lets a stat() past the trap.
 constexpr long kPass = 0x5a55'1234'5678;
@@ -63,13 +64,13 @@ long bare_stat(long folder, const char* path, void* status, long flags) {
 void on_trap(int /*signal*/, siginfo_t* /*info*/, void* context) {
   auto& registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const auto* const path = reinterpret_cast<const char*>(registers[REG_RSI]);
-  if (path == trapped->input()) on_look(registers[REG_RDI]);
+  if (path == trapped->input()) on_look(registers[REG_R9]);
   registers[REG_RAX] = bare_stat(registers[REG_RDI], path,
                                  reinterpret_cast<void*>(registers[REG_RDX]), registers[REG_R10]);
 }
 
 /// Runs a kernel on this thread, which cannot be used for anything else afterwards. `look` is
-/// called from within each stat() of the input, with that system call's first argument.
+/// called from within each stat() of the input, with that system call's sixth argument.
 void run_trapped_kernel(Watching& watching, std::function<void(long)> look) {
   on_look = std::move(look);
   trapped = &watching;
@@ -103,7 +104,7 @@ TEST(InputWatch, AKernelCanEndWhileAnotherThreadIsLookingAtTheInput) {
     std::atomic<bool> is_looking = false;
     std::atomic<bool> has_other_ended = false;
     const std::jthread slow([&] {
-      run_trapped_kernel(watching, [&](long /*folder*/) {
+      run_trapped_kernel(watching, [&](long /*sixth*/) {
         is_looking = true;
         while (!has_other_ended) sched_yield();
       });
@@ -114,21 +115,11 @@ TEST(InputWatch, AKernelCanEndWhileAnotherThreadIsLookingAtTheInput) {
   });
 }
 
-TEST(InputWatch, TheLookIsNoCallThatTheFilterHolds) {
+TEST(InputWatch, TheLookIsNoCallThatTheFenceTraps) {
   expect_in_a_node([](Watching& watching) {
-    // The filter's thread keeps no note of the runtime's calls, so a kernel makes this one again.
-    const auto is_held = [&](long folder) {
-      struct stat status{};
-      call_filter::begin_kernel();
-      bare_stat(folder, watching.input().c_str(), &status, 0);
-      call_filter::end_kernel();
-      return !call_filter::take_own().empty();
-    };
     bool holds = false;
     std::jthread([&] {
-      std::optional<long> used;
-      run_trapped_kernel(watching, [&](long folder) { used = folder; });
-      holds = used && !is_held(*used) && is_held(AT_FDCWD) == call_filter::is_installed_here();
+      run_trapped_kernel(watching, [&](long sixth) { holds = sixth == fence::kPass; });
     }).join();
     return holds;
   });

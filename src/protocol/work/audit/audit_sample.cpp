@@ -6,7 +6,6 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
-#include "grid/repeat_watch.hpp"
 #include "protocol/work/audit/tuning.hpp"
 #include "protocol/work/tiles/replicas.hpp"
 #include "store/disk/files.hpp"
@@ -57,7 +56,6 @@ UnpackedAuditSample unpack_audit_sample(const grid::Engine& engine, Cargo cargo)
 }
 
 wire::Comparison compute_again(const UnpackedAuditSample& unpacked) {
-  const grid::InRepeat repeat;
   const auto& audit_sample = unpacked.audit_sample;
   const auto tile = unpacked.make_tile();
   for (const auto& [side, cells] : unpacked.faces)

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "grid/repeat_watch.hpp"
 #include "protocol/work/tiles/dataflow.hpp"
 
 namespace bellows::protocol {
@@ -85,7 +84,6 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
     tile.absorb_in_place(item.filled);
     for (const grid::Face& face : item.faces) tile.absorb(face);
     item.faces.clear();
-    const grid::InRepeat repeat(turn.assignment && !turn.assignment->computed.run.as_owner);
     grid::Partial partial =
         tile.compute(turn.cursor->phase(), turn.cursor->globals(), turn.cursor->is_debut());
     if (item.is_hashed) {

@@ -1,0 +1,332 @@
+#include "node/computation/fence.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <cstring>
+#include <optional>
+
+#include "base/own_data.hpp"
+#include "node/computation/caller.hpp"
+#include "node/computation/fence_filter.hpp"
+#include "node/computation/fence_rules.hpp"
+#include "node/computation/file_names.hpp"
+#include "node/computation/inputs.hpp"
+#include "node/computation/private_folder.hpp"
+
+// What a handler returns to. Debuggers and unwinders know a signal's frame by these very bytes.
+extern "C" void bellows_return_from_trap();
+__asm__(
+    ".pushsection .text\n nop\n .type bellows_return_from_trap, @function\n"
+    "bellows_return_from_trap:\n movq $15, %rax\n syscall\n.popsection");
+
+namespace bellows::node::fence {
+namespace {
+
+using Line = std::array<char, 2048>;
+
+/// In memory that the program's children share.
+struct Refusal {
+  std::atomic<bool> is_begun = false;
+  std::atomic<bool> is_whole = false;
+  Line line{};
+};
+
+struct State {
+  pid_t process = 0;  ///< Zero until the fence is first raised.
+  bool is_alone = false;
+  bool is_wanted = false;
+  std::atomic<bool> is_closed = false;
+  Refusal* of_child = nullptr;
+  std::atomic<void (*)(const char*)> report = nullptr;
+  void (*end_copy)(const char*) = nullptr;
+};
+[[BELLOWS_OWN_DATA]] constinit State state;
+
+thread_local bool has_filter = false;
+thread_local bool has_filter_for_reads = false;
+thread_local bool is_in_run = false;
+thread_local bool may_only_read = false;
+
+class Trapped {
+ public:
+  Trapped(const siginfo_t& trap, const void* context) : number(trap.si_syscall) {
+    const greg_t* const all = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
+    arguments = {all[REG_RDI], all[REG_RSI], all[REG_RDX], all[REG_R10], all[REG_R8]};
+  }
+
+  template <class Pointer>
+  Pointer at(int nth) const {
+    return reinterpret_cast<Pointer>(arguments[nth]);
+  }
+
+  long make() const {
+    const auto& [first, second, third, fourth, fifth] = arguments;
+    const long outcome = syscall(number, first, second, third, fourth, fifth, kPass);
+    return outcome < 0 ? -errno : outcome;
+  }
+
+  int folder(const ChangingCall::Name& name) const {
+    return name.folder == ChangingCall::kNone ? AT_FDCWD : static_cast<int>(arguments[name.folder]);
+  }
+
+  const char* path(const ChangingCall::Name& name) const {
+    const char* const given =
+        name.path == ChangingCall::kNone ? nullptr : at<const char*>(name.path);
+    return given == nullptr ? "" : given;
+  }
+
+  Change change(const ChangingCall& call, const ChangingCall::Name& name) const {
+    const int of_creat = call.deed == Deed::kOpen ? O_WRONLY | O_CREAT | O_TRUNC : 0;
+    return {call.deed, call.follows_link, folder(name), path(name),
+            call.flags == ChangingCall::kNone ? of_creat : static_cast<int>(arguments[call.flags])};
+  }
+
+  /// Null unless it can change a file.
+  const ChangingCall* changing() const {
+    const ChangingCall* const call = find_changing_call(number);
+    return call == nullptr || (change(*call, call->name).flags & kWritingFlags) != 0 ||
+                   call->deed != Deed::kOpen
+               ? call
+               : nullptr;
+  }
+
+  const int number;
+  std::array<long, 5> arguments{};
+};
+
+/// With neither, the call is made.
+struct Verdict {
+  int error = 0;  ///< It fails so, and the program goes on.
+  std::string refusal = {};
+  bool existed = false;
+};
+
+Verdict judge(const Trapped& trapped, const ChangingCall& call) {
+  const Change change = trapped.change(call, call.name);
+  if (change.folder == AT_FDCWD && *change.path == '\0') return {};
+  const Inside inside;
+  struct stat file{};
+  const bool exists = fstatat(change.folder, change.path, &file, AT_EMPTY_PATH) == 0;
+  if (exists && call.deed == Deed::kMakeFolder) return {EEXIST};
+
+  std::string refusal;
+  if (call.source.path != ChangingCall::kNone)
+    refusal = refusal_of(trapped.change(call, call.source));
+  if (refusal.empty()) refusal = refusal_of(change);
+  if (refusal.empty()) return {.existed = exists};
+  const bool has_second_try = may_only_read && (change.flags & O_ACCMODE) == O_RDWR &&
+                              (change.flags & (O_TRUNC | O_EXCL)) == 0;
+  if (has_second_try && exists) return {EROFS};
+  if (has_second_try && (change.flags & O_CREAT) == 0) return {ENOENT};
+  return {0, refusal};
+}
+
+long change_file(const Trapped& trapped, const ChangingCall& call) {
+  const Change change = trapped.change(call, call.name);
+  if (is_sanitizers(change.path)) return trapped.make();
+  const Verdict verdict = judge(trapped, call);
+  if (verdict.error != 0) return -verdict.error;
+  if (!verdict.refusal.empty()) refuse(verdict.refusal.c_str());
+  const long outcome = trapped.make();
+  if (Inputs* const inputs = outcome < 0 ? nullptr : Inputs::of_process()) {
+    inputs->changed(change, verdict.existed, outcome);
+    if (call.deed == Deed::kRename) inputs->changed(trapped.change(call, call.source), true, 0);
+  }
+  return outcome;
+}
+
+long read_file(const Trapped& trapped, const ReadingCall& call) {
+  const long outcome = trapped.make();
+  const std::string_view path = trapped.path(call.name);
+  // An allocator reads these with its lock held.
+  if (path.starts_with("/proc/") || path.starts_with("/sys/")) return outcome;
+  if (path.empty() && call.kind != ReadingCall::Kind::kList) return outcome;  // As for fstat().
+  if (Inputs* const inputs = Inputs::of_process())
+    inputs->caught(call.kind, trapped.folder(call.name), trapped.path(call.name));
+  return outcome;
+}
+
+long answer(const Trapped& trapped) {
+  if (!holds_here()) return trapped.make();
+  if (const ChangingCall* const call = trapped.changing()) return change_file(trapped, *call);
+  if (const auto* const call = find_reading_call(trapped.number)) return read_file(trapped, *call);
+  const int path = trapped.number == SYS_execve ? 0 : 1;
+  return -refuse_command(trapped.at<const char*>(path), trapped.at<const char* const*>(path + 1));
+}
+
+/// The program's own call has caused it, so unlike other handlers this may use the heap.
+void on_trap(int /*signal*/, siginfo_t* trap, void* context) {
+  const int error = errno;
+  if (trap->si_code > 0) {
+    const long outcome = answer(Trapped(*trap, context));
+    static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] = outcome;
+  } else if (state.report == nullptr) {
+    heed_children();
+  }
+  errno = error;
+}
+
+void take_traps() {
+  divert(on_trap, SA_NODEFER | SA_RESTART);
+  sigset_t trap;
+  sigemptyset(&trap);
+  sigaddset(&trap, SIGSYS);
+  pthread_sigmask(SIG_UNBLOCK, &trap, nullptr);
+}
+
+[[noreturn]] void end_process() {
+  for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
+}
+
+void copy_as_one_line(const char* text, Line& line) {
+  std::strncpy(line.data(), text, line.size() - 1);
+  std::ranges::replace(line, '\n', ' ');
+}
+
+}  // namespace
+
+void raise() {
+  const Inside inside;
+  if (state.process == 0) {
+    state.process = getpid();
+    state.is_alone = std::getenv(kKeptInputsVariable) == nullptr;
+    state.is_wanted = read_rules(state.is_alone);
+    void* const shared =
+        mmap(nullptr, sizeof(Refusal), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (shared == MAP_FAILED) refuse("there is no memory for the program to start");
+    state.of_child = new (shared) Refusal;
+  }
+  if (!state.is_wanted) return;
+  if (!state.is_closed) enter_private_folder();
+  state.is_closed = true;
+  if (std::exchange(has_filter, true)) return;
+  take_traps();
+  if (!install_filter(state.is_alone)) {
+    refuse(
+        "this system refuses a seccomp filter, without which the program's files are not safe; "
+        "allow seccomp, or run it alone with BELLOWS_UNCHECKED=fence");
+  }
+}
+
+Alone::Alone() {
+  raise();
+  state.process = getpid();  // A pool's worker may run a program of its own.
+  is_in_run = true;
+  set_own_work(Work::kRuntime);
+}
+
+Alone::~Alone() {
+  heed_children();
+  state.is_closed = is_in_run = false;
+  set_own_work(Work::kProgram);
+  restore_variables();
+  if (state.is_wanted) keep_commands_clear_of_filter();
+}
+
+void watch_reads(bool inherits) {
+  if (has_filter_for_reads || !state.is_closed || getpid() != state.process) return;
+  has_filter_for_reads = true;
+  const Inside inside;
+  if (!inherits) install_filter_for_reads();
+}
+
+bool watches_reads() {
+  return has_filter_for_reads;
+}
+
+std::optional<struct stat> status_of(const std::string& path) {
+  struct stat status{};
+  if (syscall(SYS_newfstatat, AT_FDCWD, path.c_str(), &status, 0, 0L, kPass) != 0)
+    return std::nullopt;
+  return status;
+}
+
+bool holds_here() {
+  return state.is_closed && !Inside::flag() &&
+         (own_work() == Work::kProgram || (state.is_alone && !is_in_run));
+}
+
+void refuse(const char* line) {
+  if (state.end_copy != nullptr) state.end_copy(line);
+  if (getpid() != state.process) {
+    if (!state.of_child->is_begun.exchange(true)) {
+      copy_as_one_line(line, state.of_child->line);
+      state.of_child->is_whole = true;
+    }
+    if (state.report == nullptr) kill(state.process, SIGSYS);
+    end_process();
+  }
+  Line whole{};
+  copy_as_one_line(line, whole);
+  [[BELLOWS_OWN_DATA]] static std::atomic<pid_t> first_thread = 0;
+  pid_t first = 0;
+  if (const auto report = state.report.load()) {
+    report(whole.data());
+  } else if (first_thread.compare_exchange_strong(first, gettid()) || first == gettid()) {
+    // A child's signal may come as this thread is already here.
+    if (first == 0) dprintf(STDERR_FILENO, "bellows: %s\n", whole.data());
+    if (ftrylockfile(stdout) == 0) fflush_unlocked(stdout);
+    remove_private_folder();
+    end_process();
+  }
+  for (;;) pause();
+}
+
+int refuse_command(const char* path, const char* const* words) {
+  if (is_inquiry(words)) return EACCES;
+  Line line;
+  explain_command(path, words, line.data(), line.size());
+  refuse(line.data());
+}
+
+void report_to(void (*report)(const char* line)) {
+  state.report = report;
+}
+
+void heed_children() {
+  if (state.of_child != nullptr && state.of_child->is_whole) refuse(state.of_child->line.data());
+}
+
+MayOnlyRead::MayOnlyRead(bool is_so) : was_(std::exchange(may_only_read, is_so)) {}
+
+MayOnlyRead::~MayOnlyRead() {
+  may_only_read = was_;
+}
+
+bool MayOnlyRead::is_so() {
+  return may_only_read;
+}
+
+// By a bare call, which also keeps a sanitizer from putting the handler off.
+void divert(void (*handler)(int, siginfo_t*, void*), int flags) {
+  constexpr std::uint64_t kHasRestorer = 0x04000000;
+  const struct {
+    void (*handler)(int, siginfo_t*, void*);
+    std::uint64_t flags;
+    void (*restorer)();
+    std::uint64_t mask;
+  } action{handler, flags | SA_SIGINFO | kHasRestorer, bellows_return_from_trap, 0};
+  syscall(SYS_rt_sigaction, SIGSYS, &action, nullptr, sizeof action.mask, 0L, kPass);
+}
+
+void end_copy_by(void (*end)(const char* line)) {
+  state.end_copy = end;
+}
+
+std::string refusal_for(const siginfo_t& trap, const void* context) {
+  if (!holds_here()) return "";
+  const Trapped trapped(trap, context);
+  const ChangingCall* const call = trapped.changing();
+  return call == nullptr ? "" : judge(trapped, *call).refusal;
+}
+
+}  // namespace bellows::node::fence

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+
+// The seccomp filter of the fence, and the system calls that it traps.
+
+namespace bellows::node::fence {
+
+inline constexpr int kWritingFlags = O_WRONLY | O_RDWR | O_CREAT | O_TRUNC;
+
+enum class Deed : std::uint8_t { kOpen, kCut, kMakeFolder, kMake, kRemove, kRename, kLink, kAlter };
+
+/// A system call that can change a file, and which of its arguments mean what.
+struct ChangingCall {
+  static constexpr int kNone = -1;
+  /// A descriptor, and a path from there. With no path, the descriptor is the file.
+  struct Name {
+    int folder = kNone;
+    int path = kNone;
+  };
+
+  int number;
+  Deed deed;
+  bool follows_link;
+  Name name;
+  Name source = {};  ///< Of a renaming or a hard link.
+  int flags = kNone;
+};
+
+/// Null for any other.
+const ChangingCall* find_changing_call(int number);
+
+/// One that only learns about a file.
+struct ReadingCall {
+  enum class Kind : std::uint8_t { kOpen, kAsk, kList };
+
+  int number;
+  Kind kind;
+  ChangingCall::Name name;
+};
+const ReadingCall* find_reading_call(int number);
+
+/// For this thread. Gives false if Linux refuses.
+///
+/// A command inherits a filter but no handler. So where commands may follow, as after run() in a
+/// program that `is_alone`, only the calls from this process's own C library are trapped.
+bool install_filter(bool is_alone);
+/// A second one, for the reading calls of all but the dynamic loader.
+void install_filter_for_reads();
+/// Where addresses are not random, a command would have its own C library at the same place. From
+/// now on those of this thread get another layout.
+void keep_commands_clear_of_filter();
+
+}  // namespace bellows::node::fence
