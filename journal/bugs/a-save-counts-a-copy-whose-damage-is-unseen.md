@@ -1,4 +1,4 @@
-# A save can count a copy that is damaged
+# A save counted a copy that was damaged
 
 Found by the simulator, in seed 7443, and again in the fresh seeds 1000021691 and 1000710668.
 
@@ -11,9 +11,11 @@ And whoever found damage removed the copy only from the save that it was reading
 
 **Cost.** A node that spills reads its unchanged fields once in each save, one at a time, so its saves take longer. A node that does not spill reads nothing.
 
-**Still open.** A save that leavers wait for does not read them back, since a slow disk would make the leavers late with no fault at all. Stored frames, which can be many times the state, and copies in memory are also left to the scrubber.
-`DamagedCopy.ASaveThatLeaversWaitForDoesNotCountItEither` is expected to fail.
+**Saves that leavers wait for** were at first excused from this, lest a slow disk make the leavers late. That put the deadline before the save, against the order of the promises, and the excuse is gone.
+The other way was to take such a field again from the live tile. But a node that spills must then write it to the same slow disk, and a keeper must first fetch it, so reading is cheaper in every case. No script or seed missed a deadline for it.
+
+Stored frames, which can be many times the state, and copies in memory are left to the scrubber. They were sound when they were counted, and their decay is a fault of its own: see [the limits](../../docs/limits.md).
 
 **A wrong guess.** At first this was taken for a race of 2 ms between a tally and its correction. The damage was four seconds older than the save.
 
-**Test.** `DamagedCopy.TheNextSaveOutlivesTheOtherHolder`, `SoItDoesIfTheKeepersCopyIsTheOne` and `OrIfItIsFoundWhileThatSaveIsUnderWay`, and seed 7443.
+**Test.** `DamagedCopy.TheNextSaveOutlivesTheOtherHolder`, `SoItDoesIfTheKeepersCopyIsTheOne`, `ASaveThatLeaversWaitForDoesNotCountItEither` and `OrIfItIsFoundWhileThatSaveIsUnderWay`, and seed 7443.

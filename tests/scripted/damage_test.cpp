@@ -96,7 +96,6 @@ TEST_P(DamagedCopy, OrIfItIsFoundWhileThatSaveIsUnderWay) {
 }
 
 TEST_P(DamagedCopy, ASaveThatLeaversWaitForDoesNotCountItEither) {
-  expect_to_fail("a-save-counts-a-copy-whose-damage-is-unseen.md", "counted a damaged copy");
   begin_spilling(1);
   damage(*rock_of(tile_of_the_first_two()));
   reclaim(2, 4);

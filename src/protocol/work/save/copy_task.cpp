@@ -314,14 +314,9 @@ void CopyTask::note_shared_fields(const store::Copy& copy) {
   }
 }
 
-/// Leavers are not kept waiting for the disk.
-bool CopyTask::has_to_read_back() const {
-  return (is_reading_back_ || !unread_.empty()) && context_.order().release_by() == 0;
-}
-
 /// One at a time, so that no transfer queues behind them all.
 void CopyTask::read_back() {
-  if (!has_to_read_back() || is_reading_back_ || !error_.empty()) return;
+  if (unread_.empty() || is_reading_back_ || !error_.empty()) return;
   is_reading_back_ = true;
   const TileId tile = unread_.back().first;
   const auto read = [blob = unread_.back().second] { blob->fetch(); };
@@ -414,7 +409,7 @@ std::optional<wire::GoalTally> CopyTask::tally() const {
                         (!needs_cursor || copies_.has_cursor(cut_)) &&
                         !copies_.awaits_chapters(cut_));
   tally.set_all_hold(tally.owners_hold() && error_.empty() && !awaits_copies() &&
-                     !has_to_read_back());
+                     !is_reading_back_ && unread_.empty());
   tally.set_digest(digest_);
   tally.set_error(error_);
   return tally;

@@ -90,7 +90,6 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
   void hold(TileId tile, Result<store::Copy> copy);
   void note_shared_fields(const store::Copy& copy);
   void read_back();
-  bool has_to_read_back() const;
   bool shares_known_damage() const;
   void count_in_digest(const store::Copy& copy);
   void limit_waiting();
