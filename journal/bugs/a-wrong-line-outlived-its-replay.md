@@ -9,7 +9,19 @@ and with those lines in its history. Found by the check of the promises.
 
 **Test.** `Dispute.ASuspensionInAReplayDoesNotForgetTheFirstRun`.
 
-**What remains.** If all nodes die together with the wrong one, before the next audit or checkpoint, nothing remembers the first run, and its lines stay. The digest is right. To compare the lines themselves
-was not tried: it would stop every program that prints the time of day, after any loss. `MissedErrors.ThoseSinceTheCheckpointLeaveTheDigestExactIfAllNodesAreLost` has that scene.
+**The second scene.** If all nodes died together with the wrong one, before the next audit or checkpoint, nothing remembered the first run, and its lines stayed. With the door, so would its files.
+For two rounds this was left open, on the argument that comparing lines would stop every program that prints the time of day. The mistake was to think that a difference must stop the job.
 
-**Still open,** and `MissedErrorsExpectedToFail.NoWrongLineStaysIfAllNodesAreLost` is expected to fail. The manual warns of it in [line 1 of the contract](../../docs/limits.md#1-the-processor-computes-correctly). The history could keep a hash of the globals with each line, for a resume to compare. That would find this scene, but no line that a kernel emits, and the user has read the line by then. Holding lines back until they are audited would delay them by up to ten minutes. Neither was built.
+**The second fix.** When a replay passes supersteps that the history has and that no order remembers, the coordinator reads a hash of each one's output from the history, once.
+At the first that differs it logs `superseded`, and from there the replay's output is logged in place of the first run's. `JOB/files` is rewound as for an amendment. A time stamp is thus replaced, and harms nobody.
+
+| Option | Verdict |
+|---|---|
+| Log every replay's output again after a total loss | No reading is needed, but every correct job would repeat its lines |
+| Keep a hash of the globals with each line | It misses what kernels emit |
+| Compare at every rollback | It reads the whole history for each crash. While a node lives, the globals are compared anyway |
+| Compare only what no node remembers | Chosen. An ordinary resume or handover reads nothing |
+
+Output up to the last reported checkpoint is not compared, since a recovery may still go to that checkpoint, and nothing before it would then be logged again.
+
+**Test.** `MissedErrors.NoWrongLineStaysIfAllNodesAreLost`. It was the expected failure, and now leaves out the lines that the event takes back. The simulator's own check still counts every line, so a needless `superseded` fails it.

@@ -1062,14 +1062,7 @@ TEST_P(MissedErrors, ThoseSinceTheCheckpointLeaveTheDigestExactIfAllNodesAreLost
   EXPECT_TRUE(!digest || digest == digest_of_a_second_run());
 }
 
-class MissedErrorsExpectedToFail : public MissedErrors {
- protected:
-  void TearDown() override { Script::TearDown(); }  // NOLINT(bugprone-parent-virtual-call)
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, MissedErrorsExpectedToFail, ::testing::Values(1));
-
-TEST_P(MissedErrorsExpectedToFail, NoWrongLineStaysIfAllNodesAreLost) {
-  expect_to_fail("a-wrong-line-outlived-its-replay.md", "wrong lines");
+TEST_P(MissedErrors, NoWrongLineStaysIfAllNodesAreLost) {
   adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
   begin_with(1, 3, 0);
   run_for(20);
@@ -1081,11 +1074,16 @@ TEST_P(MissedErrorsExpectedToFail, NoWrongLineStaysIfAllNodesAreLost) {
   for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
   run_for(40);
-  if (!run_to_the_end()) return;
-  std::vector<std::string> lines;
+  ASSERT_TRUE(run_to_the_end());
+  std::vector<wire::Event> standing;
   for (const wire::Event& event : cluster().whole_history()) {
-    if (event.event() == "output") lines.push_back(event.text());
+    if (event.event() == "output") standing.push_back(event);
+    if (event.event() == "superseded")
+      std::erase_if(standing, [&](const auto& line) { return line.step() > event.step(); });
   }
+  std::vector<std::string> lines;
+  for (const wire::Event& line : standing) lines.push_back(line.text());
+  EXPECT_EQ(events("superseded").size(), 1);
   const auto right = cluster().scenario().workload.run_serially().output;
   ASSERT_EQ(lines.size(), right.size());
   require(lines == right, "it finished with wrong lines");

@@ -40,6 +40,8 @@ void Timeline::add(const wire::Event& event, std::size_t nodes_held) {
   // A recovery counts toward the superstep that follows it, but a wait for new nodes does not.
   if (nodes_held == 0) step_began_.reset();
   if ((kind == "started" || kind == "rollback") && !step_began_) step_began_ = ended_;
+  if (kind == "superseded")
+    std::erase_if(output_, [&](const wire::Event& line) { return line.step() > event.step(); });
   if (kind == "output") {
     keep_latest(output_, event, kMaxOutput);
   } else if (kind != "saved" && keep_latest(marks_, event, kMaxMarks)) {

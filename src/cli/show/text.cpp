@@ -181,6 +181,12 @@ std::string status_page(const wire::JobStatus& status, std::size_t max_nodes) {
 std::optional<std::string> event_line(const wire::Event& event) {
   const std::string& kind = event.event();
   if (kind == "output") return event.text();
+  if (kind == "superseded") {
+    return fmt::format(
+        "warning: the output after step {} came out differently when it was computed again, and "
+        "what follows takes its place",
+        event.step());
+  }
   if (kind == "warning" || kind == "last_copy") return "warning: " + event.why();
   if (kind == "released") return event.node() + " is released";
   if (kind == "sick")

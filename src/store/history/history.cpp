@@ -327,7 +327,7 @@ bool lacks(const Summary& history, const wire::Event& event) {
 }
 
 bool takes_back(const wire::Event& event) {
-  return event.event() == "amended";
+  return event.event() == "amended" || event.event() == "superseded";
 }
 
 void include(Summary& summary, const wire::Event& event) {

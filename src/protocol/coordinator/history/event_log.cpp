@@ -266,6 +266,8 @@ void EventLog::advance() {
   if (!busy_ && !deposed_ && context_.due(next_try_)) {
     if (!writer_) {
       open();
+    } else if (needs_first_output()) {
+      read_first_output();
     } else if ((!extras_.empty() && context_.due(extras_due_)) || wants_sync_ ||
                (!pending_.empty() &&
                 (!waiters_.empty() || context_.due(written_at_ + tuning::kBusyReview)))) {
@@ -363,6 +365,55 @@ bool EventLog::repeats_snapshot(const wire::Event& event) {
   return !last_snapshot_files_.insert(event.file()).second;
 }
 
+/// Of a superstep that an earlier term has logged. What a predecessor left of its own replay comes
+/// without the output.
+bool EventLog::is_own_replay(const wire::Event& event) const {
+  return event.event() == "step" && event.term() == term_ && event.step() <= inherited_.last_step;
+}
+
+/// While a node remembers the first run, a replay is held against that run's globals. Otherwise a
+/// node that erred and died with all the others would leave its output behind.
+bool EventLog::needs_first_output() const {
+  if (first_output_ || inherited_.last_step <= context_.order().first_run().step() + 1)
+    return false;
+  return std::any_of(pending_.begin() + static_cast<std::ptrdiff_t>(vetted_), pending_.end(),
+                     [this](const wire::Event& event) { return is_own_replay(event); });
+}
+
+void EventLog::read_first_output() {
+  busy_ = true;
+  busy_since_ = context_.now();
+  const auto work = [disk = context_.config().job_disk] {
+    return store::read_output_digests(*disk);
+  };
+  tasks_.run(Pool::kHistory, "read output", {}, work, [this](auto digests) {
+    busy_ = false;
+    if (!digests.value) return failed(digests.error);
+    first_output_ = std::move(*digests.value);
+  });
+}
+
+/// From the first superstep whose output differs, the replay's takes the place of the first run's.
+void EventLog::supersede_if_different() {
+  if (!first_output_) return;
+  for (auto next = pending_.begin() + static_cast<std::ptrdiff_t>(vetted_); next != pending_.end();
+       ++next) {
+    const Step step = next->step();
+    if (!is_own_replay(*next) || step <= first_output_->after) continue;
+    std::uint64_t digest = 0;
+    for (auto line = next + 1; line != pending_.end() && wire::is_output(*line); ++line)
+      digest = store::digest_with(digest, *line);
+    if (digest == first_output_->of(step)) continue;
+    auto mark = event("superseded");
+    mark.set_t(next->t());
+    mark.set_step(step - 1);
+    pending_.insert(next, std::move(mark));
+    inherited_.last_step = step - 1;
+    synced_step_ = std::min(synced_step_, step - 1);
+    return;
+  }
+}
+
 /// A replay gives the same output again. Output follows its `step` event, in the same batch.
 /// Supersteps that had none may be missing, if their coordinator died with disk and ledger away.
 void EventLog::drop_repeats() {
@@ -377,6 +428,7 @@ void EventLog::drop_repeats() {
       is_replay = last_step_ && event.step() <= *last_step_;
       last_step_ = std::max(last_step_.value_or(0), event.step());
     }
+    if (store::takes_back(event)) last_step_ = std::min(last_step_, std::optional(event.step()));
     reached_ =
         event.has_abridgement() ? event.step() : store::reached_after(reached_, last_step_, event);
     return (is_replay && wire::is_output(event)) || repeats_snapshot(event);
@@ -399,6 +451,7 @@ void EventLog::write() {
   written_at_ = context_.now();
   busy_since_ = context_.now();
   ++batches_begun_;
+  supersede_if_different();
   drop_repeats();
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));
   vetted_ = 0;

@@ -13,6 +13,7 @@
 #include "protocol/core/tasks.hpp"
 #include "store/history/history.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/history/output_digests.hpp"
 
 namespace bellows::protocol {
 
@@ -118,6 +119,10 @@ class EventLog {
   void remember(const wire::Event& event);
   void failed(const std::string& error);
   bool repeats_snapshot(const wire::Event& event);
+  bool is_own_replay(const wire::Event& event) const;
+  bool needs_first_output() const;
+  void read_first_output();
+  void supersede_if_different();
   void drop_repeats();
 
   Context& context_;
@@ -133,7 +138,8 @@ class EventLog {
   std::optional<Step> reached_;  ///< Less than `last_step_` during a replay.
   std::optional<store::SnapshotMark> last_snapshot_;
   std::set<std::string> last_snapshot_files_;
-  store::Summary bequest_;               ///< Of all that predecessors have left.
+  std::optional<store::OutputDigests> first_output_;  ///< Once a replay has needed it.
+  store::Summary bequest_;                            ///< Of all that predecessors have left.
   std::vector<wire::Event> bequeathed_;  ///< Of that, what waits for the history to open.
   std::vector<wire::Event> pending_;
   std::vector<wire::Event> unsynced_;       ///< With `saved` and silent `step` events abridged.
