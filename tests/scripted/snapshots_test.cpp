@@ -367,17 +367,40 @@ TEST_P(Snapshots, ButItStopsIfTheTriesGoOnFailing) {
   start(0);
 }
 
-using SnapshotsExpectedToFail = Snapshots;
-INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
-
-TEST_P(SnapshotsExpectedToFail, OneWhosePartsAreRemovedAfterALaterSaveOutlivesAnOwner) {
-  expect_to_fail("snapshot-spoilt-after-a-later-save.md", "was given up");
+TEST_P(Snapshots, OneWhosePartsAreRemovedAfterALaterSaveOutlivesAnOwner) {
   hold_one_up_until_a_later_save();
   cluster().job_disk().remove("snapshots/" + unfinished().at(0));
-  node(2).crash();
+  node((GetParam() + 1) % 3).crash();
   set_mounts({});
   run_for(20);
+  EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
 }
+
+TEST_P(Snapshots, SoDoesOneWhosePartsAreRemovedAfterTheRecovery) {
+  hold_one_up_until_a_later_save();
+  const std::string folder = "snapshots/" + unfinished().at(0);
+  node(GetParam() % 3).crash();
+  run_until_event("repaired");
+  run_for(3);
+  cluster().job_disk().remove(folder);
+  set_mounts({});
+  run_for(20);
+  EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
+}
+
+TEST_P(Snapshots, AndOneWhosePartsAreRemovedAfterAnOwnerWasReleased) {
+  hold_one_up();
+  const std::string folder = "snapshots/" + unfinished().at(0);
+  node(GetParam() % 3).demand_release(120);
+  run_until([&] { return machine(GetParam() % 3).process == nullptr; });
+  cluster().job_disk().remove(folder);
+  set_mounts({});
+  run_for(20);
+  EXPECT_THAT(events("snapshot_lost"), ::testing::IsEmpty());
+}
+
+using SnapshotsExpectedToFail = Snapshots;
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotsExpectedToFail, ::testing::Values(1));
 
 /// A server of NFS 4 holds up changes to a file that a dead machine has read, until its lease ends.
 TEST_P(SnapshotsExpectedToFail, TheyGoOnWhileTheMovieWaitsForALease) {

@@ -22,12 +22,6 @@ std::size_t fan_out_for(const wire::Record& record) {
   return width;
 }
 
-plan::Apartness apartness_between(const wire::NodeInfo& a, const wire::NodeInfo& b) {
-  if (a.id() == b.id()) return {plan::Apartness::kSameNode, false};
-  return plan::apartness(a.host() == b.host(), a.rack() == b.rack(),
-                         a.preemptible() && b.preemptible());
-}
-
 }  // namespace
 
 View::View(wire::Record record)
@@ -167,6 +161,12 @@ bool takes_part(const wire::Layout& layout, NodeId node) {
 bool is_to_be_lost(const wire::Record& record, NodeId node) {
   const auto* retirement = retirement_of(record, node);
   return retirement != nullptr && retirement->how() == wire::Retirement::LOSE;
+}
+
+plan::Apartness apartness_between(const wire::NodeInfo& a, const wire::NodeInfo& b) {
+  if (a.id() == b.id()) return {plan::Apartness::kSameNode, false};
+  return plan::apartness(a.host() == b.host(), a.rack() == b.rack(),
+                         a.preemptible() && b.preemptible());
 }
 
 plan::Apartness apartness_of(const wire::Layout& layout) {

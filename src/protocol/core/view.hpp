@@ -150,6 +150,7 @@ bool is_to_be_lost(const wire::Record& record, NodeId node);
 
 /// What every save on that layout outlives.
 plan::Apartness apartness_of(const wire::Layout& layout);
+plan::Apartness apartness_between(const wire::NodeInfo& a, const wire::NodeInfo& b);
 /// Whether copies on these two would outlive all that as well.
 bool are_apart(const wire::NodeInfo& a, const wire::NodeInfo& b, plan::Apartness least);
 

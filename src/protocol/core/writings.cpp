@@ -46,6 +46,13 @@ const wire::Layout* layout_of(const Context& context, const wire::Writing& writi
   return writing.is_carried_over() ? nullptr : context.layout(writing.layout()).get();
 }
 
+void enclose_layout(const Context& context, wire::Writing& writing) {
+  const auto layout = context.layout(writing.layout());
+  if (writing.has_owners() || !layout) return;
+  *writing.mutable_owners() = *layout;
+  writing.mutable_owners()->clear_keepers();
+}
+
 bool is_written_under(const wire::Order& order, std::uint64_t layout) {
   return order.checkpoint().layout() == layout ||
          std::ranges::count(order.snapshots(), layout, &wire::Writing::layout) > 0;
@@ -55,6 +62,16 @@ store::PartSet parts_of(const Context& context, const wire::Writing& writing) {
   const auto& disk = context.config().job_disk;
   return writing.has_snapshot() ? store::Snapshots(disk).parts(writing.name())
                                 : store::Checkpoints(disk).parts(writing.name());
+}
+
+const wire::PartReport& report_of_part(const wire::Report& report, const wire::Writing& writing,
+                                       PartId part) {
+  for (const auto& one : report.parts()) {
+    if (one.part() == part && one.checkpoint() == writing.name() &&
+        one.rewrites() == writing.rewrites())
+      return one;
+  }
+  return wire::PartReport::default_instance();
 }
 
 std::vector<TileId> tiles_of_owner(const Context& context, const wire::Writing& writing,

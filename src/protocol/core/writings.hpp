@@ -20,6 +20,14 @@ wire::Writing& writing_named(wire::Order* order, const std::string& name);
 /// Says whose part each tile is in. Null if this node does not know.
 const wire::Layout* layout_of(const Context& context, const wire::Writing& writing);
 
+/// Copies that layout into it, for the coordinator of a later era, which may not know the number.
+void enclose_layout(const Context& context, wire::Writing& writing);
+
+/// A snapshot whose cells are kept on two nodes, also from one era to the next.
+inline bool has_second_copies(const wire::Writing& snapshot) {
+  return snapshot.has_snapshot() && snapshot.has_owners();
+}
+
 /// Whether the order still needs that layout to tell who writes what.
 bool is_written_under(const wire::Order& order, std::uint64_t layout);
 
@@ -27,6 +35,10 @@ store::PartSet parts_of(const Context& context, const wire::Writing& writing);
 
 /// What a part's file is named by: its owner's id, or an extra's own.
 using PartId = std::uint64_t;
+
+/// What a node's report says of that part, since the parts were last begun. It may be empty.
+const wire::PartReport& report_of_part(const wire::Report& report, const wire::Writing& writing,
+                                       PartId part);
 
 inline std::span<const TileId> tiles_of(const wire::Writing::Extra& extra) {
   return {extra.tiles().data(), static_cast<std::size_t>(extra.tiles_size())};

@@ -16,14 +16,6 @@
 namespace bellows::protocol {
 namespace {
 
-/// Nodes forget layouts as an era ends, and a successor may never have known this one.
-void enclose_layout(const Context& context, wire::Writing& order) {
-  const auto layout = context.layout(order.layout());
-  if (order.has_owners() || !layout) return;
-  *order.mutable_owners() = *layout;
-  order.mutable_owners()->clear_keepers();
-}
-
 enum class AuditSamples : std::uint8_t { kNotInTheWay, kDropped, kToBeJudged };
 
 /// A job that has had only one node could finish with no second opinion, so that node's audit

@@ -46,20 +46,25 @@ Parts::Parts(CoordinatorState& state, std::string name)
 }
 
 void Parts::begin_again(CoordinatorState& state, const std::string& name) {
-  for (auto& extra : *writing_named(&state.edit_order(), name).mutable_extras()) {
-    if (find_member(state.draft(), extra.node()) != nullptr) extra.set_stage(Extra::HOLDS);
+  auto& extras = *writing_named(&state.edit_order(), name).mutable_extras();
+  std::set<TileId> held;
+  for (auto& extra : extras) {
+    if (find_member(state.draft(), extra.node()) == nullptr || extra.stage() == Extra::FETCHES)
+      continue;
+    extra.set_stage(Extra::HOLDS);
+    held.insert(extra.tiles().begin(), extra.tiles().end());
   }
+  // The part of a node that has gone may be sound, and is relied on if nobody else has its tiles.
+  erase_if(extras, [&](const Extra& extra) {
+    return extra.stage() == Extra::WRITTEN &&
+           std::ranges::all_of(extra.tiles(), [&](TileId tile) { return held.contains(tile); });
+  });
 }
 
 // ---- The parts, and who has what.
 
 const Report& Parts::report_of(NodeId node, PartId part) const {
-  for (const auto& report : state_.report_under_order(node).parts()) {
-    if (report.part() == part && report.checkpoint() == name_ &&
-        report.rewrites() == order().rewrites())
-      return report;
-  }
-  return Report::default_instance();
+  return report_of_part(state_.report_under_order(node), order(), part);
 }
 
 Parts::Part Parts::extra(int index) const {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/coordinator/writing/tuning.hpp"
 #include "store/snapshot/snapshots.hpp"
 
@@ -23,9 +24,16 @@ Headway SnapshotMaking::review() {
   if (std::ssize(damaged_in_) + task_.times_damaged() >= tuning::kTriesAtSnapshot)
     return {Headway::kDamaged, headway().trouble};
   if (!order().has_manifest()) return follow_parts();
+  if (needs_second_copies()) second_copies_.review();
   if (order().has_assembly()) return follow_shares();
   lay_out();
   return headway();
+}
+
+/// Most files are published within seconds, and cost no traffic of this kind.
+bool SnapshotMaking::needs_second_copies() const {
+  return has_second_copies(order()) || !headway().trouble.empty() ||
+         state_.context.job_time() > order().began_at() + tuning::kSavesWaitForFile / 2;
 }
 
 int SnapshotMaking::stage() const {

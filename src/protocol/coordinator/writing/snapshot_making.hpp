@@ -8,6 +8,7 @@
 #include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/writing/disk_task.hpp"
 #include "protocol/coordinator/writing/parts.hpp"
+#include "protocol/coordinator/writing/second_copies.hpp"
 #include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
@@ -26,7 +27,8 @@ class SnapshotMaking {
   int failures() const { return task_.failures(); }
   /// Has the file laid out and filled again, under a new name.
   void drop_draft();
-  /// The owners keep their cells until it is published, unless it is from an earlier era.
+  /// The owners keep their cells until it is published, but in a later era only if it has
+  /// second copies.
   bool can_rewrite_parts() const;
   /// For parts that the disk has spoilt. A new SnapshotMaking must then take this one's place.
   void rewrite_parts();
@@ -35,6 +37,7 @@ class SnapshotMaking {
 
  private:
   wire::Writing& edit_order() { return writing_named(&state_.edit_order(), name_); }
+  bool needs_second_copies() const;
   Headway follow_parts();
   Headway headway() const;
   void lay_out();
@@ -50,6 +53,7 @@ class SnapshotMaking {
   const std::string name_;
   DiskTask task_{state_};
   std::optional<Parts> parts_;
+  SecondCopies second_copies_{state_, name_};
   std::string error_;  ///< The last with a share, until all have gone well.
   Seconds shared_at_ = kNever;
   // The drafts, by number, in which a writer did that.

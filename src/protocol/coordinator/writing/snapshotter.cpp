@@ -273,18 +273,34 @@ void Snapshotter::look_for_unfinished() {
     return std::pair(found, vanished);
   };
   task_->run("find snapshots", work, [this, until](const auto& left) {
+    for (const auto& owed : state_.order().owed_snapshots()) carry_over(owed, until);
     take_up(left.first, until);
     for (const auto& vanished : left.second) give_up_unless_made(vanished);
     state_.edit_order().clear_owed_snapshots();
   });
 }
 
+/// Nodes still hold the cells of one with second copies, so it goes on whatever the disk has left.
+void Snapshotter::carry_over(const wire::Writing& owed, Step until) {
+  if (!has_second_copies(owed) || owed.step() >= until ||
+      is_done_already(owed.snapshot(), owed.step()) || is_under_way(owed.snapshot(), owed.step()))
+    return;
+  auto& order = *state_.edit_order().add_snapshots() = owed;
+  order.set_is_carried_over(true);
+  order.clear_assembly();
+  order.set_drafts_dropped(owed.drafts_dropped() + 1);
+  if (!order.has_manifest()) Parts::begin_again(state_, order.name());
+  makings_.emplace_back(state_, order.name());
+}
+
+bool Snapshotter::is_under_way(const wire::Snapshot& snapshot, Step step) const {
+  return std::ranges::any_of(state_.order().snapshots(), [&](const wire::Writing& other) {
+    return other.step() == step && other.snapshot().series() == snapshot.series();
+  });
+}
+
 void Snapshotter::give_up_unless_made(const wire::Writing& owed) {
-  const auto is_the_same = [&](const wire::Writing& other) {
-    return other.step() == owed.step() && other.snapshot().series() == owed.snapshot().series();
-  };
-  if (!is_done_already(owed.snapshot(), owed.step()) &&
-      std::ranges::none_of(state_.order().snapshots(), is_the_same))
+  if (!is_done_already(owed.snapshot(), owed.step()) && !is_under_way(owed.snapshot(), owed.step()))
     give_up(owed.snapshot(), owed.step(), "its parts have vanished");
 }
 
@@ -303,9 +319,7 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
   auto& orders = *state_.edit_order().mutable_snapshots();
   for (const auto& manifest : manifests) {
     const Step step = manifest.cursor().step();
-    const auto is_the_same = [&](const wire::Writing& other) {
-      return other.step() == step && other.snapshot().series() == manifest.snapshot().series();
-    };
+    if (!writing_named(state_.order(), manifest.name()).name().empty()) continue;  // Carried over.
     // Only its manifest said which fields and cells it has, so it cannot be finished.
     const bool is_damaged = !manifest.has_schema();
     const auto done = last_done();
@@ -316,7 +330,7 @@ void Snapshotter::take_up(const std::vector<wire::Manifest>& manifests, Step unt
       continue;
     }
     // Even at this very superstep: another series of it may have no manifest, and they go together.
-    if (step >= until || std::ranges::any_of(std::as_const(orders), is_the_same)) {
+    if (step >= until || is_under_way(manifest.snapshot(), step)) {
       spares_.emplace(step, manifest.name());
       continue;
     }

@@ -20,8 +20,8 @@ namespace bellows::protocol {
 /// rollback comes by its superstep again. If the disk is slow the job waits, once a few are under
 /// way. If it keeps failing the job is suspended. Nothing comes before a snapshot, not even a
 /// leaver's deadline. If the disk spoils its parts, the owners write them again. In case an owner
-/// is lost just then, saves wait for the file too, for a while. Only if one has counted all the
-/// same is the snapshot lost, and a `snapshot_lost` event then names the file.
+/// is lost just then, saves wait for the file too, for a while. By then its cells are on two
+/// nodes. If those are lost as well, a `snapshot_lost` event names the file.
 class Snapshotter {
  public:
   /// What only a recovery can do. Each has a reason, if it is called for.
@@ -49,6 +49,7 @@ class Snapshotter {
  private:
   std::optional<store::SnapshotMark> last_done() const;
   bool is_done_already(const wire::Snapshot& snapshot, Step step) const;
+  bool is_under_way(const wire::Snapshot& snapshot, Step step) const;
   std::vector<wire::Snapshot> owed_at(const wire::Cursor& cursor) const;
   bool has_room_for(const wire::Cursor& cursor) const;
   bool is_pressed() const;
@@ -57,6 +58,7 @@ class Snapshotter {
   bool may_have_leftovers() const;
   bool is_superseded(const wire::Manifest& manifest) const;
   void look_for_unfinished();
+  void carry_over(const wire::Writing& owed, Step until);
   void take_up(const std::vector<wire::Manifest>& manifests, Step until);
   void give_up_unless_made(const wire::Writing& owed);
   void publish(Step step);

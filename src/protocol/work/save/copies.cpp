@@ -43,8 +43,10 @@ void Copies::list(Cut cut, const wire::Cursor& cursor) {
   if (!held.cursor) set_cursor(cut, cursor);
 }
 
-void Copies::drop_snapshots() {
-  std::erase_if(cuts_, [](const auto& entry) { return entry.second.use == Use::kSnapshot; });
+void Copies::drop_snapshots_but(const std::set<Cut>& kept) {
+  std::erase_if(cuts_, [&](const auto& entry) {
+    return entry.second.use == Use::kSnapshot && !kept.contains(entry.first);
+  });
 }
 
 void Copies::add(Cut cut, store::Copy copy) {

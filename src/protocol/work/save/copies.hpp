@@ -34,7 +34,7 @@ class Copies {
   void list(Cut cut, const wire::Cursor& cursor);
   /// For a cut that no job will go on from.
   void keep_only(Cut cut, const std::set<TileId>& tiles);
-  void drop_snapshots();
+  void drop_snapshots_but(const std::set<Cut>& kept);
 
   void add(Cut cut, store::Copy copy);
   /// For one that is of no use.

@@ -34,10 +34,17 @@ void PartWriting::order_changed() {
   if (!order.name().empty() && !order.has_manifest()) {
     if (!own_tiles_) own_tiles_ = tiles_of_owner(context_, order, context_.self());
     take_up(context_.self(), *own_tiles_, 0, wanted);
-    for (int index = 0; index < order.extras_size(); ++index) {
-      const Extra& extra = order.extras(index);
-      if (extra.node() == context_.self())
-        take_up(extra.part(), tiles_of(extra), index + 1, wanted);
+  }
+  for (int index = 0; index < order.extras_size(); ++index) {
+    const Extra& extra = order.extras(index);
+    if (extra.node() != context_.self()) continue;
+    if (!order.has_manifest()) {
+      take_up(extra.part(), tiles_of(extra), index + 1, wanted);
+    } else if (extra.stage() == Extra::FETCHES) {  // A second copy, which is only held.
+      wanted.insert(extra.part());
+      const auto [part, is_new] = parts_.try_emplace(extra.part(), context_.world(), extra.part());
+      if (is_new) part->second.tiles.assign(extra.tiles().begin(), extra.tiles().end());
+      part->second.is_taken_over = true;
     }
   }
   const auto& assembly = order.assembly();
@@ -108,6 +115,11 @@ void PartWriting::collect(Part& part, const CopyTask& task) {
           part, is_own ? Report::SPOILT : Report::FAILED,
           trouble.empty() ? fmt::format("its copy of tile {} is gone", tile) : trouble);
     }
+  }
+  if (order().has_manifest()) {
+    part.has_ended = true;
+    part.report.set_holds(true);
+    return report();
   }
   // Until its step has ended, a tile may be a shadow that has yet to be checked.
   if (!order().has_cursor() && !copies_.has_cursor(cut_)) return;

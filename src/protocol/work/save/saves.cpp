@@ -26,6 +26,17 @@ bool has_checkpoint_without_goal(const wire::Order& order) {
   return order.has_checkpoint() && goal_for(order, cut_of(order.checkpoint())) == nullptr;
 }
 
+/// Those that a new era may take up again.
+std::set<Cut> lasting_snapshots(const wire::Order& order) {
+  std::set<Cut> cuts;
+  for (const auto* snapshots : {&order.snapshots(), &order.owed_snapshots()}) {
+    for (const auto& snapshot : *snapshots) {
+      if (has_second_copies(snapshot)) cuts.insert(cut_of(snapshot));
+    }
+  }
+  return cuts;
+}
+
 std::vector<Copies::Listed> cuts_in(const wire::Order& order) {
   std::vector<Copies::Listed> listed;
   for (const auto* goal : goals_of(order)) {
@@ -39,6 +50,9 @@ std::vector<Copies::Listed> cuts_in(const wire::Order& order) {
   for (const auto& snapshot : order.snapshots()) {
     if (snapshot.cut() != 0) listed.push_back({cut_of(snapshot), Use::kSnapshot});
   }
+  for (const auto& owed : order.owed_snapshots()) {
+    if (has_second_copies(owed)) listed.push_back({cut_of(owed), Use::kSnapshot});
+  }
   return listed;
 }
 
@@ -51,7 +65,7 @@ Saves::Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
       shared_{context, copies, replicas, receiver},
       headroom_(context, copies),
       disk_work_(context, copies, checkpoint) {
-  copies_.drop_snapshots();
+  copies_.drop_snapshots_but(lasting_snapshots(context.order()));
 }
 
 void Saves::order_changed() {
