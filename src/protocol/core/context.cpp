@@ -24,11 +24,15 @@ Seconds Context::repeat_interval(std::size_t bytes) const {
   return bytes > tuning::kLongestHeartbeatBytes ? failure_timeout() : 0;
 }
 
-void Context::hear_job_time(Seconds job_time) {
+void Context::hear_job_time(std::uint64_t term, Seconds job_time) {
   // A sample can only be late, so the least late is the best.
   const Seconds offset = job_time - now();
-  job_time_offset_ =
-      heard_job_time_ ? std::max(offset, job_time_offset_ - tuning::kClockDecay) : offset;
+  // A coordinator that has heard no job time goes by its own clock, which may be behind.
+  const bool is_set_back = term > job_time_term_ && offset < job_time_offset_ - failure_timeout();
+  job_time_term_ = std::max(job_time_term_, term);
+  job_time_offset_ = heard_job_time_ && !is_set_back
+                         ? std::max(offset, job_time_offset_ - tuning::kClockDecay)
+                         : offset;
   heard_job_time_ = true;
   const Seconds lateness = job_time_offset_ - offset;
   least_lateness_ = lateness > heartbeat_interval() ? std::min(least_lateness_, lateness) : kNever;

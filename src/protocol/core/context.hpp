@@ -42,9 +42,10 @@ class Context {
   /// After how long an order, tally or report of that size may be sent again unchanged.
   Seconds repeat_interval(std::size_t bytes) const;
 
-  /// The coordinators' clock. It starts as Unix time, and never jumps.
+  /// The coordinators' clock. It starts as Unix time, and jumps only if a coordinator has heard
+  /// none.
   Seconds job_time() const { return now() + job_time_offset_; }
-  void hear_job_time(Seconds job_time);
+  void hear_job_time(std::uint64_t term, Seconds job_time);
   bool has_heard_job_time() const { return heard_job_time_; }
   /// Orders still come, but ever later: the link to the parent carries less than its heartbeats.
   /// After a silence they are late too, but each is less late than the one before.
@@ -142,6 +143,7 @@ class Context {
   Post post_{world_, failure_timeout()};
   Seconds job_time_offset_;
   bool heard_job_time_ = false;
+  std::uint64_t job_time_term_ = 0;
   Seconds least_lateness_ = kNever;  ///< Of the orders since the last that was on time.
   Seconds orders_trickle_until_ = -kNever;
   Seconds alarm_ = kNever;

@@ -117,7 +117,7 @@ void Broadcast::receive(wire::Order order) {
   const bool has_view = context_.has_view();
   if (has_view && order.term() < context_.record().term()) return;
   if (!has_view || context_.record().coordinator() != context_.self()) {
-    context_.hear_job_time(order.job_time());
+    context_.hear_job_time(order.term(), order.job_time());
   }
   if (!order.is_adrift()) anchored_at_ = context_.now();
   order.clear_is_adrift();
