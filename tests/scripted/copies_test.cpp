@@ -402,6 +402,51 @@ TEST_P(SavedStep, IsNotShownByACoordinatorThatWakesToFindItselfDeposed) {
   run_for(10 * kTimeout);
 }
 
+// A job says so if one fault could take both copies of a saved tile.
+class NearCopies : public Spread {
+ protected:
+  /// Of nine nodes, the first few are not preemptible.
+  void begin_with_stable(int stable) {
+    prepare_ = [=, this] {
+      for (int number = 0; number < 9; ++number)
+        machine(number).spec.preemptible = number >= stable;
+    };
+    begin(9);
+    run_for(1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, NearCopies, ::testing::Range(1, 3));
+
+TEST_P(NearCopies, ARepairThatGivesUpRacksSaysSo) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };
+  begin(10, 0, 8);
+  ASSERT_EQ(cluster().record().layout().separation(), wire::RACKS_APART);
+  node(9).crash();
+  run_until_event("repaired");
+  ASSERT_EQ(cluster().record().layout().separation(), wire::SAME_RACK);
+  run_for(0.5);
+  require(!warnings().empty(), "both copies lie in one rack, with no warning");
+}
+
+TEST_P(NearCopies, ASaveThatAPreemptionCouldTakeIsExposed) {
+  adjust_ = [](Scenario& scenario) {
+    const auto& engine = scenario.workload.engine();
+    scenario.memory_bytes = scenario.shelf_bytes =
+        engine.live_bytes(0) * engine.tiling().tile_count() / 3;
+  };
+  begin_with_stable(1);
+  ASSERT_TRUE(cluster().record().layout().is_preemptible());
+  EXPECT_TRUE(status().exposed());
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("only on preemptible nodes")));
+}
+
+TEST_P(NearCopies, OneWithACopyOnAStableNodeIsNot) {
+  begin_with_stable(4);
+  ASSERT_FALSE(cluster().record().layout().is_preemptible());
+  EXPECT_FALSE(status().exposed());
+  EXPECT_THAT(warnings(), ::testing::IsEmpty());
+}
+
 class NoScratch : public Script {};
 INSTANTIATE_TEST_SUITE_P(Seeds, NoScratch, ::testing::Range(1, 5));
 

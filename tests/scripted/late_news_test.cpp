@@ -38,17 +38,5 @@ TEST_P(LateNews, ADrainDoesWithoutAReceiverWhoseScratchIsFull) {
   require(events("suspended").empty(), "the job was suspended though it fits");
 }
 
-TEST_P(LateNews, ARepairThatGivesUpRacksSaysSo) {
-  expect_to_fail("a-repair-gives-up-racks-in-silence.md", "no warning");
-  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(1000); };
-  begin(10, 0, 8);
-  ASSERT_EQ(cluster().record().layout().separation(), wire::RACKS_APART);
-  node(9).crash();
-  run_until_event("repaired");
-  ASSERT_EQ(cluster().record().layout().separation(), wire::SAME_RACK);
-  run_for(0.5);
-  require(!warnings().empty(), "both copies lie in one rack, with no warning");
-}
-
 }  // namespace
 }  // namespace bellows::sim

@@ -16,13 +16,20 @@ void Lateness::review() {
   note("late save", late_save());
   note("late checkpoint", late_checkpoint());
   note("late snapshot", late_snapshot());
-  review_racks();
+  review_apartness();
 }
 
-void Lateness::review_racks() {
-  const auto& order = state_.order();
-  const auto layout = state_.context.layout(order.kept().layout());
-  if (!layout || is_repair(order.kept()) || state_.context.settings().saves_within_rack()) return;
+void Lateness::review_apartness() {
+  const auto& kept = state_.order().kept();
+  const auto layout = state_.context.layout(kept.layout());
+  if (!layout || is_repairing(state_.order())) return;
+  const bool is_preemptible = state_.could_preemption_take_save();
+  if (!std::exchange(is_preemptible_, is_preemptible) && is_preemptible) {
+    state_.event_log.warn(
+        "some tiles are saved only on preemptible nodes, so preempting those without notice would "
+        "go back to a checkpoint; add nodes that are not preemptible, or give those more memory");
+  }
+  if (state_.context.settings().saves_within_rack()) return;
   if (std::exchange(reviewed_layout_, layout->number()) == layout->number()) return;
   std::set<std::string> racks;
   for (const NodeId node : layout->nodes()) {

@@ -10,7 +10,7 @@ namespace bellows::protocol {
 
 /// Gives a voice to a save, a checkpoint or a snapshot that does not come, whatever the reason: a
 /// warning, and a line in the status for as long as it lasts. It also warns of saves that cannot
-/// be kept across the job's racks.
+/// be kept across the job's racks, or off its preemptible nodes.
 class Lateness {
  public:
   Lateness(CoordinatorState& state, const Checkpointer& checkpointer,
@@ -26,7 +26,7 @@ class Lateness {
   std::string late_save();
   std::string late_checkpoint() const;
   std::string late_snapshot() const;
-  void review_racks();
+  void review_apartness();
   void note(const char* topic, const std::string& sentence);
 
   CoordinatorState& state_;
@@ -38,6 +38,7 @@ class Lateness {
   bool has_met_resize_ = false;
   std::uint64_t reviewed_layout_ = 0;
   bool shares_racks_ = false;
+  bool is_preemptible_ = false;
 };
 
 }  // namespace bellows::protocol

@@ -181,6 +181,14 @@ bool CoordinatorState::is_exposed() const {
   return order_.has_kept() && (lacks_second_copies() || (layout && layout->nodes_size() == 1));
 }
 
+bool CoordinatorState::could_preemption_take_save() const {
+  const auto layout = context.layout(order_.kept().layout());
+  return layout && layout->nodes_size() > 1 && layout->is_preemptible() &&
+         std::ranges::any_of(draft().members(), [](const wire::Member& member) {
+           return member.working() && !member.has_deadline() && !member.info().preemptible();
+         });
+}
+
 bool CoordinatorState::has_outgrown(std::uint64_t layout) const {
   const auto earlier = context.layout(layout);
   const auto& committed = (context.has_view() ? context.record() : draft()).layout();

@@ -145,6 +145,8 @@ class CoordinatorState {
   bool lacks_second_copies() const;
   /// Some tile of the kept save has only one copy.
   bool is_exposed() const;
+  /// Some tile of the kept save lies only on preemptible nodes, though the job has others too.
+  bool could_preemption_take_save() const;
   /// The job has spread to more nodes, hosts or racks than a save on that layout has.
   bool has_outgrown(std::uint64_t layout) const;
   bool has_outgrown_save() const { return has_outgrown(order_.kept().layout()); }
