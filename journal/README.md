@@ -23,6 +23,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 
 - [The shape of the protocol](protocol-shape.md): messages that carry state, one record, and no leases.
 - [One controller](one-controller.md): two dozen mechanisms replaced by one rule, and the three that had to come back.
+- [Plain names](plain-names.md): folders, names and a stage for the job, with no simulated run changed.
 - [Fewer ideas](fewer-ideas.md): 58 mechanisms switched off in turn, the six that went, and why the protocol is larger all the same.
 - [Four ways to move tiles](moving-tiles.md): shadows against stopping, a storm, and a handover.
 - [Pacing the bulk lane](pacing.md): filling a link without delaying halos, and who goes first.
