@@ -18,6 +18,9 @@ EDITS = {
 # These set the state up before a term or an era has a cursor. Its writers start only after that.
 OPENERS = {"recovery.cpp", "fallback.cpp", "succession.cpp"}
 
+# These take turns: a writing's extras are the second's once it has its manifest.
+IN_TURN = {"order's extras": {"parts.cpp", "second_copies.cpp"}}
+
 CONSTANT = re.compile(r"constexpr [\w:]+ (k\w+) = [-\d]")
 # These describe a format or the hardware, and steer nothing.
 FACTS = {
@@ -47,7 +50,7 @@ def writers(folder):
             for field in re.findall(edit, file.read_text()):
                 found[f"{state}'s {''.join(field)}"].add(file.name)
     for field, files in found.items():
-        if len(files) > 1:
+        if len(files) > 1 and files != IN_TURN.get(field):
             yield f"the {field} is written by {' and '.join(sorted(files))}"
 
 

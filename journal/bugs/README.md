@@ -12,9 +12,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 
 - [A kernel's state on the heap, in many variables or in a library can be missed](a-kernels-state-can-be-missed.md).
 - [A rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md) can be missed.
-- [A wrong node's lines stay in the output if all nodes die](a-wrong-line-outlived-its-replay.md).
-- [A rare read beyond the halo](a-rare-read-beyond-the-halo.md), or [a rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md), can be missed.
-- [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
 - [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
 - [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
 - [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
@@ -24,12 +21,6 @@ For a result that matters, run a small case in check mode. Then run the real one
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
 - [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
-- [A save can count a copy that is damaged](a-save-counts-a-copy-whose-damage-is-unseen.md), if leavers wait for it, or the damage is in a frame or in memory.
-- [An unfinished snapshot is given up if the disk destroys its parts and an owner dies](snapshot-spoilt-after-a-later-save.md).
-- [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
-- [On links of a few Mbit/s, saves can stop for minutes](no-saves-on-thin-links.md) while the job resizes.
-- [On a full disk, a simulated job saves a little less than its test asks](a-job-in-arrears-is-a-save-short.md).
-- [A rollback repeats the lines of a program's own log](a-rollback-repeats-a-programs-own-lines.md), and a crash can drop them.
 
 ### A release can be late, or cost a rollback
 
