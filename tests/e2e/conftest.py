@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import BIN, GAUNTLET, Job, bring_to_an_end
+from harness import BIN, GAUNTLET, Job, bring_to_an_end, program
 
 _FAILED = pytest.StashKey[bool]()
 
@@ -94,6 +94,19 @@ def prelude(monkeypatch):
         monkeypatch.setenv("PRELUDE", script)
 
     return begin_with
+
+
+@pytest.fixture
+def behind_a_gate(prelude):
+    """Gives a command that held_at_the_gate() can hold up like a long main()."""
+
+    def command(job, *words):
+        gate, held = job.folder / "gate", job.folder / "held"
+        note = f"mv {gate} {gate}.$$ 2>/dev/null && echo $PPID >{gate}.$$ && mv {gate}.$$ {held}"
+        prelude(f"if {note}; then while [ -e {held} ]; do sleep 0.02; done; fi")
+        return program(*words)
+
+    return command
 
 
 @pytest.fixture

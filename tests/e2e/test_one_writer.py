@@ -14,19 +14,6 @@ from harness.known import still_open
 from test_amend import go_on, output_of, solo
 
 
-@pytest.fixture
-def behind_a_gate(prelude):
-    """Gives a command that held_at_the_gate() can hold up like a long main()."""
-
-    def command(job, *words):
-        gate, held = job.folder / "gate", job.folder / "held"
-        note = f"mv {gate} {gate}.$$ 2>/dev/null && echo $PPID >{gate}.$$ && mv {gate}.$$ {held}"
-        prelude(f"if {note}; then while [ -e {held} ]; do sleep 0.02; done; fi")
-        return program(*words)
-
-    return command
-
-
 def held_at_the_gate(job, start):
     """Gives the process that `start` gives, and a function that lets it go on."""
     (job.folder / "gate").touch()

@@ -9,7 +9,7 @@ import time
 import pytest
 from harness import GAUNTLET, wait_until
 from harness import slurm as private
-from test_one_writer import behind_a_gate, held_at_the_gate
+from test_one_writer import held_at_the_gate
 from test_slurm import leader_of, story_of, submit, wait_for_empty_queue
 
 
@@ -243,7 +243,7 @@ def test_a_core_with_a_least_time_has_its_sentry(job, site):
     assert len(slurm.queue()) == 2
 
 
-def test_an_only_node_that_is_killed_as_it_resumes_is_replaced(job, site):
+def test_an_only_node_that_is_killed_as_it_resumes_is_replaced(job, site, behind_a_gate):
     slurm = site(2)
     job.run(1, behind_a_gate(job, "recipe", 10**9))
     job.events.wait("step")
@@ -392,7 +392,7 @@ def test_a_new_jobs_only_node_is_replaced_if_it_is_killed_as_it_starts(job, site
     assert "asked Slurm for 1 node" in story_of(job)
 
 
-def test_a_job_that_is_amended_as_its_node_starts_goes_on(job, site):
+def test_a_job_that_is_amended_as_its_node_starts_goes_on(job, site, behind_a_gate):
     slurm = site(1)
     job.command("submit", "--hold", "--", *behind_a_gate(job, "recipe", 10), nodes=1)
     _, let_go = held_at_the_gate(job, lambda: slurm.run("scontrol", "release", *slurm.queue()))

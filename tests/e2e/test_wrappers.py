@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -58,6 +59,17 @@ def test_a_wrapper_places_the_node(job):
     job.run(1, ENDLESS, wrap=f"taskset -c {core}")
     (node,) = job.wait_steady(1)["nodes"]
     assert os.sched_getaffinity(node["pid"]) == {core}
+
+
+def test_a_node_in_a_container_of_its_own_is_released(job):
+    container = "unshare --pid --fork --mount-proc"
+    if subprocess.run(f"{container} true", shell=True, capture_output=True).returncode != 0:
+        pytest.skip("needs root, for a namespace")
+    job.start(["a"], ENDLESS)
+    node = job.node("b", wrap=container)
+    job.wait_steady(2)
+    node.signal(signal.SIGTERM)
+    assert node.wait() == 0 and job.events.wait("released", node="b")
 
 
 @pytest.mark.parametrize(
