@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "grid/loop/time_loop.hpp"
+#include "node/signals.hpp"
 
 namespace bellows::node {
 namespace {
@@ -58,10 +59,7 @@ std::atomic<Servant*> main_thread = nullptr;
 
 /// A demand for release must not cut short a system call in the program's code.
 void mask_demands(int how) {
-  sigset_t demands;
-  sigemptyset(&demands);
-  sigaddset(&demands, SIGTERM);
-  sigaddset(&demands, SIGINT);
+  const sigset_t demands = stop_signals();
   pthread_sigmask(how, &demands, nullptr);
 }
 

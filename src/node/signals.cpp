@@ -1,10 +1,16 @@
 #include "node/signals.hpp"
 
+#include <pthread.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <cstdlib>
 
 #include "base/clock.hpp"
+#include "node/computation/fence.hpp"
+#include "node/options.hpp"
 
 namespace bellows::node {
 namespace {
@@ -13,14 +19,31 @@ namespace {
 std::atomic<const net::Doorbell*> doorbell{nullptr};
 std::atomic<Seconds> demanded_at{0};
 std::atomic<int> interrupts{0};
+std::atomic<pid_t> catcher{0};
 
 void on_signal(int number) {
+  if (getpid() != catcher) {  // A fork of the program's, which that may end as usual.
+    std::signal(number, SIG_DFL);
+    raise(number);
+    return;
+  }
   const int saved_errno = errno;
   Seconds never = 0;
   demanded_at.compare_exchange_strong(never, steady_seconds());
   if (number == SIGINT) ++interrupts;
   doorbell.load()->ring();
   errno = saved_errno;
+}
+
+/// The program must be able to end its own forks. The runtime's must outlive a scheduler's notice.
+void settle_signals_of_fork() {
+  const sigset_t stops = stop_signals();
+  pthread_sigmask(fence::holds_here() ? SIG_UNBLOCK : SIG_BLOCK, &stops, nullptr);
+}
+
+[[gnu::constructor(101)]] void look_after_forks() {
+  if (std::getenv(kNodeVariable) != nullptr)
+    pthread_atfork(nullptr, nullptr, settle_signals_of_fork);
 }
 
 }  // namespace
@@ -38,6 +61,7 @@ sigset_t stop_signals() {
 const net::Doorbell& catch_signals() {
   if (doorbell != nullptr) return *doorbell;
   doorbell = new net::Doorbell;  // Never freed, since a signal can come during exit.
+  catcher = getpid();
 
   struct sigaction action{};
   action.sa_handler = on_signal;

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <utility>
 
+#include "node/signals.hpp"
+
 namespace bellows::node {
 namespace {
 
@@ -77,10 +79,7 @@ void ThreadPool::work(std::uint32_t number) {
   const auto self = static_cast<id_t>(gettid());
   setpriority(PRIO_PROCESS, self, getpriority(PRIO_PROCESS, self) + niceness_);
   // A demand for release must not cut short a system call in someone's kernel.
-  sigset_t blocked;
-  sigemptyset(&blocked);
-  sigaddset(&blocked, SIGTERM);
-  sigaddset(&blocked, SIGINT);
+  const sigset_t blocked = stop_signals();
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 
   std::unique_lock lock(mutex_);
