@@ -41,6 +41,13 @@ def write(path: str, **datasets: Array | float) -> None:
         file.update(datasets)
 
 
+def write_models() -> Array:
+    true = earths.true_model(SPACING_M, MARGIN_M)
+    write("true.h5", velocity=true)
+    write("start.h5", velocity=earths.smoothed(true, SPACING_M, SMOOTHING_M))
+    return true
+
+
 def shoot(path: str) -> None:
     """On cells of half the size, so that the inversion does not meet its own errors in the data."""
     source, receiver = earths.positions(SHOTS)
@@ -63,22 +70,22 @@ def shoot(path: str) -> None:
 
 
 def invert(shots: str, iterations: int) -> None:
-    """Two nodes join for the second band, and two leave at the third."""
+    """A grid this small is fastest on one node, so two more stay for only a few updates."""
     options = ["--frequency", BANDS, "--iterations", str(iterations), "--misfits", "misfits.csv"]
     run = "bellows run job --nodes 1 --threads 1 --tile 64,1,999 --".split()
     job = subprocess.Popen([*run, *kestrel("start.h5", shots), *options, *UPDATES])
     table = Path("job/files/misfits.csv")
 
-    def await_band(band: int) -> None:
-        while not (table.exists() and f"\n{BANDS.split(',')[band]}," in table.read_text()):
+    def await_models(count: int) -> None:
+        while not (table.exists() and table.read_text().count("\n") > count):
             if job.poll() is not None:
                 sys.exit("The job has ended early.")
             time.sleep(0.5)
 
     try:
-        await_band(1)
+        await_models(iterations)
         subprocess.check_call("bellows add job --nodes 2 --threads 1".split())
-        await_band(2)
+        await_models(iterations + 3)
         subprocess.check_call("bellows release job --any 2 --wait".split())
         if job.wait():
             sys.exit("The job has failed.")
@@ -131,9 +138,7 @@ def main() -> None:
     args.folder.mkdir(parents=True)
     os.chdir(args.folder)
 
-    true = earths.true_model(SPACING_M, MARGIN_M)
-    write("true.h5", velocity=true)
-    write("start.h5", velocity=earths.smoothed(true, SPACING_M, SMOOTHING_M))
+    true = write_models()
     if not args.observed:
         print(f"Shooting {SHOTS} shots through the true earth...", flush=True)
         shoot(shots)

@@ -1,6 +1,7 @@
 """How Kestrel changes its model: the gradient of a real survey, L-BFGS, bounds, depth and bands."""
 
 import csv
+import importlib
 import os
 import re
 import signal
@@ -9,7 +10,7 @@ import h5py
 import numpy as np
 import pytest
 import segyio
-from harness.programs import program
+from harness.programs import BIN, ROOT, program
 from harness.seismic import output_of, refusal_of, write_model, write_uniform_shots
 
 FLAT = "--grid", "56,1,48", "--pml", 6, "--shots", 3
@@ -174,3 +175,18 @@ def test_a_marine_inversion_keeps_its_digest_and_misfits_through_resizes(job, tm
     rows = list(csv.DictReader(table.splitlines()))
     assert [row["misfit"] for row in rows] == re.findall(r"misfit (\S+)", alone)
     assert (rows[0]["hz"], rows[-1]["hz"], rows[-1]["iteration"]) == ("15", "20", "3")
+
+
+def test_the_faulted_earth_fits_its_survey_and_the_smooth_start_does_not(tmp_path, monkeypatch):
+    """A small part of `./run invert`. The shots are modelled on cells of half the size."""
+    monkeypatch.syspath_prepend(ROOT / "apps" / "kestrel")
+    monkeypatch.setenv("PATH", str(BIN), prepend=os.pathsep)
+    monkeypatch.chdir(tmp_path)
+    faulted = importlib.import_module("faulted")
+    for name, value in {"SHOTS": 1, "DURATION_S": 5, "BANDS": "4.5"}.items():
+        monkeypatch.setattr(faulted, name, value)
+    true = faulted.write_models()
+    faulted.shoot("shots.h5")
+    (fit,), (start,) = (faulted.misfits_of(model, "shots.h5") for model in ("true.h5", "start.h5"))
+    assert start > 0.3 and fit < start / 20
+    assert faulted.error_of("start.h5", true) > 250
