@@ -21,7 +21,7 @@ from earths import Array
 SPACING_M, MARGIN_M, PML_M, FASTEST = 40, 400, 320, 4700
 SHOTS, DURATION_S, SOURCE_HZ = 12, 7, 5
 SMOOTHING_M = 300
-BANDS = "2,3,4.5,7"
+BANDS = "2,2.7,3.4,4.2,5,5.7,6.4,7"
 UPDATES = ("--lbfgs", "10", "--depth-power", "1", "--fixed-above", str(earths.WATER_M))
 # Where the survey sees: below the sea floor, and a kilometre in from the ends of the line.
 SEEN_X_M, SEEN_DEPTH_M = (1000, earths.WIDTH_M - 1000), (earths.WATER_M, 2400)
@@ -130,7 +130,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new one")
     parser.add_argument("--observed", type=Path, help="shots of this earth from another program")
-    parser.add_argument("--iterations", type=int, default=12, help="in each band")
+    parser.add_argument("--iterations", type=int, default=6, help="in each band")
     args = parser.parse_args()
     shots = str(args.observed.resolve()) if args.observed else "shots.h5"
     if args.folder.exists():
