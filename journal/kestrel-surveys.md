@@ -79,7 +79,59 @@ and that option went again. The cause was the four or five receivers nearest eac
 
 Its vectors are stored frames, which are saved once and can spill to disk. A phase sees one frame, so the two-loop recursion is written as it stands in
 the textbook, with one number in the globals. The form that reduces all products at once would need fewer supersteps, but 45 are nothing beside the 46,000 of one gradient.
-There is still no line search.
+There is still no line search: in 48 updates, at most one model was rejected.
+
+## What each change gains
+
+The survey is that of `./run invert`, modelled by Devito on cells of 20 m. The inversion has cells of 40 m. Each row leaves out one thing.
+
+| The misfit of the *true* model, at 3 Hz | |
+|---|--:|
+| With everything | 0.0028 |
+| Positions rounded to cells | 0.018 |
+| With the nearest traces | 0.037 |
+| A sponge in place of the PML, both of 8 cells | 0.16 |
+| No free surface: more water, and a PML above | 0.82 |
+| For scale: the smooth start, with everything | 0.47 |
+
+| After 48 updates | Error in m/s | Misfit at 2 Hz | 3 | 4.5 | 7 |
+|---|--:|--:|--:|--:|--:|
+| The start | 284 | 0.29 | 0.47 | 0.65 | 0.85 |
+| Four bands, of 2, 3, 4.5 and 7 Hz | 182 | 0.022 | 0.019 | 0.043 | 0.024 |
+| Steepest descent in place of L-BFGS | 221 | 0.029 | 0.034 | 0.071 | 0.11 |
+| No scaling by depth | 210 | 0.026 | 0.030 | 0.066 | 0.053 |
+| With the nearest traces, which its misfits count too, and the first PML | 194 | 0.051 | 0.051 | 0.065 | 0.035 |
+ONE_BAND
+| **Eight bands, from 2 to 7 Hz** | **173** | 0.022 | 0.023 | 0.047 | 0.033 |
+
+The error is the root of the mean square, from the sea floor down to 2.4 km, and from a kilometre inside each end. Eight short bands beat four long ones,
+though L-BFGS starts afresh in each. A band has only three frequencies, and a long one fits them with speckle. Eight bands never use 3 or 4.5 Hz as their peak,
+so those two columns show the fit to data that it did not aim at. The options were chosen on this one earth.
+
+The earth is our own, made after Marmousi: folded beds from 1,550 to 4,600 m/s, three faults, a fast wedge and an unconformity. We did not run Marmousi itself again.
+Two dimensions made all this possible: the grid has 21,586 cells, and a gradient takes about 5 s.
+
+As a job it is 2.6 million supersteps of about 0.1 ms, which is the runtime's worst case. Three nodes were several times slower than one, and the history takes 460 MB.
+Shots side by side would mend both.
+
+## Checks
+
+`tests/e2e/test_kestrel_edges.py` and `test_kestrel_updates.py` make all of these but the last two. Traces are compared whole, and the worst counts.
+
+| Check | Result |
+|---|---|
+| Sources and receivers between cells, against the analytic wave | 0.8% apart; rounding to cells changes them by 41% |
+| Two dimensions, against a line source | 0.6% |
+| A free surface, against a source and its image, in three and two dimensions | 0.7% and 1.1% |
+| Receivers against the edge, in three and two dimensions | 1.3% and 2.1% with a PML of 7 cells; 11% and 47% with a sponge of 21 |
+| The gradient with all of these, against central differences | 0.04% and 0.03% |
+| A step of L-BFGS, against the dense formula | within 0.1% |
+| Two bands in one job, against two jobs | the same bits |
+| A shot through the faulted earth, 7 s long, against Devito's with its own free surface and sinc | 0.7% in all, and 2.6% in the worst of 144 traces, after one common factor |
+| The time step's loops before and after, by `perf`, on 64 x 32 x 32 cells, three runs each | 1,400 to 1,497 samples, and 1,391 to 1,581. Whole runs of 256 x 128 x 128 cells took 12.3 to 13.1 s, and 12.5 to 12.6 s |
+
+Devito was its development version of December 2026, with the acoustic solver of its examples, and a sponge of 4 km. Its sources and receivers were 20 m deep,
+on its cells and between Kestrel's, and between the cells of both along x.
 
 ## A list that grew slowly
 
