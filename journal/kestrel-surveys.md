@@ -79,7 +79,7 @@ and that option went again. The cause was the four or five receivers nearest eac
 
 Its vectors are stored frames, which are saved once and can spill to disk. A phase sees one frame, so the two-loop recursion is written as it stands in
 the textbook, with one number in the globals. The form that reduces all products at once would need fewer supersteps, but 45 are nothing beside the 46,000 of one gradient.
-There is still no line search: in 48 updates, at most one model was rejected.
+There is still no line search: each run below rejected at most one model.
 
 ## What each change gains
 
@@ -101,17 +101,17 @@ The survey is that of `./run invert`, modelled by Devito on cells of 20 m. The i
 | Steepest descent in place of L-BFGS | 221 | 0.029 | 0.034 | 0.071 | 0.11 |
 | No scaling by depth | 210 | 0.026 | 0.030 | 0.066 | 0.053 |
 | With the nearest traces, which its misfits count too, and the first PML | 194 | 0.051 | 0.051 | 0.065 | 0.035 |
-ONE_BAND
+| One band, of 7 Hz | 220 | 0.035 | 0.048 | 0.095 | 0.010 |
 | **Eight bands, from 2 to 7 Hz** | **173** | 0.022 | 0.023 | 0.047 | 0.033 |
 
 The error is the root of the mean square, from the sea floor down to 2.4 km, and from a kilometre inside each end. Eight short bands beat four long ones,
 though L-BFGS starts afresh in each. A band has only three frequencies, and a long one fits them with speckle. Eight bands never use 3 or 4.5 Hz as their peak,
-so those two columns show the fit to data that it did not aim at. The options were chosen on this one earth.
+so those two columns are mostly of frequencies that were not fitted. One band has the lowest misfit at 7 Hz and nearly the worst model, so the misfit alone is no judge. The options were chosen on this one earth.
 
 The earth is our own, made after Marmousi: folded beds from 1,550 to 4,600 m/s, three faults, a fast wedge and an unconformity. We did not run Marmousi itself again.
 Two dimensions made all this possible: the grid has 21,586 cells, and a gradient takes about 5 s.
 
-As a job it is 2.6 million supersteps of about 0.1 ms, which is the runtime's worst case. Three nodes were several times slower than one, and the history takes 460 MB.
+As a job it is 2.6 million supersteps of about 0.1 ms, which is the runtime's worst case. Three nodes were several times slower than one, and the history takes nearly 500 MB.
 Shots side by side would mend both.
 
 ## Checks
