@@ -13,7 +13,7 @@ EDITS = {
     "record": r"changes\.edit_(\w+)\(()",
     "report": r"edit_report\(\)\s*\.(?:set|mutable|clear|add)_(\w+)\(()",
     # Anyone may ask for a review.
-    "shared state": r"\bstate_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
+    "state": r"\bstate_?\.(?!needs_review)(\w+)(?: =\s|\.(?:insert|erase|clear|reset|\w+_back))()",
 }
 # These set the state up before a term or an era has a cursor. Its writers start only after that.
 OPENERS = {"recovery.cpp", "fallback.cpp", "succession.cpp"}
@@ -77,7 +77,7 @@ def constants(folder):
     for file in sorted(folder.rglob("*.?pp")):
         for name in CONSTANT.findall(file.read_text()) if file.name != "tuning.hpp" else []:
             if name not in FACTS:
-                yield f"{file.name}: put {name} in its folder's tuning.hpp, with its unit and its reason"
+                yield f"{file.name}: put {name} in its folder's tuning.hpp, with a unit and a reason"
 
 
 def second_designs(folder):
