@@ -171,7 +171,8 @@ const ReadingCall* find_reading_call(int number) {
 bool install_filter(bool is_alone) {
   const Code scope = is_alone ? from_library("/libc.so", give(SECCOMP_RET_ALLOW), {}) : Code();
   const Code absent = scope + give(SECCOMP_RET_ERRNO | ENOSYS);
-  const Code trap = scope + trap_unless_passed();
+  // LeakSanitizer may open its log with the signal blocked.
+  const Code trap = scope + from_library("/libasan", trap_unless_passed(), give(SECCOMP_RET_ALLOW));
   Code code = when(offsetof(seccomp_data, arch), BPF_JEQ, AUDIT_ARCH_X86_64, absent, false) +
               when(kNumber, BPF_JGE, __X32_SYSCALL_BIT, absent);
   const auto add = [&](int number, const Code& rule) {

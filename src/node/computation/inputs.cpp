@@ -30,7 +30,7 @@ constexpr std::size_t kMaxNames = 20'000;
 struct OwnUses {
   FileUses by_call;
   std::set<std::string> made_scratch;
-  std::map<int, std::pair<std::string, ino_t>> written_scratch;  ///< They may have been closed.
+  std::map<int, std::string> written_scratch;  ///< They may have been closed.
 };
 thread_local OwnUses own;
 
@@ -67,15 +67,19 @@ bool is_watched(const std::string& name) {
          !is_draft(name);
 }
 
+/// Another thread's next scratch may get the same descriptor, inode and name. So each opening is
+/// marked, as if its thread were to get signals from it.
+void note_open_scratch(int descriptor, const std::string& name) {
+  const f_owner_ex owner{F_OWNER_TID, gettid()};
+  if (fcntl(descriptor, F_SETOWN_EX, &owner) == 0) own.written_scratch[descriptor] = name;
+}
+
 /// The scratch that this thread has opened for writing since the last time, and not closed.
 std::vector<std::string> take_open_scratch() {
   std::vector<std::string> names;
-  for (const auto& [descriptor, file] : std::exchange(own.written_scratch, {})) {
-    struct stat status{};
-    if (fstat(descriptor, &status) == 0 && status.st_ino == file.second &&
-        (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
-        name_of(descriptor, "").starts_with(file.first))
-      names.push_back(file.first);
+  for (const auto& [descriptor, name] : std::exchange(own.written_scratch, {})) {
+    f_owner_ex owner{};
+    if (fcntl(descriptor, F_GETOWN_EX, &owner) == 0 && owner.pid == gettid()) names.push_back(name);
   }
   return names;
 }
@@ -255,8 +259,7 @@ void Inputs::changed(const fence::Change& change, bool existed, long outcome) {
   const auto name =
       is_nameless ? counted_name(descriptor, "") : counted_name(change.folder, change.path);
   if (!name || !(is_nameless || is_scratch(*name))) return;
-  if (struct stat status{}; descriptor >= 0 && fstat(descriptor, &status) == 0)
-    own.written_scratch[descriptor] = {*name, status.st_ino};
+  if (descriptor >= 0) note_open_scratch(descriptor, *name);
   if (is_nameless || is_in_main_) return;
 
   const bool is_afresh = !existed || (change.flags & O_TRUNC) != 0 ||

@@ -67,7 +67,7 @@ Listings::Listings(const std::string& folder) : folder_(folder.empty() ? "" : ta
         store::without_checksum((std::ostringstream() << file.rdbuf()).str(), kListingsFile));
     std::size_t bytes = 0;
     for (std::string name; std::getline(text >> bytes >> std::ws, name, '\0');) {
-      auto* const entries = new std::string(bytes, '\0');
+      std::string* const entries = &all_.emplace_back(bytes, '\0');
       text.read(entries->data(), static_cast<std::streamsize>(bytes));
       entries_[name] = entries;
     }
@@ -93,11 +93,9 @@ std::optional<const void*> Listings::next(const std::string& name, int folder, b
 void Listings::compare(const std::string& name) {
   const std::optional<std::string> now = take_entries(name);
   const std::lock_guard lock(mutex_);
-  if (now && folder_.empty()) {
-    entries_[name] = new std::string(*now);
-  } else if (entries_.contains(name) && (!now || names_in(*now) != names_in(*entries_[name]))) {
-    entries_.erase(name);
-  }
+  if (now && entries_.contains(name) && names_in(*now) == names_in(*entries_[name])) return;
+  entries_.erase(name);
+  if (now && folder_.empty()) entries_[name] = &all_.emplace_back(*now);
 }
 
 bool Listings::lacks(const std::string& name) {

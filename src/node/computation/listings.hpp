@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -34,7 +35,8 @@ class Listings {
  private:
   const std::string folder_;  ///< Its real name.
   std::mutex mutex_;
-  /// As the kernel gives them. None is freed, since the program may hold on to an entry.
+  /// As the kernel gives them. None is dropped, since the program may hold on to an entry.
+  std::deque<std::string> all_;
   std::map<std::string, const std::string*> entries_;
 };
 
