@@ -77,7 +77,7 @@ def constants(folder):
     for file in sorted(folder.rglob("*.?pp")):
         for name in CONSTANT.findall(file.read_text()) if file.name != "tuning.hpp" else []:
             if name not in FACTS:
-                yield f"{file.name}: put {name} in its folder's tuning.hpp, with a unit and a reason"
+                yield f"{file.name}: put {name} in its folder's tuning.hpp, with unit and reason"
 
 
 def second_designs(folder):

@@ -134,6 +134,31 @@ def test_frames_particles_and_every_language_are_carried_over(
     assert [event["text"] for event in events if event["event"] == "output"] == lines
 
 
+def test_a_program_with_a_log_of_its_own_goes_on_through_the_door(job, new_job, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
+    earlier_export = unpack(ARCHIVES[4], "diary.py-suspended", job, new_job())
+    job.command("export", job.folder / "out.h5")
+    assert datasets(job.folder / "out.h5") == datasets(earlier_export)
+    step = job.status()["step"]
+    old_log = job.folder / "stored" / "diary.log"
+    written = old_log.read_text()
+    assert written.split()[: step + 1] == ["step", *map(str, range(1, step + 1))]
+
+    before = contents(job)
+    old = ("/usr/bin/python3", job.folder / "stored" / "diary.py", str(step + 20))
+    assert "append" in job.refused("amend", "--", *old)
+    assert contents(job) == before
+
+    ported = ("/usr/bin/python3", ROOT / "tests/programs/counter_log.py", str(step + 20))
+    job.command("amend", "--", *ported)
+    assert job.run(2).wait() == 0, job.runner.stderr
+    alone = subprocess.check_output(("env", "BELLOWS_TILE=8,8", *ported), text=True, cwd=job.folder)
+    assert job.status()["outcome"] == alone.split()[-1]
+    logged = (job.path / "files" / "diary.log").read_text().split()
+    assert logged == [str(one) for one in range(step + 1, step + 21)]
+    assert old_log.read_text() == written
+
+
 def contents(job):
     return {path: path.read_bytes() for path in job.path.rglob("*") if path.is_file()}
 
