@@ -20,11 +20,13 @@ That left four cases, of which a second tester found the last two:
 **Wrong guesses.** A third tester found two. A name that had been set aside was at first refused as doubtful, which stopped plain restores. And `verify` failed a finished backup whose original had merely gone on, so it now spares a copy while the original is there. Also, `links-are-its-own` looked like leave to move the files of any series. But a user who links another job's snapshots only to read them gives that word too.
 
 **The last two cases** could not be told from the history. A program that was amended with `--unchecked checkpoint` may write before the backup's checkpoint, even under the name and size of a reported file.
-And a series that only the later program began may as well be another job's. So a snapshot now says who wrote it: the attribute `amendment` has the job's identity, which grows by a random tag with each amendment.
+And a series that only the later program began may as well be another job's. So a snapshot now says who wrote it: its extended attribute `user.bellows.amendment` has the job's identity, which grows by a random tag with each amendment.
 A file whose stamp has a tag that the restored settings lack is a later program's, wherever it lies. If the history reports that name, the snapshot counts as missing. In a series that the job has never reported,
 the stamp gets the job refused, and nothing is moved, since a copy of the job has the same first identity.
 
-Only an amended job stamps its snapshots, since a later program is always an amended one. So those of other jobs still equal the files of a run alone, byte for byte. A note beside the files would have kept that for all jobs,
-but could go stale when a user moves them. Files from before format 5 have no stamp, and are judged by the history alone.
+Only an amended job stamps its snapshots, since a later program is always an amended one. The stamp was first an attribute inside the HDF5 file, which every file system keeps.
+But an amended job's snapshots then differed from those of a run alone, and three tests hold them to the same bytes, as the manual does. A note beside the files could go stale when a user moves them.
+
+**What remains.** A file has no stamp if it is from before format 5, or its file system keeps no extended attributes, as NFS does not before version 4.2. It is then judged by the history alone, so back such a job up with `cp -aL`.
 
 **Tests.** `test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link`, and `tests/e2e/test_restored_series.py`. Each case was seen to fail without its fix.

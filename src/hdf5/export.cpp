@@ -194,7 +194,6 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
   if (fs::is_directory(path.parent_path() / index, unknown))
     throw Error("cannot export to {}: {} is a folder", path.native(), index);
   wire::Manifest manifest = checkpoint.manifest();
-  manifest.clear_identity();  // The same state gives the same export, whatever job it is of.
   std::vector<std::uint32_t> chosen = options.fields;
   for (int field = 0; options.fields.empty() && field < manifest.schema().fields_size(); ++field)
     chosen.push_back(field);

@@ -46,15 +46,4 @@ void throw_last_error() {
   throw Error("{}", why.substr(0, why.find('\n')));
 }
 
-Handle open_to_read(const std::string& path) {
-  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
-  // HDF5 shares one state among all openings of a file by one driver, and refuses those whose
-  // options differ. This driver is the usual one under another name, as it is told to log
-  // nothing. So the program may open the same file, in any way.
-  checked(H5Pset_fapl_log(*access, nullptr, 0, 0));
-  // Parallel file systems often refuse locks, and readers need none.
-  checked(H5Pset_file_locking(*access, false, true));
-  return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access));
-}
-
 }  // namespace bellows::hdf5

@@ -54,16 +54,11 @@ class Handle {
 
   hid_t operator*() const { return id_; }
 
-  hid_t release() { return std::exchange(id_, H5I_INVALID_HID); }
-
   /// Unlike the destructor, reports a failure to write what HDF5 had held back.
-  void close() { checked(H5Idec_ref(release())); }
+  void close() { checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID))); }
 
  private:
   hid_t id_;
 };
-
-/// The caller holds a LibraryLock.
-Handle open_to_read(const std::string& path);
 
 }  // namespace bellows::hdf5

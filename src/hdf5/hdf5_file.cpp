@@ -60,7 +60,14 @@ class Hdf5File : public ArrayFile {
  public:
   explicit Hdf5File(const std::string& path) {
     const LibraryLock lock;
-    file_ = open_to_read(path).release();
+    const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+    // HDF5 shares one state among all openings of a file by one driver, and refuses those whose
+    // options differ. This driver is the usual one under another name, as it is told to log
+    // nothing. So the program may open the same file, in any way.
+    checked(H5Pset_fapl_log(*access, nullptr, 0, 0));
+    // Parallel file systems often refuse locks, and readers need none.
+    checked(H5Pset_file_locking(*access, false, true));
+    file_ = checked(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access));
   }
   Hdf5File(const Hdf5File&) = delete;
   Hdf5File& operator=(const Hdf5File&) = delete;

@@ -7,11 +7,9 @@
 
 #include "base/check.hpp"
 #include "grid/loop/snapshot_request.hpp"
-#include "hdf5/attributes.hpp"
 #include "hdf5/handle.hpp"
 #include "hdf5/number_type.hpp"
 #include "hdf5/sparse_image.hpp"
-#include "store/disk/identity.hpp"
 
 namespace bellows::hdf5 {
 namespace {
@@ -21,7 +19,6 @@ using Shape = std::vector<hsize_t>;
 /// Large arrays begin on a page.
 constexpr hsize_t kPage = 4096;
 constexpr hsize_t kLarge = 16 * kPage;
-constexpr const char* kStamp = "amendment";
 
 /// The slowest dimension first, as HDF5 has it.
 Shape reversed(const Triple& triple, int dimensions) {
@@ -100,11 +97,6 @@ void write_attributes(hid_t file, const wire::Manifest& manifest,
   write_attribute(file, "step", H5T_NATIVE_UINT64, {}, &step);
   write_attribute(file, "globals", H5T_NATIVE_UINT8, {globals.size()}, globals.data());
   if (manifest.snapshot().has_time()) write_attribute(file, "time", H5T_NATIVE_DOUBLE, {}, &time);
-  if (const std::string& stamp = manifest.identity(); store::is_amended(stamp)) {
-    const Handle text(H5Tcopy(H5T_C_S1));
-    checked(H5Tset_size(*text, stamp.size() + 1));
-    write_attribute(file, kStamp, *text, {1}, stamp.c_str());
-  }
   const auto write_triple = [&](const char* name, const Triple& triple) {
     const Shape values = reversed(triple, manifest.schema().extent_size());
     write_attribute(file, name, H5T_NATIVE_HSIZE, {values.size()}, values.data());
@@ -221,14 +213,6 @@ store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cell
   skeleton.size = std::max(image.size(), holes.empty() ? 0 : holes.rbegin()->second);
   skeleton.pieces = read_around(image, std::move(holes));
   return skeleton;
-}
-
-std::string stamp_of(const std::string& path) try {
-  const LibraryLock lock;
-  const std::string text = attribute_of(*open_to_read(path), kStamp).text;
-  return text.substr(0, text.find('\0'));
-} catch (const Error&) {
-  return "";
 }
 
 }  // namespace bellows::hdf5

@@ -10,14 +10,10 @@ namespace bellows::hdf5 {
 ///     /per_tile/LIST/values      all tiles' lists, end to end
 ///     /per_tile/LIST/offsets     tile i has values[offsets[i]] up to values[offsets[i + 1]]
 ///     attributes of /            step, globals (bytes), time if there is one; and as [z, y, x],
-///                                tiles (counts), origin (the first cell) and every (the stride);
-///                                amendment, the manifest's identity, if the job has been amended
+///                                tiles (counts), origin (the first cell) and every (the stride)
 ///
 /// A struct is a compound type. One that cannot be looked into adds a last index for its bytes. The
 /// bytes depend on nothing else, so the same snapshot always gives the same file.
 store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cells);
-
-/// That attribute `amendment` of a file. Empty if it has none, or does not open.
-std::string stamp_of(const std::string& path);
 
 }  // namespace bellows::hdf5

@@ -7,12 +7,12 @@
 #include "cli/client/home.hpp"
 #include "cli/show/text.hpp"
 #include "hdf5/array_file.hpp"
-#include "hdf5/skeleton.hpp"
 #include "node/presence.hpp"
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/identity.hpp"
+#include "store/disk/stamps.hpp"
 #include "store/history/history_reader.hpp"
 #include "store/snapshot/snapshots.hpp"
 #include "store/snapshot/xdmf.hpp"
@@ -138,7 +138,7 @@ bool is_behind_link(const Job& job, const std::string& series) {
 /// Whether its stamp names an amendment of this job that the settings do not know.
 bool is_later_programs(const Job& job, const std::string& file) {
   node::watchdog::note_sign_of_life();
-  const std::string stamp = hdf5::stamp_of(job.folder.way() / file);
+  const std::string stamp = dynamic_cast<store::Stamps&>(*job.disk).stamp_of(file);
   return !stamp.empty() && store::has_branched_off(stamp, job.settings.identity());
 }
 

@@ -1,10 +1,12 @@
 #include "store/disk/posix_disk.hpp"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,11 +17,14 @@
 
 #include "base/check.hpp"
 #include "store/disk/hold_mark.hpp"
+#include "store/disk/stamps.hpp"
 
 namespace bellows::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kStampName = "user.bellows.amendment";
 
 std::error_code last_error() {
   return {errno, std::generic_category()};
@@ -161,7 +166,7 @@ class File final : public Disk::Writer, public Disk::Patcher {
   fs::path way_;  ///< By which it was created, if it was.
 };
 
-class PosixDisk final : public Disk {
+class PosixDisk final : public Disk, public Stamps {
  public:
   PosixDisk(Folder folder, std::function<void()> check)
       : folder_(std::move(folder)), root_(folder_.path()), check_(std::move(check)) {}
@@ -244,6 +249,16 @@ class PosixDisk final : public Disk {
       return;
     throw Error("{} is {}, which could lead out of its folder; remove it", (root_ / path).string(),
                 S_ISLNK(file.st_mode) ? "a link" : "no plain file");
+  }
+
+  void stamp(const std::string& path, const std::string& text) override {
+    ::lsetxattr(reach(path).c_str(), kStampName, text.data(), text.size(), 0);
+  }
+
+  std::string stamp_of(const std::string& path) override {
+    std::string text(XATTR_SIZE_MAX, '\0');
+    const ssize_t size = ::lgetxattr(reach(path).c_str(), kStampName, text.data(), text.size());
+    return text.substr(0, std::max<ssize_t>(size, 0));
   }
 
   std::vector<std::string> list_elsewhere(const std::string& folder) override {

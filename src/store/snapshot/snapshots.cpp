@@ -5,6 +5,8 @@
 
 #include "base/check.hpp"
 #include "store/disk/files.hpp"
+#include "store/disk/identity.hpp"
+#include "store/disk/stamps.hpp"
 #include "store/snapshot/xdmf.hpp"
 
 namespace bellows::store {
@@ -113,6 +115,10 @@ Snapshots::LaidOut Snapshots::lay_out(const std::string& name, const Format& for
   const Skeleton skeleton = format(reader->manifest(), cells_in(reader));
   const std::string file = draft(reader->manifest().snapshot(), name, term, number);
   write_skeleton(*disk_, file, skeleton);
+  // So that a restored backup can tell a later program's files from its own.
+  auto* const stamps = dynamic_cast<Stamps*>(disk_.get());
+  if (stamps != nullptr && is_amended(reader->manifest().identity()))
+    stamps->stamp(file, reader->manifest().identity());
   const grid::Selection selection(reader->manifest().schema(), reader->manifest().snapshot());
   FileCrc crc;
   for (const auto& [offset, bytes] : skeleton.pieces) crc.add(offset, bytes);
