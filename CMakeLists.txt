@@ -21,7 +21,7 @@ include(cmake/Compiler.cmake)
 include(cmake/Layers.cmake)
 
 # Lowest first: a layer may use only those before it.
-foreach(layer base wire grid plan store hdf5 protocol net ledger node bindings cli)
+foreach(layer base wire grid plan store hdf5 protocol net ledger node hooks bindings cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -53,6 +53,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
 - [Python](python.md): a shared library, a loop that waits inside an interpreter, and state that lies on the heap.
+- [The freeze](the-freeze.md): one rule in place of those five, how memory is write-protected, and what became of each old test.
 - [The loop's witness](loops-witness.md): every decision is held against a fresh copy's, and how a copy becomes fresh in microseconds.
 - [Values that are set once](values-set-once.md): three tests that tell one from a table, and why none is enough alone.
 - [Grids as real codes have them](grids.md): walls, staggered fields, and Fortran without copies.

@@ -1,5 +1,7 @@
 # Hidden state: a change in memory is the trigger, and a copy of the process is the judge
 
+The rule on this page has since been replaced by [the freeze](the-freeze.md). Commit e699a4ad has the code.
+
 ## The problem
 
 A kernel or a loop that carries a value from call to call in a variable of its process is right alone, and wrong as a job. Three samplers looked for that: a kept input that was run again,
@@ -68,6 +70,6 @@ None of this has been measured with many threads, or on a quiet machine.
 
 ## What it misses
 
-[The manual](../docs/variables.md#what-can-be-missed) lists it. The main gap was a variable that is set once and first matters much later, or only on another node's tiles: see [what closed most of it](values-set-once.md).
+[The manual](../docs/variables.md) lists it. The main gap was a variable that is set once and first matters much later, or only on another node's tiles: see [what closed most of it](values-set-once.md).
 The spot checks now use a copy too, in place of their kept input, and sample for that and for state on the heap.
 At their own pace that was too slow: a kernel that kept its first time step had two sound newcomers retired first. So once a variable has changed, one call is repeated in each superstep that they look at, within 0.2% of the time.

@@ -41,6 +41,8 @@ What the loop sets up at first use is set up again in every iteration, and the l
 
 ## Landmarks
 
+These have since gone, since [the freeze](the-freeze.md) refuses any change to the heap. Commit e699a4ad has the code.
+
 The rule was taken to be sound. It is not for [state that a takeover loses before its first use](bugs/heap-state-can-be-lost-before-it-matters.md).
 
 | Way | |
@@ -56,4 +58,4 @@ What every iteration changes is no landmark, so most programs have none. The cop
 ## What it misses
 
 An iteration that [no copy can run](bugs/a-dump-hid-the-loops-state.md). After sixteen of those in a row, or one that runs out of time, copies are tried only within 2% of the time.
-[The manual](../docs/variables.md#what-can-be-missed) lists the blind copy's gaps. Kernels are not covered: a fresh copy for each call costs ten times the run.
+[The manual](../docs/variables.md) lists the blind copy's gaps. Kernels are not covered: a fresh copy for each call costs ten times the run.

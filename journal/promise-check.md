@@ -810,7 +810,7 @@ The 69 rounds had 513 faults, 853 `released` events and 346 rollbacks and resume
 
 **The rules for variables and files** were tried with 69 new programs in C++ and Fortran, through a handover, a suspension and a resume. All 42 correct ones gave the digest and lines of one process.
 Of 27 faulty ones, 21 were stopped, and **six finished with a wrong answer.** Four asked for their position in a file and sought to it, and one used the size of a log that it added to. `b9677440` addresses both kinds, but these programs were not run again after it.
-One kept a value on the heap, which [is a stated limit](../docs/variables.md#what-can-be-missed).
+One kept a value on the heap, which [is a stated limit](../docs/variables.md).
 
 **Not exercised:** `hundred`, `heavy`, Slurm, strangers, wrong clocks, NFS, coarse fields and programs in Python. All ran on four cores of a machine whose load was 50 to 160, so no stall is a clean measurement.
 

@@ -1,5 +1,7 @@
 # Values that are set once: two tests where they are set, and one where they are read
 
+All of this has since been replaced by [the freeze](the-freeze.md). Commit e699a4ad has the code.
+
 ## The problem
 
 [The guard](hidden-state.md) let a variable change once, since a table does. It stopped the job only when a result in the same process depended on it.

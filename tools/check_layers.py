@@ -9,7 +9,7 @@ from pathlib import Path
 # The parts of each folder, lowest first. A part may include only itself and those before it. Every
 # sub-folder must be listed. Files that are not listed lie above all that is.
 ORDER = {
-    "src": "base wire grid plan store hdf5 protocol net ledger node bindings cli",
+    "src": "base wire grid plan store hdf5 protocol net ledger node hooks bindings cli",
     "src/grid": "tiling call slip float_mode in_copy user_code drafts chapters "
     "coarse frames transit validate reduce engine tile loop skew check",
     "src/plan": "apartness problem geometry planner owners",

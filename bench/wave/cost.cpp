@@ -44,7 +44,7 @@ void calculate(Index rounds) {
   seed = value;
 }
 
-/// Of each thread's last sleep. In a `thread_local` variable it would be taken for hidden state.
+/// Of each thread's last sleep. In a `thread_local` variable the freeze would refuse it.
 const pthread_key_t kOverrun = [] {
   pthread_key_t key{};
   pthread_key_create(&key, nullptr);

@@ -244,6 +244,9 @@ void bellows_reduce(const bellows_tile* tile, bellows_reduction reduction, int64
 void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reduction, int64_t element,
                             int64_t value);
 
+/* Room for `count` values of `size` bytes, all zero, until the kernel returns. Do not free it. */
+void* bellows_scratch(const bellows_tile* tile, int64_t count, size_t size);
+
 void bellows_tile_emit(const bellows_tile* tile, const char* line);
 
 /* As the loop's, for a file that is closed before the kernel returns. */
@@ -254,7 +257,7 @@ const char* bellows_tile_replace_file(const bellows_tile* tile, const char* name
 void bellows_fail(const char* message);
 
 /* For an interpreter, whose variables Bellows cannot see: the call has left a value in this one.
- * That fails the job and blames no node, unless the job has `--unchecked statics`. */
+ * That fails the job and blames no node, unless `--unchecked` names the variable. */
 void bellows_note_state(const char* variable);
 
 /* ---- In the loop. */

@@ -9,6 +9,7 @@
 
 #include "bellows/detail/bytes.hpp"
 #include "bellows/detail/definition.hpp"
+#include "bellows/detail/scratch.hpp"
 #include "bellows/geometry.hpp"
 #include "bellows/handles.hpp"
 #include "bellows/view.hpp"
@@ -157,6 +158,13 @@ class Tile {
     return {reinterpret_cast<T*>(context_.partial(reduction.id)), reduction.size};
   }
 
+  /// Room for so many values, all zero bytes, until the kernel returns. Each call gives new room.
+  template <class T>
+  std::span<T> scratch(Index count) {
+    static_assert(std::is_trivially_copyable_v<T> && alignof(T) <= grid::kCacheLine);
+    return {reinterpret_cast<T*>(scratch_.take(count, sizeof(T))), static_cast<std::size_t>(count)};
+  }
+
   /// Adds a line to the job's output, once however often the kernel runs.
   void emit(std::string_view line) { context_.emit(line); }
 
@@ -171,6 +179,7 @@ class Tile {
 
  private:
   grid::KernelContext& context_;
+  grid::Scratch scratch_;
   alignas(grid::kCacheLine) alignas(Globals) Globals globals_;
 };
 

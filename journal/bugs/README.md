@@ -10,17 +10,12 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
 
-- [A kernel's state on the heap, in many variables or in a library can be missed](a-kernels-state-can-be-missed.md).
 - [A rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md) can be missed.
-- [A latch in a variable can be missed](a-latch-that-matters-only-elsewhere.md), if it is an array that a kernel fills for another node's kernel, and only its exact values matter, or a kernel's thread-local flag.
-- [A count on the loop's heap can be lost before it first matters](heap-state-can-be-lost-before-it-matters.md).
-- [The loop's state is missed in an iteration that reads a command's output](a-dump-hid-the-loops-state.md), forks or uses the network.
 
 ### Work or records can be lost
 
 At worst the job goes back to its last checkpoint, so keep checkpoints on.
 
-- [A handover loses some of a C++ stream's locale](a-replay-kept-a-passing-format.md), and some fills and formats.
 
 ### A release can be late, or cost a rollback
 
@@ -55,10 +50,8 @@ Nothing is lost.
 - [A ledger whose members all restart at new addresses does not return](a-ledger-whose-members-all-moved-is-stuck.md).
 - [A partition that begins while JOB is full holds the job until the network is mended](a-lasting-partition-stopped-the-job-for-good.md).
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
-- [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md). Give `--unchecked statics`.
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
-- [A variable that only some nodes set costs a rollback, and slows every kernel](an-allowed-variable-can-cost-a-rollback.md).
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.
@@ -88,7 +81,6 @@ Each departs from promise 5, and costs only time.
 - [A grow to a thousand nodes can stall for just over 2 s](a-thousand-nodes-stall-and-miss-a-save.md).
 - [A grow can stall for over 2 s on links that halos already fill](a-grow-on-full-links-stalls.md).
 - [A shrink can stall for over 2 s if no core is idle](costly-seeds-stall-a-shrink.md).
-- [A stripped program can stall a release for one kernel's time](a-stripped-program-stalls-a-release.md).
 - [A deep shrink slows to its new speed before the nodes have gone](a-deep-shrink-slows-before-its-commit.md), by design, and has stalled for 2.2 s beyond that.
 - [A save can stall a superstep if no core is idle or memory is short](a-save-can-stall-a-superstep.md), also in a resize.
 - [A drain onto a very slow newcomer goes at its speed](a-slow-newcomer-sets-a-drains-pace.md), if no other node can take the tiles.
@@ -132,6 +124,14 @@ No runtime can see or prevent these. Each page has the argument, and [the manual
 
 ## Fixed
 
+- [A kernel's state on the heap, in many variables or in a library could be missed](a-kernels-state-can-be-missed.md)
+- [A latch that matters only on another node could be missed](a-latch-that-matters-only-elsewhere.md)
+- [The loop's state on the heap could be lost before it first mattered](heap-state-can-be-lost-before-it-matters.md)
+- [A dump, a thread or a look at /proc hid the loop's state](a-dump-hid-the-loops-state.md)
+- [A static timer, a count of calls or shared scratch stops a correct program](a-static-timer-stops-a-correct-program.md)
+- [A variable that only some nodes set cost a rollback, and slowed every kernel](an-allowed-variable-can-cost-a-rollback.md)
+- [A stripped program could stall a release for one kernel's time](a-stripped-program-stalls-a-release.md)
+- [A replay kept a stream's passing format for good](a-replay-kept-a-passing-format.md)
 - [A successor kept an earlier coordinator's clock](a-successor-kept-an-earlier-clock.md)
 - [A wrong node's lines outlived their replay](a-wrong-line-outlived-its-replay.md)
 - [A save counted a copy that was damaged](a-save-counts-a-copy-whose-damage-is-unseen.md)

@@ -16,5 +16,6 @@ An independent tester of the fixes for wrong answers found it with `/proc`, and 
 
 **A new folder still acquitted.** If the dumps' folder was under 20 ms old, the copy could not tell it from one that the iteration had made. `test_one_process_is_stopped[beside-a-dump]` so failed in 4 runs of 40, and in 26 once spot checks ran in copies. Now the guess whether it was there is enough.
 
-**Still open** for an iteration that waits for a thread of `main()`, forks, uses the network, or reads a command's output or a file that has just changed. A copy could only make up what those give.
-`test_a_loop_that_reads_a_commands_output_is_stopped_too` is expected to fail.
+**That left it open** for an iteration that waits for a thread of `main()`, forks, uses the network, or reads a command's output or a file that has just changed. A copy could only make up what those give.
+
+**The last fix.** Under [the freeze](../the-freeze.md), the iteration that sets the flag is refused, whatever else it does, and no copy is needed to see that. The tests above now vouch for the flag, so that they still try the witness.

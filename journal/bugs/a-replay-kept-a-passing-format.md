@@ -6,7 +6,7 @@ An independent tester of scientists' programs found it.
 
 **Cause.** [The earlier fix](a-handover-forgot-a-streams-format.md) carried the format of mid-iteration, and set it before the body was replayed from its top. It knew only exact `ofstream`s and `fstream`s that `main()` had opened.
 
-**Fix.** Formats belong to a run of the loop, as the globals do. The trail has them as they were at the iteration's top, and a replay begins with those. Streams are known from the constructor of `ios_base`, so their class does not matter. A stream is written to only when one run of the loop takes another's place, and only if the loop has formatted it.
+**The first fix.** Formats belong to a run of the loop, as the globals do. The trail has them as they were at the iteration's top, and a replay begins with those. Streams are known from the constructor of `ios_base`, so their class does not matter. A stream is written to only when one run of the loop takes another's place, and only if the loop has formatted it.
 
 **Not taken: only to look, and stop the job.** The same loop went wrong with no handover at all: after a worker's crash, and in check mode. There the runtime abandons or interleaves the body between the two calls of `precision()`. A rule that never writes could only fail that correct program at its first rollback. So this is no part of the guard's checks: it puts back the library's state, as is done for the place in a file.
 
@@ -14,8 +14,8 @@ An independent tester of scientists' programs found it.
 
 **Locales.** A locale is code, and cannot travel. But its decimal point, separator and grouping now do, and the next process lays them over the stream's own.
 
-**Still open.** A handover or a resume does not carry the rest of a locale, such as its words and dates, the fill of a wide stream or of a static one that the loop makes, and what a later iteration gives a stream that the loop has put on the heap. Nor anything after an amendment that changes the streams of `main()`. A format that is set under `if (first)` can be lost if that very iteration is begun again while it has set a passing one.
+**That left it open.** A handover or a resume did not carry the rest of a locale, such as its words and dates, the fill of a wide stream or of a static one that the loop makes, and what a later iteration gives a stream that the loop has put on the heap. Nor anything after an amendment that changes the streams of `main()`. A format that is set under `if (first)` can be lost if that very iteration is begun again while it has set a passing one.
 
-**Cost.** Sixteen bytes in the trail for each stream that the loop formats, and a lock whenever a stream is destroyed.
+**Fix.** No format is carried any more. A stream that outlives a call is part of the program's memory, so [the freeze](../the-freeze.md) refuses the call that formats it or writes to it.
 
-**Tests.** Those with `format` or `locale` in their names, in `tests/e2e/test_loop_state.py`. `test_a_locales_words_move_with_the_loop_too` is expected to fail. The other losses have no test.
+**Test.** The way `streams`, in `tests/e2e/test_hidden_state.py`.

@@ -13,7 +13,7 @@ Calls of `rand()`, `random()` and `drand48()` are counted, and a kernel that mak
 One result says nothing of another, so every tile would have to be computed twice, and the two compared. That was tried on a 7-point stencil of 128³ cells, whose second run finds its tile in the cache: it took 35 to 65% longer.
 A kernel that is bound by arithmetic takes twice its time. Check mode does it on request.
 
-**Second fix.** [The variables are looked at after every call](../hidden-state.md), and a change has calls repeated in a copy of the process. Clocks, the heap and [a few other cases](../../docs/variables.md#what-can-be-missed) stay under the contract.
+**Second fix.** [The variables are looked at after every call](../hidden-state.md), and a change has calls repeated in a copy of the process. Clocks, the heap and [a few other cases](../../docs/variables.md) stay under the contract.
 
 **Test.** `SpotChecks.CatchAnImpureKernel...`, and `random`, `rare-random` and `rare-noise` in `tests/e2e/test_slips.py`. `test_a_fortran_kernel_that_seldom_draws...` is there too. For variables, `rare-static` there, and `tests/e2e/test_hidden_state.py`.
 

@@ -6,12 +6,12 @@ Found by an independent tester of the fixes for wrong answers. The answer was wr
 
 **Cause.** [The witness](../loops-witness.md) compares decisions, so it sees state only when that is used. After a takeover neither the successor nor its copy had the flag, and they agreed.
 
-**Fix.** An iteration that changes a new place on the heap is kept in the cursor, as a [landmark](../loops-witness.md#landmarks). A successor also holds each decision against a copy that has run those.
+**The first fix.** An iteration that changes a new place on the heap is kept in the cursor, as a [landmark](../loops-witness.md#landmarks). A successor also holds each decision against a copy that has run those.
 
 **Cost.** Up to 2 KiB in each cursor. After a takeover, a loop that has landmarks is checked twice, and its first decision waits up to 0.5 s.
 
-**Tests.** `test_state_that_first_matters_after_a_resume_is_not_lost` and the one after it, in `tests/e2e/test_loop_state.py`.
+**That left it open** for a count on the heap that matters only once it is large. Every iteration adds to a count, so only a replay of them all could show it.
 
-**Still open** for a count on the heap that matters only once it is large, and beyond [the bounds](../../docs/variables.md#what-can-be-missed) of landmarks.
-Every iteration adds to a count, so only a replay of them all could show it. That needs every reduction of the whole job, and at each takeover as much time as the loop has ever taken.
-`test_nor_is_a_count` is expected to fail. A small case that runs alone to its end is stopped for it.
+**Fix.** Landmarks are gone. Under [the freeze](../the-freeze.md), the first iteration that changes the heap is refused.
+
+**Test.** `test_the_freeze_stops_the_iteration_that_sets_it`, in `tests/e2e/test_loop_state.py`, with the way `count`.

@@ -189,10 +189,15 @@ def _refuse_file(tile: TileType, name: Any) -> Code:
     )
 
 
+def _scratch(tile: TileType, shape: Any, dtype: Any = np.float64) -> Code:
+    return lambda tile, shape, dtype=np.float64: np.zeros(shape, dtype)
+
+
 _add_method("read", False, False)
 _add_method("write", True, False)
 _add_method("read_whole", False, True)
 _add_method("write_whole", True, True)
+overload_method(TileType, "scratch", strict=False)(_scratch)
 overload_method(TileType, "reduce", strict=False)(_reduce)
 for _name in ("append", "replace"):
     overload_method(TileType, _name, strict=False)(_refuse_file)

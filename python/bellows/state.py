@@ -1,20 +1,23 @@
 """Holds a program's own objects to what they were at run().
 
 Each node has its own interpreter, so what one call leaves in an object reaches no other node and no
-save. The guard on variables cannot see the heap. So all that the program's modules and functions
-refer to is looked at after every call, and its arrays are read-only. See journal/python.md.
+save. The freeze does not see the interpreter's heap. So all that the program's modules and
+functions refer to is looked at after every call, and its arrays are read-only.
+See docs/variables.md.
 """
 
-import argparse
 import array
 import collections
 import contextlib
 import ctypes
 import functools
 import gc
+import io
 import itertools
+import logging
 import operator
 import os
+import pathlib
 import pickle
 import queue
 import random
@@ -50,13 +53,16 @@ _CONSTANT = (
     itertools.islice,
 )
 _CONTAINERS = (list, set, dict, collections.deque, types.CellType, types.GeneratorType)
-_NAMESPACES = (
-    types.SimpleNamespace,
-    argparse.Namespace,
-    collections.UserDict,
-    collections.UserList,
-    collections.ChainMap,
-    queue.Queue,
+# What changes inside these bears on no result: locks, printing, and the parts of a path.
+_UNWATCHED = (
+    io.IOBase,
+    logging.Filterer,
+    logging.LoggerAdapter,
+    pathlib.PurePath,
+    threading.Condition,
+    threading.Semaphore,
+    threading.Thread,
+    ctypes.CDLL,
 )
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState, np.random.BitGenerator)
 _BYTES = (bytearray, array.array, np.void, ctypes.Array, ctypes.Structure, ctypes._SimpleCData)
@@ -97,17 +103,24 @@ def _contents_of(container: Any) -> list[Any]:
     return [*gc.get_referents(container), *keys]
 
 
-class Watch:
-    """From its making until release(). The insides of libraries' objects are not watched."""
+def _short(name: str) -> str:
+    return name.removeprefix("__main__.")
 
-    def __init__(self, roots: Iterable[tuple[str, Any]], outer: "Watch | None" = None) -> None:
-        """Each root has a name. What a cached property gives later has a Watch within `outer`."""
-        self._outer = outer or self
-        self._inner: list[Watch] = []
+
+def _refuse(names: Iterable[str]) -> None:
+    """Raises for the first that the user has not vouched for."""
+    for name in names:
+        native.note_state(_short(name).encode())
+        native.check()
+
+
+class Watch:
+    """From its making until release(). Libraries' modules and classes are not watched."""
+
+    def __init__(self, roots: Iterable[tuple[str, Any]]) -> None:
+        """Each root has a name."""
         self._locals: list[tuple[str, threading.local, dict[str, Any]]] = []
         self._thread = threading.local()
-        self._cached: set[tuple[int, str, int]] = set()  # The ids of a namespace and a value.
-        self._properties: list[tuple[Any, Callable[[Any], Any]]] = []
         self.compiled: list[Any] = []
         """The Numba functions that were found."""
         self._names: list[str] = []
@@ -115,7 +128,6 @@ class Watch:
         self._namespaces: dict[int, dict[str, Any]] = {}  # Copies, by the originals' ids.
         self._arrays: list[tuple[str, NDArray[Any]]] = []
         self._gauges: list[tuple[str, Callable[[], Any], Any]] = []
-        self._is_excused = False
         # A kernel that draws is found by spot checks, at less cost.
         self._of_loop = [
             self._gauge(name, functools.partial(pickle.dumps, vars(module)[member]))
@@ -140,16 +152,6 @@ class Watch:
         self._bordered = [one for container in self._containers for one in (container, _BORDER)]
         self._keys = [dict.keys(one) for one in self._containers if isinstance(one, dict)]
         self._all_contents = self._read_all()
-        for cached, compute in self._properties:
-            cached.func = functools.partial(self._cache, cached.attrname, compute)
-
-    def _cache(self, key: str, compute: Callable[[Any], Any], owner: Any) -> Any:
-        """Every node would get the same from a cached property, so long as nothing changes that."""
-        value, members = compute(owner), id(vars(owner))
-        if any(members in watch._namespaces for watch in (self, *self._inner)):
-            self._cached.add((members, key, id(value)))
-            self._inner.append(Watch([(f"{type(owner).__name__}.{key}", value)], self))
-        return value
 
     def enter_thread(self) -> None:
         """Before a call. A new thread gets the plain values that main() gave a threading.local."""
@@ -162,56 +164,37 @@ class Watch:
 
     def check(self, is_loop: bool = False) -> None:
         """Fails the calling kernel or loop, if anything has changed."""
-        if self._is_excused:
-            return
-        for inner in self._inner:
-            inner.check()
-        changed = None
         if not _are_same(now := self._read_all(), self._all_contents):
-            changed = self._find_change()
-            if changed is None:
-                self._all_contents = now
+            _refuse(self._find_changes())
+            self._all_contents = now
         gauges = self._gauges + getattr(self._thread, "gauges", [])
-        for name, read, first in gauges + self._of_loop if is_loop else gauges:
-            changed = changed or (name if read() != first else None)
-        if changed:
-            native.note_state(changed.encode())
-            native.check()
-            self._is_excused = True
+        gauges += self._of_loop if is_loop else []
+        _refuse(name for name, read, first in gauges if read() != first)
 
     def release(self) -> None:
-        for cached, compute in self._properties:
-            cached.func = compute
         for _, frozen in sorted(self._arrays, key=lambda one: one[1].base is not None):
             with contextlib.suppress(ValueError):  # Its base was read-only from the start.
                 frozen.flags.writeable = True
-        for inner in self._inner:
-            inner.release()
 
     def _read_all(self) -> list[Any]:
         contents = gc.get_referents(*self._bordered)
         contents.extend(itertools.chain.from_iterable(self._keys))
         return contents
 
-    def _find_change(self) -> str | None:
+    def _find_changes(self) -> Iterator[str]:
         for name, container, contents in zip(self._names, self._containers, self._contents):
             if _are_same(_contents_of(container), contents):
                 continue
             if (before := self._namespaces.get(id(container))) is None:
-                return name.removeprefix("__main__.")
+                yield name
+                continue
             for key in [*container, *before]:
-                now, then = container.get(key, self), before.get(key, self)
-                is_cached = key in _CACHES or all(
-                    one is self or (id(container), key, id(one)) in self._outer._cached
-                    for one in (now, then)
-                )
-                if now is not then and not is_cached:
-                    return f"{name}.{key}".removeprefix("__main__.")
-        return None
+                if container.get(key, self) is not before.get(key, self) and key not in _CACHES:
+                    yield f"{name}.{key}"
 
     @staticmethod
     def _gauge(name: str, read: Callable[[], Any]) -> tuple[str, Callable[[], Any], Any]:
-        return name.removeprefix("__main__."), read, read()
+        return name, read, read()
 
     def _watch(self, name: str, container: Any) -> Iterator[tuple[str, Any]]:
         self._names.append(name)
@@ -239,11 +222,15 @@ class Watch:
 
     def _add_object(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
         is_own = _is_own(sys.modules.get(type(value).__module__))
-        if (is_own or isinstance(value, _NAMESPACES)) and hasattr(value, "__dict__"):
+        package = str(type(value).__module__).partition(".")[0]
+        if not is_own and (isinstance(value, _UNWATCHED) or package in ("bellows", "numba")):
+            return
+        has_slots = any("__slots__" in vars(base) for base in type(value).__mro__)
+        if type(value).__dictoffset__ != 0 and isinstance(getattr(value, "__dict__", None), dict):
             yield from self._add_namespace(name, vars(value))
         if isinstance(value, _CONSTANT):
             yield from ((name, part) for part in gc.get_referents(value))
-        elif is_own or isinstance(value, _CONTAINERS):
+        elif is_own or has_slots or isinstance(value, _CONTAINERS):
             yield from self._watch(name, value)
 
     def _add(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
@@ -268,15 +255,15 @@ class Watch:
             if value.dtype == object:
                 yield from ((name, item) for item in value.flat)
         elif isinstance(value, functools._lru_cache_wrapper):
+            self._gauges.append(self._gauge(name, lambda: value.cache_info().currsize))
             yield name, value.__wrapped__
+            yield from ((name, part) for part in gc.get_referents(value))
         elif isinstance(value, functools.cached_property):
-            if self._outer is self:
-                self._properties.append((value, value.func))
-                yield name, value.func
+            yield name, value.func
         elif is_compiled(value):
             self.compiled.append(value)
         else:
-            if isinstance(value, threading.local) and self._outer is self:
+            if isinstance(value, threading.local):
                 self._locals.append((name, value, dict(vars(value))))
                 return
             if (read := _reader_of(value)) is not None:

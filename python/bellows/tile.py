@@ -2,10 +2,11 @@
 
 import ctypes
 import operator
+from collections.abc import Sequence
 from typing import Any, overload
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from bellows import native
 from bellows.handles import Box, Field, Reduction, TileList, box_of
@@ -129,6 +130,10 @@ class Tile:
             if number is not _MASKED:
                 combine(self._address, reduction.id, element, number)
         native.check()
+
+    def scratch(self, shape: int | Sequence[int], dtype: DTypeLike = np.float64) -> NDArray[Any]:
+        """Zeros, for this call alone."""
+        return np.zeros(shape, dtype)
 
     def emit(self, line: str) -> None:
         native.tile_emit(self._address, line.encode())

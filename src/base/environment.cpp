@@ -14,6 +14,13 @@ std::string variable(const char* name) {
   return value != nullptr ? value : "";
 }
 
+std::vector<std::string> list_in_variable(const char* name) {
+  std::vector<std::string> parts;
+  std::istringstream text(variable(name));
+  for (std::string part; std::getline(text, part, ',');) parts.push_back(part);
+  return parts;
+}
+
 bool is_program(const fs::path& path) {
   std::error_code ignored;
   return fs::is_regular_file(path, ignored) && access(path.c_str(), X_OK) == 0;

@@ -3,11 +3,15 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace bellows {
 
 /// Empty if it is not set.
 std::string variable(const char* name);
+
+/// Its parts between commas.
+std::vector<std::string> list_in_variable(const char* name);
 
 bool is_program(const std::filesystem::path& path);
 

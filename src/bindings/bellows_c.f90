@@ -272,6 +272,12 @@ module bellows_c
       type(bellows_reduction), value :: reduction
       integer(c_int64_t), value :: element, number
     end subroutine
+    type(c_ptr) function bellows_scratch(tile, count, size) bind(c)
+      import
+      type(c_ptr), value :: tile
+      integer(c_int64_t), value :: count
+      integer(c_size_t), value :: size
+    end function
     subroutine bellows_tile_emit(tile, line) bind(c)
       import
       type(c_ptr), value :: tile

@@ -27,6 +27,11 @@ module bellows_tiles
     ! The same memory in one dimension, to pass to a routine that declares the bounds itself.
     generic :: input => input_r4, input_r8, input_i4, input_i8
     generic :: output => output_r4, output_r8, output_i4, output_i8
+    ! Point an array at zeros, with the bounds lo and hi, which last until the kernel returns.
+    generic :: scratch => scratch1d_r4, scratch2d_r4, scratch3d_r4, scratch4d_r4
+    generic :: scratch => scratch1d_r8, scratch2d_r8, scratch3d_r8, scratch4d_r8
+    generic :: scratch => scratch1d_i4, scratch2d_i4, scratch3d_i4, scratch4d_i4
+    generic :: scratch => scratch1d_i8, scratch2d_i8, scratch3d_i8, scratch4d_i8
     procedure :: cells, list_size, read_list, write_list, append, send, reduce, emit
     procedure :: append_file, replace_file
     procedure, private :: read1d_r4, read2d_r4, read3d_r4, read4d_r4
@@ -37,6 +42,10 @@ module bellows_tiles
     procedure, private :: write1d_r8, write2d_r8, write3d_r8, write4d_r8
     procedure, private :: write1d_i4, write2d_i4, write3d_i4, write4d_i4
     procedure, private :: write1d_i8, write2d_i8, write3d_i8, write4d_i8
+    procedure, private :: scratch1d_r4, scratch2d_r4, scratch3d_r4, scratch4d_r4
+    procedure, private :: scratch1d_r8, scratch2d_r8, scratch3d_r8, scratch4d_r8
+    procedure, private :: scratch1d_i4, scratch2d_i4, scratch3d_i4, scratch4d_i4
+    procedure, private :: scratch1d_i8, scratch2d_i8, scratch3d_i8, scratch4d_i8
     procedure, private :: input_r4, input_r8, input_i4, input_i8
     procedure, private :: output_r4, output_r8, output_i4, output_i8
   end type

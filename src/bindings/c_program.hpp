@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "bellows/bellows.h"
 #include "bellows/detail/definition.hpp"
+#include "bellows/detail/scratch.hpp"
 #include "bindings/foreign_call.hpp"
 #include "bindings/padding.hpp"
 
@@ -62,6 +63,7 @@ struct KernelCall {
   const grid::Definition& definition;
   grid::KernelContext& context;
   Globals globals;
+  grid::Scratch scratch;
   bellows_tile tile;
   ForeignCall foreign;
 };

@@ -6,7 +6,7 @@
 
 #include "base/check.hpp"
 #include "bellows/bellows.h"
-#include "node/state/verdicts.hpp"
+#include "node/state/freeze.hpp"
 
 namespace bellows::bindings {
 namespace {
@@ -42,10 +42,8 @@ void bellows_fail(const char* message) {
 }
 
 void bellows_note_state(const char* variable) {
-  ForeignCall* const call = ForeignCall::current();
-  if (call == nullptr || bellows::node::are_statics_unchecked()) return;
-  call->serve(
-      [&] { throw bellows::node::remembered_value({.name = fmt::format("'{}'", variable)}); });
+  if (ForeignCall* const call = ForeignCall::current())
+    call->serve([&] { bellows::node::refuse_change(variable); });
 }
 
 bool bellows_must_return() {

@@ -160,6 +160,10 @@ void bellows_reduce_integer(const bellows_tile* tile, bellows_reduction reductio
   reduce(tile, reduction, element, value);
 }
 
+void* bellows_scratch(const bellows_tile* tile, int64_t count, size_t size) {
+  return call_of(tile).foreign.serve([&] { return call_of(tile).scratch.take(count, size); });
+}
+
 void bellows_tile_emit(const bellows_tile* tile, const char* line) {
   call_of(tile).foreign.serve(
       [&] { call_of(tile).context.emit(not_null(line, "a line to emit")); });

@@ -16,5 +16,12 @@
     call TYPED(point)(bellows_write(tile%handle, field, CODE), array)
   end subroutine
 
+  subroutine RANKED(scratch)(tile, array, lo, hi)
+    class(bellows_tile), intent(in) :: tile
+    ELEMENT, pointer, intent(out) :: array SHAPE
+    integer, intent(in) :: lo(:), hi(:)
+    call TYPED(lend)(tile, lo, hi, array)
+  end subroutine
+
 #undef RANKED
 #undef SHAPE

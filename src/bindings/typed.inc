@@ -4,10 +4,30 @@
   subroutine TYPED(point)(view, array)
     type(c_view), intent(in) :: view
     ELEMENT, pointer, intent(out) :: array(..)
-    ELEMENT, pointer :: flat(:)
     integer :: lo(4), hi(4)
     call find_bounds(view, rank(array), lo, hi)
-    call c_f_pointer(view%array, flat, [value_count(view)])
+    call TYPED(shape)(view%array, value_count(view), lo, hi, array)
+  end subroutine
+
+  subroutine TYPED(lend)(tile, lo, hi, array)
+    class(bellows_tile), intent(in) :: tile
+    integer, intent(in) :: lo(:), hi(:)
+    ELEMENT, pointer, intent(out) :: array(..)
+    integer(c_int64_t) :: count
+    integer(c_size_t) :: bytes
+    if (min(size(lo), size(hi)) < rank(array)) call fail('scratch needs bounds for each dimension')
+    count = product(max(int(hi(:rank(array)), c_int64_t) - lo(:rank(array)) + 1, 0_c_int64_t))
+    bytes = storage_size(array)/8
+    call TYPED(shape)(bellows_scratch(tile%handle, count, bytes), count, lo, hi, array)
+  end subroutine
+
+  subroutine TYPED(shape)(first, count, lo, hi, array)
+    type(c_ptr), intent(in) :: first
+    integer(c_int64_t), intent(in) :: count
+    integer, intent(in) :: lo(:), hi(:)
+    ELEMENT, pointer, intent(out) :: array(..)
+    ELEMENT, pointer :: flat(:)
+    call c_f_pointer(first, flat, [count])
     select rank (array)
     rank (1)
       array(lo(1):hi(1)) => flat

@@ -67,21 +67,6 @@ struct Decision {
   std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
   bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
   bool is_debut = false;                  ///< The job has never run `phase` before.
-  Bytes setters;                          ///< A wire::Setters, or nothing.
-};
-
-/// What kernels have set in the variables of their processes, in the supersteps of one tally.
-struct MarkTally {
-  std::string_view marks;  ///< A wire::Setters, or nothing.
-  bool differ = false;     ///< Between the processes.
-  Step first = 0;
-  Step last = 0;
-};
-
-struct MarkVerdict {
-  Bytes setters;  ///< For the next cursor.
-  /// A kernel may have read what only another process had set, so those supersteps do not count.
-  bool must_repeat = false;
 };
 
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.
@@ -211,13 +196,6 @@ class Engine {
   /// Makes afresh a decision that another program made, before the job was amended.
   virtual Decision take_over(Step step, std::string_view globals, std::string_view trail,
                              const Chapters& chapters = nullptr) const = 0;
-
-  /// For those of each cursor, before its superstep is computed or decided on.
-  virtual void hear_of(std::string_view /*setters*/) const {}
-  /// What kernels have set in the variables of this process, for its tally.
-  virtual Bytes new_marks() const { return {}; }
-  /// Throws Error if a decision that was made ahead of its time depends on one.
-  virtual MarkVerdict heed(const MarkTally& /*tally*/) const { return {}; }
 };
 
 /// A job's digest is digest_text() of the wrapping sum of digest_term() over every field of every

@@ -161,16 +161,6 @@ class ProgramEngine final : public Engine {
     return loop_.take_over(step, globals, trail, chapters);
   }
 
-  void hear_of(std::string_view setters) const override {
-    if (check_.hear_of) check_.hear_of(setters);
-  }
-
-  Bytes new_marks() const override { return check_.new_marks ? check_.new_marks() : Bytes(); }
-
-  MarkVerdict heed(const MarkTally& tally) const override {
-    return check_.heed ? check_.heed(tally) : MarkVerdict();
-  }
-
  private:
   void begin_decision() const {
     if (check_.begin) check_.begin();

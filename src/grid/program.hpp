@@ -20,12 +20,8 @@ struct LoopInput {
 };
 
 struct LoopCheck {
-  /// Sees each decision before it counts, and fills in its setters. If it throws, the loop has
-  /// failed.
-  std::function<void(const LoopInput&, Decision&)> check;
-  std::function<void(std::string_view setters)> hear_of;
-  std::function<Bytes()> new_marks;
-  std::function<MarkVerdict(const MarkTally&)> heed;
+  /// Sees each decision before it counts. If it throws, the loop has failed.
+  std::function<void(const LoopInput&, const Decision&)> check;
   /// Before each decision.
   std::function<void()> begin;
 };

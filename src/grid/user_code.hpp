@@ -34,11 +34,12 @@ class CallWatch {
   ~CallWatch() = default;
 };
 
+/// One for the program's files, and one for its memory.
 inline std::atomic<CallWatch*> call_watch = nullptr;
+inline std::atomic<CallWatch*> memory_watch = nullptr;
 
 template <class Code>
-auto run_watched(const Code& code) {
-  CallWatch* const watch = call_watch.load(std::memory_order_acquire);
+auto run_watched(CallWatch* watch, const Code& code) {
   if (watch == nullptr) return code();
   const auto run = [&] {
     try {
@@ -69,7 +70,7 @@ auto run_user_code(const Call& call, const Code& code, const char* failed = "fai
   const InCall in_call(call);
   const FloatModeGuard float_mode;
   try {
-    return run_watched(code);
+    return run_watched(call_watch, [&] { return run_watched(memory_watch, code); });
   } catch (...) {
     rethrow_from(call, failed);
   }
@@ -91,10 +92,20 @@ void run_in_batch(const Call& call, const Code& code) {
 /// `code` must not throw.
 template <class Code>
 void run_batch(const Call& call, const Code& code) {
-  CallWatch* const watch = call_watch.load(std::memory_order_acquire);
-  if (watch != nullptr) run_in_batch(call, [=] { watch->begin(); });
+  CallWatch* const files = call_watch;
+  CallWatch* const memory = memory_watch;
+  if (files != nullptr) run_in_batch(call, [=] { files->begin(); });
+  if (memory != nullptr) run_in_batch(call, [=] { memory->begin(); });
   code();
-  if (watch != nullptr) run_in_batch(call, [=] { watch->end(); });
+  run_in_batch(call, [=] {
+    try {
+      if (memory != nullptr) memory->end();
+    } catch (...) {
+      if (files != nullptr) files->end();
+      throw;
+    }
+    if (files != nullptr) files->end();
+  });
 }
 
 /// All tiles' output of one superstep travels in one message, and so has a limit. A program that

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <iosfwd>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -78,7 +79,10 @@ std::unique_ptr<ArrayFile> open_hdf5(const std::string& path);
 
 /// The formats CDF-1, CDF-2 and CDF-5.
 bool is_classic_netcdf(const std::string& path);
-std::unique_ptr<ArrayFile> open_classic_netcdf(std::unique_ptr<std::istream> stream);
+std::unique_ptr<ArrayFile> open_classic_netcdf(const std::string& path);
+/// Fills `bytes` from that offset on, or gives false. Kernels call it, so it must keep no position.
+using ReadAt = std::function<bool(Index offset, std::span<char> bytes)>;
+std::unique_ptr<ArrayFile> open_classic_netcdf(Index file_bytes, ReadAt read_at);
 
 /// What NetCDF puts in the missing cells of a variable that has no _FillValue. NaN for bytes, all
 /// of whose values count.

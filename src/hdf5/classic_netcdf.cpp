@@ -1,12 +1,15 @@
 // The formats of NetCDF before version 4: a header, and then big-endian arrays. For why libnetcdf
 // does not read them here, see journal/input-labels.md.
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstdio>
 #include <fstream>
-#include <mutex>
 #include <utility>
 
 #include "base/check.hpp"
@@ -66,8 +69,8 @@ Index padded(Index bytes) {
 
 class ClassicNetcdf : public ArrayFile {
  public:
-  explicit ClassicNetcdf(std::unique_ptr<std::istream> stream)
-      : stream_(std::move(stream)), file_bytes_(stream_->seekg(0, std::ios::end).tellg()) {
+  ClassicNetcdf(Index file_bytes, ReadAt read_at)
+      : read_at_(std::move(read_at)), file_bytes_(file_bytes) {
     version_ = next_bytes(4)[3];
     require_sound(version_ == 1 || version_ == 2 || version_ == 5);
     records_ = next_count();
@@ -136,9 +139,7 @@ class ClassicNetcdf : public ArrayFile {
   std::string bytes_at(Index offset, Index count) const {
     if (count > file_bytes_ - offset) throw Error("the file is truncated");
     std::string bytes(count, '\0');
-    const std::lock_guard lock(mutex_);
-    stream_->clear();
-    if (!stream_->seekg(offset).read(bytes.data(), count)) throw Error("the file cannot be read");
+    if (!read_at_(offset, bytes)) throw Error("the file cannot be read");
     return bytes;
   }
 
@@ -225,8 +226,7 @@ class ClassicNetcdf : public ArrayFile {
     for (Index* stride : strides) *stride = record_bytes;
   }
 
-  mutable std::mutex mutex_;
-  std::unique_ptr<std::istream> stream_;
+  const ReadAt read_at_;
   Index file_bytes_;
   Index cursor_ = 0;  ///< In the header.
   char version_ = 0;
@@ -243,8 +243,25 @@ bool is_classic_netcdf(const std::string& path) {
   return magic == "CDF";
 }
 
-std::unique_ptr<ArrayFile> open_classic_netcdf(std::unique_ptr<std::istream> stream) {
-  return std::make_unique<ClassicNetcdf>(std::move(stream));
+std::unique_ptr<ArrayFile> open_classic_netcdf(const std::string& path) {
+  std::FILE* const opened = std::fopen(path.c_str(), "re");
+  if (opened == nullptr) throw Error("the file cannot be read");
+  const std::shared_ptr<std::FILE> file(opened, [](std::FILE* one) { std::fclose(one); });
+  struct stat status{};
+  if (fstat(fileno(opened), &status) != 0) throw Error("the file cannot be read");
+  return open_classic_netcdf(status.st_size, [file](Index offset, std::span<char> bytes) {
+    while (!bytes.empty()) {
+      const ssize_t got = pread(fileno(file.get()), bytes.data(), bytes.size(), offset);
+      if (got <= 0) return false;
+      offset += got;
+      bytes = bytes.subspan(got);
+    }
+    return true;
+  });
+}
+
+std::unique_ptr<ArrayFile> open_classic_netcdf(Index file_bytes, ReadAt read_at) {
+  return std::make_unique<ClassicNetcdf>(file_bytes, std::move(read_at));
 }
 
 }  // namespace bellows::hdf5

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 
 namespace bellows {
 namespace hdf5 {
@@ -12,7 +11,7 @@ namespace {
 
 std::unique_ptr<ArrayFile> open_file(const std::string& path) {
   if (!is_classic_netcdf(path)) return open_hdf5(path);
-  return open_classic_netcdf(std::make_unique<std::ifstream>(path, std::ios::binary));
+  return open_classic_netcdf(path);
 }
 
 /// Moves `place` to where its links lead, and opens the file there.

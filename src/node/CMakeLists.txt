@@ -1,7 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
 bellows_layer(node bellows_grid bellows_store bellows_hdf5 bellows_protocol bellows_ledger
-              prometheus-cpp::pull spdlog::spdlog elf seccomp ${CMAKE_DL_LIBS})
+              prometheus-cpp::pull spdlog::spdlog elf dw seccomp ${CMAKE_DL_LIBS})
 
 # Debian's GCC comes with libbacktrace, in a folder that other compilers and linters do not search.
 # Without it, a crash's backtrace has addresses in place of lines.
@@ -27,6 +27,3 @@ target_link_options(bellows_program INTERFACE $<INSTALL_INTERFACE:LINKER:--compr
 # See computation/file_buffers.cpp.
 target_link_options(bellows_program INTERFACE LINKER:--wrap=_ZNSt12__basic_fileIcED1Ev
                     LINKER:--wrap=_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei)
-# See state/stream_formats.cpp.
-target_link_options(bellows_program INTERFACE LINKER:--wrap=_ZNSt8ios_baseC2Ev
-                    LINKER:--wrap=_ZNSt8ios_base7_M_initEv LINKER:--wrap=_ZNSt8ios_baseD2Ev)

@@ -25,6 +25,7 @@
 #include "node/backtrace.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/fence.hpp"
+#include "node/state/freeze.hpp"
 #include "store/last_words.hpp"
 
 namespace bellows::node {
@@ -141,6 +142,7 @@ void report_refusal(const char* line) {
 }
 
 void on_fatal_signal(int number, siginfo_t* info, void* /*context*/) {
+  if (number == SIGSEGV && info->si_code == SEGV_ACCERR && take_fault(info->si_addr)) return;
   const bool is_from_outside = info->si_code <= 0 && info->si_pid != getpid();
   if (!is_from_outside && getpid() == watched_process) {
     Line cause;

@@ -34,10 +34,10 @@
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
 #include "node/drafts.hpp"
-#include "node/main_thread.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
 #include "node/solo.hpp"
+#include "node/state/freeze.hpp"
 #include "node/state/guard.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
@@ -139,6 +139,8 @@ int repeat_self(const grid::Definition& definition, const wire::Candidacy& asked
     job.mutable_computation()->clear_sought();  // No node is held to them yet.
     if (const auto difference = find_difference(definition, job, store::posix_disk(folder)))
       throw Error("{}", *difference);
+    const std::vector<std::string> unchecked(job.unchecked().begin(), job.unchecked().end());
+    try_freeze(unchecked, trials_of(definition, job.schema().tiles()));
     note_what_main_found(job, store::posix_disk(folder));
     write_premise(*store::posix_disk(folder), job.computation().folder(), definition.premise);
   }
@@ -180,17 +182,13 @@ int verify_self(const std::shared_ptr<const grid::Definition>& definition,
   return EXIT_FAILURE;
 }
 
-int be_node(const std::shared_ptr<const grid::Definition>& definition, const Options& options,
-            const void* frame) {
+int be_node(const std::shared_ptr<const grid::Definition>& definition, const Options& options) {
   if (options.closing_attempt > 0) return run_closing_process(options, options.closing_attempt);
-  const auto guard = std::make_shared<StateGuard>(definition, frame);
-  const auto node = [&] { return run_node(definition, guard, options); };
-  return guard->has_main_set_thread_locals() ? spare_main_thread(node) : node();
+  return run_node(definition, std::make_shared<StateGuard>(definition), options);
 }
 
 /// Gives the final globals. Of a job's processes, it returns only in the closing one.
-std::string play_part(const std::shared_ptr<const grid::Definition>& definition,
-                      const void* frame) {
+std::string play_part(const std::shared_ptr<const grid::Definition>& definition) {
   if (const auto tile = take_variable(kDescribeVariable))
     exit_without_returning(describe_self(*definition, *tile));
   Inputs* const inputs = watched_inputs();
@@ -198,14 +196,14 @@ std::string play_part(const std::shared_ptr<const grid::Definition>& definition,
   if (const auto job = take_variable(kVerifyVariable))
     exit_without_returning(verify_self(definition, *job));
   if (const auto options = take_variable(kNodeVariable))
-    exit_without_returning(be_node(definition, decode_options(*options), frame));
+    exit_without_returning(be_node(definition, decode_options(*options)));
   if (const auto options = take_variable(kCloseVariable)) {
     std::string globals = begin_closing(*definition, decode_options(*options));
     Inputs::switch_off();
     return globals;
   }
   const fence::Alone alone;
-  return run_solo(definition, frame);
+  return run_solo(definition);
 }
 
 }  // namespace
@@ -228,7 +226,7 @@ int run_program(std::shared_ptr<grid::Definition> definition,
   const bool is_of_job = take_variable(kKeptInputsVariable).has_value();
   try {
     // The runtime's own follow the program's.
-    final_globals = play_part(definition, __builtin_frame_address(0))
+    final_globals = play_part(end_main(definition, __builtin_frame_address(0)))
                         .substr(0, definition->first_globals.size());
     return EXIT_SUCCESS;
   } catch (const std::exception& error) {

@@ -38,7 +38,6 @@
 #include "node/signals.hpp"
 #include "node/spot_checks.hpp"
 #include "node/state/guard.hpp"
-#include "node/state/verdicts.hpp"
 #include "node/timed_calls.hpp"
 #include "node/watchdog.hpp"
 #include "protocol/core/view.hpp"
@@ -129,11 +128,9 @@ class Process {
   std::shared_ptr<const grid::Definition> with_all_checks(
       std::shared_ptr<const grid::Definition> plain,
       const std::shared_ptr<StateGuard>& guard) const {
-    if (std::ranges::count(settings_.unchecked(), kUncheckedStatics) > 0)
-      guard->let_variables_change();
-    return with_input_checks(
-        *with_spot_checks(std::move(plain), steady_seconds, proved_slip_, guard), folder_.disk(),
-        settings_);
+    guard->start({settings_.unchecked().begin(), settings_.unchecked().end()});
+    return with_input_checks(*with_spot_checks(std::move(plain), steady_seconds, proved_slip_),
+                             folder_.disk(), settings_);
   }
 
   DraftStage::Waiting waiting_for_job() const {

@@ -26,7 +26,6 @@
 #include "node/solo_files.hpp"
 #include "node/spot_checks.hpp"
 #include "node/state/guard.hpp"
-#include "node/state/verdicts.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -107,11 +106,10 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
                         max_nodes);
 }
 
-std::string run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame) {
+std::string run_solo(std::shared_ptr<const grid::Definition> definition) {
   grid::validate(*definition);
   grid::check_in_copy = check_in_sandbox;
-  const auto guard = std::make_shared<StateGuard>(definition, frame);
-  if (variable("BELLOWS_UNCHECKED") == kUncheckedStatics) guard->let_variables_change();
+  const auto guard = std::make_shared<StateGuard>(definition);
   // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile
   // and superstep, where spot checks only sample. Off, as it is many times slower (no figure was
   // recorded). Turn it on, with a small grid, after any change to a kernel. See
@@ -125,7 +123,8 @@ std::string run_solo(std::shared_ptr<const grid::Definition> definition, const v
   }
   definition = bystander ? grid::with_checks(std::move(definition), bystander)
                          : with_spot_checks(std::move(definition), steady_seconds,
-                                            std::make_shared<ProvedSlip>(), guard);
+                                            std::make_shared<ProvedSlip>());
+  guard->start(list_in_variable("BELLOWS_UNCHECKED"));
 
   SoloFiles files;
   grid::SerialRun run(grid::make_engine(std::move(definition), schema, loop_check_by(guard)));

@@ -13,7 +13,7 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 
 /// Runs a whole job in this process and thread, as a debugger likes it. Prints the output and then
 /// `digest TEXT`. BELLOWS_TILE overrides the tiling, and BELLOWS_CHECK=1 turns on check mode.
-/// The variables of main() lie above `frame`. Gives the final globals. Throws Error.
-std::string run_solo(std::shared_ptr<const grid::Definition> definition, const void* frame);
+/// Gives the final globals. Throws Error.
+std::string run_solo(std::shared_ptr<const grid::Definition> definition);
 
 }  // namespace bellows::node

@@ -18,7 +18,6 @@
 #include "grid/user_code.hpp"
 #include "node/draws.hpp"
 #include "node/list_rota.hpp"
-#include "node/main_thread.hpp"
 #include "node/sampler.hpp"
 #include "node/state/guard.hpp"
 
@@ -43,14 +42,13 @@ struct Common {
   std::shared_ptr<const grid::Definition> definition;
   std::function<Seconds()> clock;
   std::shared_ptr<ProvedSlip> proved;
-  std::shared_ptr<StateGuard> guard;
 };
 
 /// Checks one phase's kernel on some of the tiles that this process computes. Thread-safe.
 class SpotChecker {
  public:
-  SpotChecker(std::shared_ptr<Common> common, grid::PhaseSpec phase, FunctionId id)
-      : common_(std::move(common)), phase_(std::move(phase)), id_(id) {}
+  SpotChecker(std::shared_ptr<Common> common, grid::PhaseSpec phase)
+      : common_(std::move(common)), phase_(std::move(phase)) {}
 
   void run(grid::KernelContext& real) try {
     if (Step step = real.step;
@@ -66,7 +64,6 @@ class SpotChecker {
       check(real);
       sampler_.checked(clock_() - began, *reserved);
     }
-    if (guard_ != nullptr && !real.is_debut) guard_->sample(id_, real, reserved.has_value());
     const Seconds began = clock_();
     run_for_real(real);
     sampler_.ran(clock_() - began);
@@ -102,12 +99,10 @@ class SpotChecker {
   void run_for_real(grid::KernelContext& real) {
     constexpr std::uint64_t kOneIn = 64;
     const std::uint64_t draws = own_draws();
-    bool has_tripped = false;
-    const auto run = [&](grid::KernelContext& tile) {
+    const bool has_tripped = [&] {
       const grid::FloatModeGuard float_mode;  // Checks may follow within this call.
-      has_tripped = tripwire_.run(tile);
-    };
-    guard_ != nullptr ? guard_->run_kernel(id_, real, run) : run(real);
+      return tripwire_.run(real);
+    }();
     if (own_draws() != draws && std::has_single_bit(++runs_with_draws_)) follow_up_draws(real);
     if (!has_tripped) return;
     const std::uint64_t trips = ++trips_;
@@ -200,13 +195,11 @@ class SpotChecker {
     constexpr int kMoreRuns = 8;
     const Outcome again = rehearse(real, {}, kWide);
     if (!clean || !again || again == clean) return;
-    const std::string changed = guard_ != nullptr ? guard_->explain(id_, real) : "";
     for (int run = 0; run < kMoreRuns; ++run) {
       const Outcome later = rehearse(real, {}, kWide);
       if (later && later != again) throw grid::unrepeatable(*again, *later);
     }
-    throw Error("its results for the same input changed from one run to the next{}",
-                changed.empty() ? "" : ", so it may be impure: it has changed " + changed);
+    throw Error("its results for the same input changed from one run to the next");
   }
 
   void accuse_if_noticed(grid::KernelContext& real, const grid::Poison& poison,
@@ -229,9 +222,7 @@ class SpotChecker {
   const std::shared_ptr<Common> common_;
   const grid::Definition& definition_ = *common_->definition;
   const std::function<Seconds()>& clock_ = common_->clock;
-  StateGuard* const guard_ = common_->guard.get();
   const grid::PhaseSpec phase_;
-  const FunctionId id_;
   const grid::Tripwire tripwire_{definition_, phase_};
   Sampler sampler_;
   ListRota list_rota_{definition_, phase_};
@@ -261,22 +252,18 @@ std::optional<wire::Fault> ProvedSlip::fault() const {
 
 std::shared_ptr<const grid::Definition> with_spot_checks(
     std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
-    std::shared_ptr<ProvedSlip> proved, std::shared_ptr<StateGuard> guard) {
+    std::shared_ptr<ProvedSlip> proved) {
   auto checked = std::make_shared<grid::Definition>(*definition);
-  const auto common =
-      std::make_shared<Common>(definition, clock, std::move(proved), std::move(guard));
-  FunctionId id = 0;
+  const auto common = std::make_shared<Common>(definition, clock, std::move(proved));
   const auto wrap = [&](const grid::PhaseSpec& phase) -> grid::Kernel {
-    const auto checker = std::make_shared<SpotChecker>(common, phase, id);
+    const auto checker = std::make_shared<SpotChecker>(common, phase);
     return [checker](grid::KernelContext& real) { checker->run(real); };
   };
   for (grid::PhaseSpec& phase : checked->phases) {
     if (phase.kernel) phase.kernel = wrap(phase);
-    ++id;
   }
   for (grid::Kernel& start : checked->starts) {
     start = wrap(as_phase(*definition, start));
-    ++id;
   }
   checked->marks_debuts = true;
   return checked;
@@ -285,33 +272,19 @@ std::shared_ptr<const grid::Definition> with_spot_checks(
 // A decision that fails ahead of its time is made again, and must then fail again.
 grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
                               std::shared_ptr<ProvedSlip> proved) {
-  const auto as_loop = [proved = std::move(proved)](Step step, const auto& judge) {
+  const auto check = [guard, proved = std::move(proved)](const grid::LoopInput& input,
+                                                         const grid::Decision& decision) {
     if (const auto fault = proved->fault()) throw grid::ProgramError(fault->kind(), fault->what());
-    run_where_loop_runs([&] {
-      const grid::InCall in_call({.function = "the loop", .step = step});
-      try {
-        judge();
-      } catch (const Error& error) {
-        proved->note(error);
-        grid::rethrow_from(*grid::own_call(), "failed");
-      }
-    });
-  };
-  const auto check = [guard, as_loop](const grid::LoopInput& input, grid::Decision& decision) {
-    as_loop(input.step, [&] {
+    const grid::InCall in_call({.function = "the loop", .step = input.step});
+    try {
       thread_local std::uint64_t draws = 0;
       guard->check_decision(input, decision, std::exchange(draws, own_draws()) != own_draws());
-    });
-    decision.setters = guard->setters();
+    } catch (const Error& error) {
+      proved->note(error);
+      grid::rethrow_from(*grid::own_call(), "failed");
+    }
   };
-  const auto heed = [guard, as_loop](const grid::MarkTally& tally) {
-    grid::MarkVerdict verdict;
-    as_loop(tally.first, [&] { verdict = guard->heed(tally); });
-    return verdict;
-  };
-  return {check, std::bind_front(&StateGuard::hear_of, guard),
-          std::bind_front(&StateGuard::new_marks, guard), heed,
-          std::bind_front(&StateGuard::begin_decision, std::move(guard))};
+  return {check, std::bind_front(&StateGuard::begin_decision, std::move(guard))};
 }
 
 }  // namespace bellows::node

@@ -31,11 +31,10 @@ class ProvedSlip {
 /// The same program, with the same results, but now and then a kernel is first rehearsed on copies,
 /// with poison where it must not look. It throws a slip if it reads beyond its declared halo,
 /// writes what it only reads, breaks the promise of `overwrites`, or is impure. Unlike check mode,
-/// this is cheap enough for every run. Each call of a kernel goes through `guard`, if there is one.
+/// this is cheap enough for every run.
 std::shared_ptr<const grid::Definition> with_spot_checks(
     std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
-    std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>(),
-    std::shared_ptr<StateGuard> guard = nullptr);
+    std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>());
 
 /// For the engine of such a program.
 grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,

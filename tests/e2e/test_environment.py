@@ -31,7 +31,7 @@ def record_of(job):
 
 
 @pytest.mark.parametrize(
-    "way, variable", [("cache", "SQUIRREL_DOUBLES"), ("environment", "SQUIRREL_KICKS")]
+    "way, variable", [("environment", "SQUIRREL_DOUBLES"), ("environment", "SQUIRREL_KICKS")]
 )
 def test_a_resume_from_another_shell_computes_the_same(job, monkeypatch, way, variable):
     monkeypatch.setenv(variable, "1")

@@ -25,20 +25,20 @@ def steward(*args):
 @pytest.mark.parametrize("way, pack", READERS)
 def test_to_read_on_stops_the_job(job, way, pack):
     FILE.write_bytes(pack(SERIES))
-    job.create(2, steward(f"{way}-reads-on"))
+    job.create(2, steward(f"{way}-reads-on"), unchecked="desk")
     assert "from where it left off" in breach(job)
 
 
 @pytest.mark.parametrize("way, pack", READERS)
 def test_a_read_at_a_known_place_is_right(job, way, pack):
-    run_in_two_halves(job, steward(f"{way}-seeks"), pack(LONG_SERIES))
+    run_in_two_halves(job, steward(f"{way}-seeks"), pack(LONG_SERIES), "desk")
 
 
 def test_to_read_on_in_a_librarys_buffer_stops_the_job(job):
     FILE.write_bytes(gzip.compress(SERIES))
     job.create(2, steward("zlib-macro"))
     run = job.attempt("run", nodes=2, threads=1)
-    assert run.returncode == 1 and "on the heap or in a library" in run.stderr
+    assert run.returncode == 1 and "left in a library" in run.stderr
 
 
 @still_open("a-static-netcdf-stops-a-correct-program.md")

@@ -28,8 +28,8 @@ def clerk(where, way, *way_of_main):
     return program("clerk", where, way, "file", *way_of_main)
 
 
-def alone(command):
-    env = {**os.environ, "RECIPE_HURRY": "1"}
+def alone(command, **env):
+    env = {**os.environ, "RECIPE_HURRY": "1", **env}
     return subprocess.check_output(command, text=True, env=env).split()[-1]
 
 

@@ -311,19 +311,6 @@ def test_a_stale_cache_is_stale_on_a_node_too(job, loses_times):
     assert job.digest() == alone(homebody("canonical", LATE))
 
 
-@pytest.mark.parametrize("way", ["scratch", "edge-scratch"])
-def test_threads_keep_their_own_scratch_though_main_has_used_its_own(job, way):
-    command = homebody(way, LATE)
-    job.run(1, command, threads=3, tile=4)
-    assert job.digest() == alone(command, BELLOWS_TILE="4")
-
-
-def test_a_long_kernel_is_not_run_again_on_the_thread_of_main(job):
-    job.run(1, homebody("slow-scratch"), tile=16, unchecked="on-main")
-    job.digest()
-    assert not Path("on-main").exists()
-
-
 def test_a_thread_has_its_stack_besides_its_thread_local_variables(job):
     job.run(1, program("large_scratch"), launcher=("prlimit", f"--stack={8 << 20}"))
     assert job.digest() == alone(program("large_scratch"))
@@ -337,19 +324,6 @@ def test_a_program_that_needs_the_thread_of_main_is_refused(job, way):
     assert checked.returncode == 1 and "thread-local" in checked.stderr
 
 
-@pytest.mark.parametrize("way", ["constant", "table", "corner", "brief"])
-@pytest.mark.parametrize("nodes", [1, 2])
-def test_a_thread_local_variable_that_counts_only_late_is_noticed(job, way, nodes):
-    command = homebody(way, LATE)
-    options, env = ({"tile": 8}, {"BELLOWS_TILE": "8"}) if nodes > 1 else ({}, {})
-    job.create(nodes, command, **options)
-    run = job.attempt("run", nodes=nodes, threads=1)
-    if run.returncode == 0 and job.digest() != alone(command, **env):
-        pytest.fail("the job has finished with another answer")
-    assert "thread-local" in run.stderr
-
-
-def test_the_loop_sees_the_thread_local_variables_of_main(job):
-    command = homebody("loop", LATE)
-    job.run(2, command)
-    assert job.digest() == alone(command)
+@pytest.mark.parametrize("way", "constant table corner brief loop scratch edge-scratch".split())
+def test_so_is_one_whose_thread_local_variable_counts_only_late(job, way):
+    assert "thread-local" in job.refused("create", "--", *homebody(way, LATE), nodes=1)

@@ -396,8 +396,8 @@ def test_the_loop_may_not_wait_inside_a_parallel_region(job, monkeypatch):
 
 
 def expect_the_first_answer_or_a_stop(job, command, change):
-    expected = solo(command)
-    suspend_midway(job, command)
+    expected = solo(command, BELLOWS_UNCHECKED="memo")
+    suspend_midway(job, command, unchecked="memo")
     change()
     runner = job.spawn("run", nodes=2, threads=1)
     if runner.wait() != 0:

@@ -11,14 +11,14 @@ OLD = "".join(f"old{number}\n" for number in range(50)).encode()
 DETOURS = "dup-stdio dup-descriptor moved-stream thread-stdio thread-descriptor".split()
 
 
-def run_in_two_halves(job, command, contents):
+def run_in_two_halves(job, command, contents, unchecked="stream"):
     """Other processes run the second half."""
     FILE.write_bytes(contents)
-    job.create(2, command, save_every=1)
+    job.create(2, command, save_every=1, unchecked=unchecked)
     Path("halt").touch()
     assert "halt" in breach(job)
     Path("halt").unlink()
-    assert finish(job) == alone(command)
+    assert finish(job) == alone(command, BELLOWS_UNCHECKED=unchecked)
 
 
 @pytest.mark.parametrize("where", ["loop", "kernel"])
@@ -26,7 +26,7 @@ def run_in_two_halves(job, command, contents):
 @pytest.mark.parametrize("seeks", ["once", "never", "told"])
 def test_to_read_on_stops_the_job(job, means, seeks, where):
     FILE.write_bytes(OLD)
-    job.create(2, program("scribe", means, FILE, seeks, where))
+    job.create(2, program("scribe", means, FILE, seeks, where), unchecked="stream")
     assert "from where it left off" in breach(job)
 
 
@@ -38,7 +38,7 @@ def test_to_read_on_stops_the_job(job, means, seeks, where):
 )
 def test_so_it_does_by_any_detour(job, name, means, seeks):
     FILE.write_bytes(OLD)
-    job.create(2, program(name, means, FILE, seeks))
+    job.create(2, program(name, means, FILE, seeks), unchecked="stream")
     assert "from where it left off" in breach(job)
 
 
@@ -64,3 +64,9 @@ def test_so_it_does_in_fortran(job, name, way):
 )
 def test_a_read_at_a_known_place_is_right(job, command):
     run_in_two_halves(job, program(*command), OLD)
+
+
+def test_a_stream_of_main_is_frozen(job):
+    FILE.write_bytes(OLD)
+    job.create(2, program("scribe", "stream", FILE, "each"))
+    assert "changed memory that belongs to 'stream'" in breach(job)

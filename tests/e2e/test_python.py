@@ -192,7 +192,9 @@ def test_amend_takes_up_an_edited_module(job, home):
 
 
 HARMLESS = [
-    "cached-table",
+    "ported-table",
+    "scratch",
+    "path",
     "lock",
     "logging",
     "warning",
@@ -202,6 +204,10 @@ HARMLESS = [
     "own-histogram",
 ]
 STATE = {
+    "cached-table": "'weights'",
+    "cached-property": "'model.table'",
+    "library-object": "'parser._defaults'",
+    "library-slots": "'ratio'",
     "global": "'time'",
     "closure": "'is_on'",
     "default": "remember",
@@ -257,7 +263,7 @@ def test_a_mistake_is_named():
         assert run.returncode == 1 and words in run.stderr, (way, run.stderr)
 
 
-@pytest.mark.parametrize("way", ["global", "global-loop", "exception"])
+@pytest.mark.parametrize("way", ["global", "exception"])
 def test_a_fault_of_the_program_stops_a_job_and_blames_no_node(job, way):
     job.run(3, python("keeper.py", way), threads=2, tile="8,16", save_every=5)
     assert job.runner.wait() == 1
@@ -266,11 +272,16 @@ def test_a_fault_of_the_program_stops_a_job_and_blames_no_node(job, way):
     assert_no_node_was_blamed(job)
 
 
-@pytest.mark.parametrize("way, unchecked", [("warning", None), ("list-loop", "statics")])
+def test_create_refuses_a_change_that_the_probe_meets(job):
+    command = python("keeper.py", "global-loop")
+    assert "has changed 'time'" in job.refused("create", "--", *command, nodes=1, tile="8,16")
+
+
+@pytest.mark.parametrize("way, unchecked", [("warning", None), ("list-loop", "history")])
 def test_a_job_may_warn_and_may_be_excused(job, way, unchecked):
     command = python("keeper.py", way)
     job.run(2, command, tile="8,16", unchecked=unchecked)
-    assert job.digest() == digest_alone(command, "8,16", BELLOWS_UNCHECKED="statics")
+    assert job.digest() == digest_alone(command, "8,16", BELLOWS_UNCHECKED=unchecked or "")
 
 
 def lector(mode, seeks, width):

@@ -181,12 +181,13 @@ def test_a_job_that_knows_no_members_and_no_width_of_one_is_amended(job, tmp_pat
     "statement, complaint",
     [
         ("pass", None),
-        ("mesh.sizes.append(1)", "Mesh.sizes"),
-        ("mesh.finer.sizes = [5]", "Mesh.finer.sizes"),
+        ("mesh.sizes.append(1)", "mesh.sizes"),
+        ("mesh.finer.sizes = [5]", "mesh.finer.sizes"),
         ("mesh.weights[0] = 5", "read-only"),
+        ("mesh.finer.finer", "mesh.finer.finer"),
     ],
 )
-def test_a_cached_property_may_be_filled_and_not_changed(run, statement, complaint):
+def test_a_cached_property_may_be_filled_in_main_and_not_changed(run, statement, complaint):
     script = f"""
         from functools import cached_property
         class Mesh:
@@ -194,6 +195,7 @@ def test_a_cached_property_may_be_filled_and_not_changed(run, statement, complai
             weights = cached_property(lambda self: np.array(self.sizes))
             finer = cached_property(lambda self: Mesh())
         mesh = Mesh()
+        mesh.weights, mesh.finer.weights
         @program.phase(writes=plain)
         def fill(tile):
             tile.write(plain).fill(mesh.finer.weights.sum())

@@ -61,20 +61,17 @@ def test_a_corner_that_can_hold_no_nan_has_its_true_cell(job, reference, slip):
     assert ending(job).get("digest") == reference(declared, tile="16,16")
 
 
-def test_a_kernel_that_reads_a_variable_of_the_loop_stops_the_job(job):
-    """On one node, so that no comparison with another finds it first."""
-    job.start("a", program("slipper", "rate", 10**6), tile="16,16")
-    expect_stop(job, "keep that in the globals")
-
-
-@pytest.mark.parametrize("slip, steps", [("own-count", 1500), ("own-rare-count", 190)])
-def test_a_loop_with_a_count_of_its_own_stops_an_undisturbed_job(job, slip, steps):
-    start(job, slip, steps)
-    expect_stop(job, "the loop", "a variable of main()")
+@pytest.mark.parametrize(
+    "slip, variable", [("rate", "'rate'"), ("own-count", "main()"), ("own-rare-count", "main()")]
+)
+def test_a_loop_that_keeps_a_variable_stops_an_undisturbed_job(job, slip, variable):
+    command = program("slipper", slip, 190)
+    said = job.attempt("run", "--", *command, nodes=1, tile="16,16")
+    assert said.returncode == 1 and variable in said.stderr and "after run()" in said.stderr
 
 
 def test_a_count_that_nothing_watches_stops_the_job_once_another_node_runs_the_loop(job):
-    start(job, "own-count", 1500, unchecked="statics")
+    start(job, "unseen-count", 1500, unchecked="loop")
     job.events.wait("step")
     job.release(job.status()["coordinator"], wait=False)
     end = ending(job)
@@ -89,7 +86,7 @@ def test_check_mode_finds_state_that_the_loop_keeps(slip):
     environment = {**os.environ, "BELLOWS_CHECK": "1", "BELLOWS_TILE": "32,32"}
     command = program("slipper", slip, 61)
     alone = subprocess.run(command, env=environment, capture_output=True, text=True)
-    assert alone.returncode == 1 and "keep that in the globals" in alone.stderr
+    assert alone.returncode == 1 and "keep state in the globals" in alone.stderr
 
 
 @pytest.mark.parametrize(
@@ -111,7 +108,7 @@ def test_a_slip_that_no_sample_meets_stops_the_run(slip):
     alone = subprocess.run(command, env=environment, capture_output=True, text=True)
     if alone.returncode == 0:
         pytest.fail(f"it finished, with {alone.stdout}")
-    assert "in doubt" in alone.stderr
+    assert ("'calls'" if slip == "rare-static" else "in doubt") in alone.stderr
 
 
 def test_a_fortran_kernel_that_seldom_draws_a_random_number_stops_the_run():

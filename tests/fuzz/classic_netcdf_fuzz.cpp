@@ -1,7 +1,5 @@
 // A classic NetCDF file: a variable that is said to be whole has its first cell too.
 
-#include <sstream>
-
 #include "fuzz/target.hpp"
 #include "hdf5/axes.hpp"
 #include "hdf5/encoding.hpp"
@@ -26,7 +24,10 @@ std::vector<Bytes> seeds() {
 }
 
 void decode(std::string_view input) {
-  const auto file = hdf5::open_classic_netcdf(std::make_unique<std::istringstream>(Bytes(input)));
+  const auto file =
+      hdf5::open_classic_netcdf(std::ssize(input), [&](Index offset, std::span<char> bytes) {
+        return input.copy(bytes.data(), bytes.size(), offset) == bytes.size();
+      });
   for (const std::string& name : file->names()) {
     const hdf5::Variable variable = file->describe(name);
     if (variable.type.empty() || std::ranges::count(variable.shape(), 0) > 0) continue;

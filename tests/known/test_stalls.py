@@ -132,7 +132,6 @@ def test_no_superstep_waits_for_a_save_to_spill(job):
     judge(job, max(step["took"] for step in shrink(job, names[2:])) - 1.1 * pace / 2)
 
 
-@still_open("a-stripped-program-stalls-a-release.md")
 @pytest.mark.parametrize("threads", [1, 3])
 def test_a_stripped_program_repeats_no_kernel_in_a_release(job, tmp_path, threads):
     """Each node has one tile."""

@@ -8,7 +8,6 @@ typedef struct {
 } Bead;
 static bellows_field trail, beads;
 static bellows_phase roll;
-static _Thread_local Bead leaver; /* Scratch, so the watch on variables repeats the kernel. */
 
 static void begin(const bellows_tile* tile, void* data) {
   Bead* bead = bellows_write_list(tile, beads, tile->box.upper[0] - tile->box.lower[0]);
@@ -22,7 +21,7 @@ static void move(const bellows_tile* tile, void* data) {
   for (int64_t n = 0; n < count; ++n) {
     BELLOWS_AT(double, out, old[n].cell - 1, 0, 0) += (double)old[n].number;
     const int64_t to = old[n].cell + old[n].number % 5 - 2;
-    leaver = (Bead){(to + kCells) % kCells, old[n].number};
+    const Bead leaver = {(to + kCells) % kCells, old[n].number};
     bellows_send(tile, beads, to, 0, 0, &leaver);
   }
 }

@@ -5,6 +5,7 @@
  * With `returns` it acts as an interpreter would. It keeps a list of its frames for each thread,
  * and aborts if one was not left properly, or on another thread. */
 #include <bellows/bellows.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -16,7 +17,7 @@ static bellows_phase stir;
 static long iterations;
 static bool returns;
 static const char* mistake = "";
-static _Thread_local const void* top_frame;
+static pthread_key_t top_frame; /* As an interpreter's, which is a library. */
 
 static bool makes(const char* kind) {
   return strcmp(mistake, kind) == 0;
@@ -24,8 +25,8 @@ static bool makes(const char* kind) {
 
 static void change_frame(const void* from, const void* to) {
   if (!returns) return;
-  if (top_frame != from) abort();
-  top_frame = to;
+  if (pthread_getspecific(top_frame) != from) abort();
+  pthread_setspecific(top_frame, to);
 }
 
 static void stir_cells(const bellows_tile* tile, void* data) {
@@ -66,6 +67,7 @@ int main(int argc, char** argv) {
   returns = strcmp(argv[2], "returns") == 0;
   if (argc > 3) mistake = argv[3];
 
+  pthread_key_create(&top_frame, NULL);
   bellows_program* program = bellows_create(1, (const int64_t[]){64}, NULL);
   if (returns) bellows_return_on_failure(program);
   bellows_add_globals(program, sizeof(int64_t));

@@ -35,6 +35,11 @@ constexpr std::size_t kCopyBytes = sizeof(double) * 64 * 64;
 using Rock = std::array<double, 4>;
 constexpr std::size_t kRockBytes = sizeof(Rock) * 64 * 64;
 
+}  // namespace
+
+// These stand for the machine, and in this namespace the freeze leaves them alone.
+namespace bellows::machine {
+
 // What such a thread hashes is a spot check's result, and no copy.
 thread_local bool runs_kernels = false;
 
@@ -46,6 +51,19 @@ fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
   return fs::path(folder != nullptr ? folder : "/dev/no-switches") / name;
 }
+
+auto real_hash() {
+  static const auto real =
+      reinterpret_cast<std::uint64_t (*)(const void*, std::size_t, std::uint64_t)>(
+          dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
+  return real;
+}
+
+}  // namespace bellows::machine
+
+using namespace bellows::machine;
+
+namespace {
 
 void flip_a_bit(const void* bytes) {
   static_cast<char*>(const_cast<void*>(bytes))[99] ^= 1;
@@ -88,9 +106,7 @@ extern "C" void __wrap__ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE(void* ju
 // Every copy of a tile is hashed, on its way out or in, by the task that has just allocated it.
 extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::size_t size,
                                                        std::uint64_t seed) {
-  static const auto real = reinterpret_cast<decltype(&XXH3_64bits_withSeed_dispatch)>(
-      dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
-  const std::uint64_t hash = real(bytes, size, seed);
+  const std::uint64_t hash = real_hash()(bytes, size, seed);
   if (size == kRockBytes && !runs_kernels && unlink(switch_file("flip-rock").c_str()) == 0)
     flip_a_bit(bytes);
   if (size != kCopyBytes) return hash;

@@ -65,7 +65,8 @@ void apply_switches(const Options& options, const Tile& tile) {
 }
 
 std::uint64_t impurity(const Options& options) {
-  static std::atomic<std::uint64_t> calls;
+  // Among the runtime's variables, it is outside the freeze, as a library's would be.
+  [[gnu::section("bellows_own")]] static std::atomic<std::uint64_t> calls;
   if (options.by_process) return stir(getpid(), 0);
   return options.impure ? stir(getpid(), ++calls) : 0;
 }

@@ -46,12 +46,6 @@ double by_way_of_scratch(double value) {
   return owners.at(number) == std::this_thread::get_id() ? *scratch : 0;
 }
 
-/// And leaves a mark if that is on the thread of main().
-void take_long() {
-  usleep(600'000);
-  if (gettid() == getpid()) std::ofstream("on-main") << "yes";
-}
-
 double read_deck(const fs::path& path) {
   double rate = 1;
   std::ifstream(path) >> rate;
@@ -178,7 +172,6 @@ int main(int argc, char** argv) {
     if (way == "scratch" || (way == "edge-scratch" && is_in_corner)) gain = by_way_of_scratch(gain);
     for (const double more : table) gain += more;
     if (way == "allocated") *allocated = gain;
-    if (way == "slow-scratch") take_long();
     if (static_cast<bellows::Index>(tile.step()) < first) return;
     if (way == "detour") gain = read_deck("missing/../deck") * read_digit();
     if (way == "brief" && static_cast<bellows::Index>(tile.step()) > first) return;
@@ -189,7 +182,7 @@ int main(int argc, char** argv) {
   program.loop([=](auto& loop) {
     loop.globals().dt =
         way == "loop" && static_cast<bellows::Index>(loop.step()) >= first ? stride : 0.5;
-    return loop.run(grow).step() < (way == "slow-scratch" ? 2 : 50);
+    return loop.run(grow).step() < 50;
   });
   return program.run();
 }

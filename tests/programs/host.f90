@@ -11,6 +11,7 @@ program main
   logical :: there, first = .true., on = .false., header_done = .false.
   real(8) :: w(5) = [1,2,3,4,5], r0 = -1, amp = 0, coef(4)
   call get_command_argument(1, way)
+  print *, way  ! It leaves the address of the unit in this frame.
   p = bellows_program([32, 32])
   u = p%field('u', 0d0)
   total = p%sum()
@@ -36,9 +37,13 @@ contains
   logical function iterate(loop)
     type(bellows_loop), intent(in) :: loop
     real(8) :: s
-    do i = 1, 1
+    if (way == 'index') then
+      do i = 1, 1
+        call loop%run(add)
+      end do
+    else
       call loop%run(add)
-    end do
+    end if
     s = loop%result(total)
     iterate = .true.
     select case (way)
@@ -53,6 +58,8 @@ contains
       if (.not. header_done) print *, 'step total'
       header_done = .true.
       if (mod(loop%step(), 10) == 0) print *, loop%step(), s
+    case ('bare-print')
+      print *, loop%step(), s
     case ('table')
       if (first) then
         do i = 1, 4

@@ -2,8 +2,11 @@
 // names. The second is the number of supersteps. Each kernel call adds what that way gives to a
 // cell.
 
+#include <fcntl.h>
+#include <sys/random.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bellows/bellows.hpp>
@@ -50,6 +53,7 @@ struct OfMain {
   std::vector<double> history;
   std::ofstream log{"/dev/null"};
   std::unique_ptr<int> on_heap = std::make_unique<int>();
+  std::array<double, 10'000> on_stack{};
 };
 
 struct Way {
@@ -68,6 +72,10 @@ bool is_last(const Tile& tile) {
 
 double place_of(const Tile& tile) {
   return tile.box().lower[0] + 32 * tile.box().lower[1];
+}
+
+bool is_rare(const Tile& tile) {
+  return tile.step() == kRareStep && is_last(tile);
 }
 
 std::vector<double> make_table() {
@@ -341,6 +349,93 @@ void add_values_set_once(Ways& ways, OfMain& of_main) {
                      }};
 }
 
+/// Each gives what its namesake without "ported-" would, and keeps the rule.
+void add_ports(Ways& ways, const std::string& chosen) {
+  const auto table = []() -> const std::vector<double>& {
+    static const std::vector<double> built = make_table();
+    return built;
+  };
+  if (chosen == "ported-static-table") table();
+  ways["ported-static-table"].kernel = [=](Tile& tile) { return table()[tile.step() % 1000]; };
+  if (chosen == "ported-if-first") from_table(0);
+  ways["ported-if-first"] = ways["if-first"];
+  ways["ported-scratch-vector"].kernel = [](Tile& tile) {
+    const auto scratch = tile.scratch<double>(1 + tile.step() * 7 % 100);
+    const double left = std::accumulate(scratch.begin(), scratch.end(), 0.0);
+    return left + sum_through(scratch, tile);
+  };
+  ways["ported-scratch-arrays"].kernel = [](Tile& tile) {
+    const auto small = tile.scratch<double>(8);
+    const auto large = tile.scratch<double>(2000);
+    small[0] = 1;
+    return large[0] + sum_through(small, tile) + sum_through(large, tile);
+  };
+}
+
+/// These change memory for a while, or a library's.
+void add_passing_changes(Ways& ways, const std::string& chosen) {
+  const auto table = std::make_shared<const std::vector<double>>(make_table());
+  ways["shared-pointer"].kernel = [=](Tile&) {
+    const auto own = table;  // NOLINT(performance-unnecessary-copy-initialization)
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+    return own->front();
+  };
+  ways["shared-mutex"].kernel = [mutex = std::make_shared<std::shared_mutex>()](Tile& tile) {
+    is_last(tile) ? std::unique_lock(*mutex).unlock() : std::shared_lock(*mutex).unlock();
+    return 1;
+  };
+  ways["own-lock"].kernel = [](Tile&) {
+    static std::atomic<int> inside;
+    ++inside;
+    std::this_thread::sleep_for(std::chrono::microseconds(50));
+    --inside;
+    return 1;
+  };
+  ways["same-value"].kernel = [same = std::make_shared<std::vector<std::atomic<int>>>(5000)](
+                                  Tile&) { return same->back() = 0; };
+  if (chosen == "printing") std::ios::sync_with_stdio(false);
+  ways["printing"].loop = [](Loop&, double sum, bool&) {
+    std::clog << sum << '\n';
+    std::fprintf(stderr, "%g\n", sum);
+  };
+}
+
+struct Link {
+  std::unique_ptr<Link> next;
+  std::string text = std::string(100, ' ');
+};
+
+Link chain;
+double* from_malloc = nullptr;
+std::vector<double> huge;
+
+void add_state_on_heap(Ways& ways, OfMain& of_main) {
+  chain.next = std::make_unique<Link>(Link{std::make_unique<Link>()});
+  from_malloc = static_cast<double*>(std::realloc(std::calloc(10, 8), 80'000));
+  from_malloc[9000] = 0;
+  huge.resize(2'000'000);
+  const auto rarely = [&](const char* name, const std::function<void()>& change) {
+    ways[name].kernel = [=](Tile& tile) {
+      if (is_rare(tile)) change();
+      return 1;
+    };
+  };
+  rarely("far-link", [] { chain.next->next->text[50] = '!'; });
+  rarely("malloc", [] { from_malloc[9000] = 1; });
+  rarely("one-of-many", [] { huge[1'234'567] = 1; });
+  rarely("all-of-many", [] { std::ranges::fill(huge, 1); });
+  rarely("deep-in-main", [&] { of_main.on_stack[5000] = 1; });
+  rarely("mutable-capture",
+         [count = 0L, pad = std::array<char, 64>{}]() mutable { count += 1 + pad[0]; });
+  rarely("zero-at-first-use", [] { [[maybe_unused]] static volatile double nothing = shared; });
+  rarely("read", [] {
+    const int deck = open("deck", O_RDONLY);
+    std::ignore = read(deck, &huge[100'000], 1);
+    close(deck);
+  });
+  rarely("system-call", [] { std::ignore = getrandom(&huge[100'000], 8, 0); });
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -355,6 +450,9 @@ int main(int argc, char** argv) {
   add_state_of_loop(ways, of_main);
   add_harmless_settings(ways);
   add_values_set_once(ways, of_main);
+  add_ports(ways, argv[1]);
+  add_passing_changes(ways, argv[1]);
+  add_state_on_heap(ways, of_main);
   if (std::string(argv[1]).ends_with("constant-of-main")) constant = 2;
   read_number("deck");  // So that it is an input.
   const Way way = ways.at(argv[1]);
@@ -369,7 +467,8 @@ int main(int argc, char** argv) {
     if (checks_input && tile.step() == 1 && cell != 0) std::abort();
     tile.reduce(sum, cell += way.kernel(tile));
   });
-  program.loop([=](Loop& loop) {
+  program.loop([=, pointer = std::make_shared<int>()](Loop& loop) {
+    const auto held_across_a_superstep = pointer;
     bool goes_on = loop.run(add).step() < steps;
     way.loop(loop, loop.result(sum), goes_on);
     return goes_on;

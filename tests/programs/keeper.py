@@ -6,9 +6,11 @@ import copy
 import ctypes
 import dataclasses
 import enum
+import fractions
 import functools
 import itertools
 import logging
+import pathlib
 import queue
 import random
 import sys
@@ -43,6 +45,10 @@ shelves = np.array([[], [1]], object)
 land = np.ma.array([1.0, 2.0], mask=[False, True])
 numbered = enumerate([1.0, 2.0])
 mail = queue.Queue()
+parser = argparse.ArgumentParser()
+ratio = fractions.Fraction(1, 3)
+home = pathlib.Path("home")
+logger = logging.getLogger("keeper")
 clock = ctypes.c_double()
 scatter = np.add.at if "bound" in sys.argv[1] else None
 Side = enum.Flag("Side", "LEFT RIGHT TOP")
@@ -53,6 +59,10 @@ class Model:
     rate: float = 1.0
     made = 0
 
+    @functools.cached_property
+    def table(self):
+        return [self.rate]
+
 
 model = Model()
 
@@ -60,6 +70,11 @@ model = Model()
 @functools.cache
 def weights():
     return np.sqrt(np.arange(100.0))
+
+
+if "ported" in sys.argv[1]:
+    weights()
+    model.table
 
 
 def set_time(*_):
@@ -93,8 +108,14 @@ def helper(tile):
 # Each is called in one superstep: by the last tile's kernel, or if the way ends in "-loop" by that.
 WAYS = {
     "cached-table": lambda _: weights()[5],
+    "ported-table": lambda _: weights()[5] + model.table[0],
+    "cached-property": lambda _: model.table[0],
+    "library-object": lambda _: parser.set_defaults(rate=2.0),
+    "library-slots": lambda _: object.__setattr__(ratio, "_numerator", 2),
+    "scratch": lambda call: call.scratch((2, 3), np.int32).sum() if not is_in_loop else 0,
+    "path": lambda _: len(str(home / "deck") + str(home)),
     "lock": use_lock,
-    "logging": lambda _: logging.getLogger("keeper").warning("late"),
+    "logging": lambda _: logger.warning("late"),
     "warning": lambda _: warnings.warn("late"),
     "own-generator": lambda call: np.random.default_rng(call.step).random(),
     "copy": lambda _: copy.deepcopy(copy.copy(model)).rate,

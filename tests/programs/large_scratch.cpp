@@ -1,4 +1,4 @@
-// Each thread has more scratch space than a stack usually holds, as with a `threadprivate` array.
+// Each thread has a larger array than a stack usually holds, as with `threadprivate`.
 
 #include <array>
 #include <bellows/bellows.hpp>
@@ -8,8 +8,7 @@ int main() {
   const auto u = program.field<double>("u");
   const auto add = program.phase("add").updates(u).kernel([=](auto& tile) {
     thread_local std::array<volatile double, std::size_t{2} << 20> scratch;
-    scratch.back() = 1;
-    tile.for_each([&](auto i, auto j, auto) { tile.write(u)(i, j) += scratch.back(); });
+    tile.for_each([&](auto i, auto j, auto) { tile.write(u)(i, j) += 1 + scratch.back(); });
   });
   program.loop([=](auto& loop) { return loop.run(add).step() < 5; });
   return program.run();

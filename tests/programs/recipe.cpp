@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <bellows/bellows.hpp>
 #include <cfenv>
 #include <cmath>
@@ -79,6 +80,23 @@ struct Globals {
 
 }  // namespace
 
+// These stand for a library's private state: in this namespace, the freeze leaves them alone.
+namespace bellows::library {
+
+std::atomic<bool> is_asked;
+std::atomic<bool> is_answered;
+double answer = 0;
+
+template <class Make>
+auto at_first_use(const Make& make) {
+  static const auto value = make();
+  return value;
+}
+
+}  // namespace bellows::library
+
+using namespace bellows::library;
+
 int main(int argc, char** argv) {
   const std::uint64_t steps = std::atol(argv[1]);
   double spice = 0;
@@ -98,18 +116,17 @@ int main(int argc, char** argv) {
   }
 
   // A thread of main()'s, which reads the file once a kernel asks for it, or just as run() begins.
-  const auto asked = std::make_shared<std::promise<void>>();
-  const auto once = std::make_shared<std::once_flag>();
   const bool reads_at_run = lazy[0] == "prefetch" && is_node_before_run();
-  std::packaged_task<double()> task([=] {
+  const auto task = [=] {
     while (reads_at_run && is_node_before_run()) std::this_thread::yield();
-    if (!reads_at_run) asked->get_future().wait();
+    if (!reads_at_run) is_asked.wait(false);
     for (; lazy[0] == "watcher"; usleep(1000)) take("stream", lazy[1].c_str());
-    return take("stream", lazy[1].c_str());
-  });
-  const std::shared_future<double> answer = task.get_future();
+    answer = take("stream", lazy[1].c_str());
+    is_answered = true;
+    is_answered.notify_all();
+  };
   const bool waits_for_thread = lazy[0] == "pool" || lazy[0] == "prefetch";
-  if (waits_for_thread || lazy[0] == "watcher") std::thread(std::move(task)).detach();
+  if (waits_for_thread || lazy[0] == "watcher") std::thread(task).detach();
 
   bellows::Program<Globals> program({.extent = {64, 64}});
   const auto u = program.field<double>("u");
@@ -124,17 +141,23 @@ int main(int argc, char** argv) {
     tile.for_each([&](Index i, Index j, Index) { out(i, j) = base + (i * 79 + j * 31) % 101; });
   });
   const auto stir = program.phase("stir").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
-    static const double table = (std::call_once(*once, [=] { asked->set_value(); }),
-                                 waits_for_thread ? answer.get() : take(lazy[0], lazy[1].c_str()));
+    const double table = at_first_use([&] {
+      is_asked = true;
+      is_asked.notify_all();
+      if (!waits_for_thread) return take(lazy[0], lazy[1].c_str());
+      is_answered.wait(false);
+      return answer;
+    });
     const bool is_cued = lazy[0] == "cue" && access(lazy[1].c_str(), F_OK) == 0;
     if (is_cued) usleep(10);
     if (lazy[0] == "cue" && write(STDOUT_FILENO, "", 0) != 0) return;
     const bool is_switched =
         (lazy[0] == "switch" || lazy[0] == "hesitant") && access(lazy[1].c_str(), F_OK) == 0;
     const auto is_there = [&] { return access(lazy[1].c_str(), F_OK) == 0; };
-    static const bool was_there =
-        (lazy[0] == "late-switch" && is_there()) ||
-        (lazy[0] == "late-thread" && std::async(std::launch::async, is_there).get());
+    const bool was_there = at_first_use([&] {
+      return (lazy[0] == "late-switch" && is_there()) ||
+             (lazy[0] == "late-thread" && std::async(std::launch::async, is_there).get());
+    });
     const bool is_switched_late = was_there || (lazy[0].ends_with("rare-switch") && is_there());
     if (lazy[0] == "busy-rare-switch") close(open("/dev/null", O_WRONLY));
     while (lazy[0] == "gate" && !is_there() && tile.step() + 1 >= steps) sleep(1);

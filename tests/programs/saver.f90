@@ -46,7 +46,7 @@ contains
     character(16) :: text
     amount = 0
     select case (way)
-    case ('if-first')
+    case ('if-first', 'ported-if-first')
       amount = from_table(step)
     case ('scratch')
       if (.not. allocated(scratch)) allocate (scratch(100))
@@ -107,8 +107,16 @@ contains
 
   subroutine sweep(t)
     type(bellows_tile), intent(in) :: t
-    real(8), pointer :: cells(:, :)
+    real(8), pointer :: cells(:, :), plane(:, :), row(:)
     call t%write(u, cells)
+    if (way == 'ported-scratch') then
+      call t%scratch(plane, t%lo - 1, t%hi + 1)
+      call t%scratch(row, [1], [8])
+      if (any(plane /= 0) .or. any(ubound(plane) /= t%hi(:2) + 1)) error stop
+      plane = int(t%step)
+      row = plane(t%lo(1) - 1:t%lo(1) + 6, t%hi(2) + 1)/3
+      cells(t%lo(1), t%lo(2)) = cells(t%lo(1), t%lo(2)) + sum(row)
+    end if
     cells(t%lo(1), t%lo(2)) = cells(t%lo(1), t%lo(2)) + amount(int(t%step))
     if (t%step == 107 .and. all(t%hi(:2) == 32) .and. is_on) cells(32, 32) = 1
   end subroutine
@@ -148,6 +156,7 @@ program main
   call get_command_argument(2, text)
   read (text, *) steps
   if (way == 'threadprivate') gain = 2
+  if (way == 'ported-if-first') time = 0*from_table(0)
   p = bellows_program([32, 32])
   u = p%field('u', 0d0)
   add = p%phase('add', sweep, updates=[u])

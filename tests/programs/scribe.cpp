@@ -25,6 +25,9 @@ using Use = std::function<int(int)>;
 constexpr int kLateStep = 20;
 constexpr int kSteps = 40;
 
+/// Tests vouch for it, or the freeze would refuse any reading.
+std::shared_ptr<std::ifstream> stream;
+
 int next_byte(int file) {
   char byte = 0;
   return read(file, &byte, 1) == 1 ? byte : 0;
@@ -39,7 +42,7 @@ Use reader(std::string means, const std::string& seeks, Path path) {
   }
   FILE* file = std::fopen(path, "r");
   int descriptor = open(path, O_RDONLY);
-  auto stream = std::make_shared<std::ifstream>(path);
+  stream = std::make_shared<std::ifstream>(path);
   if (means.starts_with("dup-")) {
     means.erase(0, 4);
     dup2(descriptor, STDIN_FILENO);

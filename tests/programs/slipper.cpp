@@ -13,6 +13,8 @@ namespace {
 
 using bellows::Index;
 
+// Among the runtime's variables, it is outside the freeze, as a library's would be.
+[[gnu::section("bellows_own")]] std::uint64_t unseen = 0;
 double rate = 0.2;  // As a variable of a Fortran module would be.
 
 /// Sampling picks other supersteps than this one.
@@ -90,6 +92,7 @@ int main(int argc, char** argv) {
     if (slip == "source-in-every-box") loop.run(drip);
     if (slip == "rare-write-between-changes") loop.run(age);
     if (slip == "own-rare-count" && ++done == 200) loop.run(warm);
+    if (slip == "unseen-count") return ++unseen < steps;
     return (slip == "own-count" ? ++done : loop.step()) < steps;
   });
   return program.run();

@@ -1,5 +1,5 @@
-// Loops that keep state where no variable shows it, and correct ones that look like them. The
-// arguments are the way, and the number of iterations.
+// Loops that keep state in `store`, which a test may vouch for, or in a library, and correct ones
+// that look like them. The arguments are the way, and the number of iterations.
 
 #include <malloc.h>
 #include <sys/stat.h>
@@ -11,7 +11,6 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <filesystem>
 #include <fstream>
 #include <functional>
 #include <future>
@@ -36,6 +35,8 @@ using Ways = std::map<std::string, Way>;
 
 constexpr std::uint64_t kSetAt = 20;
 constexpr std::uint64_t kUsedAt = 57;
+
+std::vector<char>* store = nullptr;
 
 /// It matters in one iteration, and no later one shows it.
 Way latch(
@@ -70,22 +71,19 @@ void add_ways_beside(Ways& ways, const std::function<Way(std::function<void(Loop
     pclose(pipe);
   });
   ways["beside-a-dump"] = beside([](Loop& loop) {
-    std::filesystem::create_directories("dumps");
-    std::ofstream("dumps/next") << loop.step();
-    std::filesystem::rename("dumps/next", "dumps/" + std::to_string(loop.iteration()));
-    std::filesystem::remove("dumps/" + std::to_string(loop.iteration() - 1));
+    std::ofstream(loop.replace("dumps/" + std::to_string(loop.iteration()))) << loop.step();
   });
 }
 
 void add_wrong_ways(Ways& ways) {
-  const auto store = std::make_shared<std::vector<char>>(std::size_t{8} << 20);
+  store = new std::vector<char>(std::size_t{8} << 20);
   const auto set = [=] { store->back() = 1; };
   const auto is_set = [=] { return store->back() != 0; };
   ways["heap"] = latch(set, is_set);
   ways["used-up"] = latch(set, [=] { return std::exchange(store->back(), 0) != 0; });
   ways["library"] = latch([] { setenv("SQUIRREL", "1", 1); }, [] { return getenv("SQUIRREL"); });
   ways["beside-a-log"] =
-      latch(set, is_set, [](Loop& loop) { std::ofstream("log", std::ios::app) << loop.step(); });
+      latch(set, is_set, [](Loop& loop) { std::ofstream(loop.append("log")) << loop.step(); });
   ways["beside-a-thread"] = latch(set, is_set, [](Loop& loop) {
     if (loop.iteration() % 2 == 0) std::thread([] {}).join();
   });
@@ -114,7 +112,7 @@ void add_wrong_ways(Ways& ways) {
   };
   ways["emitted-count"] = [=](Loop& loop, const auto& run) {
     run();
-    std::ofstream("log", std::ios::app) << loop.step();
+    std::ofstream(loop.append("log")) << loop.step();
     loop.emit(std::to_string(++store->back()));
   };
   ways["count-at-the-top"] = [=](Loop& loop, const auto& run) {
@@ -199,73 +197,10 @@ void add_ways_with_a_log(Ways& ways, std::ofstream& log) {
     log.imbue(before);
     log << 1234567.5 << '\n';
   };
-  ways["open-by-step"] = [&log](Loop& loop, const auto& run) {
-    if (loop.iteration() % 10 == 0) log.open("log" + std::to_string(loop.iteration() / 10));
-    run();
-    log << loop.iteration() << '\n';
-    if (loop.iteration() % 10 == 9) log.close();
-  };
-  ways["passing-buffer"] = [&log](Loop& loop, const auto& run) {
-    auto* const before = static_cast<std::ostream&>(log).rdbuf(nullptr);
-    run();
-    static_cast<std::ostream&>(log).rdbuf(before);
-    log << loop.step() << '\n';
-  };
-  ways["open-always"] = [&log](Loop& loop, const auto& run) {
-    log.rdbuf()->open("log", std::ios::out);
-    run();
-    log << loop.iteration() << '\n';
-  };
-  const auto after_closing = [&log](const char* name) {
-    return [&log, name](Loop& loop, const auto& run) {
-      if (log.is_open()) log.close();
-      static std::ofstream other(name);
-      run();
-      other << loop.iteration() << '\n';
-    };
-  };
-  ways["next-unlike"] = after_closing("other");
-  ways["next-alike"] = after_closing("log1");
-  ways["open-once"] = [&log](Loop& loop, const auto& run) {
-    if (loop.iteration() == 3) log.open("log");
-    run();
-    if (loop.iteration() >= 3) log << loop.iteration() << '\n';
-  };
   ways["precise-words"] = [&log](Loop& loop, const auto& run) {
     if (loop.step() == 0) log.imbue(std::locale(std::locale::classic(), new Foreign));
     run();
     log << std::boolalpha << true << '\n';
-  };
-}
-
-std::string name_of_probe(std::size_t nth, int year) {
-  if (nth < 2) return (nth == 0 ? "co." : "co2.") + std::to_string(year);
-  return "year" + std::to_string(year) + "-probe" + std::to_string(nth - 2);
-}
-
-/// The loop goes on in other files than it began with.
-void add_ways_with_sequels(Ways& ways, std::ofstream& log, std::vector<std::ofstream>& probes) {
-  ways["next-month"] = [&log](Loop& loop, const auto& run) {
-    if (loop.iteration() == 10) {
-      log.close();
-      log.open("february");
-    }
-    run();
-    log << loop.iteration() << '\n';
-  };
-  ways["open-by-year"] = [&log](Loop& loop, const auto& run) {
-    if (loop.iteration() == kSetAt) log.close();
-    if (!log.is_open()) log.open(loop.iteration() < kSetAt ? "log0" : "log1", std::ios::app);
-    run();
-    log << loop.iteration() << '\n';
-  };
-  ways["probes"] = [&probes](Loop& loop, const auto& run) {
-    for (std::size_t nth = 0; loop.iteration() == 10 && nth < probes.size(); ++nth) {
-      probes[nth].close();
-      probes[nth].open(name_of_probe(nth, 3));
-    }
-    run();
-    for (std::size_t nth = 0; nth < probes.size(); ++nth) probes[nth] << nth << '\n';
   };
 }
 
@@ -357,11 +292,10 @@ void add_correct_ways_with_files(Ways& ways) {
     std::ofstream("log", std::ios::app) << is_new;
     if (is_new) run();
   };
-  ways["log-and-timing"] = [=](Loop& loop, const auto& run) {
-    static const std::vector<double> gains(3, loop.globals().gain);
+  ways["log-and-timing"] = [](Loop& loop, const auto& run) {
     run();
-    std::ofstream("log", std::ios::app) << loop.iteration() << '\n';
-    loop.emit(std::to_string(getpid() * gains[0]));
+    std::ofstream(loop.append("log")) << loop.iteration() << '\n';
+    loop.emit(std::to_string(getpid()));
   };
 }
 
@@ -376,18 +310,13 @@ int main(int argc, char** argv) {
       name == "precise-locale" || name == "precise-grouped" || name == "precise-words";
   if (name == "precise-log" || name == "precise-again" || has_locale) log.open("log");
   if (name == "precise-again" || has_locale) log.precision(12);
-  if (name == "passing-buffer" || name.starts_with("next-")) log.open("log");
   if (name == "precise-class") own.open("log");
   if (name == "precise-clog") std::clog.rdbuf((new std::filebuf)->open("log", std::ios::out));
-  std::vector<std::ofstream> probes;
-  while (name == "probes" && probes.size() < 14)
-    probes.emplace_back(name_of_probe(probes.size(), 2));
   Ways ways;
   add_wrong_ways(ways);
   add_correct_ways(ways);
   add_precise_ways(ways, log, own);
   add_ways_with_a_log(ways, log);
-  add_ways_with_sequels(ways, log, probes);
   add_correct_ways_with_files(ways);
   const Way way = ways.at(argv[1]);
   const std::uint64_t iterations = std::strtoull(argv[2], nullptr, 10);
@@ -400,8 +329,7 @@ int main(int argc, char** argv) {
   const auto add = program.phase("add").updates(u).kernel([=](auto& tile) {
     tile.write(u)(tile.box().lower[0], tile.box().lower[1]) += scale * tile.globals().gain;
     if (!rounds) return;
-    static const double once = static_cast<double>(iterations) / 7;
-    const double part = once;
+    const double part = static_cast<double>(iterations) / 7;
     tile.for_each(
         [&](auto i, auto j, auto) { tile.write(u)(i, j) = (tile.write(u)(i, j) + i + j) / part; });
     std::fesetround(FE_UPWARD);

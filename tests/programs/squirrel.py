@@ -1,10 +1,8 @@
-"""A loop that keeps a flag where no watch sees it. Usage: squirrel.py HABIT [ITERATIONS]."""
+"""A loop that keeps a flag in a cache. Usage: squirrel.py HABIT [ITERATIONS]."""
 
 import concurrent.futures.thread
 import encodings.cp437  # noqa: F401
 import functools
-import os
-import subprocess
 import sys
 import zipfile  # noqa: F401
 from pathlib import Path
@@ -21,8 +19,13 @@ def flags() -> list[bool]:
     return [False]
 
 
+def write_with(save, name: str) -> None:
+    with open(name, "wb") as file:
+        save(file, VALUES)
+
+
 def write_hdf5(name: str) -> None:
-    with h5py.File(f"{name}.h5", "w") as file:
+    with h5py.File(name, "w") as file:
         file["values"] = VALUES
 
 
@@ -33,16 +36,15 @@ def sum_in_threads(_: str) -> None:
 
 habit = {
     "nothing": lambda name: None,
-    "save": lambda name: np.save(name, VALUES),
-    "savez": lambda name: np.savez(name, VALUES),
+    "save": lambda name: write_with(np.save, name),
+    "savez": lambda name: write_with(np.savez, name),
     "savetxt": lambda name: np.savetxt(name, VALUES),
     "h5py": write_hdf5,
     "thread": sum_in_threads,
     "proc": lambda name: print(int(Path("/proc/self/statm").read_text().split()[0])),
-    "command": lambda name: subprocess.run(["true"], check=True),
 }[sys.argv[1]]
 iterations = int(sys.argv[2]) if len(sys.argv) > 2 else 30
-os.makedirs("out", exist_ok=True)
+is_writer = sys.argv[1] in ("save", "savez", "savetxt", "h5py")
 program = bellows.Program((32, 32))
 u = program.field("u")
 
@@ -54,7 +56,7 @@ def add(tile: bellows.Tile) -> None:
 
 def iterate(loop: bellows.Loop) -> bool:
     loop.run(add)
-    habit(f"out/dump{loop.iteration}")
+    habit(loop.replace(f"dump{loop.iteration}") if is_writer else "")
     if loop.iteration == 5:
         flags()[0] = True
     if loop.iteration == 25 and flags()[0]:

@@ -31,14 +31,16 @@ constexpr int kSteps = 40;
 using Use = std::function<int(int)>;
 using Ways = std::map<std::string, Use (*)(Text)>;
 
+/// Tests vouch for it, or the freeze would refuse the first use.
+struct Desk {
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::optional<int> step, gain;
+  FILE* file = nullptr;
+}* const desk = new Desk;
+
 /// Has one thread do each use, and wait for the next.
 Use on_one_thread(const Use& use) {
-  struct Desk {
-    std::mutex mutex;
-    std::condition_variable changed;
-    std::optional<int> step, gain;
-  };
-  const auto desk = std::make_shared<Desk>();
   std::thread([=] {
     for (std::unique_lock lock(desk->mutex);; desk->changed.notify_all()) {
       desk->changed.wait(lock, [&] { return desk->step.has_value(); });
@@ -56,7 +58,7 @@ Use on_one_thread(const Use& use) {
 
 Use reader(bool seeks) {
   std::ifstream("file").get();  // So it is an input.
-  const auto file = std::make_shared<FILE*>();
+  const auto file = &desk->file;
   return [=](int step) {
     if (*file == nullptr) *file = std::fopen("file", "r");
     if (seeks) std::fseek(*file, step, SEEK_SET);

@@ -33,6 +33,10 @@ def gain(step):
     return 1 + np.sin(step) / 100
 
 
+for step in range(7):  # After run(), the cache may not change.
+    gain(step)
+
+
 @program.edge(u, bellows.Edge.HIGH_X)
 def cool(tile, ghosts, edge):
     assert edge == bellows.Edge.HIGH_X

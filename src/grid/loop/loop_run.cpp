@@ -8,7 +8,6 @@
 #include "base/hash.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/frames.hpp"
-#include "grid/loop/format_keeper.hpp"
 #include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
 #include "grid/slip.hpp"
@@ -59,7 +58,6 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
   step = trail_.first_step();
   iteration = trail_.iteration();
   globals = trail_.globals();
-  stream_formats_ = trail_.stream_formats();
 }
 
 // ---- Outside the fiber.
@@ -67,24 +65,10 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
 bool LoopRun::replay(Step last) {
   replay_until_ = last;
   differences_.in_phases = last < step;
-  if (FormatKeeper* const keeper = format_keeper) keeper->forget_run();
-  if (!has_strayed()) resume(last);
+  if (!has_strayed()) fiber_.resume();
   if (has_strayed()) return false;
   conclude();
   return true;
-}
-
-void LoopRun::resume(Step reach) {
-  FormatKeeper* const keeper = format_keeper;
-  if (keeper == nullptr) return fiber_.resume();
-  keeper->enter(this, stream_formats_, reach);
-  try {
-    fiber_.resume();
-  } catch (...) {
-    keeper->leave();
-    throw;
-  }
-  stream_formats_ = keeper->leave();
 }
 
 void LoopRun::take_over(const wire::Trail::Place& place, Step jobs_step) {
@@ -116,7 +100,7 @@ void LoopRun::advance(const Partial& total) {
   std::vector<std::string> output(trail_.opening().begin(), trail_.opening().end());
   trail_.clear_opening();
   std::ranges::move(total.lines(), std::back_inserter(output));
-  resume(step + 1);
+  fiber_.resume();
   conclude();
   decision_.output.insert(decision_.output.begin(), std::make_move_iterator(output.begin()),
                           std::make_move_iterator(output.end()));
@@ -193,6 +177,7 @@ bool LoopRun::run_body() {
   const FloatModeGuard float_mode;
   if (CallWatch* const watch = call_watch.load(std::memory_order_acquire))
     watch->begin_iteration(trail_.first_step());
+  if (CallWatch* const watch = memory_watch) watch->begin_iteration(trail_.first_step());
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
   collect_drafts();
@@ -259,7 +244,6 @@ void LoopRun::begin_iteration() {
   next.set_iteration(++iteration);
   next.set_first_step(step);
   next.set_globals(globals);
-  if (FormatKeeper* const keeper = format_keeper) next.set_stream_formats(keeper->at_top());
   next.mutable_opening()->Swap(trail_.mutable_opening());
   next.mutable_phases_run()->Swap(trail_.mutable_phases_run());
   trail_ = std::move(next);

@@ -77,7 +77,6 @@ class LoopRun final : private LoopContext {
     trail_.set_globals_at_export(globals);
   }
 
-  void resume(Step reach);
   void iterate();
   bool run_body();
   void begin_iteration();
@@ -110,7 +109,6 @@ class LoopRun final : private LoopContext {
   int results_taken_ = 0;
   std::map<std::uint32_t, ReductionValues> results_;  ///< The latest of each, in this iteration.
   AlignedBytes gathered_;
-  Bytes stream_formats_;  ///< As this run has left them.
   const PhaseSpec* last_phase_ = nullptr;
   bool may_export_ = true;
   std::optional<wire::Trail::Place> before_report_;  ///< If the iteration were to end the job now.

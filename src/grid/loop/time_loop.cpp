@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "grid/loop/format_keeper.hpp"
 #include "grid/loop/loop_run.hpp"
 #include "grid/loop/results.hpp"
 #include "grid/loop/takeover.hpp"
@@ -13,17 +12,6 @@
 
 namespace bellows::grid {
 namespace {
-
-std::atomic<Host> loops_host = nullptr;
-
-template <class Code>
-Decision run_loop_code(const Call& call, const Code& code) {
-  const Host host = loops_host;
-  if (host == nullptr) return run_user_code(call, code);
-  Decision decision;
-  host([&] { decision = run_user_code(call, code); });
-  return decision;
-}
 
 wire::Trail parse(std::string_view bytes) {
   wire::Trail trail;
@@ -37,32 +25,15 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
          run.decision().globals == globals;
 }
 
-/// The body is unwound, which one process would never have done.
-void abandon(std::unique_ptr<LoopRun> run) {
-  if (FormatKeeper* const keeper = format_keeper; keeper != nullptr && run) keeper->forget_run();
-  run.reset();
-}
-
-/// Two runs in one process see each other's streams.
-Bytes without_formats(std::string_view trail) {
-  wire::Trail parsed = parse(trail);
-  parsed.clear_stream_formats();
-  return parsed.SerializeAsString();
-}
-
 }  // namespace
-
-void let_loops_run_by(Host host) {
-  loops_host = host;
-}
 
 bool is_same_course(const Decision& one, const Decision& other) {
   return std::tie(one.phase, one.globals) == std::tie(other.phase, other.globals) &&
-         (one.trail == other.trail || without_formats(one.trail) == without_formats(other.trail));
+         one.trail == other.trail;
 }
 
 TimeLoop::~TimeLoop() {
-  abandon(std::unique_ptr<LoopRun>(kept_.load()));
+  delete kept_.load();
 }
 
 Call TimeLoop::call(Step step) const {
@@ -71,12 +42,12 @@ Call TimeLoop::call(Step step) const {
 
 Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {
   Decision decision = run->take_decision();
-  if (decision.phase) abandon(std::unique_ptr<LoopRun>(kept_.exchange(run.release())));
+  if (decision.phase) delete kept_.exchange(run.release());
   return decision;
 }
 
 Decision TimeLoop::begin(const Partial& start) const {
-  return run_loop_code(call(0), [&] {
+  return run_user_code(call(0), [&] {
     wire::Trail trail;
     std::vector<std::uint32_t> reductions(start.columns().size());
     std::iota(reductions.begin(), reductions.end(), 0);
@@ -92,11 +63,11 @@ Decision TimeLoop::begin(const Partial& start) const {
 Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globals,
                           std::string_view trail, const Partial& total,
                           const Chapters& chapters) const {
-  return run_loop_code(call(step), [&] {
+  return run_user_code(call(step), [&] {
     if (has_contradicted_itself_) give_up();
     std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
     if (!run || !is_at(*run, step - 1, phase, globals) || run->decision().trail != trail) {
-      abandon(std::move(run));
+      run.reset();
       run = std::make_unique<LoopRun>(definition_, globals, parse(trail), chapters);
       if (!run->replay(step - 1) || !is_at(*run, step - 1, phase, globals)) give_up();
     }
@@ -115,7 +86,7 @@ void TimeLoop::give_up() const {
 Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_view trail,
                              const Chapters& chapters) const {
   std::string refusal;  // It is no failure of the program's code.
-  Decision decision = run_loop_code(call(step), [&] {
+  Decision decision = run_user_code(call(step), [&] {
     try {
       const wire::Trail whole = unsealed(parse(trail), chapters);
       std::unique_ptr<LoopRun> run = take_over_loop(definition_, step, globals, whole);

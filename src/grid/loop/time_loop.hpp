@@ -17,11 +17,6 @@ class LoopRun;
 /// Whatever they emitted.
 bool is_same_course(const Decision& one, const Decision& other);
 
-/// Has all loops of this process run by `host`, on a thread of its choice. It waits for `code`, and
-/// throws what that throws.
-using Host = void (*)(const std::function<void()>& code);
-void let_loops_run_by(Host host);
-
 /// A program's loop as a pure function, from one decision and a superstep's totals to the next
 /// decision. Asked in order, it goes on with the run that it has kept; otherwise it replays. See
 /// Engine for the calls. Thread-safe.

@@ -359,6 +359,7 @@ BELLOWS_STANDS_IN(__realpath_chk, char*, const char* path, char* to, std::size_t
 
 BELLOWS_STANDS_IN(read, ssize_t, int descriptor, void* to, std::size_t bytes) {
   before_reading_on(descriptor);
+  before_writing(to, bytes);
   return read_watched(descriptor, [&] { return next_read()(descriptor, to, bytes); });
 }
 
@@ -376,6 +377,7 @@ BELLOWS_STANDS_IN(readv, ssize_t, int descriptor, const void* parts, int count) 
 #define BELLOWS_READS(suffix)                                                                    \
   BELLOWS_STANDS_IN(pread##suffix, ssize_t, int descriptor, void* to, std::size_t bytes,         \
                     off_t from) {                                                                \
+    before_writing(to, bytes);                                                                   \
     return read_watched(descriptor,                                                              \
                         [&] { return next_pread##suffix()(descriptor, to, bytes, from); });      \
   }                                                                                              \

@@ -173,25 +173,6 @@ Words try_loop(const grid::Definition& definition, const TileCounts& tiles, Tile
   return {tile.hash_cells(hash_bytes(course))};
 }
 
-struct Trial {
-  std::string code;  ///< Whose it is.
-  std::function<Words()> run;
-
-  std::string name() const { return fmt::format("what {} gives on a probe tile", code); }
-};
-
-std::vector<Trial> trials_of(const grid::Definition& definition, const TileCounts& tiles) {
-  std::vector<Trial> trials;
-  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase) {
-    trials.push_back({fmt::format("phase '{}'", definition.phases[phase].name),
-                      [&, phase] { return try_kernel(definition, tiles, phase); }});
-  }
-  trials.push_back({"the start", [&] { return try_kernel(definition, tiles, {}); }});
-  trials.push_back({"the loop", [&] { return try_loop(definition, tiles, middle_of(tiles)); }});
-  trials.push_back({"the loop, in a corner,", [&] { return try_loop(definition, tiles, 0); }});
-  return trials;
-}
-
 const Ingredient* find(const wire::Probe& probe, const std::string& name) {
   const auto found = std::ranges::find(probe.results(), name, &Ingredient::name);
   return found == probe.results().end() ? nullptr : &*found;
@@ -249,6 +230,22 @@ bool is_bound_to_main(const Trial& trial, std::uint64_t on_main) {
 }
 
 }  // namespace
+
+std::string Trial::name() const {
+  return fmt::format("what {} gives on a probe tile", code);
+}
+
+std::vector<Trial> trials_of(const grid::Definition& definition, const TileCounts& tiles) {
+  std::vector<Trial> trials;
+  for (std::uint32_t phase = 0; phase < definition.phases.size(); ++phase) {
+    trials.push_back({fmt::format("phase '{}'", definition.phases[phase].name),
+                      [&, phase] { return try_kernel(definition, tiles, phase); }});
+  }
+  trials.push_back({"the start", [&] { return try_kernel(definition, tiles, {}); }});
+  trials.push_back({"the loop", [&] { return try_loop(definition, tiles, middle_of(tiles)); }});
+  trials.push_back({"the loop, in a corner,", [&] { return try_loop(definition, tiles, 0); }});
+  return trials;
+}
 
 wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles) {
   wire::Probe probe = try_kernels(definition, tiles, kAtCreation, nullptr);

@@ -1,10 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/check.hpp"
 #include "bellows/detail/definition.hpp"
+#include "node/computation/sandbox.hpp"
 #include "wire/job.pb.h"
 
 // The ingredients are what is known to bear on an answer. The probe is for the rest, such as a
@@ -13,6 +17,18 @@
 namespace bellows::node {
 
 using TileCounts = google::protobuf::RepeatedField<std::uint32_t>;
+
+/// Runs some of the program's functions on a probe tile, and hashes what they give. Only for a
+/// sandbox.
+struct Trial {
+  std::string code;  ///< Whose it is.
+  std::function<Words()> run;
+
+  std::string name() const;
+};
+
+/// They refer to both arguments.
+std::vector<Trial> trials_of(const grid::Definition& definition, const TileCounts& tiles);
 
 /// A kernel that does anything but compute, or takes long, has no result: made-up cells may rightly
 /// upset it. The results that are `unlike` come out otherwise on any thread but that of main().

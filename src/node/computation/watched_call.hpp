@@ -58,6 +58,12 @@ Function* sanitizers_or_next(const char* name) {
 #define BELLOWS_UNPACK(...) __VA_ARGS__
 // NOLINTEND(bugprone-macro-parentheses)
 
+/// Is told before a system call writes to memory, which fails if that is write-protected.
+inline std::atomic<void (*)(const void* place, std::size_t bytes)> writing_watch = nullptr;
+inline void before_writing(const void* place, std::size_t bytes) {
+  if (const auto watch = writing_watch.load(std::memory_order_acquire)) watch(place, bytes);
+}
+
 /// What a call is about.
 struct Subject {
   int folder;               ///< Or the file itself, if there is no `path`.

@@ -136,11 +136,9 @@ ForkServer::Copy::~Copy() {
   if (socket_ >= 0) close(socket_);
 }
 
-std::optional<Bytes> ForkServer::Copy::ask(std::string_view head, std::string_view body,
-                                           const std::function<void()>& meanwhile) {
+std::optional<Bytes> ForkServer::Copy::ask(std::string_view head, std::string_view body) {
   const Bytes rewinding = std::exchange(must_rewind_, false) ? size_of({}) : Bytes();
   const bool is_sent = send_bytes(socket_, body, rewinding + size_of(head) + Bytes(head));
-  if (meanwhile) meanwhile();
   return is_sent ? receive_bytes(socket_) : std::nullopt;
 }
 

@@ -23,9 +23,8 @@ class ForkServer {
     Copy& operator=(const Copy&) = delete;
     ~Copy();
 
-    /// Gives nothing if the copy has ended. `meanwhile` runs here while the copy works.
-    std::optional<Bytes> ask(std::string_view head, std::string_view body,
-                             const std::function<void()>& meanwhile = {});
+    /// Gives nothing if the copy has ended.
+    std::optional<Bytes> ask(std::string_view head, std::string_view body);
     /// The next question finds the copy as new. Call it first before any question: see rewind.hpp.
     void rewind() { must_rewind_ = true; }
 

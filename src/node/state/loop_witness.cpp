@@ -47,55 +47,40 @@ void LoopWitness::end_decision(const grid::LoopInput& input, std::uint64_t itera
   last_trail_ = decision.trail;
 }
 
-// An earlier iteration may have built a table that this one needs.
+// An earlier iteration may have had a library set up what this one needs.
 Seconds LoopWitness::limit() const {
   return kLeastLimit + kSlowness * longest_iteration_;
 }
 
-std::optional<Reference::Followed> LoopWitness::ask(const grid::LoopInput& input,
-                                                    const std::vector<Bytes>& past,
-                                                    bool wants_footprint) {
+std::optional<Results> LoopWitness::ask(const grid::LoopInput& input) {
   if (is_out_) return std::nullopt;
-  if (past != past_) {
-    past_ = past;
-    can_rewind_ = false;
-    is_iterations_first_ = true;
-  }
   const Seconds began = steady_seconds();
-  auto followed = ask_a_copy(input, wants_footprint);
+  auto followed = ask_a_copy(input);
   note_cost(steady_seconds() - began, followed.has_value());
-  is_out_ = !followed || followed->results == Results{};
+  is_out_ = !followed || *followed == Results{};
   return followed;
 }
 
-void LoopWitness::make_copy() {
-  copy_ = reference_.make_copy();
-  if (can_rewind_ && !past_.empty()) copy_->rewind();
-  for (const Bytes& input : past_) Reference::recall(copy_, {reference_.loop(), limit()}, input);
-}
-
-std::optional<Reference::Followed> LoopWitness::ask_a_copy(const grid::LoopInput& input,
-                                                           bool wants_footprint) {
+std::optional<Results> LoopWitness::ask_a_copy(const grid::LoopInput& input) {
   if (is_iterations_first_) {
     if (can_rewind_) {
       failed_rewinds_ = 0;
     } else {
       if (iterations_without_rewinding_ > 0) --iterations_without_rewinding_;
       can_rewind_ = iterations_without_rewinding_ == 0;
-      make_copy();
+      copy_ = reference_.make_copy();
     }
     if (can_rewind_) copy_->rewind();
   }
-  const Reference::Question question{reference_.loop(), limit(), {}, wants_footprint};
+  const Reference::Question question{limit()};
   // The record of an iteration grows with it, and a copy that follows has its own.
   const grid::LoopInput news{input.step, input.phase, input.globals, {}, input.total};
-  auto followed =
-      Reference::follow(copy_, question, Reference::input_of(is_iterations_first_ ? input : news));
-  if (!can_rewind_ || (followed && followed->results != Results{})) return followed;
+  auto followed = Reference::follow(copy_, question, is_iterations_first_ ? input : news);
+  if (!can_rewind_ || (followed && *followed != Results{})) return followed;
   can_rewind_ = false;
   iterations_without_rewinding_ = std::uint64_t{1} << std::min(failed_rewinds_++, kMostDoublings);
-  make_copy();
-  return Reference::follow(copy_, question, Reference::input_of(input));
+  copy_ = reference_.make_copy();
+  return Reference::follow(copy_, question, input);
 }
 
 void LoopWitness::note_cost(Seconds took, bool has_answered) {
@@ -105,11 +90,12 @@ void LoopWitness::note_cost(Seconds took, bool has_answered) {
     return;
   }
   if (took < kDear + 2 * spent_in_iteration_ || ++dear_answers_ != kDearAnswersToWarn) return;
-  fmt::print(stderr,
-             "bellows: warning: to check an iteration of the loop takes {:.1f} s, since what it "
-             "sets up at first use is set up anew each time: do that in main(), or if the loop "
-             "keeps nothing else, give `--unchecked {}`\n",
-             took, kUncheckedStatics);
+  fmt::print(
+      stderr,
+      "bellows: warning: to check an iteration of the loop takes {:.1f} s, since what a "
+      "library sets up at first use is set up anew each time: do that in main(), or if the loop "
+      "keeps nothing else, give `--unchecked {}`\n",
+      took, kUncheckedLoop);
 }
 
 }  // namespace bellows::node

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "node/state/reference.hpp"
 
@@ -21,10 +20,8 @@ class LoopWitness {
   void end_decision(const grid::LoopInput& input, std::uint64_t iteration,
                     const grid::Decision& decision);
 
-  /// Of that decision. Nothing if no copy can run the iteration. The copy has also made the
-  /// decisions of `past`.
-  std::optional<Reference::Followed> ask(const grid::LoopInput& input,
-                                         const std::vector<Bytes>& past, bool wants_footprint);
+  /// Of that decision. Nothing if no copy can run the iteration.
+  std::optional<Results> ask(const grid::LoopInput& input);
   /// It has gone another way, for which the program is not to blame. It rests until the next
   /// iteration.
   void dismiss() { is_out_ = true; }
@@ -35,13 +32,11 @@ class LoopWitness {
   Seconds iterations_start() const { return iterations_start_; }
 
  private:
-  std::optional<Reference::Followed> ask_a_copy(const grid::LoopInput& input, bool wants_footprint);
-  void make_copy();
+  std::optional<Results> ask_a_copy(const grid::LoopInput& input);
   void note_cost(Seconds took, bool has_answered);
 
   const Reference& reference_;
   Reference::Copy copy_;
-  std::vector<Bytes> past_;
   bool can_rewind_ = false;
   /// A copy that rewinds may do less than others. If it keeps failing, it is tried ever less often.
   std::uint64_t failed_rewinds_ = 0;

@@ -21,7 +21,6 @@
 #include <cstdlib>
 #include <cstring>
 #include <span>
-#include <utility>
 
 #include "base/own_data.hpp"
 #include "node/computation/private_folder.hpp"
@@ -65,8 +64,6 @@ struct Undo {
   Address frame;
   Address arena;  ///< mmap() is served from here.
   Address arena_used;
-  Address arena_kept;
-  bool must_keep;
   std::array<int, kMostOutputs> outputs;  ///< They lead nowhere, and only seem to be closed.
   std::size_t range_count;
   std::size_t page_count;
@@ -244,40 +241,6 @@ void* reserve(std::size_t bytes, int rights) {
   return pages;
 }
 
-bool is_in_arena(Address address) {
-  return address - undo->arena < kArenaBytes;
-}
-
-/// So that all new blocks come from the arena, and what changes elsewhere is in a block of
-/// main()'s.
-void use_up_free_blocks() {
-  constexpr std::size_t kLargestInACache = 1032;
-  constexpr std::size_t kStep = 16;
-  void* (*volatile const allocate)(std::size_t) = std::malloc;
-  int blocks_left = 10'000;
-  for (std::size_t bytes = kLargestInACache << 6; bytes > kStep;
-       bytes -= bytes > kLargestInACache ? bytes / 2 : kStep) {
-    while (--blocks_left > 0 && !is_in_arena(address_of(allocate(bytes)))) {
-    }
-  }
-}
-
-void add_patches(Address page, const char* before, std::vector<Patch>& patches) {
-  constexpr std::uint32_t kWord = sizeof(Address);
-  const auto* const now = reinterpret_cast<const char*>(page);
-  if (std::memcmp(now, before, kPageBytes) == 0) return;
-  for (Address at = 0; at < kPageBytes; at += kWord) {
-    if (std::memcmp(now + at, before + at, kWord) == 0) continue;
-    std::uint32_t bytes = 0;
-    for (std::uint32_t nth = 0; nth < kWord; ++nth)
-      bytes |= static_cast<std::uint32_t>(now[at + nth] != before[at + nth]) << nth;
-    if (patches.empty() || patches.back().begin + patches.back().bytes != page + at)
-      patches.push_back({page + at});
-    patches.back().bytes += kWord;
-    patches.back().last_bytes = std::popcount(bytes) <= 2 ? bytes : 0;
-  }
-}
-
 }  // namespace
 
 void prepare_to_rewind(const void* frame) {
@@ -290,47 +253,20 @@ void prepare_to_rewind(const void* frame) {
   take_signals();
   find_writable_ranges();
   install_filter();
-  use_up_free_blocks();
-  keep_memory();
-  rewind_memory();
+  protect_all();
 }
 
 bool can_rewind() {
   return undo != nullptr;
 }
 
-void keep_memory() {
-  undo->must_keep = true;
-}
-
-std::optional<std::vector<Patch>> changed_memory() {
-  constexpr std::size_t kMostPatches = 256;
-  std::vector<std::pair<Address, const char*>> pages;
-  for (std::size_t nth = 0; nth < undo->page_count; ++nth) {
-    const Address page = undo->places[nth];
-    if (!is_in_arena(page) && page + kPageBytes <= undo->frame)
-      pages.emplace_back(page, undo->pages[nth].data());
-  }
-  std::ranges::sort(pages);
-  std::vector<Patch> patches;
-  for (const auto& [page, before] : pages) {
-    add_patches(page, before, patches);
-    if (patches.size() > kMostPatches) return std::nullopt;
-  }
-  return patches;
-}
-
 void rewind_memory() {
-  if (std::exchange(undo->must_keep, false)) {
-    undo->arena_kept = undo->arena_used;
-    return protect_all();
-  }
   for (std::size_t nth = 0; nth < undo->page_count; ++nth) {
     const Address page = undo->places[nth];
     const Address from = undo->frame - page < kPageBytes ? undo->frame - page : 0;
     copy_bytes(page + from, address_of(&undo->pages[nth]) + from, kPageBytes - from);
   }
-  undo->arena_used = undo->arena_kept;
+  undo->arena_used = 0;
   if (undo->page_count > kMostLastingPages) protect_all();
 }
 

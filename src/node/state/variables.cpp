@@ -2,7 +2,6 @@
 
 #include <cxxabi.h>
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <fnmatch.h>
 #include <gelf.h>
 #include <link.h>
@@ -10,25 +9,25 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <optional>
 #include <ranges>
 #include <set>
 #include <span>
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
-#include "node/computation/inputs.hpp"
+#include "node/computation/caller.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
 
 extern "C" {
 void* __tls_get_addr(std::size_t* module_and_offset);
-extern void* __libc_stack_end;
 }
 
 namespace bellows::node {
@@ -39,25 +38,24 @@ constexpr std::array kSystemFolders{"/lib*", "/usr/lib*", "*/lib*/python3*/*"};
 constexpr std::array kRuntimeLibraries{
     "ld-*",        "libc.so*",       "libm.so*", "libstdc++*",   "libc++*",      "libgcc_s*",
     "lib*san.so*", "libgomp*",       "libomp*",  "libiomp*",     "libgfortran*", "libifcore*",
-    "libpython*",  "libbellows.so*", "libmkl*",  "libopenblas*", "libhdf5*",     "libfmt.so*"};
+    "libpython*",  "libbellows.so*", "libmkl*",  "libopenblas*", "libhdf5*",     "libfmt.so*",
+    "libnetcdf*",  "libfftw*",       "libblis*", "libproto*",    "libspdlog*",   "libcrypto*",
+    "libssl*",     "libclang_rt*"};
 
 /// Bellows, and what its headers or the compiler put into a program; as mangled names spell them.
-constexpr std::array kRuntimeNamespaces{"7bellows*",  "St*",      "4asio*",
-                                        "6spdlog*",   "3fmt*",    "6google*",
-                                        "8nlohmann*", "[0-9]__*", "[0-9][0-9]__*"};
-constexpr std::array kRuntimeSymbols{
-    "_Z[GT]*", "*_2eproto*", ".*",      "DW.ref.*",   "__bellows*", "*_MOD___*",   "__gcov*",
-    "__llvm*", "__prof*",    "__*san*", "*__ubsan_*", "__cpu_*",    "__tls_guard", "_gfortran*"};
-/// Private to a static libgfortran, after the name of their source or object.
-constexpr std::array kRuntimeLocals{"unit.[co]:x0.*", "unit.[co]:unit_cache", "unit.[co]:newunit*",
-                                    "random.[co]:master_state"};
+constexpr std::array kRuntimeNamespaces{"7bellows*", "St*",          "4asio*",     "6spdlog*",
+                                        "3fmt*",     "6google*",     "8nlohmann*", "8pybind11*",
+                                        "[0-9]__*",  "[0-9][0-9]__*"};
+/// gfortran keeps the length of a function's text in `slen`, but only within one statement.
+constexpr std::array kRuntimeSymbols{"_ZT*",        "*_2eproto*", ".*",         "DW.ref.*",
+                                     "__gcov*",     "__llvm*",    "__prof*",    "__*san*",
+                                     "*__ubsan_*",  "__cpu_*",    "_gfortran*", "slen.*.*",
+                                     "__tls_guard", "*__pyx_*",   "*Py*_Type"};
+constexpr std::array kRuntimeModuleSymbols{"__bellows_MOD_*", "*_MOD___*"};
 
-constexpr const char* kLengthOfText =
-    "the static variable in which gfortran keeps the length of a function's `character(:)` result";
-
-bool matches_any(std::span<const char* const> patterns, const std::string& text) {
-  return std::ranges::any_of(
-      patterns, [&](const char* pattern) { return fnmatch(pattern, text.c_str(), 0) == 0; });
+bool matches_any(std::span<const char* const> patterns, const char* text) {
+  return std::ranges::any_of(patterns,
+                             [&](const char* pattern) { return fnmatch(pattern, text, 0) == 0; });
 }
 
 /// The program, or a shared library.
@@ -83,9 +81,9 @@ std::vector<Module> watched_modules() {
     if (module.path.empty()) return false;
     const std::filesystem::path path = std::filesystem::absolute(module.path);
     const std::string name = path.filename();
-    if (matches_any(kSystemFolders, path) || !std::filesystem::exists(path)) return true;
-    if (libraries.contains(path) && !matches_any(kRuntimeLibraries, name) &&
-        !left_out.contains(name) && preloaded.find(name) == std::string::npos)
+    if (matches_any(kSystemFolders, path.c_str()) || !std::filesystem::exists(path)) return true;
+    if (libraries.contains(path) && !is_foreign_library(path.c_str()) && !left_out.contains(name) &&
+        preloaded.find(name) == std::string::npos)
       return false;
     const Linkage linkage = read_linkage(MappedFile(path).bytes());
     left_out.insert(linkage.needed.begin(), linkage.needed.end());
@@ -95,11 +93,15 @@ std::vector<Module> watched_modules() {
   return modules;
 }
 
+/// A function's static variable has a guard, which says whether it has been set. That counts as
+/// part of it, since the value may happen to be zero.
 bool is_the_runtimes(const std::string& symbol) {
-  if (matches_any(kRuntimeSymbols, symbol)) return true;
-  const std::size_t outermost = symbol.find_first_not_of("_ZNKL");
+  if (symbol.find("_MOD_") != std::string::npos)
+    return matches_any(kRuntimeModuleSymbols, symbol.c_str());
+  if (matches_any(kRuntimeSymbols, symbol.c_str())) return true;
+  const std::size_t outermost = symbol.find_first_not_of("_ZGVRNKL");
   return symbol.starts_with("_Z") && outermost != std::string::npos &&
-         matches_any(kRuntimeNamespaces, symbol.substr(outermost));
+         matches_any(kRuntimeNamespaces, &symbol[outermost]);
 }
 
 /// As the source spells it, with no namespace, function or module.
@@ -111,14 +113,14 @@ std::string name_in_source(std::string name) {
   } else if (name.ends_with('_')) {
     name.pop_back();  // A COMMON block.
   }
-  for (const std::string_view scope : {"::", "_MOD_"}) {
+  for (const std::string_view scope : {" for ", "::", "_MOD_"}) {
     if (const std::size_t at = name.rfind(scope); at != std::string::npos)
       name.erase(0, at + scope.size());
   }
   // GCC numbers the static variables of C's and Fortran's functions.
   const std::size_t last = name.find_last_not_of("0123456789");
   if (last != std::string::npos && name[last] == '.') name.erase(last);
-  return fmt::format("'{}'", name.substr(0, name.find('[')));
+  return name.substr(0, name.find('['));
 }
 
 /// What the file of a module says of its variables.
@@ -133,6 +135,7 @@ struct Contents {
   std::vector<Symbol> dynamic;
   /// Of those, the ones that the loader has copied from a library.
   std::vector<std::size_t> copied;
+  Address tls_base = ~Address{0};
 
   bool mentions(std::string_view part) const {
     return std::ranges::any_of(
@@ -150,8 +153,10 @@ void read_section(Elf* file, Elf_Scn* section, Contents& contents) {
   std::size_t names = 0;
   gelf_getshdr(section, &header);
   elf_getshdrstrndx(file, &names);
-  if (matches_any(kWithVariables, text(names, header.sh_name)))
+  if (matches_any(kWithVariables, text(names, header.sh_name).c_str()))
     contents.sections[elf_ndxscn(section)] = header;
+  if ((header.sh_flags & SHF_TLS) != 0)
+    contents.tls_base = std::min(contents.tls_base, header.sh_addr);
   if (header.sh_type != SHT_SYMTAB && header.sh_type != SHT_DYNSYM && header.sh_type != SHT_RELA)
     return;
   Elf_Data* const data = elf_getdata(section, nullptr);
@@ -161,16 +166,12 @@ void read_section(Elf* file, Elf_Scn* section, Contents& contents) {
       contents.copied.push_back(GELF_R_SYM(relocation.r_info));
   }
   GElf_Sym entry{};
-  std::string source;
   for (int nth = 0; gelf_getsym(data, nth, &entry) != nullptr; ++nth) {
     const int type = GELF_ST_TYPE(entry.st_info);
     if (header.sh_type == SHT_DYNSYM) {
       contents.dynamic.push_back({text(header.sh_link, entry.st_name), entry});
-    } else if (type == STT_FILE) {
-      source = text(header.sh_link, entry.st_name) + ":";
     } else if (type == STT_OBJECT || type == STT_TLS) {
-      const std::string name = text(header.sh_link, entry.st_name);
-      if (!matches_any(kRuntimeLocals, source + name)) contents.variables.push_back({name, entry});
+      contents.variables.push_back({text(header.sh_link, entry.st_name), entry});
     }
   }
 }
@@ -196,7 +197,8 @@ class Finder {
     const Contents contents = read_contents(module.path);
     if (is_program && contents.mentions("Py_BytesMain")) return;  // It is Python itself.
     module_ = &module;
-    is_librarys_ = !is_program && !contents.mentions("bellows");
+    library_ = is_program ? "" : std::filesystem::path(module.path).filename();
+    if (contents.variables.empty() && !is_program && !contents.mentions("bellows")) return;
     Places foreign;
     for (const std::size_t nth : contents.copied) {
       const auto& [name, entry] = contents.dynamic.at(nth);
@@ -206,21 +208,11 @@ class Finder {
       if (entry.st_shndx != SHN_UNDEF) exported_.insert(name);
     }
     if (contents.variables.empty()) return add_sections(contents, foreign);
-    std::map<std::string, std::uintptr_t> guards;
     for (const auto& [name, entry] : contents.variables) {
-      if (name.starts_with("_ZGVZ") && GELF_ST_TYPE(entry.st_info) != STT_TLS)
-        guards["_Z" + name.substr(4)] = module.base + entry.st_value;
-    }
-    for (const auto& [name, entry] : contents.variables) {
-      const bool is_length = fnmatch("slen.*.*", name.c_str(), 0) == 0;
       const auto section = contents.sections.find(entry.st_shndx);
       if (section != contents.sections.end() && !foreign.contains(entry.st_value) &&
           !is_the_runtimes(name))
-        add(section->second, {.name = is_length ? kLengthOfText : name_in_source(name),
-                              .place = entry.st_value,
-                              .bytes = entry.st_size,
-                              .is_length_of_text = is_length,
-                              .guard = guards[name]});
+        add(section->second, name, entry.st_value, entry.st_size);
     }
   }
 
@@ -229,27 +221,25 @@ class Finder {
  private:
   using Places = std::map<std::uintptr_t, std::size_t>;  ///< And how many bytes are at each.
 
-  void add(const GElf_Shdr& section, Variable variable) {
-    const bool is_tls = (section.sh_flags & SHF_TLS) != 0;
-    variable.place += is_tls ? 0 : module_->base;
-    variable.tls_module = is_tls ? module_->tls_module : 0;
-    variable.is_librarys = is_librarys_;
-    if (variable.bytes > 0) found_.push_back(std::move(variable));
+  void add(const GElf_Shdr& section, const std::string& symbol, Address place, std::size_t bytes) {
+    if (bytes == 0) return;
+    Variable variable{.name = name_in_source(symbol), .library = library_};
+    if ((section.sh_flags & SHF_TLS) != 0) {
+      variable.tls_module = module_->tls_module;
+      variable.tls_offset = place;
+    }
+    variable.begin = variable.is_thread_local() ? variable.on_this_thread() : module_->base + place;
+    variable.end = variable.begin + bytes;
+    found_.push_back(std::move(variable));
   }
 
-  /// For a stripped file. The runtime's own variables are then taken for the program's.
+  /// For a stripped file. The runtime's own variables lie in other sections: see bellows.ld.in.
   void add_sections(const Contents& contents, const Places& foreign) {
-    std::optional<std::uintptr_t> tls_base;
     for (const GElf_Shdr& section : std::views::values(contents.sections)) {
       const bool is_tls = (section.sh_flags & SHF_TLS) != 0;
-      if (is_tls && !tls_base) tls_base = section.sh_addr;
       std::uintptr_t from = section.sh_addr;
       const auto add_up_to = [&](std::uintptr_t to) {
-        add(section, {.name = is_tls ? "a thread-local variable" : "a static variable",
-                      .place = from - (is_tls ? *tls_base : 0),
-                      .bytes = to - from,
-                      .is_several = true,
-                      .is_stripped = true});
+        add(section, "", from - (is_tls ? contents.tls_base : 0), to - from);
       };
       for (const auto& [place, bytes] : foreign) {
         if (is_tls || place < from || place >= section.sh_addr + section.sh_size) continue;
@@ -261,33 +251,37 @@ class Finder {
   }
 
   const Module* module_ = nullptr;
-  bool is_librarys_ = false;
+  std::string library_;
   std::set<std::string> exported_;
   std::vector<Variable> found_;
 };
 
 }  // namespace
 
-const std::byte* Variable::address() const {
-  std::array<std::size_t, 2> index{tls_module, place};
-  return static_cast<const std::byte*>(is_thread_local() ? __tls_get_addr(index.data())
-                                                         : reinterpret_cast<void*>(place));
+Address Variable::on_this_thread() const {
+  std::array<std::size_t, 2> index{tls_module, tls_offset};
+  return address_of(__tls_get_addr(index.data()));
 }
 
-std::vector<Variable> find_variables(const void* frame) {
+std::vector<Variable> find_variables() {
   const Inside inside;
   const std::vector<Module> modules = watched_modules();
   Finder finder;
   for (const Module& library : std::span(modules).subspan(1)) finder.add(library, false);
   finder.add(modules.front(), true);
-  std::vector<Variable> variables = finder.take();
-  if (gettid() != getpid()) return variables;
-  const auto lowest = reinterpret_cast<std::uintptr_t>(frame);
-  variables.push_back({.name = "a variable of main()",
-                       .place = lowest,
-                       .bytes = reinterpret_cast<std::uintptr_t>(__libc_stack_end) - lowest,
-                       .is_several = true});
-  return variables;
+  return finder.take();
+}
+
+// malloc() asks this, so it allocates nothing.
+bool is_foreign_library(const char* path) {
+  const char* const slash = std::strrchr(path, '/');
+  return matches_any(kSystemFolders, path) ||
+         matches_any(kRuntimeLibraries, slash != nullptr ? slash + 1 : path);
+}
+
+bool is_name_of_variable(const std::string& text) {
+  return std::ranges::all_of(text,
+                             [](unsigned char one) { return std::isalnum(one) || one == '_'; });
 }
 
 }  // namespace bellows::node

@@ -5,36 +5,41 @@
 #include <string>
 #include <vector>
 
+#include "node/state/heap.hpp"
+
 namespace bellows::node {
 
 /// Memory, other than the heap, in which one call of the program could leave something for another.
 struct Variable {
-  std::string name;  ///< Fit for a message.
-  /// Its address, or if it is thread-local, its offset among those of its module.
-  std::uintptr_t place = 0;
-  std::size_t bytes = 0;
-  std::size_t tls_module = 0;
-  /// No symbol says where one variable ends in it and the next begins.
-  bool is_several = false;
-  /// It is private to a shared library that knows nothing of Bellows, and may be anybody's.
-  bool is_librarys = false;
-  /// It is all the data of a file with no symbols. In a program, that includes the runtime's.
-  bool is_stripped = false;
-  /// gfortran keeps the length of a function's text there, within one statement. Kernels' threads
-  /// race for it, but the loop is alone.
-  bool is_length_of_text = false;
-  std::uintptr_t guard = 0;  ///< Where C++ notes that it has been initialised, if it does.
+  enum class Kind : std::uint8_t {
+    kStatic,  ///< Or thread-local.
+    kOfMain,
+    kCaptured,  ///< By one of the program's functions.
+    kObject,    ///< An interpreter's.
+  };
 
-  /// Nothing can be learnt of who reads it, and nobody could change that.
-  bool is_opaque() const { return is_librarys && is_stripped; }
+  Kind kind = Kind::kStatic;
+  std::string name{};  ///< As the source spells it. Empty if nothing says, so it may be several.
+  Address begin = 0;   ///< If it is thread-local, on the thread that has found it.
+  Address end = 0;
+  std::string library{};  ///< The file's name, unless that is the program's.
+  std::size_t tls_module = 0;
+  std::size_t tls_offset = 0;
+
   bool is_thread_local() const { return tls_module != 0; }
-  /// On the calling thread.
-  const std::byte* address() const;
+  /// Where one that is thread-local begins.
+  Address on_this_thread() const;
 };
 
-/// The static and thread-local variables of the program and its shared libraries, and the stack
-/// above `frame`, which holds those of main(). Left out are the runtime's own, and those of the
-/// system's libraries, of preloaded ones and of the languages' runtimes. Throws Error.
-std::vector<Variable> find_variables(const void* frame);
+/// The static and thread-local variables of the program and its shared libraries. Left out are the
+/// runtime's own, and those of foreign libraries, of preloaded ones, and of stripped ones that know
+/// nothing of Bellows. Throws Error.
+std::vector<Variable> find_variables();
+
+/// Whether it is the system's, or a language's runtime.
+bool is_foreign_library(const char* path);
+
+/// As opposed to a file's name, or a pattern.
+bool is_name_of_variable(const std::string& text);
 
 }  // namespace bellows::node

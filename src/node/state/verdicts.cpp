@@ -2,105 +2,61 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <atomic>
-
 namespace bellows::node {
 namespace {
 
-constexpr const char* kCure = "keep that in the globals or in a field";
+std::string describe(const Variable& variable) {
+  using enum Variable::Kind;
+  if (variable.kind == kCaptured) return "what a kernel or the loop has captured";
+  const std::string of_library = variable.library.empty() ? "" : " of " + variable.library;
+  if (!variable.name.empty()) {
+    return fmt::format("{}'{}'{}", variable.is_thread_local() ? "the thread-local " : "",
+                       variable.name, variable.kind == kOfMain ? " of main()" : of_library);
+  }
+  if (variable.kind == kOfMain) return "a variable of main()";
+  return (variable.is_thread_local() ? "a thread-local variable" : "a static variable") +
+         of_library;
+}
 
-std::atomic<bool> statics_are_unchecked = false;
-
-grid::ProgramError unseen_by_others(const std::string& deed) {
-  return grid::slip(
-      fmt::format("it is impure: {}, which no other node sees: {}, make it local, or if no result "
-                  "depends on it, give `--unchecked {}`",
-                  deed, kCure, kUncheckedStatics));
+std::string last_resort(const Variable& variable) {
+  using enum Variable::Kind;
+  if (!variable.name.empty())
+    return fmt::format("; if no result depends on it, give `--unchecked {}`", variable.name);
+  if (variable.kind == kCaptured) return "";
+  return variable.kind == kStatic ? "; to learn its name, do not strip the file"
+                                  : "; to learn its name, compile with -g";
 }
 
 }  // namespace
 
-void leave_statics_unchecked() {
-  statics_are_unchecked = true;
+std::string explain_change(const Variable& variable, bool is_through_pointer) {
+  const bool is_captured = variable.kind == Variable::Kind::kCaptured;
+  return fmt::format(
+      "the program has changed {}{} after run(), which no other node would see: keep state in the "
+      "globals or a field, build tables before run(), and make scratch local or ask the tile for "
+      "it{}",
+      is_through_pointer && !is_captured ? "memory that belongs to " : "", describe(variable),
+      last_resort(variable));
 }
 
-bool are_statics_unchecked() {
-  return statics_are_unchecked;
+std::string explain_value_of_main(const Variable& variable) {
+  return fmt::format(
+      "main() has set {}, which the threads of a node would not see: make it an ordinary "
+      "variable{}",
+      describe(variable), last_resort(variable));
 }
 
-std::string list_of(const std::vector<std::string>& names) {
-  constexpr std::size_t kMostNames = 4;
-  std::vector<std::string> few;
-  for (const std::string& name : names) {
-    if (few.size() < kMostNames && std::ranges::count(few, name) == 0) few.push_back(name);
-  }
-  return fmt::format("{}", fmt::join(few, " or "));
-}
-
-std::string list_of(const std::vector<const Variable*>& variables) {
-  std::vector<std::string> names(variables.size());
-  std::ranges::transform(variables, names.begin(), &Variable::name);
-  return list_of(names);
-}
-
-grid::ProgramError changing_variable(const Variable& variable) {
-  return unseen_by_others("it keeps changing " + variable.name);
-}
-
-grid::ProgramError remembered_value(const Variable& variable) {
-  return unseen_by_others("it has left a value in " + variable.name);
-}
-
-grid::ProgramError other_results(const std::vector<const Variable*>& changed) {
-  constexpr const char* kSign = "it gives other results in a process that has run only main()";
-  if (changed.empty()) {
-    return grid::impurity(
-        fmt::format("{}, so it depends on what an earlier call has left: {}", kSign, kCure));
-  }
-  return grid::slip(
-      fmt::format("it is impure: {}, so it depends on what an earlier call has left in {}: {}",
-                  kSign, list_of(changed), kCure));
+std::string explain_bad_address() {
+  return "the program has asked the system to write to a bad address, or to change its memory "
+         "after run(), which no other node would see: use a local variable";
 }
 
 // It is no mere impurity. A second try would lack the state, and so succeed with a wrong answer.
-grid::ProgramError other_decision(const std::vector<const Variable*>& changed) {
-  if (!changed.empty()) return other_results(changed);
+grid::ProgramError other_decision() {
   return grid::slip(
       "it is impure: it decides otherwise in a process that has run only main(), so it depends on "
-      "a clock, or on what an earlier call has left on the heap or in a library: keep that in the "
-      "globals");
-}
-
-grid::ProgramError lacks_the_past() {
-  return grid::slip(
-      "it is impure: it depends on what an earlier iteration has left on the heap or in a library, "
-      "in another process: keep that in the globals");
-}
-
-grid::ProgramError other_results_than_with(const std::vector<std::string>& set_by_loop) {
-  return grid::slip(
-      fmt::format("it is impure: it depends on {}, which the loop has set in another process: {}",
-                  list_of(set_by_loop), kCure));
-}
-
-grid::ProgramError depends_on_kernels(const std::vector<const Variable*>& set_by_kernels) {
-  return grid::slip(
-      fmt::format("it is impure: it depends on {}, which a kernel has set: use a reduction",
-                  list_of(set_by_kernels)));
-}
-
-grid::ProgramError depends_on_other_calls(const std::vector<const Variable*>& set_elsewhere) {
-  return grid::slip(
-      fmt::format("it is impure: it depends on {}, which a call has set in another process: {}",
-                  list_of(set_elsewhere), kCure));
-}
-
-grid::ProgramError lacks_value_of_main(const std::vector<const Variable*>& variables) {
-  return grid::slip(
-      fmt::format("it depends on what main() has put in {}, which is thread-local or "
-                  "threadprivate: make that an ordinary variable, or let each kernel set it",
-                  list_of(variables)));
+      "a clock, or on what an earlier call has left in a library or an unchecked variable: keep "
+      "that in the globals");
 }
 
 }  // namespace bellows::node

@@ -289,12 +289,6 @@ void Coordinator::advance() {
 
 /// All that is on the path from one superstep to the next.
 void Coordinator::step() {
-  if (stepper_.must_go_back() && may_change_record()) {
-    const std::string why = "a kernel may have read a variable that only another node has set";
-    state_.event_log.warn("rolling back, because " + why);
-    state_.needs_review = true;
-    return recovery_.begin(why);
-  }
   const bool is_restoring = !state_.order().has_cursor();
   const auto needs_every_boundary = [this] {
     return checkpointer_.needs_every_boundary() || recovery_.is_wary();

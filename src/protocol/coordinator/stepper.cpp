@@ -26,11 +26,6 @@ grid::Partial decode(const Bytes& encoded) {
   return std::move(*partial);
 }
 
-/// Setters only grow, and a decision that was made ahead of its time may lack the last.
-Bytes later_of(const Bytes& setters, const Bytes& others) {
-  return setters.size() < others.size() ? others : setters;
-}
-
 /// What one of so many supersteps sent. The last has the remainder.
 wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
   const auto part = [=](std::uint64_t bytes) {
@@ -159,43 +154,22 @@ bool Stepper::has_decided() {
                                 .globals = cursor.globals(),
                                 .trail = cursor.trail(),
                                 .chapters = chapters};
-    engine->hear_of(cursor.setters());
-    const Step first = tally.step() - tally.earlier_size();
-    const bool has_news = is_restoring || !tally.marks().empty();
-    if (has_news) {
-      decided.verdict = engine->heed({tally.marks(), tally.marks_differ(), first, tally.step()});
-    }
-    if (decided.verdict.must_repeat && !is_restoring) return decided;
     decided.decision =
         !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
         : is_new      ? engine->first_decision(total)
                  : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
-    decided.decision.setters = later_of(decided.decision.setters, decided.verdict.setters);
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
     if (!result.value) return state_.context.report_fault(result.thrown(), superstep.second);
     state_.tempo.decided(result.took);
-    if (superstep != deciding_ || is_doubted(std::move(result.value->verdict))) return;
+    if (superstep != deciding_ || superstep.first != state_.order().era()) return;
     decision_ = std::move(result.value->decision);
     earlier_output_ = std::move(result.value->earlier_output);
     lookahead_ = std::move(result.value->lookahead);
     lookahead_.timed_deciding(result.took);
   });
   return false;
-}
-
-/// Only a cursor can tell nodes what to watch for. So start kernels are repeated after the first.
-bool Stepper::is_doubted(grid::MarkVerdict verdict) {
-  if (deciding_.first != state_.order().era()) return true;
-  if (!state_.order().has_cursor()) {
-    doubts_start_ = verdict.must_repeat && deciding_.second == 0;
-    return false;
-  }
-  if (!std::exchange(doubts_start_, false) && !verdict.must_repeat) return false;
-  doubted_era_ = deciding_.first;
-  setters_to_repeat_with_ = later_of(verdict.setters, state_.order().cursor().setters());
-  return true;
 }
 
 wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
@@ -208,7 +182,6 @@ wire::Cursor Stepper::cursor_of(grid::Decision decision, Step step,
   cursor.set_trail(std::move(decision.trail));
   state_.chapters.add(decision.chapters);
   if (decision.chapters) cursor.mutable_chapters()->set_last(decision.chapters->id());
-  cursor.set_setters(later_of(decision.setters, before.setters()));
   cursor.set_is_debut(decision.is_debut);
   cursor.set_inside_iteration(decision.is_inside_iteration);
   cursor.mutable_snapshots()->Assign(decision.snapshots.begin(), decision.snapshots.end());
@@ -241,7 +214,6 @@ void Stepper::end_restoring() {
         "program's as well, give that a series of its own",
         step));
   }
-  state_.next_cursor->clear_setters();  // The decision has those that hold for this program.
   state_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), step, *state_.next_cursor);
 }
@@ -398,7 +370,6 @@ void Stepper::start_step(bool needs_every_boundary) {
   BELLOWS_CHECK(!state_.order().has_cursor() ||
                 state_.next_cursor->step() == horizon_of(state_.order()));
   auto cursor = *std::exchange(state_.next_cursor, std::nullopt);
-  cursor.set_setters(later_of(cursor.setters(), std::exchange(setters_to_repeat_with_, {})));
   const auto in_force = state_.order().cursor().layout();
   const auto committed = state_.context.record().layout().number();
   const bool switches = !cursor.finished() && state_.can_switch();

@@ -20,8 +20,6 @@ class Stepper {
 
   /// Once the barrier is reached: starts the program's decision, and says whether it has been made.
   bool has_decided();
-  /// It will never be made in this era: see grid::MarkVerdict.
-  bool must_go_back() const { return doubted_era_ == state_.draft().era(); }
 
   void new_era();
   /// Leaves the restored cursor in CoordinatorState::next_cursor, or the decision if one was
@@ -47,10 +45,8 @@ class Stepper {
     grid::Decision decision;
     std::vector<Lines> earlier_output;
     Lookahead lookahead;
-    grid::MarkVerdict verdict;
   };
   wire::Cursor cursor_of(grid::Decision decision, Step step, const wire::Cursor& before) const;
-  bool is_doubted(grid::MarkVerdict verdict);
   void time_phases(const wire::StepTally& tally);
   std::optional<Seconds> long_stretch_s(std::uint32_t phase, Seconds took) const;
   bool is_at_rest() const;
@@ -67,9 +63,6 @@ class Stepper {
   std::optional<grid::Decision> decision_;
   std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.
   Lookahead lookahead_;
-  bool doubts_start_ = false;
-  std::optional<std::uint64_t> doubted_era_;
-  Bytes setters_to_repeat_with_;          ///< The save's cursor lacks them.
   Seconds expected_s_ = 0;                ///< How long the stretch under way was to take.
   bool is_resumed_ = false;               ///< From the disk or the start, in this term.
   bool has_braked_ = false;               ///< In it. A second time would gain nothing.

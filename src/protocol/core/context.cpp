@@ -104,11 +104,7 @@ void Context::remember(const wire::Layout& layout) {
 }
 
 void Context::set_order(wire::Order order) {
-  const bool had_setters = !order_.cursor().setters().empty();
   order_ = std::move(order);
-  for_each_cursor(order_, [&](const auto& cursor) {
-    if (had_setters || !cursor.setters().empty()) engine().hear_of(cursor.setters());
-  });
   if (is_stepping()) {
     forget_old_layouts();
     places_.retire_before(order_.shape());

@@ -7,12 +7,9 @@
 
 #include "base/check.hpp"
 #include "grid/reduce/partial.hpp"
-#include "wire/setters.pb.h"
 
 namespace bellows::protocol {
 namespace {
-
-constexpr std::size_t kMostBytesOfMarks = std::size_t{64} << 10;
 
 void add(wire::Traffic& sum, const wire::Traffic& more) {
   sum.set_halo_bytes(sum.halo_bytes() + more.halo_bytes());
@@ -34,11 +31,6 @@ Bytes merged(const std::vector<const wire::Tally*>& parts, PartialOf partial_of)
   return sum.encode();
 }
 
-std::uint64_t digest_of(const Bytes& marks) {
-  wire::Setters parsed;
-  return !marks.empty() && parsed.ParseFromString(marks) ? parsed.digest() : 0;
-}
-
 /// A superstep is passed up only when the whole subtree has done it.
 std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally*>& parts) {
   const auto& first = parts.front()->step();
@@ -58,20 +50,12 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
       earlier.set_busy_sum_s(earlier.busy_sum_s() + part->step().earlier(nth).busy_sum_s());
     }
   }
-  std::optional<std::uint64_t> owners_marks;
   for (const auto* part : parts) {
     const auto& step = part->step();
     sum.set_tiles(sum.tiles() + step.tiles());
     sum.set_busy_sum_s(sum.busy_sum_s() + step.busy_sum_s());
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());
-    if (step.tiles() == 0) continue;  // What a shadow sets, its tile does too.
-    const std::uint64_t marks = digest_of(step.marks());
-    if (!owners_marks) owners_marks = marks;
-    if (step.marks_differ() || marks != owners_marks) sum.set_marks_differ(true);
-    // What is left out comes again with the next tally.
-    if (sum.marks().size() < kMostBytesOfMarks && sum.marks().find(step.marks()) == Bytes::npos)
-      sum.mutable_marks()->append(step.marks());
   }
   sum.set_step(first.step());
   sum.set_partial(merged(parts, [](const auto& step) -> const Bytes& { return step.partial(); }));

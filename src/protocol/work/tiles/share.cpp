@@ -59,7 +59,6 @@ void Share::close() {
   tally.set_step(step_);
   tally.set_tiles(static_cast<std::uint32_t>(tiles_));
   tally.set_partial(sums_.back().partial.encode());
-  tally.set_marks(context_.engine().new_marks());
   for (const Sums& sums : std::span(sums_).first(sums_.size() - 1)) {
     auto& earlier = *tally.add_earlier();
     earlier.set_partial(sums.partial.encode());

@@ -1,0 +1,171 @@
+// Stand-ins for calls of the C and C++ libraries, through which the freeze learns what the program
+// allocates, where its locks are, and where main() begins. They are weak, so a sanitizer or an
+// allocator that is linked into the program takes their place.
+
+#include <pthread.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstring>
+#include <utility>
+
+#include "node/computation/watched_call.hpp"
+#include "node/state/freeze.hpp"
+#include "node/state/heap.hpp"
+
+/// The linker script asks for this, and so gets the whole file.
+extern "C" void bellows_hooks() {}
+
+namespace bellows::node {
+namespace {
+
+using Main = int(int, char**, char**);
+
+constexpr std::size_t kUsualAlignment = alignof(std::max_align_t);
+
+void open_heap(int /*argc*/, char** /*argv*/, char** /*environment*/) {
+  heap::open();
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &open_heap;
+
+void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller) {
+  return heap::serves.load(std::memory_order_relaxed) && std::has_single_bit(alignment)
+             ? heap::allocate(bytes, alignment, caller)
+             : nullptr;
+}
+
+bool give_back(void* block) {
+  if (!heap::owns(address_of(block))) return false;
+  heap::release(block);
+  return true;
+}
+
+/// Addresses that constructors have left there would pass for pointers in the frame of main().
+[[gnu::noinline]] void wipe_stack() {
+  std::array<char, 1 << 16> stack;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  explicit_bzero(stack.data(), stack.size());
+}
+
+Main* programs_main = nullptr;
+
+int enter_main(int argc, char** argv, char** environment) {
+  begin_main(__builtin_frame_address(0));
+  wipe_stack();
+  // No tail call, which would put the frame of main() above that address.
+  const volatile int status = programs_main(argc, argv, environment);
+  return status;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+
+BELLOWS_STANDS_IN(__libc_start_main, int, Main* main, int argc, char** argv, void* init, void* fini,
+                  void* loaders_fini, void* stack_end) {
+  programs_main = main;
+  return next___libc_start_main()(enter_main, argc, argv, init, fini, loaders_fini, stack_end);
+}
+
+#define BELLOWS_TRY_HEAP(bytes, alignment) \
+  if (void* const block = from_heap(bytes, alignment, __builtin_return_address(0))) return block
+
+BELLOWS_STANDS_IN(malloc, void*, std::size_t bytes) {
+  BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
+  return next_malloc()(bytes);
+}
+
+// Before glibc 2.34 dlsym() calls this, but can do without the memory.
+BELLOWS_STANDS_IN(calloc, void*, std::size_t count, std::size_t each) {
+  if (std::size_t bytes = 0; !__builtin_mul_overflow(count, each, &bytes)) {
+    BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
+  }
+  thread_local bool may_look = true;  // The linker script counts on a value that is not zero.
+  if (!std::exchange(may_look, false)) return nullptr;
+  Call_calloc* const real = next_calloc();
+  may_look = true;
+  return real(count, each);
+}
+
+BELLOWS_STANDS_IN(aligned_alloc, void*, std::size_t alignment, std::size_t bytes) {
+  BELLOWS_TRY_HEAP(bytes, alignment);
+  return next_aligned_alloc()(alignment, bytes);
+}
+
+BELLOWS_STANDS_IN(memalign, void*, std::size_t alignment, std::size_t bytes) {
+  BELLOWS_TRY_HEAP(bytes, alignment);
+  return next_memalign()(alignment, bytes);
+}
+
+BELLOWS_STANDS_IN(posix_memalign, int, void** result, std::size_t alignment, std::size_t bytes) {
+  void* const block = from_heap(bytes, alignment, __builtin_return_address(0));
+  if (block == nullptr) return next_posix_memalign()(result, alignment, bytes);
+  *result = block;
+  return 0;
+}
+
+BELLOWS_STANDS_IN(free, void, void* block) {
+  if (block != nullptr && !give_back(block)) next_free()(block);
+}
+
+BELLOWS_STANDS_IN(realloc, void*, void* old, std::size_t bytes) {
+  if (old == nullptr) BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
+  if (!heap::owns(address_of(old))) return next_realloc()(old, bytes);
+  const std::size_t room = heap::size_of(old);
+  if (bytes <= room && bytes > room / 2) return old;
+  void* moved = from_heap(bytes, kUsualAlignment, __builtin_return_address(0));
+  if (moved == nullptr) moved = next_malloc()(bytes);
+  if (moved == nullptr) return nullptr;
+  std::memcpy(moved, old, std::min(bytes, room));
+  heap::release(old);
+  return moved;
+}
+
+BELLOWS_STANDS_IN(malloc_usable_size, std::size_t, void* block) {
+  return heap::owns(address_of(block)) ? heap::size_of(block) : next_malloc_usable_size()(block);
+}
+
+// These are operator new, and operator delete without and with a size.
+BELLOWS_STANDS_IN(_Znwm, void*, std::size_t bytes) {
+  BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
+  if (!heap::serves.load(std::memory_order_relaxed)) return next__Znwm()(bytes);
+  const Inside inside;  // Or the C++ library's call of malloc() would pass for the program's.
+  return next__Znwm()(bytes);
+}
+
+BELLOWS_STANDS_IN(_ZdlPv, void, void* block) {
+  if (!give_back(block)) next__ZdlPv()(block);
+}
+
+BELLOWS_STANDS_IN(_ZdlPvm, void, void* block, std::size_t bytes) {
+  if (!give_back(block)) next__ZdlPvm()(block, bytes);
+}
+
+// It may hand the buffer straight to the system, by no call that has a stand-in.
+BELLOWS_STANDS_IN(fread, std::size_t, void* to, std::size_t each, std::size_t count, void* file) {
+  before_writing(to, each * count);
+  return next_fread()(to, each, count, file);
+}
+
+// An allocator may take a mutex, so the search for that call must not fail, which allocates.
+BELLOWS_STANDS_IN(pthread_mutex_lock, int, pthread_mutex_t* lock) {
+  note_lock(lock, sizeof *lock);
+  return next_pthread_mutex_lock()(lock);
+}
+
+// One of these does not come back to the same bytes, so it must be noted under a sanitizer too.
+BELLOWS_ALWAYS_STANDS_IN(pthread_rwlock_rdlock, int, pthread_rwlock_t* lock) {
+  note_lock(lock, sizeof *lock);
+  return next_pthread_rwlock_rdlock()(lock);
+}
+
+BELLOWS_ALWAYS_STANDS_IN(pthread_rwlock_wrlock, int, pthread_rwlock_t* lock) {
+  note_lock(lock, sizeof *lock);
+  return next_pthread_rwlock_wrlock()(lock);
+}
+
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+
+}  // namespace bellows::node

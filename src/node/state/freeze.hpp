@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "bellows/detail/definition.hpp"
+#include "node/computation/probe.hpp"
+
+// The freeze: after run(), no call may leave a change in the program's memory. Each node has its
+// own, and no save holds it, so a result that depended on such a change would depend on who had
+// computed what. A call that leaves one throws as it ends, and so does every later call.
+// See docs/variables.md for the rule, and journal/the-freeze.md for the method.
+
+namespace bellows::node {
+
+/// Just before main(), whose frame will lie below `top`.
+void begin_main(const void* top);
+
+/// As run() begins, with its frame. Gives the same program, with functions that only refer to those
+/// of `definition`, so that what these have captured is never copied out of the frozen memory.
+std::shared_ptr<const grid::Definition> end_main(std::shared_ptr<const grid::Definition> definition,
+                                                 const void* frame);
+
+/// Holds this process to the rule while it lives, but not a fork of it. Make it within run(),
+/// and on its thread. `unchecked` names the variables that may change.
+class Freeze {
+ public:
+  /// Throws Error.
+  explicit Freeze(std::span<const std::string> unchecked);
+  Freeze(const Freeze&) = delete;
+  Freeze& operator=(const Freeze&) = delete;
+  ~Freeze();
+};
+
+/// In place of a Freeze. Runs each in a sandbox, and throws Error for the first that leaves a
+/// change.
+void try_freeze(std::span<const std::string> unchecked, std::span<const Trial> trials);
+
+/// For a change that an interpreter has seen. Throws, unless the user has vouched for `variable`.
+void refuse_change(const std::string& variable);
+
+/// A lock lies there, which may change.
+void note_lock(const void* place, std::size_t bytes);
+/// For a handler of SIGSEGV. True if that was a write to a frozen page, which may now go ahead.
+bool take_fault(const void* place);
+
+}  // namespace bellows::node

@@ -1,0 +1,222 @@
+#include "node/state/heap.hpp"
+
+#include <link.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unwind.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <mutex>
+#include <span>
+#include <utility>
+
+#include "node/computation/caller.hpp"
+#include "node/state/spin_lock.hpp"
+#include "node/state/variables.hpp"
+
+extern "C" {
+[[gnu::weak]] int __sanitizer_install_malloc_and_free_hooks(void (*on_malloc)(const volatile void*,
+                                                                              std::size_t),
+                                                            void (*on_free)(const volatile void*));
+// See src/hooks/bellows.ld.in.
+[[gnu::weak]] extern const char bellows_allocator_code[], bellows_runtime_code[],
+    bellows_runtime_code_end[];
+}
+
+namespace bellows::node::heap {
+namespace {
+
+constexpr std::size_t kGrain = 16;
+/// A freed block of this size goes back to the system.
+constexpr std::size_t kLargeBytes = std::size_t{4} << 20;
+constexpr Address kLeastMapping = Address{1} << 16;
+
+/// Sizes go up by kGrain, and then by four steps to each power of two.
+constexpr std::size_t block_bytes(std::size_t zone) {
+  return zone < 4 ? kGrain * (zone + 1) : (5 + zone % 4) * (kGrain << (zone / 4 - 1));
+}
+constexpr auto kBlockBytes = [] {
+  std::array<std::size_t, kZones> all{};
+  for (std::size_t zone = 0; zone < kZones; ++zone) all[zone] = block_bytes(zone);
+  return all;
+}();
+static_assert(kBlockBytes.back() == kZoneBytes);
+
+struct Zone {
+  Address used = 0;
+  Address mapped = 0;
+  void* freed = nullptr;  ///< Such a block is all zeros, but for the address of the next.
+};
+
+enum class Code : std::uint8_t { kProgram, kAllocator, kOther };
+
+struct Segment {
+  Address begin = 0;
+  Address end = 0;
+  Code code = Code::kOther;
+};
+
+// All this is in use before any constructor has run.
+constinit SpinLock lock;
+constinit std::array<Zone, kZones> zones;
+constinit std::array<Segment, 256> segments;
+constinit std::atomic<std::size_t> segment_count = 0;
+/// Under a sanitizer, the ends of blocks by their beginnings.
+constinit std::map<Address, Address>* listed = nullptr;
+constinit std::atomic<bool> is_listing = false;
+
+Address base_of(std::size_t zone) {
+  return kFirstZone + zone * kZoneBytes;
+}
+
+std::size_t zone_of(Address address) {
+  return (address - kFirstZone) / kZoneBytes;
+}
+
+/// The C++ library makes the program's strings, and FFTW its aligned arrays.
+Code code_of_module(const char* path) {
+  const auto has = [&](const char* part) { return std::strstr(path, part) != nullptr; };
+  if (has("san.so") || has("libclang_rt")) return Code::kAllocator;
+  const bool is_helper = has("libstdc++") || has("libfftw");
+  return is_helper || !is_foreign_library(path) ? Code::kProgram : Code::kOther;
+}
+
+Code code_at(Address address) {
+  if (address >= address_of(bellows_allocator_code) &&
+      address < address_of(bellows_runtime_code_end))
+    return address < address_of(bellows_runtime_code) ? Code::kAllocator : Code::kOther;
+  for (const Segment& known : std::span(segments.data(), segment_count)) {
+    if (known.begin <= address && address < known.end) return known.code;
+  }
+  const auto look = [](dl_phdr_info* module, std::size_t, void* wanted) {
+    Segment& found = *static_cast<Segment*>(wanted);
+    for (const auto& part : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+      const Address begin = module->dlpi_addr + part.p_vaddr;
+      if (part.p_type != PT_LOAD || found.begin - begin >= part.p_memsz) continue;
+      found = {begin, begin + part.p_memsz, code_of_module(module->dlpi_name)};
+      return 1;
+    }
+    return 0;
+  };
+  const Inside inside;
+  Segment found{.begin = address};
+  if (dl_iterate_phdr(look, &found) == 0) return Code::kOther;
+  const std::lock_guard held(lock);
+  if (segment_count < segments.size()) {
+    segments[segment_count] = found;
+    ++segment_count;
+  }
+  return found.code;
+}
+
+bool map_up_to(std::size_t zone, Address bytes) {
+  Address& mapped = zones[zone].mapped;
+  if (bytes <= mapped) return true;
+  const Address more = (bytes - mapped + kLeastMapping - 1) & -kLeastMapping;
+  void* const wanted = reinterpret_cast<void*>(base_of(zone) + mapped);
+  void* const got = mmap(wanted, more, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (got == wanted) mapped += more;
+  if (got != wanted && got != MAP_FAILED) munmap(got, more);
+  return got == wanted;
+}
+
+/// A sanitizer does not say who has called.
+void list_block(const volatile void* block, std::size_t bytes) {
+  if (!is_listing || Inside::flag()) return;
+  const Inside inside;
+  const auto look = [](_Unwind_Context* frame, void* found) {
+    const Code code = *static_cast<Code*>(found) = code_at(_Unwind_GetIP(frame));
+    return code == Code::kAllocator ? _URC_NO_REASON : _URC_END_OF_STACK;
+  };
+  Code caller = Code::kOther;
+  _Unwind_Backtrace(look, &caller);
+  if (caller != Code::kProgram) return;
+  const std::lock_guard held(lock);
+  const Address begin = address_of(const_cast<const void*>(block));
+  if (is_listing) (*listed)[begin] = begin + bytes;
+}
+
+void unlist_block(const volatile void* block) {
+  thread_local bool is_here = false;
+  if (!is_listing || std::exchange(is_here, true)) return;
+  const std::lock_guard held(lock);
+  if (is_listing) listed->erase(address_of(const_cast<const void*>(block)));
+  is_here = false;
+}
+
+}  // namespace
+
+void open() {
+  const auto unlock = [] { lock.unlock(); };
+  pthread_atfork([] { lock.lock(); }, unlock, unlock);
+  serves = __sanitizer_install_malloc_and_free_hooks == nullptr;
+  if (serves) return;
+  listed = new std::map<Address, Address>;
+  is_listing = true;
+  __sanitizer_install_malloc_and_free_hooks(list_block, unlist_block);
+}
+
+void close() {
+  const std::lock_guard held(lock);
+  serves = is_listing = false;
+}
+
+void* allocate(std::size_t bytes, std::size_t alignment, const void* caller) {
+  if (Inside::flag() || code_at(address_of(caller)) != Code::kProgram) return nullptr;
+  std::size_t nth = std::ranges::lower_bound(kBlockBytes, bytes) - kBlockBytes.begin();
+  while (nth < kZones && kBlockBytes[nth] % alignment != 0) ++nth;
+  const std::lock_guard held(lock);
+  if (nth == kZones || !serves) return nullptr;
+  Zone& zone = zones[nth];
+  if (void* const block = zone.freed) {
+    zone.freed = std::exchange(*static_cast<void**>(block), nullptr);
+    return block;
+  }
+  const Address used = zone.used + kBlockBytes[nth];
+  if (used > kZoneBytes || !map_up_to(nth, used)) return nullptr;
+  return reinterpret_cast<void*>(base_of(nth) + std::exchange(zone.used, used));
+}
+
+void release(void* block) {
+  if (!serves) return;
+  const std::size_t bytes = size_of(block);
+  const std::lock_guard held(lock);
+  if (!serves) return;
+  if (bytes < kLargeBytes || madvise(block, bytes, MADV_DONTNEED) != 0)
+    std::memset(block, 0, bytes);
+  *static_cast<void**>(block) = std::exchange(zones[zone_of(address_of(block))].freed, block);
+}
+
+std::size_t size_of(const void* block) {
+  return kBlockBytes[zone_of(address_of(block))];
+}
+
+Census::Census() {
+  for (std::size_t zone = 0; zone < kZones; ++zone)
+    is_claimed_[zone].resize(zones[zone].used / kBlockBytes[zone]);
+  if (listed == nullptr || listed->empty()) return;
+  listed_ = *listed;
+  lowest_ = listed_.begin()->first;
+  highest_ = listed_.rbegin()->second;
+}
+
+std::optional<Block> Census::claim_within(Address address) {
+  if (const auto after = listed_.upper_bound(address); after != listed_.begin()) {
+    const auto [begin, end] = *std::prev(after);
+    if (address >= end) return std::nullopt;
+    listed_.erase(begin);
+    return Block{begin, end};
+  }
+  if (!owns(address)) return std::nullopt;
+  const std::size_t zone = zone_of(address);
+  const std::size_t nth = (address - base_of(zone)) / kBlockBytes[zone];
+  if (nth >= is_claimed_[zone].size() || is_claimed_[zone][nth]) return std::nullopt;
+  is_claimed_[zone][nth] = true;
+  const Address begin = base_of(zone) + nth * kBlockBytes[zone];
+  return Block{begin, begin + kBlockBytes[zone]};
+}
+
+}  // namespace bellows::node::heap

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+// Keeps what the program allocates before run() on pages of its own, so that those can be
+// write-protected. src/hooks leads malloc() here. Under a sanitizer, which must go on owning
+// malloc(), the blocks are only listed. See journal/the-freeze.md.
+
+namespace bellows::node {
+
+using Address = std::uintptr_t;
+inline constexpr Address kPageBytes = 4096;
+
+inline Address address_of(const void* pointer) {
+  return reinterpret_cast<Address>(pointer);
+}
+
+namespace heap {
+
+/// Each size of block has a zone of addresses, far from where Linux puts anything by itself.
+inline constexpr Address kFirstZone = Address{0x30} << 40;
+inline constexpr Address kZoneBytes = Address{1} << 37;
+inline constexpr std::size_t kZones = 128;
+
+inline bool owns(Address address) {
+  return address - kFirstZone < kZones * kZoneBytes;
+}
+
+/// From before the libraries' constructors until run().
+void open();
+void close();
+/// True meanwhile, unless there is a sanitizer.
+inline std::atomic<bool> serves = false;
+
+/// Gives zeros. Gives null if the code at `caller` is not the program's, or there is no room.
+void* allocate(std::size_t bytes, std::size_t alignment, const void* caller);
+/// After close(), a block stays as it is, and is never used again.
+void release(void* block);
+std::size_t size_of(const void* block);
+
+struct Block {
+  Address begin = 0;
+  Address end = 0;
+};
+
+/// Hands out each block once. For after close().
+class Census {
+ public:
+  Census();
+  /// The block in which `address` lies, unless there is none, or it has been claimed.
+  std::optional<Block> claim(Address address) {
+    return address < lowest_ || address >= highest_ ? std::nullopt : claim_within(address);
+  }
+
+ private:
+  std::optional<Block> claim_within(Address address);
+
+  Address lowest_ = kFirstZone;
+  Address highest_ = kFirstZone + kZones * kZoneBytes;
+  std::vector<std::vector<bool>> is_claimed_{kZones};
+  std::map<Address, Address> listed_;
+};
+
+}  // namespace heap
+}  // namespace bellows::node
