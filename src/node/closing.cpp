@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <future>
 #include <iostream>
@@ -20,6 +21,7 @@
 #include "base/deaf_thread.hpp"
 #include "base/own_data.hpp"
 #include "node/after_run.hpp"
+#include "node/computation/caller.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/private_folder.hpp"
 #include "node/entry.hpp"
@@ -28,8 +30,8 @@
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
+#include "store/publish/publisher.hpp"
 #include "store/settings.hpp"
-#include "node/computation/caller.hpp"
 
 // Each is null unless the program has that library.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
@@ -94,8 +96,12 @@ int outside_fence(const std::function<int()>& work) {
 pid_t spawn_closing_process(const wire::Settings& job, const Options& options) {
   std::vector<std::string> environment = *origin.environment;
   std::erase_if(environment, [](const std::string& entry) {
-    return entry.starts_with(std::string(kNodeVariable) + '=');
+    return entry.starts_with(std::string(kNodeVariable) + '=') ||
+           entry.starts_with(std::string(kFilesVariable) + '=');
   });
+  environment.push_back(
+      fmt::format("{}={}", kFilesVariable,
+                  (std::filesystem::absolute(options.job) / store::kFilesFolder).string()));
   environment.push_back(fmt::format("{}={}", kCloseVariable, encode_options(options)));
   const std::vector<std::string> command(job.command().begin(), job.command().end());
 

@@ -31,6 +31,9 @@ inline constexpr const char* kHandOnVariable = "BELLOWS_HAND_ON";
 inline constexpr const char* kAlikeVariable = "BELLOWS_ALIKE";
 /// How a node starts the closing process: see closing.hpp. The variable holds the node's options.
 inline constexpr const char* kCloseVariable = "BELLOWS_CLOSE";
+/// Where the program's files are: for the closing process, or by the user's choice when it runs
+/// alone.
+inline constexpr const char* kFilesVariable = "BELLOWS_FILES";
 inline constexpr int kDescriptionDescriptor = 3;
 
 /// What a program's main ends in. As the environment says, it describes the program, runs as one

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/environment.hpp"
+#include "node/entry.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/publish/publisher.hpp"
@@ -15,7 +16,7 @@ namespace bellows::node {
 namespace {
 
 std::filesystem::path chosen_folder() {
-  const std::string chosen = variable("BELLOWS_FILES");
+  const std::string chosen = variable(kFilesVariable);
   return std::filesystem::absolute(chosen.empty() ? store::kFilesFolder : chosen);
 }
 

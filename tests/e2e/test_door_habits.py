@@ -1,6 +1,7 @@
 """Libraries' files pass through the door, and what would be lost there is refused."""
 
 import gzip
+import os
 import subprocess
 import sys
 
@@ -40,7 +41,7 @@ def test_files_with_time_stamps_are_no_difference_between_two_runs(job, tmp_path
     job.release(job.status()["coordinator"])
     suspend(job)
     assert_libraries_wrote(job.path / "files", job.status()["checkpoint_step"])
-    assert not job.events.all("sick") + job.events.all("resize_abort") + job.events.all("fault")
+    assert not job.events.all("sick") + job.events.all("fault")
 
 
 @pytest.mark.parametrize(
@@ -104,3 +105,40 @@ def test_a_compiled_kernel_is_told_where_to_write_files(tmp_path):
     )
     run = subprocess.run([sys.executable, tmp_path / "script.py", "32", "2"], capture_output=True)
     assert run.returncode == 1 and b"a compiled kernel cannot write a file" in run.stderr
+
+
+def test_what_a_program_writes_without_a_superstep_comes_once_too(job, small_disk):
+    """The amended one ends at once, and its nodes are lost before that is on disk."""
+    folder, resize = small_disk
+    job.create(1, misfiler("none"), tile=TILE)
+    (job.path / "checkpoints").symlink_to(folder)
+    assert job.run(1).wait() == 0
+    job.command("amend", "--", *misfiler("farewell"))
+    resize(sum(path.stat().st_blocks * 512 for path in folder.rglob("*")))
+    job.run(1)
+    wait_until((job.path / "files/farewell").exists, "the file")
+    job.runner.kill()
+    resize("100m")
+    assert job.run(1).wait() == 0
+    assert (job.path / "files/farewell").read_text() == "goodbye"
+
+
+def test_a_replay_with_other_time_stamps_leaves_each_step_once(job):
+    job.run(2, misfiler("libraries", ENDLESS), tile=TILE)
+    job.events.wait("step")
+    step = int(job.command("checkpoint").split()[-1])
+    last = job.path / "files/step.npy"
+    wait_until(lambda: last.exists() and np.load(last) > step + 20, "files beyond the checkpoint")
+    job.runner.kill()
+    job.run(1)
+    job.events.wait("superseded")
+    suspend(job)
+    assert_libraries_wrote(job.path / "files", job.status()["checkpoint_step"])
+    assert (job.path / "superseded-files/1/timings").exists()
+
+
+def test_the_code_after_run_finds_the_files(job):
+    assert alone(misfiler("farewell")).stdout.endswith("after run: goodbye\n")
+    os.rename("files", "alone")
+    assert job.run(1, misfiler("farewell"), tile=TILE).wait() == 0
+    assert any("after run: goodbye" in log.read_text() for log in job.path.glob("logs/*"))

@@ -3,6 +3,7 @@
 import ctypes
 import gzip
 import mmap
+import os
 import sys
 import time
 from pathlib import Path
@@ -67,7 +68,11 @@ def iterate(loop):
     loop.run(grow)
     if habit == "libraries":
         use_libraries(loop)
+    if habit == "farewell" and loop.step == 5:
+        Path(loop.append("farewell")).write_text("goodbye")
     return loop.step < (int(argument) if habit in ("libraries", "both") else 5)
 
 
 program.run(iterate)
+if habit == "farewell":
+    print("after run:", Path(os.environ.get("BELLOWS_FILES", "files"), "farewell").read_text())

@@ -349,6 +349,7 @@ void include(Summary& summary, const wire::Event& event) {
   if (takes_back(event) && summary.last_step > event.step()) summary.last_step = event.step();
   if (kind == "amended")
     summary.amendments = std::max<std::uint64_t>(summary.amendments + 1, event.amendments());
+  summary.has_programs_output = has_output_after(summary.has_programs_output, event);
   summary.has_files |= wire::is_file_record(event);
   summary.reached = reached_after(summary.reached, summary.last_step, event);
   summary.saved = saved_after(summary.saved, event);
@@ -364,6 +365,10 @@ std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event) {
   if (event.event() != "snapshot") return before;
   return std::max(before, std::optional(SnapshotMark{event.amendments(), event.step()}));
+}
+
+bool has_output_after(bool before, const wire::Event& event) {
+  return wire::is_output(event) || (before && event.event() != "amended");
 }
 
 std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& event) {

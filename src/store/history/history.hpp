@@ -50,7 +50,8 @@ struct Summary {
   std::optional<Step> reached;   ///< Of the last `step` event, or of a later `rollback` among them.
   std::uint64_t amendments = 0;  ///< How many `amended` events there are.
   std::array<EventNumber, kSeriesCount> numbers{};  ///< The highest in each series.
-  bool has_files = false;                           ///< Whether any event is a record of a file.
+  bool has_programs_output = false;  ///< Whether any has followed the last amendment.
+  bool has_files = false;            ///< Whether any event is a record of a file.
 
   bool operator==(const Summary&) const = default;
 };
@@ -63,6 +64,7 @@ bool takes_back(const wire::Event& event);
 
 std::optional<SnapshotMark> snapshot_after(std::optional<SnapshotMark> before,
                                            const wire::Event& event);
+bool has_output_after(bool before, const wire::Event& event);
 std::optional<Step> saved_after(std::optional<Step> before, const wire::Event& event);
 void include(Summary& summary, const wire::Event& event);
 std::optional<Step> reached_after(std::optional<Step> before, std::optional<Step> last_step,

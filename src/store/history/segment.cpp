@@ -78,6 +78,7 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .reached = number_at(closing, "reached"),
                            .amendments = number_at(closing, "amendments").value_or(0),
                            .numbers = event_numbers_at(closing),
+                           .has_programs_output = number_at(closing, "said").has_value(),
                            .has_files = number_at(closing, "files").has_value()}};
 }
 
@@ -116,6 +117,7 @@ std::string close_batch(std::string lines, const Summary& summary) {
   if (summary.microseconds > 0) fmt::format_to(out, R"(,"us":{})", summary.microseconds);
   if (summary.reached) fmt::format_to(out, R"(,"reached":{})", *summary.reached);
   if (summary.amendments > 0) fmt::format_to(out, R"(,"amendments":{})", summary.amendments);
+  if (summary.has_programs_output) lines += R"(,"said":1)";
   if (summary.has_files) lines += R"(,"files":1)";
   for (std::size_t series = 0; series < kSeriesCount; ++series) {
     const auto& [term_key, serial_key] = kNumberKeys[series];

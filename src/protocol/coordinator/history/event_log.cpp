@@ -337,6 +337,7 @@ void EventLog::opened() {
   inherited_ = writer_->inherited();
   last_step_ = inherited_.last_step;
   reached_ = inherited_.reached;
+  has_output_ = inherited_.has_programs_output;
   if (inherited_.has_files) files_.wake();
   log_bequest(pending_.begin());
 }
@@ -417,7 +418,8 @@ void EventLog::supersede_if_different() {
 /// A replay gives the same output again. Output follows its `step` event, in the same batch.
 /// Supersteps that had none may be missing, if their coordinator died with disk and ledger away.
 void EventLog::drop_repeats() {
-  bool is_replay = false;
+  // A program that ends without a superstep has no `step` event, and that is all its output.
+  bool is_replay = has_output_;
   std::optional<std::pair<Step, Step>> missing;
   const auto is_repeated = [&](const wire::Event& event) {
     if (event.event() == "step" || event.has_abridgement()) {
@@ -431,6 +433,8 @@ void EventLog::drop_repeats() {
     if (store::takes_back(event)) last_step_ = std::min(last_step_, std::optional(event.step()));
     reached_ =
         event.has_abridgement() ? event.step() : store::reached_after(reached_, last_step_, event);
+    has_output_ = store::has_output_after(has_output_, event);
+    if (event.event() == "rollback") is_replay = has_output_;
     return (is_replay && wire::is_output(event)) || repeats_snapshot(event);
   };
   std::size_t kept = vetted_;

@@ -136,6 +136,7 @@ class EventLog {
   store::LooseEnds loose_ends_;
   std::optional<Step> last_step_;
   std::optional<Step> reached_;  ///< Less than `last_step_` during a replay.
+  bool has_output_ = false;      ///< Of this program, as far as repeats have been dropped.
   std::optional<store::SnapshotMark> last_snapshot_;
   std::set<std::string> last_snapshot_files_;
   std::optional<store::OutputDigests> first_output_;  ///< Once a replay has needed it.
