@@ -108,6 +108,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [The command line](command-line.md): leaving no process behind, and resuming.
 - [Slurm](slurm.md): one malleable job out of many rigid ones.
 - [What a site really has](what-a-site-has.md): older kernels, etcd's memory, FIPS, and `ulimit -v`.
+- [What an operator sees and steers](operators.md): a summary without a key, what a grow gained, and limits that hold.
 - [Ordinary sites](sites.md): bound cores, scratch in memory, several network cards, and a wrong MTU.
 - [The time of each phase](phase-times.md): where the totals are kept, and a chart that one spike does not flatten.
 

@@ -19,7 +19,7 @@ ORDER = {
     "src/protocol/coordinator": "tuning history record state costs sickness writing save failure "
     "audit resize release",
     "src/node": "computation state",
-    "src/cli": "os show client local slurm report commands parse",
+    "src/cli": "os show client local slurm top report commands parse",
 }
 LAYERS = ORDER["src"].split()
 

@@ -6,7 +6,8 @@ self=$(readlink -f "$0")
 cd "$(dirname "$self")/.."
 
 # Debian starts a daemon as it installs it. We run private ones, and want none of the system's.
-declare -A SERVICES=([etcd-server]=etcd [munge]=munge [slurmctld]=slurmctld [slurmd]=slurmd)
+declare -A SERVICES=([etcd-server]=etcd [munge]=munge [slurmctld]=slurmctld [slurmd]=slurmd
+  [gridengine-master]=gridengine-master [gridengine-exec]=gridengine-exec [exim4-base]=exim4)
 POLICY=/usr/sbin/policy-rc.d
 
 is_installed() { [[ $(dpkg-query -W -f '${db:Status-Status}\n' "$1" 2>/dev/null) =~ (^|$'\n')installed ]]; }

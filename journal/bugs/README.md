@@ -63,7 +63,6 @@ Nothing is lost.
 - [A shell that was started before a `suspend`, and becomes a node after it, does not resume the job](a-waiting-shell-counts-as-an-old-node.md). Leave out `exec`.
 - [During many faults at once, a job can wait too long, or roll back needlessly](rare-waits-and-rollbacks-beside-many-faults.md).
 - [Whoever may write to a site's etcd can hold a job up](what-other-users-can-still-do.md).
-- [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
 - [Whoever may write in a folder can replace an export or a job in it](a-colleague-can-replace-an-output.md)
 - [Under Slurm, a new job can wait for good for a node that cannot join](a-new-job-waits-for-a-sick-machine.md)
 - [With `--together`, a failure of the first machine stops the job](one-allocation-ends-with-its-first-machine.md)
@@ -161,6 +160,7 @@ No runtime can see or prevent these. Each page has the argument, and [the manual
 - [A scratch model was half made](a-scratch-model-was-half-made.md)
 - [`amend` skipped the command that reads the new deck](amend-skipped-the-mesher.md)
 - [Five ordinary habits of programs were misjudged](five-ordinary-habits-were-misjudged.md)
+- [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
 - [`export` replaced the job's own input](export-replaced-the-jobs-input.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)
 - [A launch script's monitor ignored SIGTERM](a-scripts-monitor-ignores-sigterm.md)

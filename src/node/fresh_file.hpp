@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -25,6 +26,9 @@ class FreshFile {
     return file_ && std::fwrite(text.data(), 1, text.size(), file_.get()) == text.size() &&
            std::fflush(file_.get()) == 0;
   }
+
+  /// Whatever the umask. False if that fails.
+  bool let_all_read() { return file_ && fchmod(fileno(file_.get()), 0644) == 0; }
 
   /// Has the next write go over the last bytes.
   void step_back(long bytes) { std::fseek(file_.get(), -bytes, SEEK_CUR); }

@@ -14,6 +14,7 @@
 #include "node/fresh_file.hpp"
 #include "node/machine.hpp"
 #include "node/options.hpp"
+#include "wire/speeds.hpp"
 
 namespace bellows::node {
 namespace {
@@ -100,7 +101,8 @@ Metrics::Metrics(const std::string& target, const std::string& job_id, const std
 Metrics::~Metrics() = default;
 
 void Metrics::update(const protocol::NodeGauges& gauges,
-                     const std::vector<wire::PhaseStatus>& phases, const store::Shelf& shelf) {
+                     const std::vector<wire::PhaseStatus>& phases, const wire::Speeds& speeds,
+                     const store::Shelf& shelf) {
   latest_->set({
       gauge("step", "Supersteps done, as far as this node knows.", gauges.step),
       gauge("saved_step", "The superstep that a loss would go back to.", gauges.saved_step),
@@ -117,6 +119,12 @@ void Metrics::update(const protocol::NodeGauges& gauges,
       gauge("memory_bytes", "This node's resident memory.", resident_bytes()),
       gauge("save_age_seconds", "Since the saved superstep ended. NaN if there is none.",
             gauges.save_age_s.value_or(NAN)),
+      gauge("efficiency", "The share of the job's node time that is computing. NaN if not known.",
+            speeds.has_now() ? wire::efficiency_of(speeds.now()) : NAN),
+      gauge("last_grow_speedup", "How many times as fast the last grow made the job, or NaN.",
+            speeds.has_last_grow() ? wire::speedup_of(speeds.last_grow()) : NAN),
+      gauge("last_grow_ideal_speedup", "How many times as many nodes it brought, or NaN.",
+            speeds.has_last_grow() ? wire::ideal_speedup_of(speeds.last_grow()) : NAN),
       sent_bytes(gauges.sent),
       by_phase("steps_total", "The job's supersteps.", phases, &wire::PhaseStatus::steps),
       by_phase("seconds_total", "What they took.", phases, &wire::PhaseStatus::seconds),

@@ -7,6 +7,7 @@
 
 #include "protocol/core/gauges.hpp"
 #include "store/shelf/shelf.hpp"
+#include "wire/summary.pb.h"
 
 namespace prometheus {
 class Exposer;
@@ -23,7 +24,7 @@ class Metrics {
   ~Metrics();
 
   void update(const protocol::NodeGauges& gauges, const std::vector<wire::PhaseStatus>& phases,
-              const store::Shelf& shelf);
+              const wire::Speeds& speeds, const store::Shelf& shelf);
 
   /// Replaces the file atomically, if there is one, and says whether all went well. May block.
   bool flush();

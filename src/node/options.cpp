@@ -10,7 +10,7 @@ namespace bellows::node {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Options, job, computation, name, listen,
                                                 bulk_listen, host_id, rack, scratch, threads, lanes,
                                                 memory_bytes, memory_allowance_bytes, link_mbit,
-                                                preemptible, metrics, trace, wrap, variables,
+                                                preemptible, metrics, trace, wrap, board, variables,
                                                 closing_attempt, resumes_term, resumes_holds,
                                                 patience_s)
 

@@ -34,6 +34,7 @@ struct Options {
   std::string metrics;  ///< HOST:PORT to serve Prometheus metrics on, or a file or folder.
   std::string trace;    ///< A file or folder for a Chrome trace.
   std::string wrap;     ///< For `bellows`: the start of a shell command that starts the node.
+  std::string board;    ///< A folder for a copy of the job's summary.
   std::map<std::string, std::string> variables;  ///< Those of kRuntimesVariables that are set.
   /// Above zero, the job has finished, and the process only makes that attempt: see AfterRun.
   std::uint32_t closing_attempt = 0;

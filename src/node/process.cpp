@@ -33,6 +33,7 @@
 #include "node/network.hpp"
 #include "node/presence.hpp"
 #include "node/process_world.hpp"
+#include "node/publisher.hpp"
 #include "node/resources.hpp"
 #include "node/scratch.hpp"
 #include "node/signals.hpp"
@@ -42,6 +43,7 @@
 #include "node/watchdog.hpp"
 #include "protocol/core/view.hpp"
 #include "store/history/history_reader.hpp"
+#include "store/job_summary.hpp"
 #include "wire/promises.hpp"
 #include "wire/record_codec.hpp"
 
@@ -265,6 +267,7 @@ class Process {
   Outcome drive(ProcessWorld& world, protocol::Node& node) try {
     Metrics* const metrics = housekeeper_.metrics();
     Seconds metrics_due = 0;
+    Seconds summary_due = 0;
     MemoryReports memory;
     bool demanded = false;
     while (!world.outcome()) {
@@ -278,18 +281,29 @@ class Process {
       if (const auto bytes = memory.take_due(world.now())) node.report_memory(*bytes);
       const Seconds deadline = node.advance();
       if (metrics != nullptr && (world.now() >= metrics_due || world.outcome())) {
-        metrics->update(node.gauges(), node.phases(), *shelf_);
+        metrics->update(node.gauges(), node.phases(), node.speeds(), *shelf_);
         metrics_due = world.now() + kMetricsEvery;
       }
+      if (world.now() >= summary_due && publish_summary(node))
+        summary_due = world.now() + store::kSummaryEvery;
       // The shared disk may be behind the same link as a move or a save, and those come first.
       if (exports_.can_write_share() && node.gauges().transfers == 0) exports_.write_share();
       if (!world.outcome()) world.deliver(node, deadline);
     }
+    if (world.outcome()->kind == Outcome::Kind::kDone) publish_summary(node);
     return *world.outcome();
   } catch (const std::bad_alloc&) {
     die_for_want_of_memory();
   } catch (const std::exception& error) {
     return {Outcome::Kind::kFailed, message_for(error)};
+  }
+
+  /// Returns whether this node coordinates.
+  bool publish_summary(const protocol::Node& node) {
+    auto summary = node.summary();
+    if (!summary) return false;
+    publisher_.offer(std::move(summary));
+    return true;
   }
 
   /// Gives the reason not to, if there is one. It keeps `fenced` up to date.
@@ -385,6 +399,7 @@ class Process {
     const Seconds patience = has_finished_job_ ? kWaitForOthers : kWaitForTasksAtExit;
     const bool idle = world.wait_for_tasks(patience) && !exports_.is_writing();
     if (done) {
+      publisher_.finish();
       log_->info(outcome.why);
     } else {
       log_->set_pattern("bellows: %v");
@@ -418,6 +433,7 @@ class Process {
   Housekeeper housekeeper_;
   const std::shared_ptr<store::Shelf> shelf_ = std::make_shared<store::Shelf>(
       scratch_.disk(), tile_budget(options_.memory_bytes), scratch_.calls());
+  Publisher publisher_{{job_.path(), folder_.disk(), options_.board, settings_.job_id()}};
   std::string listen_;
   std::string bulk_listen_;
   bool may_be_missed_ = false;  ///< See Outcome.

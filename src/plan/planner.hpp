@@ -80,4 +80,7 @@ struct Pulse {
 /// How long draining the leavers will take. Cheap, unlike a plan.
 ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse);
 
+/// How many times as long the busiest node computes once the leavers are drained.
+double slowdown_of_release(const Problem& problem);
+
 }  // namespace bellows::plan

@@ -80,6 +80,10 @@ struct Burden {
   int survivors = 0;
   double slowdown = 1;   ///< Of a superstep.
   double costliest = 0;  ///< Of the tiles that move, as a share of an owner's work.
+
+  /// Survivors do not trade tiles in a drain, so a costly one lengthens some node's superstep
+  /// whole.
+  double worst_slowdown() const { return std::max(slowdown, 1 + costliest); }
 };
 
 Burden burden_of(const Problem& problem) {
@@ -178,13 +182,9 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
       std::clamp(pulse.save_s - bare_save_s, 0.0, (has_racks ? kUneven - 1 : 1) * bare_save_s);
 
   Drain drain{.step_s = pulse.step_s,
-              .new_step_s = pulse.step_s * burden.slowdown,
-              .step_left_s = pulse.step_left_s};
-  // Survivors do not trade tiles in a drain, so a costly one lengthens some node's superstep whole.
-  if (1 + burden.costliest > burden.slowdown) {
-    drain.new_step_s = pulse.step_s * (1 + burden.costliest);
-    drain.debt_s = pulse.step_s * (1 + burden.costliest - burden.slowdown);
-  }
+              .new_step_s = pulse.step_s * burden.worst_slowdown(),
+              .step_left_s = pulse.step_left_s,
+              .debt_s = pulse.step_s * (burden.worst_slowdown() - burden.slowdown)};
   // They keep as many tiles as others, whatever they own.
   const double of_nodes = 1 - std::min(1.0, 1.0 * burden.survivors / std::max(burden.owners, 1));
   const double of_state = burden.drained / burden.total;
@@ -205,6 +205,10 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
 
   allow_for_shared_links(problem, pulse.save_s, drain);
   return estimate_release(drain);
+}
+
+double slowdown_of_release(const Problem& problem) {
+  return burden_of(problem).worst_slowdown();
 }
 
 void forbid_trades(Problem& problem) {

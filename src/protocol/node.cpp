@@ -48,6 +48,12 @@ class Node::Parts {
     return describe_phases(context_,
                            coordinator_ ? coordinator_->phase_times() : wire::PhaseTimes());
   }
+  wire::Speeds speeds() const {
+    return coordinator_ ? coordinator_->speeds().describe() : wire::Speeds();
+  }
+  std::function<wire::JobSummary()> summary() const {
+    return coordinator_ ? coordinator_->summary() : nullptr;
+  }
   const Copies& copies() const { return copies_; }
   Legacy legacy() const { return {copies_, context_.arrears()}; }
   const Catalog* catalog() const { return coordinator_ ? &coordinator_->catalog() : nullptr; }
@@ -365,6 +371,14 @@ void Node::report_memory(std::uint64_t resident_bytes) {
 
 std::vector<wire::PhaseStatus> Node::phases() const {
   return parts_->phases();
+}
+
+wire::Speeds Node::speeds() const {
+  return parts_->speeds();
+}
+
+std::function<wire::JobSummary()> Node::summary() const {
+  return parts_->summary();
 }
 
 NodeGauges Node::gauges() const {

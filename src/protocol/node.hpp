@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "protocol/core/gauges.hpp"
 #include "protocol/work/save/copies.hpp"
 #include "protocol/world.hpp"
+#include "wire/summary.pb.h"
 
 namespace bellows::protocol {
 
@@ -43,6 +45,9 @@ class Node {
 
   NodeGauges gauges() const;
   std::vector<wire::PhaseStatus> phases() const;
+  wire::Speeds speeds() const;  ///< Empty unless this node coordinates.
+  /// Null unless this node coordinates. It can be called later, on any thread, and may take long.
+  std::function<wire::JobSummary()> summary() const;
   const Copies& copies() const;
   Legacy legacy() const;
   /// Null unless this node coordinates.

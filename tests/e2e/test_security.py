@@ -149,13 +149,57 @@ def test_an_open_folder_still_keeps_its_credentials(users):
     alice.assert_undisturbed()
 
 
-@still_open("whoever-may-watch-may-steer.md")
+def watch(user, *folders):
+    result = user.attempt("bellows", "top", "--json", *folders)
+    assert result.returncode == 0, result.stderr
+    (listing,) = json.loads(result.stdout)["jobs"]
+    return listing
+
+
 def test_a_colleague_who_may_only_read_can_only_watch(users):
     alice, bob = users
-    alice.attempt("chmod", "-R", "o+rX", alice.job)
-    assert bob.attempt("bellows", "status", alice.job).returncode == 0
-    if bob.attempt("bellows", "release", alice.job, "--any=1").returncode == 0:
-        pytest.fail("the key that shows the status has released a node")
+    assert watch(bob, alice.job)["state"] == "private"
+    alice.attempt("chmod", "o+rx", alice.job)
+    wait_until(lambda: watch(bob, alice.job)["within_30_s"] == 1, "the summary")
+    assert watch(bob, alice.job)["owner"] == str(ALICE)
+    assert bob.attempt("grep", "-rl", "PRIVATE KEY", alice.job).stdout == ""
+    for verb, *args in (["release", "--any=1"], ["limit", "--core=1"], ["suspend"], ["cancel"]):
+        assert bob.attempt("bellows", verb, alice.job, *args).returncode == 1, verb
+    alice.assert_undisturbed()
+
+
+def test_root_limits_a_job_as_its_owner(users):
+    alice, _ = users
+    alice.bellows("suspend")
+    alice.runner.wait()
+    submission = json.dumps({"core": 2, "extras": 3, "node": {}})
+    alice.attempt("sh", "-c", f"echo '{submission}' >{alice.job}/slurm.json")
+    subprocess.run([BIN / "bellows", "limit", alice.job, "--extras=1"], check=True)
+    assert {path.stat().st_uid for path in alice.job.rglob("*")} == {ALICE}
+    assert json.loads(alice.bellows("limit", "--json"))["extras"] == 1
+
+
+@pytest.fixture
+def board(monkeypatch):
+    with tempfile.TemporaryDirectory() as name:
+        os.chmod(name, 0o1777)
+        monkeypatch.setenv("BELLOWS_BOARD", name)
+        yield Path(name)
+
+
+def test_the_sites_board_shows_a_private_job_and_no_secret(board, users):
+    alice, bob = users
+    wait_until(lambda: watch(bob, alice.job)["nodes"] == 2, "the summary")
+    assert bob.attempt("find", alice.job, "-readable").stdout == ""
+    wait_until(lambda: len(list(board.glob("*.summary"))) == 2, "both jobs")
+    (entry,) = (path for path in board.glob("*.summary") if path.stat().st_uid == ALICE)
+    figures = {"t", "state", "term", "step", "nodes", "extras", "leaving", "returnable", "speeds"}
+    assert set(json.loads(entry.read_text())) <= {"job", *figures}
+
+    # What Bob says of her job is listed as his.
+    assert bob.attempt("cp", entry, board / "copy.summary").returncode == 0
+    seen = json.loads(bob.attempt("bellows", "top", "--json", alice.job).stdout)["jobs"]
+    assert [listing["owner"] for listing in seen] == [str(ALICE), str(BOB)]
 
 
 @still_open("a-colleague-can-replace-an-output.md")

@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "node/computation/computation.hpp"
+#include "store/job_summary.hpp"
 #include "store/settings.hpp"
 
 namespace bellows::cli {
@@ -17,18 +18,31 @@ namespace {
 namespace fs = std::filesystem;
 
 /// In JOB, all under these names is the job's. Elsewhere the user may keep files of their own.
-constexpr auto kParts = std::to_array<std::string_view>({"audits",        "beacons",
-                                                         "cache",         "cancelled",
-                                                         "checkpoints",   "credentials",
-                                                         "etcd-password", "events",
-                                                         "faults",        "files",
-                                                         "final-status",  "hosts",
-                                                         "launches",      "layouts",
-                                                         "ledger",        "program",
-                                                         "restored",      "runners",
-                                                         "slurm",         "staged",
-                                                         "summons",       "superseded-files",
-                                                         "writers",       store::kSettingsFile,
+constexpr auto kParts = std::to_array<std::string_view>({"audits",
+                                                         "beacons",
+                                                         "cache",
+                                                         "cancelled",
+                                                         "checkpoints",
+                                                         "credentials",
+                                                         "etcd-password",
+                                                         "events",
+                                                         "faults",
+                                                         "files",
+                                                         "final-status",
+                                                         "hosts",
+                                                         "launches",
+                                                         "layouts",
+                                                         "ledger",
+                                                         "program",
+                                                         "restored",
+                                                         "runners",
+                                                         "slurm",
+                                                         "staged",
+                                                         "summons",
+                                                         "superseded-files",
+                                                         "writers",
+                                                         store::kSettingsFile,
+                                                         store::kSummaryFile,
                                                          kSubmissionFile});
 
 bool is_named_like_snapshot(const fs::path& file) {

@@ -34,6 +34,15 @@ struct ReleaseOptions {
   std::vector<std::string> names;
   std::optional<Seconds> within_s;  ///< Unset: the job's own.
   bool wait = false;
+  bool is_dry_run = false;
+  bool json = false;
+};
+
+/// What is unset stays as it is.
+struct LimitOptions {
+  std::optional<std::uint32_t> core;
+  std::optional<std::uint32_t> extras;
+  std::optional<bool> keeps_extras;
   bool json = false;
 };
 
@@ -66,13 +75,15 @@ void watch_over_node_start();
 /// The inner side of --wrap, for the job with that id.
 [[noreturn]] void start_wrapped_node(const std::string& folder, const std::string& id,
                                      node::Options node);
-void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission);
+void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission,
+                bool names_extras);
 /// What the batch scripts run: "core" or "extra", which run "core-node", "extra-node" and
 /// "suspend". Given an `id`, they refuse any other job that they find in the folder.
 void play_slurm_role(const std::string& folder, const std::string& id, const std::string& role);
 
 // Steering.
 void release_nodes(const std::string& folder, const ReleaseOptions& options);
+void limit_job(const std::string& folder, const LimitOptions& options);
 void checkpoint_job(const Job& job);
 void suspend_job(const Job& job);
 /// The same, but what waits in Slurm's queue stays there.
@@ -80,6 +91,7 @@ void suspend_running_job(const Job& job);
 void cancel_job(const Job& job);
 
 // Looking.
+void show_top(const std::vector<std::string>& folders, bool json, bool watch);
 void show_status(const Job& job, bool json, bool watch);
 void show_layout(const Job& job, bool json);
 void show_events(const Job& job, bool follow);

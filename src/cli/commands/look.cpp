@@ -13,10 +13,12 @@
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
 #include "cli/client/sighting.hpp"
+#include "cli/client/summaries.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/report/report.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/screen.hpp"
+#include "cli/show/speeds.hpp"
 #include "cli/show/text.hpp"
 #include "node/presence.hpp"
 #include "store/disk/files.hpp"
@@ -33,24 +35,25 @@ constexpr Seconds kWatchGap = 1;
 constexpr Seconds kPollGap = 0.05;
 constexpr Seconds kFirstLayoutPatience = 5;
 
-void print_status_json(const Sighting& sighting) {
+void print_status_json(const Sighting& sighting, const wire::Speeds& speeds) {
   Json json = status_json(sighting.status);
+  json.update(speeds_json(speeds));
   json["note"] = text_or_null(sighting.note);
   print_json(json);
 }
 
-void print_status_page(const Sighting& sighting, bool redraw) {
+void print_status_page(const Sighting& sighting, const wire::Speeds& speeds, bool redraw) {
   constexpr std::size_t kRowsForNote = 4;
   std::size_t max_nodes = std::numeric_limits<std::size_t>::max();
   std::string page;
   if (const auto terminal = terminal_size(); terminal && redraw) {
     const std::size_t taken =
-        kRowsForNote + std::ranges::count(status_page(sighting.status, 0), '\n');
+        kRowsForNote + std::ranges::count(status_page(sighting.status, 0, speeds), '\n');
     max_nodes = std::max(terminal->rows, taken + 1) - taken;
     page = "\033[H\033[J";
   }
   if (!sighting.note.empty()) page += sighting.note + "\n\n";
-  print_line(page + status_page(sighting.status, max_nodes));
+  print_line(page + status_page(sighting.status, max_nodes, speeds));
 }
 
 // Only a coordinator knows who holds the copies, and the ledger may have gone back, so this waits
@@ -116,12 +119,6 @@ void check_history(const Job& job) {
               damage.front().sentence());
 }
 
-/// What these commands print is their result, so a script must not take a part for the whole.
-void check_printed() {
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
-    throw Error("cannot write to standard output; is its disk full?");
-}
-
 /// A file is replaced whole, and so is a link that another user could have laid. Any other link,
 /// such as /dev/stdout, is followed.
 void write_output(const Job& job, const std::string& out, std::string_view text) {
@@ -153,7 +150,8 @@ void show_status(const Job& job, bool json, bool watch) {
     if (sighting.note.empty() && sighting.status.state() == wire::FINISHED &&
         job.after_run().is_owed())
       sighting.note = job.explain_owed_code();
-    json ? print_status_json(sighting) : print_status_page(sighting, watch);
+    const wire::Speeds speeds = last_summary(job).speeds();
+    json ? print_status_json(sighting, speeds) : print_status_page(sighting, speeds, watch);
     check_printed();
     if (!watch || has_ended(sighting.status)) return;
     sleep_for(kWatchGap);

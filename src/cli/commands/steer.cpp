@@ -68,6 +68,36 @@ void print_release(const wire::Reply& reply, bool json) {
   if (!reply.warning().empty()) print_line("warning: " + reply.warning());
 }
 
+/// It has a request of its own, which no node could take for a release.
+void print_forecast(const Job& job, const wire::Request::Release& release, bool json) {
+  job.check_format();
+  wire::Request request;
+  *request.mutable_dry_run() = release;
+  CoordinatorClient coordinator(job);
+  const auto reply = coordinator.request(request);
+  if (!reply)
+    throw Error("no nodes to release: {}", job.explain_end(wait_for_end(job, coordinator)));
+  const wire::Reply::Forecast& forecast = reply->forecast();
+  if (json) {
+    const auto if_known = [](Seconds time) { return time > 0 ? Json(time) : Json(); };
+    return print_json({{"names", reply->names()},
+                       {"estimate_s", reply->estimate_s()},
+                       {"warning", text_or_null(reply->warning())},
+                       {"nodes_after", forecast.nodes_after()},
+                       {"step_s", if_known(forecast.step_s())},
+                       {"step_s_after", if_known(forecast.step_s_after())}});
+  }
+  print_line(fmt::format("would release {}: estimate {:.1f} s", fmt::join(reply->names(), ","),
+                         reply->estimate_s()));
+  if (forecast.step_s_after() > 0) {
+    print_line(fmt::format("on {} a superstep would take about {}, against {} now",
+                           counted(forecast.nodes_after(), "node"),
+                           duration_text(forecast.step_s_after()),
+                           duration_text(forecast.step_s())));
+  }
+  if (!reply->warning().empty()) print_line("warning: " + reply->warning());
+}
+
 /// The leavers that `status` no longer lists, and whether each was released.
 std::map<std::string, bool> ask_who_has_gone(CoordinatorClient& coordinator,
                                              const wire::Reply& release,
@@ -251,6 +281,7 @@ void release_nodes(const std::string& folder, const ReleaseOptions& options) {
   request.mutable_release()->mutable_names()->Assign(options.names.begin(), options.names.end());
   request.mutable_release()->set_within_s(
       options.within_s.value_or(wire::release_within(job.settings)));
+  if (options.is_dry_run) return print_forecast(job, request.release(), options.json);
 
   // Earlier nodes may have had the same names.
   store::HistoryReader history(*job.disk);

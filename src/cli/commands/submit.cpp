@@ -15,6 +15,7 @@
 #include "cli/slurm/obstacles.hpp"
 #include "cli/slurm/queue.hpp"
 #include "cli/slurm/sentry.hpp"
+#include "cli/slurm/wants.hpp"
 #include "ledger/private_etcd.hpp"
 #include "store/history/history_reader.hpp"
 
@@ -53,6 +54,13 @@ void check_may_resume(const Job& job) {
   }
 }
 
+void keep_within_limits(const Job& job, slurm::Submission& submission, bool names_extras) {
+  const slurm::Submission asked = submission;
+  slurm::keep_within_limits(submission, slurm::read_limits(job), names_extras);
+  if (submission.core == asked.core && submission.extras == asked.extras) return;
+  print_line(fmt::format("the job's limits still hold; `bellows limit {}` changes them", job.name));
+}
+
 /// A colleague may have put another of the user's jobs in the place of the one that was submitted.
 Job expect(const std::string& id, Job job) {
   if (id.empty() || id == job.settings.job_id()) return job;
@@ -61,9 +69,11 @@ Job expect(const std::string& id, Job job) {
 
 }  // namespace
 
-void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission) {
+void submit_job(const std::string& folder, JobOptions options, slurm::Submission submission,
+                bool names_extras) {
   submission.node = with_absolute_paths(submission.node);
   const bool resuming = options.settings.command().empty();
+  if (resuming) keep_within_limits(Job::open(folder), submission, names_extras);
   // Before anything is made, so that a mistyped option leaves nothing behind.
   slurm::check_submission(
       Job{.path = std::filesystem::weakly_canonical(std::filesystem::absolute(folder))},

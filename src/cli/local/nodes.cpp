@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/environment.hpp"
 #include "cli/client/destination.hpp"
+#include "cli/client/summaries.hpp"
 #include "cli/local/program.hpp"
 #include "cli/show/text.hpp"
 #include "net/address.hpp"
@@ -114,6 +115,7 @@ Launch node_launch(const Job& job, node::Options node) {
   if (!node::is_address(node.metrics)) check_output(job, node.metrics, node.name, ".prom");
   if (!node.wrap.empty()) return wrapper_launch(job, with_absolute_paths(std::move(node)));
   node.job = job.path;
+  node.board = board_folder();
   for (const char* name : node::kRuntimesVariables) {
     if (const std::string value = variable(name); !value.empty()) node.variables[name] = value;
   }

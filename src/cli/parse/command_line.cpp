@@ -10,6 +10,7 @@
 #include "cli/parse/arguments.hpp"
 #include "cli/parse/estimate.hpp"
 #include "cli/parse/submit.hpp"
+#include "cli/parse/top.hpp"
 #include "cli/show/text.hpp"
 #include "node/machine.hpp"
 
@@ -122,6 +123,7 @@ void add_release_command(CLI::App& app, Arguments& args) {
                                   R"(Prints the names and an estimate at once.
 
 Examples:
+  bellows release quake --any 200 --dry-run
   bellows release quake --any 200 --wait
   bellows release quake --names n3,n7 --within 60)");
   CLI::Option* any = release.add_option("--any", options.any, "Whichever are cheapest to drain")
@@ -138,6 +140,10 @@ Examples:
       ->check(between(0, 1e9))
       ->option_text("SECONDS");
   release.add_flag("--wait", options.wait, "Return only when all are released");
+  release
+      .add_flag("--dry-run", options.is_dry_run,
+                "Only say which would go, when, and the speed afterwards")
+      ->excludes("--wait");
   add_json_flag(release, options.json);
   release.callback([&args] { release_nodes(args.folder, args.release); });
 }
@@ -245,6 +251,7 @@ void add_commands(CLI::App& app, Arguments& args) {
   add_slurm_commands(app, args);
   add_release_command(app, args);
   add_steering_commands(app, args);
+  add_top_command(app);
   add_looking_commands(app, args);
   add_loss_commands(app, args);
   add_estimate_command(app);

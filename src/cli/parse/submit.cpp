@@ -15,6 +15,8 @@ Example:
   bellows submit quake --nodes 256 --extras 256 --time=3-0 --account=geo \
     --extras-with=--partition=scavenge -- ./kestrel --state-mib 6000000)";
 
+constexpr const char* kKeepExtrasHelp = "Keep extras even if they make the job no faster";
+
 /// What the parser reads beside Arguments.
 struct Wishes {
   slurm::Submission submission;
@@ -41,6 +43,10 @@ void add_submit_options(CLI::App& command, Wishes& wishes) {
   // preempt: give it if the site has one. See journal/slurm.md.
   add("--extras", submission.extras, "N", "Up to this many more, which Slurm may take back")
       ->check(between(0, 100'000));
+  // --keep-extras spares a job the seconds on its core alone that show what extras gain, and keeps
+  // those that gain nothing. Off, as ten such made a superstep five times as long, and starved two
+  // other jobs. Give it if the extras are wanted for their memory. See journal/operators.md.
+  command.add_flag("--keep-extras", submission.keeps_extras, kKeepExtrasHelp);
   add("--core-with", wishes.core_with, "'OPTIONS'", "For sbatch, for the core alone");
   add("--extras-with", wishes.extras_with, "'OPTIONS'", "For sbatch, for the extras alone");
   add("--margin", submission.margin_s, "SECONDS",
@@ -73,14 +79,40 @@ void add_submit_command(CLI::App& app, Arguments& args) {
     submission.core_options = followed_by(command.remaining(), wishes->core_with);
     submission.extra_options = followed_by(command.remaining(), wishes->extras_with);
     submission.node = args.node;
-    submit_job(args.folder, args.job, submission);
+    submit_job(args.folder, args.job, submission, command.count("--extras") > 0);
   });
+}
+
+void add_limit_command(CLI::App& app, Arguments& args) {
+  CLI::App& command = add_command(
+      app, args, "limit", "Change how many nodes a submitted job asks for",
+      R"(Nodes beyond the limits are released. The limits hold through renewals and resumes.
+Without options, it shows them.
+
+Example:
+  bellows limit quake --core 128 --extras 0)");
+  const auto options = std::make_shared<LimitOptions>();
+  command.add_option("--core", options->core, "The nodes that it keeps")
+      ->check(between(1, 100'000))
+      ->option_text("N");
+  command.add_option("--extras", options->extras, "Up to this many more")
+      ->check(between(0, 100'000))
+      ->option_text("N");
+  command.add_flag_callback(
+      "--keep-extras", [options] { options->keeps_extras = true; }, kKeepExtrasHelp);
+  command
+      .add_flag_callback(
+          "--no-keep-extras", [options] { options->keeps_extras = false; }, "Give those back again")
+      ->excludes("--keep-extras");
+  command.add_flag("--json", options->json, "Print JSON, for scripts");
+  command.callback([&args, options] { limit_job(args.folder, *options); });
 }
 
 }  // namespace
 
 void add_slurm_commands(CLI::App& app, Arguments& args) {
   add_submit_command(app, args);
+  add_limit_command(app, args);
   CLI::App& inside = *add_command(app, args, "slurm", "What `submit` has Slurm run", "").group("");
   const auto role = std::make_shared<std::string>();
   inside.add_option("ROLE", *role)

@@ -21,6 +21,7 @@ void Accounts::add(const wire::Event& event) {
     open_resizes_.erase(event.resize());
   } else if (kind == "started" || kind == "rollback") {
     (stepping_ ? balance_.lost_to_faults : balance_.overhead) += std::exchange(unbooked_, 0);
+    unbooked_s_ = 0;
     stepping_ = true;
     return;
   } else if (kind == "suspended") {
@@ -42,8 +43,9 @@ void Accounts::pass_time(const wire::Event& event) {
   const auto held = static_cast<double>(held_.size());
   balance_.held += held * passed;
   unbooked_ += held * passed;
+  unbooked_s_ += passed;
   if (!stepping_ || held_.empty() || first_size_ == 0) return;
-  balance_.gained += std::max(0.0, held - first_size_) * passed;
+  balance_.added += std::max(0.0, held - first_size_) * passed;
   balance_.given_back += std::max(0.0, first_size_ - held) * passed;
 }
 
@@ -52,6 +54,7 @@ void Accounts::book_superstep(const wire::Event& event) {
   const bool unsettled = !open_resizes_.empty() || held_.size() != event.nodes();
   const bool disturbed = std::exchange(disturbed_, unsettled) || unsettled;
   const double spent = std::exchange(unbooked_, 0);
+  const Seconds took = std::exchange(unbooked_s_, 0);
   if (event.step() <= furthest_) {
     balance_.lost_to_faults += spent;
     return;
@@ -61,6 +64,7 @@ void Accounts::book_superstep(const wire::Event& event) {
   Cost& cost = disturbed ? costs.disturbed : costs.calm;
   ++cost.supersteps;
   cost.node_seconds += spent;
+  cost.seconds += took;
 }
 
 /// Of one superstep: at that size if the job was ever calm there, and otherwise at the nearest size
@@ -77,8 +81,23 @@ double Accounts::undisturbed_cost(std::uint32_t nodes) const {
   return nearest->node_seconds / static_cast<double>(nearest->supersteps);
 }
 
+double Accounts::gain() const {
+  if (!by_size_.contains(first_size_)) return 0;
+  const Costs& first = by_size_.at(first_size_);
+  const Cost& base = first.calm.supersteps > 0 ? first.calm : first.disturbed;
+  const Seconds step_s = base.seconds / static_cast<double>(base.supersteps);
+  Seconds saved = 0;
+  for (const auto& [size, costs] : by_size_) {
+    if (size <= first_size_) continue;
+    for (const Cost& cost : {costs.calm, costs.disturbed})
+      saved += static_cast<double>(cost.supersteps) * step_s - cost.seconds;
+  }
+  return saved * first_size_;
+}
+
 Balance Accounts::balance() const {
   Balance balance = balance_;
+  balance.gained = gain();
   balance.overhead += unbooked_;
   for (const auto& [size, costs] : by_size_) {
     const Cost& disturbed = costs.disturbed;

@@ -12,7 +12,10 @@ namespace bellows::cli::report {
 
 /// All in node-seconds. The last four add up to `held`.
 struct Balance {
-  double gained = 0;      ///< Held beyond the size that the job started on.
+  double added = 0;  ///< Held beyond the size that the job started on.
+  /// What that size would have needed for the supersteps on more nodes, less what it had in their
+  /// time. Negative if growing made the job slower.
+  double gained = 0;
   double given_back = 0;  ///< Short of that size, while it ran.
   double held = 0;        ///< Each node, from its joining to its release or loss.
   double computing = 0;
@@ -33,6 +36,7 @@ class Accounts {
   struct Cost {
     std::uint64_t supersteps = 0;
     double node_seconds = 0;
+    Seconds seconds = 0;
   };
   struct Costs {
     Cost calm;
@@ -41,6 +45,7 @@ class Accounts {
 
   void pass_time(const wire::Event& event);
   void book_superstep(const wire::Event& event);
+  double gain() const;
   double undisturbed_cost(std::uint32_t nodes) const;
 
   std::set<std::string> held_;
@@ -49,6 +54,7 @@ class Accounts {
   Balance balance_;
   Seconds now_ = 0;
   double unbooked_ = 0;  ///< Held since the last superstep ended.
+  Seconds unbooked_s_ = 0;
   bool stepping_ = false;
   bool disturbed_ = false;  ///< The superstep under way.
   Step furthest_ = 0;

@@ -3,11 +3,13 @@
 #include <cmath>
 
 #include "cli/client/sighting.hpp"
+#include "cli/client/summaries.hpp"
 #include "cli/report/accounts.hpp"
 #include "cli/report/layouts.hpp"
 #include "cli/report/page.hpp"
 #include "cli/report/timeline.hpp"
 #include "cli/show/json.hpp"
+#include "cli/show/speeds.hpp"
 #include "cli/show/text.hpp"
 #include "store/history/history_reader.hpp"
 
@@ -39,6 +41,7 @@ Json events_json(const std::deque<wire::Event>& events) {
 
 Json balance_json(const Balance& balance) {
   return {{"held", balance.held},
+          {"added", balance.added},
           {"gained", balance.gained},
           {"givenBack", balance.given_back},
           {"computing", balance.computing},
@@ -51,6 +54,7 @@ Json job_json(const Job& job) {
   CoordinatorClient coordinator(job);
   const Sighting sighting = look_at(job, coordinator);
   const Json status = status_json(sighting.status);
+  const wire::Speeds speeds = last_summary(job).speeds();
   return {{"name", job.path.filename()},
           {"command", job.settings.command()},
           {"extent", job.settings.schema().extent()},
@@ -58,6 +62,8 @@ Json job_json(const Job& job) {
           {"state", state_name(sighting.status.state())},
           {"step", sighting.status.step()},
           {"phases", status["phases"]},
+          {"efficiency", speeds.has_now() ? efficiency_text(speeds.now()) : ""},
+          {"lastGrow", speeds.has_last_grow() ? grow_text(speeds.last_grow()) : ""},
           {"nodes", status["nodes"]},
           {"saveAge", status["save_age_s"]},
           {"outcome", sighting.note.empty() ? sighting.status.outcome() : sighting.note}};

@@ -21,6 +21,7 @@ Json resize_json(const wire::ResizeStatus& resize) {
 Json node_json(const wire::NodeStatus& node, Seconds now) {
   return {{"name", node.info().name()},
           {"state", node.state()},
+          {"extra", node.info().preemptible()},
           {"pid", node.info().pid()},
           {"host", node.info().host()},
           {"tiles", node.tiles()},

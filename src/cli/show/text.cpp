@@ -9,6 +9,9 @@
 #include <tuple>
 #include <vector>
 
+#include "base/check.hpp"
+#include "cli/show/speeds.hpp"
+
 namespace bellows::cli {
 namespace {
 
@@ -37,7 +40,7 @@ std::optional<Seconds> time_left(const wire::JobStatus& status) {
   return static_cast<double>(status.expected_steps() - status.step()) * status.step_s();
 }
 
-std::string summary_lines(const wire::JobStatus& status) {
+std::string summary_lines(const wire::JobStatus& status, const wire::Speeds& speeds) {
   std::string page = fmt::format("state        {}\n", state_name(status.state()));
   const auto row = [&page](std::string_view label, const std::string& text) {
     page += fmt::format("{:<12} {}\n", label, text);
@@ -49,6 +52,8 @@ std::string summary_lines(const wire::JobStatus& status) {
   if (status.step_s() > 0) progress += fmt::format(", {} each", duration_text(status.step_s()));
   if (const auto left = time_left(status)) progress += ", " + duration_text(*left) + " left";
   row("progress", progress);
+  if (speeds.has_now()) row("efficiency", efficiency_text(speeds.now()));
+  if (speeds.has_last_grow()) row("last grow", grow_text(speeds.last_grow()));
   row("saved",
       fmt::format("step {}{}{}", status.saved_step(),
                   status.has_save_age_s() ? ", " + duration_text(status.save_age_s()) + " old" : "",
@@ -102,16 +107,16 @@ std::string node_table(const wire::JobStatus& status, std::size_t max_nodes) {
   std::size_t width = 4;
   for (const auto& node : nodes) width = std::max(width, node.info().name().size());
 
-  constexpr std::string_view kRow = "{:<{}}  {:<8} {:>6} {:>8} {:>10} {:>9} {:>8}  {}\n";
+  constexpr std::string_view kRow = "{:<{}}  {:<8} {:>6} {:>8} {:>10} {:>9} {:>8}  {}{}\n";
   std::string table = fmt::format(kRow, "NODE", width, "STATE", "TILES", "BUSY", "MEMORY",
-                                  "DEADLINE", "PID", "HOST");
+                                  "DEADLINE", "PID", "HOST", "");
   for (const wire::NodeStatus& node : nodes) {
     const Seconds left = std::max(0.0, node.deadline() - status.now());
     table += fmt::format(kRow, node.info().name(), width, node.state(), node.tiles(),
                          node.busy_s() > 0 ? duration_text(node.busy_s()) : "-",
                          node.memory_bytes() > 0 ? bytes_text(node.memory_bytes()) : "-",
                          node.has_deadline() ? duration_text(left) : "-", node.info().pid(),
-                         node.info().host());
+                         node.info().host(), node.info().preemptible() ? "  (extra)" : "");
   }
   return hidden == 0 ? table : table + fmt::format("and {} more\n", hidden);
 }
@@ -145,6 +150,11 @@ std::string state_name(wire::JobState state) {
   return name;
 }
 
+std::string as_plain_text(std::string_view text) {
+  std::string escaped = fmt::format("{:?}", text);
+  return escaped.size() == text.size() + 2 ? std::string(text) : escaped;
+}
+
 std::string resize_text(const wire::ResizeStatus& resize) {
   std::string text = fmt::format("{} to {}, ", resize.from(), counted(resize.to(), "node"));
   if (resize.bytes_done() >= resize.bytes()) return text + resize.phase();
@@ -171,8 +181,9 @@ std::string progress_line(const wire::JobStatus& status, bool with_bar) {
   return fmt::format("{}", fmt::join(parts, " | "));
 }
 
-std::string status_page(const wire::JobStatus& status, std::size_t max_nodes) {
-  std::string page = summary_lines(status);
+std::string status_page(const wire::JobStatus& status, std::size_t max_nodes,
+                        const wire::Speeds& speeds) {
+  std::string page = summary_lines(status, speeds);
   if (!status.phases().empty()) page += "\n" + phase_table(status);
   if (!status.nodes().empty()) page += "\n" + node_table(status, max_nodes);
   return page;
@@ -220,6 +231,11 @@ void print_line(std::string_view line) {
 
 void complain(std::string_view line) {
   write_line(stderr, fmt::format("bellows: {}", line));
+}
+
+void check_printed() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    throw Error("cannot write to standard output; is its disk full?");
 }
 
 bool or_warn(const std::function<void()>& action) try {

@@ -8,6 +8,7 @@
 
 #include "base/types.hpp"
 #include "wire/client.pb.h"
+#include "wire/summary.pb.h"
 
 // Things as people read them.
 namespace bellows::cli {
@@ -17,6 +18,9 @@ std::string bytes_text(std::uint64_t bytes);
 std::string counted(std::uint64_t count, std::string_view noun);  ///< "1 node", "2 nodes".
 std::string state_name(wire::JobState state);
 
+/// For what another user wrote: in quotes and with escapes, if a terminal might act on any of it.
+std::string as_plain_text(std::string_view text);
+
 /// "4 to 9 nodes, 63% of 1.2 GiB, 3.0 s left".
 std::string resize_text(const wire::ResizeStatus& resize);
 
@@ -24,7 +28,8 @@ std::string resize_text(const wire::ResizeStatus& resize);
 std::string progress_line(const wire::JobStatus& status, bool with_bar);
 
 /// What `status` shows, with the nodes that matter most if there are more than `max_nodes`.
-std::string status_page(const wire::JobStatus& status, std::size_t max_nodes);
+std::string status_page(const wire::JobStatus& status, std::size_t max_nodes,
+                        const wire::Speeds& speeds = {});
 
 /// Nothing for events that are too frequent to tell.
 std::optional<std::string> event_line(const wire::Event& event);
@@ -35,6 +40,10 @@ void print_line(std::string_view line);
 
 /// The same for "bellows: LINE" on standard error.
 void complain(std::string_view line);
+
+/// For a command whose result is what it prints, so that a script cannot take a part for the whole.
+/// Throws Error if any could not be written.
+void check_printed();
 
 /// For what a supervisor only watches or tidies: a failure is printed, and never ends the job.
 /// Returns whether the action succeeded.

@@ -5,19 +5,23 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "cli/client/summaries.hpp"
 #include "cli/client/writer.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/show/speeds.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/allocation.hpp"
 #include "cli/slurm/marks.hpp"
 #include "cli/slurm/renewal.hpp"
 #include "cli/slurm/succession.hpp"
 #include "cli/slurm/supply.hpp"
+#include "cli/slurm/wants.hpp"
 
 namespace bellows::cli::slurm {
 namespace {
 
 constexpr Seconds kUsualGap = 30;
+constexpr Seconds kWantsGap = 1;
 /// For a node's Slurm job to end after the node has left, and for the job that it made way for to
 /// start.
 constexpr Seconds kSettling = 8;
@@ -57,7 +61,10 @@ void Leader::catch_up_on_story() {
   if (const auto bookmark = read_bookmark(job_);
       bookmark && bookmark->segment <= history_.bookmark().segment) {
     history_.go_to(*bookmark);
-    history_.read_new_events([](const wire::Event& event) {
+    history_.read_new_events([this](const wire::Event& event) {
+      const bool is_recent = unix_seconds() < event.t() + kRestAfterTaking;
+      if (event.event() == "receipt" && is_recent && is_gate_open(job_))
+        taken_.push_back(event.node());
       if (const auto text = event_line(event)) print_line(*text);
     });
   }
@@ -88,6 +95,7 @@ void Leader::gather() {
     return;
   }
   submission_.term_at_opening = newest_term();
+  submission_.core_taken = 0;
   or_warn([this] { write_submission(job_, submission_); });
   or_warn([this] { dismiss_sentry(job_); });
   or_warn([&] { let_start_on(job_, std::clamp(running_core(requests), 1U, submission_.core)); });
@@ -172,6 +180,54 @@ void Leader::keep_house() {
   if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) print_line(*news);
   history_.read_new_events([this](const wire::Event& event) { or_warn([&] { hear(event); }); });
   if (std::exchange(has_told_more_, false)) write_bookmark(job_, history_.bookmark());
+  if (steady_seconds() < next_wants_review_ && taken_.empty()) return;
+  next_wants_review_ = steady_seconds() + kWantsGap;
+  or_warn([this] { note_taken_nodes(); });
+  or_warn([this] { review_wants(); });
+}
+
+/// At once, since the nodes may be gone in a second, and this script's own may be among them.
+void Leader::note_taken_nodes() {
+  if (taken_.empty()) return;
+  const std::vector<std::string> nodes = std::exchange(taken_, {});
+  std::vector<Request> requests = list_all_requests(job_);
+  note_taken(submission_, nodes, requests, unix_seconds());
+  or_warn([this] { write_submission(job_, submission_); });
+  std::erase_if(requests, [](const Request& one) { return one.life != Request::Life::kAlive; });
+  shed_surplus(submission_, requests, [this] { return coordinator_.glance(); });
+}
+
+void Leader::review_wants() {
+  if (const Limits limits = read_limits(job_); limits != submission_.heeded) {
+    heed_limits(submission_, limits);
+    print_line(fmt::format("the limits are now a core of {}, and {}",
+                           counted(submission_.core, "node"),
+                           counted(submission_.extras, "extra")));
+    look_within(0);
+    write_submission(job_, submission_);
+  }
+  if (!has_seen_step_ || submission_.extras == 0) return;
+  wire::JobSummary summary = last_summary(job_);
+  if (summary.term() <= submission_.term_at_opening) summary.Clear();  // An earlier core's.
+  if (!may_grow_ && has_timed_core(summary)) {
+    may_grow_ = true;
+    look_within(0);
+  }
+  if (!note_speeds(submission_, summary, unix_seconds())) return;
+  print_line(
+      fmt::format("growing from {}. So the job keeps {}; `bellows limit {} --keep-extras` "
+                  "would keep all",
+                  grow_text(summary.speeds().vain_grow()),
+                  counted(submission_.after_vain_grow.extras, "extra"), job_.name));
+  look_within(0);
+  write_submission(job_, submission_);
+}
+
+/// A job whose summary cannot be written must grow all the same.
+bool Leader::has_timed_core(const wire::JobSummary& summary) const {
+  constexpr std::uint64_t kAmpleSteps = 20;
+  return submission_.keeps_extras || summary.speeds().is_settled() || summary.extras() > 0 ||
+         (steps_heard_ > kAmpleSteps && steady_seconds() > waiting_since_ + kUsualGap);
 }
 
 void Leader::hear(const wire::Event& event) {
@@ -181,6 +237,8 @@ void Leader::hear(const wire::Event& event) {
   }
   const std::string& kind = event.event();
   if (kind == "step" && !std::exchange(has_seen_step_, true)) look_within(0);
+  if (kind == "step") ++steps_heard_;
+  if (kind == "receipt") taken_.push_back(event.node());
   attendance_.hear(event, steady_seconds());
   if (kind == "joined") look_within(kSettling);  // It may have been preempted already.
   if (kind == "released" || kind == "lost") {
@@ -207,13 +265,17 @@ void Leader::review(const std::vector<Request>& requests) {
   }
   if (steady_seconds() >= renew_at_) return;
   or_warn([&] { pass_on_preemptions(requests); });
+  or_warn([&] {
+    if (shed_surplus(submission_, requests, [this] { return coordinator_.glance(); }))
+      look_within(kSettling);
+  });
   if (steady_seconds() < settled_at_) return look_within(settled_at_ - steady_seconds());
   if (std::ranges::any_of(requests, &Request::is_preempted)) look_within(kSettling);
   if (has_waited_in_vain()) return give_core_back(job_, requests, "nodes-*.log");
   or_warn([&] { replace_core(requests); });
   or_warn([&] { drop_idle_machines(requests); });
   // Sooner, extras would only wait for the core, and leave the job to start on nodes that may go.
-  if (has_seen_step_) top_up_extras(job_, submission_, requests);
+  if (may_grow_) top_up_extras(job_, submission_, requests);
 }
 
 /// If all of it is gone, that may be the user's `scancel`, which its scripts are about to notice.
@@ -372,6 +434,7 @@ void Leader::ask_for_replacement() {
   insist(kPatienceWithSlurm, [&] {
     if (const auto last = job_.final_status()) return clear_up(job_, *last);
     if (!is_wanted(job_) || (steady_seconds() > hands_over_at && goes_on_elsewhere())) return;
+    if (submission_.core_taken > 0 && !goes_on_elsewhere()) submission_.core_taken = 0;
     if (is_gate_open(job_)) return top_up_core(job_, submission_, other_requests(job_));
     ask_for_next_core(job_, submission_);
   });

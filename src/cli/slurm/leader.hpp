@@ -16,6 +16,7 @@
 #include "cli/slurm/queue.hpp"
 #include "cli/slurm/submission.hpp"
 #include "store/history/history_reader.hpp"
+#include "wire/summary.pb.h"
 
 namespace bellows::cli::slurm {
 
@@ -56,6 +57,9 @@ class Leader {
   void keep_house();
   bool is_in_touch();
   void hear(const wire::Event& event);
+  void note_taken_nodes();
+  void review_wants();
+  bool has_timed_core(const wire::JobSummary& summary) const;
   void review(const std::vector<Request>& requests);
   void replace_core(const std::vector<Request>& requests);
   std::uint64_t newest_term() const;
@@ -86,6 +90,10 @@ class Leader {
   Seconds next_suspension_ = 0;
   Seconds next_request_ = 0;  ///< For the next core.
   Seconds next_probe_ = 0;
+  Seconds next_wants_review_ = 0;
+  std::vector<std::string> taken_;  ///< Nodes released by hand, and not yet in the submission.
+  std::uint64_t steps_heard_ = 0;
+  bool may_grow_ = false;  ///< It is known how fast the job is without extras, or need not be.
   std::optional<Seconds> out_of_touch_since_;
   std::optional<Seconds> silent_since_;  ///< No coordinator has answered since then.
   std::string relief_;                   ///< The request that was made for that silence.

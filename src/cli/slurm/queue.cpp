@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdio>
 #include <cstring>
+#include <map>
 #include <ranges>
 #include <set>
 #include <sstream>
@@ -80,7 +81,9 @@ Words ask(Words command, bool (*is_harmless)(const std::string&) = nullptr) {
   leave_deleted_folder();
   const std::string name = command.front();
   command.front() = find_program(name);
-  const std::string line = shell_line(without_inherited_settings()) + shell_line(command) + " 2>&1";
+  // With exec, so that a command which hangs holds none of this process's streams open.
+  const std::string line =
+      "exec" + shell_line(without_inherited_settings()) + shell_line(command) + " 2>&1";
   FILE* const pipe = popen(line.c_str(), "re");
   if (pipe == nullptr) throw Error("cannot run {}: {}", name, std::strerror(errno));
   std::stringstream output;
@@ -373,6 +376,27 @@ std::vector<Request> list_requests(const Job& job) {
   std::vector<Request> requests = list_all_requests(job);
   std::erase_if(requests, [](const Request& one) { return one.life != Request::Life::kAlive; });
   return requests;
+}
+
+std::vector<QueuedJob> list_everyones_jobs() {
+  const Job nameless{.path = "/"};
+  std::map<std::pair<std::string, std::string>, bool> runs;
+  for (const std::string& line :
+       ask({"squeue", "--all", "--noheader", "--Format=UserName: ,StateCompact: ,WorkDir:"})) {
+    std::istringstream fields(line);
+    std::string user;
+    std::string state;
+    std::string directory;
+    std::getline(fields >> user >> state >> std::ws, directory);
+    for (const char* role : {"core", "extra"}) {
+      const std::string ending = signed_directory(nameless, role);
+      if (!directory.ends_with(ending) || state == "CG") continue;
+      runs[{directory.substr(0, directory.size() - ending.size()), user}] |= state != "PD";
+    }
+  }
+  std::vector<QueuedJob> jobs;
+  for (const auto& [job, is_running] : runs) jobs.push_back({job.first, job.second, is_running});
+  return jobs;
 }
 
 bool has_machine(const std::string& allocation, const std::string& machine) {

@@ -19,6 +19,15 @@ std::vector<Request> list_requests(const Job& job);
 /// With those that are ending, or have ended so lately that Slurm remembers them.
 std::vector<Request> list_all_requests(const Job& job);
 
+struct QueuedJob {
+  std::string folder;
+  std::string user;
+  bool runs = false;  ///< Some request of it does.
+};
+
+/// The jobs of all users that have requests in the queue, as far as Slurm lets the caller see.
+std::vector<QueuedJob> list_everyones_jobs();
+
 /// An allocation of several machines loses one that fails.
 bool has_machine(const std::string& allocation, const std::string& machine);
 

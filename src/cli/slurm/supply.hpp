@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/types.hpp"
@@ -23,6 +25,11 @@ bool is_under_preemption(const std::vector<Request>& requests);
 
 void top_up_extras(const Job& job, const Submission& submission,
                    const std::vector<Request>& requests);
+
+/// Withdraws the requests that are more than the job wants, and has the nodes of those that run
+/// drain. Returns whether there were any.
+bool shed_surplus(const Submission& submission, const std::vector<Request>& requests,
+                  const std::function<std::optional<wire::JobStatus>()>& glance);
 
 /// Slurm signals only the steps that there are when it preempts, so a node that started later has
 /// not been told. To one that has, a second signal is nothing.

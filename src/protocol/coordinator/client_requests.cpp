@@ -107,6 +107,8 @@ void ClientRequests::receive(const wire::Peer& from, const wire::Request& reques
   const auto id = request.id();
   if (request.has_release()) {
     reply_when_published(from, id, parts_.demands.request(id, request.release()));
+  } else if (request.has_dry_run()) {
+    reply(from, id, parts_.demands.dry_run(request.dry_run()));
   } else if (request.has_suspend()) {
     state_.changes.hold();
     state_.suspend(wire::requested_suspension());

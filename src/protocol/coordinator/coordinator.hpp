@@ -19,6 +19,7 @@
 #include "protocol/coordinator/state/briefing.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/coordinator/stepper.hpp"
+#include "protocol/coordinator/summary.hpp"
 #include "protocol/coordinator/writing/checkpointer.hpp"
 #include "protocol/core/contacts.hpp"
 #include "protocol/member/broadcast.hpp"
@@ -55,6 +56,9 @@ class Coordinator {
   const ChapterStore& chapters() const { return state_.chapters; }
   const Catalog& catalog() const { return state_.catalog; }
   const wire::PhaseTimes& phase_times() const { return state_.phase_times; }
+  const Speeds& speeds() const { return state_.speeds; }
+  /// Null until this term's record has been published.
+  auto summary() const { return has_published_ ? prepare_summary(state_, survey_) : nullptr; }
   /// It has been deposed, or has handed over.
   bool is_over() const;
   /// Otherwise the far side of a partition may have taken the job over.

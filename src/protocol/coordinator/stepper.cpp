@@ -244,6 +244,9 @@ void Stepper::count_supersteps(const wire::StepTally& tally) {
   Seconds began_at = counted_until_.value_or(order.cursor().issued_at());
   const Seconds mean_s = (state_.context.job_time() - began_at) / steps_in(order);
   Seconds busy_left_s = tally.busy_sum_s() * steps_in(order);
+  const auto& members = state_.draft().members();
+  const bool is_calm = is_at_rest() && std::ranges::none_of(members, &wire::Member::has_deadline);
+  const double busiest_share = tally.busy_sum_s() > 0 ? tally.busy_max_s() / tally.busy_sum_s() : 0;
   int nth = 0;
   for_each_cursor(order, [&](const wire::Cursor& cursor) {
     const bool is_last = nth == tally.earlier_size();
@@ -253,6 +256,11 @@ void Stepper::count_supersteps(const wire::StepTally& tally) {
                                                     : tally.earlier(nth).ended_at());
     const Seconds busy_s = is_last ? std::max(0.0, busy_left_s) : tally.earlier(nth).busy_sum_s();
     count_superstep(state_.phase_times, cursor.phase(), ended_at - began_at, busy_s / nodes);
+    if (is_calm && !cursor.is_debut()) {  // A phase's first run is checked, at length.
+      state_.speeds.count(
+          members.size(), cursor.phase(),
+          {1, ended_at - began_at, busy_s / members.size(), busy_s * busiest_share});
+    }
     began_at = ended_at;
     busy_left_s -= busy_s;
     ++nth;

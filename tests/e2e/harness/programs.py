@@ -6,6 +6,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("BELLOWS_BIN", ROOT / "build" / "bin")).resolve()
 
+# The jobs of tests stay off the user's own board.
+os.environ["BELLOWS_BOARD"] = ""
+
 
 def program(name, *args):
     """The command line of a built program."""

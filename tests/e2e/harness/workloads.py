@@ -23,6 +23,7 @@ HEAT = Workload("heat 250 {steps}")
 CONVERGE = Workload("converge 30 {steps} 0")
 BALLAST = Workload("ballast --size 64 --steps {steps}")
 GAUNTLET = Workload("gauntlet --steps {steps}")
+TWO_TILES = "40,40,12"  # A --tile for the gauntlet, which then gains nothing from a third node.
 
 
 def put_end_near(job, workload):

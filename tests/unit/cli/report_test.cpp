@@ -61,9 +61,18 @@ TEST_F(Story, AGrowLosesTheTimeThatNewcomersWait) {
   for (int i = 0; i < 3; ++i) step(2, 4);
   const Balance balance = accounts.balance();
   EXPECT_DOUBLE_EQ(balance.lost_to_resizes, 4 * 4.5 - 8);
-  EXPECT_DOUBLE_EQ(balance.gained, 2 * 10.5);
+  EXPECT_DOUBLE_EQ(balance.added, 2 * 10.5);
+  EXPECT_DOUBLE_EQ(balance.gained, 2 * 3 * (4 - 2));
   EXPECT_DOUBLE_EQ(balance.computing, 6 * 8);
   EXPECT_DOUBLE_EQ(balance.overhead, 2);
+}
+
+TEST_F(Story, AGrowThatSlowsTheJobIsALoss) {
+  tell("joined", "c");
+  tell("joined", "d");
+  for (int i = 0; i < 3; ++i) step(5, 4);
+  EXPECT_DOUBLE_EQ(accounts.balance().added, 2 * 15);
+  EXPECT_DOUBLE_EQ(accounts.balance().gained, -2 * 3 * (5 - 4));
 }
 
 TEST_F(Story, ALossCostsTheRecoveryAndTheReplay) {

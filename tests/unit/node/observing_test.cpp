@@ -69,7 +69,7 @@ TEST(Metrics, PassPromtool) {
   gauges.sent.set_seed_bytes(99);
   wire::PhaseStatus phase;
   phase.set_name(R"(a "quoted" \ name)");
-  metrics.update(gauges, {phase}, store::Shelf(store::posix_disk(folder.path()), 1000));
+  metrics.update(gauges, {phase}, {}, store::Shelf(store::posix_disk(folder.path()), 1000));
   ASSERT_TRUE(metrics.flush());
 
   std::ostringstream text;

@@ -39,11 +39,15 @@ function showBalance() {
   const hours = (seconds) => (seconds < 0.01 ? "0" : brief(seconds / 3600));
   showCards("hours", [
     ["Held", hours(balance.held)],
-    ["Gained by growing", hours(balance.gained)],
+    ["Added by growing", hours(balance.added)],
+    balance.gained < 0 ? ["Lost by growing", hours(-balance.gained)] : ["Gained by growing", hours(balance.gained)],
     ["Given back", hours(balance.givenBack)],
     ["Lost to resizes", hours(balance.lostToResizes)],
     ["Lost to faults", hours(balance.lostToFaults)],
   ]);
+  const { efficiency, lastGrow } = data.job;
+  byId("efficiency").textContent =
+    (efficiency && `As last measured, ${efficiency}.`) + (lastGrow && ` The last grow, from ${lastGrow.replace(" nodes ", " nodes, ")}.`);
   const shares = [
     ["supersteps", "#2b7bba", balance.computing],
     ["resizes", MARKS.shrink, balance.lostToResizes],

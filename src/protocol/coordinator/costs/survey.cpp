@@ -255,20 +255,18 @@ plan::Pulse Survey::pulse() const {
       .can_repair = order.kept().is_met() && order.kept().layout() == order.cursor().layout()};
 }
 
-bool Survey::has_room_for_saves() const {
-  std::uint64_t memory = 0;
-  std::uint64_t scratch = 0;
-  std::uint64_t copies = 0;
-  for (const auto& member : state_.draft().members()) {
-    if (member.has_deadline()) continue;
-    if (!member.info().has_scratch_bytes()) return true;
-    memory += member.info().memory_bytes();
-    scratch += member.info().scratch_bytes();
-    copies = std::min<std::uint64_t>(copies + 1, 2);
-  }
+SaveRoom Survey::save_room() const {
   const auto sum = [](const auto& bytes) { return std::reduce(bytes.begin(), bytes.end()); };
-  const auto spare = memory - std::min(memory, memory_for(sum(live_bytes_)));
-  return !state_.are_saves_on() || spare + scratch >= copies * sum(bytes_);
+  SaveRoom room{.live_bytes = sum(live_bytes_),
+                .save_bytes = state_.are_saves_on() ? sum(bytes_) : 0};
+  for (const auto& member : state_.draft().members()) {
+    const auto& info = member.info();
+    room.nodes.push_back(
+        {info.memory_bytes(),
+         info.has_scratch_bytes() ? std::optional(info.scratch_bytes()) : std::nullopt,
+         member.has_deadline()});
+  }
+  return room;
 }
 
 bool Survey::is_informed() const {

@@ -8,6 +8,7 @@
 #include "plan/planner.hpp"
 #include "protocol/coordinator/costs/bottleneck.hpp"
 #include "protocol/coordinator/costs/prices.hpp"
+#include "protocol/coordinator/costs/save_room.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
 
 namespace bellows::protocol {
@@ -65,8 +66,8 @@ class Survey {
   std::uint64_t list_bytes() const;  ///< Of the whole job.
   double link_bytes_per_s() const;
   plan::Pulse pulse() const;
-  /// Whether the nodes that stay can hold both copies of one save, beside the live tiles.
-  bool has_room_for_saves() const;
+  /// Its nodes are those of situation().
+  SaveRoom save_room() const;
 
  private:
   void take_census();

@@ -1,4 +1,5 @@
 #include "protocol/coordinator/release/deadline.hpp"
+#include "protocol/coordinator/release/outlook.hpp"
 
 #include <fmt/core.h>
 
@@ -30,12 +31,7 @@ const wire::Member* first_due(const wire::Record& record, bool must_all_wait = f
 }  // namespace
 
 std::optional<Seconds> Deadline::time_to_drain() const {
-  auto problem = survey_.situation().problem;
-  if (!plan::fits(problem)) return std::nullopt;
-  if (problem.owners.empty()) return 0;
-  // The tiles of lost nodes will be somewhere by then.
-  std::ranges::replace(problem.owners, plan::kNobody, 0);
-  return plan::estimate_release(problem, survey_.pulse()).released;
+  return Outlook(state_, survey_).time_to_drain();
 }
 
 /// For the queue, which begins from where the drain under way will leave the job.
@@ -63,23 +59,11 @@ void Deadline::estimate(wire::Reply& reply, Seconds within, Seconds spent, bool 
     return member != nullptr && member->working();
   };
   if (std::ranges::none_of(reply.ids(), is_working)) return;
-  auto drain = time_to_drain();
+  const Outlook outlook(state_, survey_);
+  auto drain = outlook.time_to_drain();
   if (drain && is_queued) drain = std::max(*drain, time_in_its_turn());
-  reply.set_estimate_s(drain.value_or(2 * state_.order().step_s()));
-  if (!drain) {
-    reply.set_warning("the job does not fit on what remains, so it will checkpoint and suspend");
-  } else if (!survey_.has_room_for_saves()) {
-    reply.set_warning(
-        "the nodes that remain have too little memory and --scratch for a save, so saves will "
-        "fail; release fewer, or suspend the job");
-  } else if (spent + *drain > within) {
-    reply.set_warning(
-        fmt::format("the deadline of {:g} s cannot be met safely: the estimate is {:.1f} s. The "
-                    "job will hurry, write its last save to disk, and let go of the nodes as soon "
-                    "as that is safe",
-                    within, *drain));
-    if (is_new) warned_of_.insert(reply.ids().begin(), reply.ids().end());
-  }
+  if (outlook.tell(reply, drain, within, spent) && is_new)
+    warned_of_.insert(reply.ids().begin(), reply.ids().end());
   if (is_new && !reply.warning().empty()) state_.event_log.warn(reply.warning());
 }
 

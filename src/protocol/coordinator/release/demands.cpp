@@ -1,4 +1,5 @@
 #include "protocol/coordinator/release/demands.hpp"
+#include "protocol/coordinator/release/outlook.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -56,6 +57,19 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
   const bool waits =
       std::ranges::any_of(receipt.ids(), is_queued) && can_wait_until(receipt.at() + within);
   deadline_.estimate(reply, within, is_new ? now - receipt.at() : 0, is_new, waits);
+  return reply;
+}
+
+wire::Reply Demands::dry_run(const wire::Request::Release& release) const {
+  wire::Reply reply;
+  try {
+    const wire::Receipt receipt = choose(release);
+    *reply.mutable_names() = receipt.names();
+    *reply.mutable_ids() = receipt.ids();
+    forecast_release(state_, survey_, release.within_s(), reply);
+  } catch (const Error& error) {
+    reply.set_error(error.what());
+  }
   return reply;
 }
 

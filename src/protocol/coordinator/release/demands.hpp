@@ -22,6 +22,9 @@ class Demands {
   /// The reply holds only once the draft has been published.
   wire::Reply request(std::uint64_t id, const wire::Request::Release& release);
 
+  /// What request() would answer, with a forecast. It changes nothing.
+  wire::Reply dry_run(const wire::Request::Release& release) const;
+
   /// Takes up the requests that the history knows of, in case the ledger has forgotten them.
   void recall(const std::vector<wire::Event>& events);
 

@@ -42,7 +42,7 @@ void Triage::review_chores() {
   // Reports come one by one, both when a fault of the site begins and when it ends.
   if (std::exchange(failing_, failing) != failing) failing_since_ = state_.context.now();
   if (failing.empty() || !state_.context.due(failing_since_ + tuning::kLasting)) return;
-  const bool are_few = failing.size() <= witnesses && survey_.has_room_for_saves();
+  const bool are_few = failing.size() <= witnesses && survey_.save_room().suffices();
   for (const NodeId node : failing) {
     const auto& report = state_.report_of(node);
     // No tile moves in a job that is ending.

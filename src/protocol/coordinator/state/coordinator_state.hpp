@@ -11,6 +11,7 @@
 #include "protocol/coordinator/record/stage.hpp"
 #include "protocol/coordinator/state/chapter_store.hpp"
 #include "protocol/coordinator/state/safekeeping.hpp"
+#include "protocol/coordinator/state/speeds.hpp"
 #include "protocol/coordinator/state/tempo.hpp"
 #include "protocol/copies/catalog.hpp"
 #include "protocol/copies/goal.hpp"
@@ -71,6 +72,7 @@ class CoordinatorState {
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
   wire::PhaseTimes phase_times;
+  Speeds speeds;
   /// What the recovery found when it last took stock.
   struct Stock {
     std::uint64_t era = 0;
