@@ -32,7 +32,7 @@ Sites need `numactl`, containers and profilers around each node. Some of these f
 
 The tool no longer starts with SIGTERM ignored, which [hung its monitors](bugs/a-scripts-monitor-ignores-sigterm.md). It may die of the scheduler's signal, since the outer side waits for the inner one and not for the tool. A tool that kills its child as it dies, as `bwrap --die-with-parent` does, turns that drain into a crash.
 
-**Not tried:** Docker and Apptainer themselves. The tests use shells, pipes, `timeout` and `taskset`.
+**Not tried:** Docker and Apptainer themselves. The tests use shells, pipes, `timeout`, `taskset` and a namespace of process ids. `perf stat`, `perf record`, `time` and `strace -f` each ran a job once, by hand.
 
 ## One environment
 
@@ -70,7 +70,12 @@ Other processes end by `_Exit`, since a destructor that writes a summary is code
 
 **Alone, there is no new process.** A restart would read a piped deck twice, double a long `main()`, and kill a notebook or a test runner that calls `run()`.
 
-**Cost.** Every job runs `main()` once more at its end, even if nothing follows `run()`. Nobody can know that beforehand.
+**Cost.** Every job runs `main()` once more at its end, even if nothing follows `run()`. Nobody can know that beforehand. These are the seconds from the event `finished` to the exit of `run`, on one node, in five alternate runs on a machine with a load of 70:
+
+| Program | e699a4ad | With a closing process |
+|---|---|---|
+| `heat` | 0.11 to 0.14 | 0.16 to 0.32 |
+| `heat.py` | 0.12 to 0.18 | 0.48 to 0.56 |
 
 ## What became of the tests
 

@@ -14,6 +14,8 @@ Found by an independent tester who gave notice as PBS, Kubernetes and spot machi
 
 **Fix.** All three signals mean notice to every process. `run` and the batch scripts pass it on to their nodes. `run` also asks for a suspension if the ledger is its own, and keeps that ledger alive meanwhile. `bellows ledger` stays while all nodes are leaving, and for 5 s otherwise.
 
+On the tester's job, `run` now exits 0.3 s after the signal, with a checkpoint two supersteps beyond the save.
+
 **Why both notice and a suspension.** A suspension alone has no deadline, so it would wait up to 30 s for an iteration to end. Notice alone would leave nodes on other machines with no ledger.
 
 **Tests.** `tests/e2e/test_orderly_stops.py`.
