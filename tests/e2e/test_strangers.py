@@ -149,7 +149,7 @@ def test_a_scratch_folder_that_was_cleaned_away_is_not_used_again_by_name(public
     job.node("a", scratch=scratch, memory="40M")
     job.node("b")
     wait_until(lambda: list(scratch.glob("*/spill/*")), "a copy to spill")
-    (folder,) = scratch.iterdir()
+    (folder,) = scratch.glob("bellows-scratch-*")
     job.nodes["a"].signal(signal.SIGSTOP)
     wait_until(lambda: shutil.rmtree(folder, True) or not folder.exists(), "the folder to go")
     folder.mkdir(0o777)  # As a stranger would.
