@@ -6,17 +6,6 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 The most harmful come first. Each has a test that is expected to fail, unless its line says otherwise.
 
-### A wrong answer can go unnoticed
-
-For a result that matters, run a small case in check mode. Then run the real one twice, on different machines, and compare the digests.
-
-- [A rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md) can be missed.
-
-### Work or records can be lost
-
-At worst the job goes back to its last checkpoint, so keep checkpoints on.
-
-
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
@@ -114,10 +103,11 @@ Nothing that was reported is lost, but a crash then has more to compute again.
 
 ## Closed as limits
 
-No runtime can see or prevent these. Each page has the argument, and [the manual](../../docs/limits.md) states the limit.
+No runtime can see or prevent these at a bearable cost. Each page has the argument, and [the manual](../../docs/limits.md) states the limit.
 
 - [A processor that errs once](passing-fault-that-nothing-is-compared-with.md), or [where no audit looks](wrong-node-that-no-audit-meets.md), gives a wrong answer.
 - [A rare read deeper than the halo](a-rare-read-beyond-the-halo.md) lands on another cell. One of a corner is stopped, or right.
+- [A rare write to a field that is only read](a-kernel-wrote-a-field-that-it-only-reads.md) can be missed where no protection key covers it.
 - [Cells of a half-written HDF5 chunk are loaded as zeros](cells-that-were-never-written.md).
 - [Events are lost if neither disk nor ledger takes them, and their nodes die](events-that-nothing-can-store-are-lost.md).
 

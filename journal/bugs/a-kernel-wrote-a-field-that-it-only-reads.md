@@ -9,13 +9,28 @@ And no save reuses a copy unseen: the owner first compares it with the live fiel
 
 A halo is in no save, so one that has outlived a superstep is hashed after every kernel that reads it.
 
-**What remains.** A rare write to a field that a phase changes again before the next save is left to the samples. Every node makes that write alike, so it changes the answer only if a save or a move falls between the field's two changes.
-The cells have no other copy then, and their pages are shared with the halo, so seeing it takes a hash of all inputs before and after every kernel.
-That was tried on a 7-point stencil of 128³ cells: it took 15 to 28% longer, which every correct program would pay. Check mode does it on request.
+That left a write to a field which a phase changes again before the next save. Every node makes it alike. But it reaches no neighbour's halo, whereas a restore fills the halos anew, so the answer depends on the faults.
 
-**Test.** `SpotChecks.CatchAWriteToWhatIsOnlyRead...`, and `rare-write` and `rare-halo-write` in `tests/e2e/test_slips.py`. `test_check_mode_finds_a_stray_access_in_a_single_superstep` has the write between two changes.
+**Second fix: protection keys.** A field that has a halo, and that some phase only reads, gets a key, and the pool keeps each key's buffers on pages of their own. Around each real call the thread forbids itself to write to the phase's inputs, by one instruction.
+At the first write, the handler hashes the cells and lets the write through. If the hash differs when the kernel returns, the job stops, and names the field.
 
-**Cost.** Each save reads and hashes the unchanged fields once, off the compute threads. That was not timed apart; it is one pass over memory, where a changed field is copied, hashed and sent.
+| Option | Cost | Outcome |
+|---|---|---|
+| Hash all inputs before and after each kernel | 15 to 28% for a 7-point stencil of 128³ cells | Check mode does it on request |
+| `mprotect` around each kernel | Kestrel took 1.9 times as long | No |
+| A const pointer from `bellows_read` | Every C kernel breaks | It stops neither a cast nor Fortran |
+| Copy a pinned field before any kernel reads it, and hash the faces | A save would stall for all of Kestrel's fields at once | Reasoned, not built |
+| Keys, with a write as an error | 65 ns a call | It stops correct programs. gfortran copies a section of an array back after a call without `intent(in)`: a test of that crashed on a read-only page |
+| Keys, with a hash at the first write | The same, and 2 µs and two hashes for a call that does write | Taken |
+| Keys for fields without a halo too | Such a field goes live in the buffer in which it arrived, so each move and restore would copy it again. That is most of Kestrel's state | Reasoned, not built |
+
+**Cost of the keys.** In a profile of Kestrel with 256 MiB, none of 38,000 samples fell in their code, and in one of `elastic`, whose fields nearly all have keys, 0.06% did. Separate pages could cost in other ways, so both ran five times with keys and without, in turns.
+Kestrel took 7.3 to 9.1 s against 7.0 to 9.2 s, and `elastic` 1.55 to 1.77 s against 1.58 to 1.77 s. The machine was far too busy to show 1%. Only Kestrel's two wavefields have a key, and their buffers had slabs of their own before, by their size.
+
+**Cost of the first fix.** Each save reads and hashes the unchanged fields once, off the compute threads. That was not timed apart; it is one pass over memory, where a changed field is copied, hashed and sent.
 Hashing a constant field's halo added about 1% to that stencil, in tiles of 32³ cells, which is less than the runs differed.
 
-**Still open,** and `test_a_stray_write_in_a_single_superstep_stops_a_job` is expected to fail. The manual warns of it in [line 2 of the contract](../../docs/limits.md#2-a-kernel-keeps-to-its-declared-cells-keeps-no-state-and-leaves-no-stray-bytes-in-padding). Protecting the input's pages around each kernel made Kestrel 1.9 times as slow. A const pointer from `bellows_read` needs a second type of view, which breaks every C kernel, and stops neither a cast nor Fortran.
+**The rest is closed as a limit:** [line 2 of the contract](../../docs/limits.md#2-a-kernel-keeps-to-its-declared-cells-keeps-no-state-and-leaves-no-stray-bytes-in-padding). Keys need an x86 processor that has them, and Bellows takes twelve.
+Fields that swap share one, so it is off while a phase changes either. In a field without a halo, a stray write changes the answer only if it falls between a save's pin and its copy, and that save is then used.
+
+**Tests.** `SpotChecks.CatchAWriteToWhatIsOnlyRead...`; in `tests/e2e/test_slips.py`, `rare-write`, `rare-halo-write`, `test_a_write_to_an_input_between_two_changes_stops_the_job` and `test_a_write_that_changes_no_input_does_no_harm`.

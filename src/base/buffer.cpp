@@ -30,28 +30,33 @@ Buffer& Buffer::operator=(Buffer other) noexcept {
 Buffer::~Buffer() {
   if (block_ == nullptr || block_->holders.fetch_sub(1, std::memory_order_acq_rel) > 1) return;
   const std::unique_ptr<Block> block(block_);
-  buffer_pool().give_back(block->data, block->size);
+  buffer_pool().give_back(block->data, block->size, block->key);
 }
 // NOLINTEND(clang-analyzer-cplusplus.NewDelete)
 
-Buffer Buffer::dirty(std::size_t size) {
+Buffer Buffer::dirty(std::size_t size, ProtectionKey key) {
   Buffer buffer;
-  const auto spare = std::find_if(spares.rbegin(), spares.rend(),
-                                  [=](const Buffer& other) { return other.size() == size; });
+  const auto spare = std::find_if(spares.rbegin(), spares.rend(), [=](const Buffer& other) {
+    return other.size() == size && other.block_->key == key;
+  });
   if (spare != spares.rend()) {
     buffer = std::move(*spare);
     spares.erase(std::next(spare).base());
     return buffer;
   }
   auto block = std::make_unique<Block>();
-  block->data = buffer_pool().take(size);
+  block->data = buffer_pool().take(size, key);
+  block->key = key;
   block->size = size;
   buffer.block_ = block.release();
   return buffer;
 }
 
 Buffer Buffer::in_turn(std::size_t size) {
-  if (std::ranges::count(spares, size, &Buffer::size) > 0) return dirty(size);
+  const auto fits = [=](const Buffer& spare) {
+    return spare.size() == size && spare.block_->key == 0;
+  };
+  if (std::ranges::any_of(spares, fits)) return dirty(size);
   auto block = std::make_unique<Block>();
   block->data = buffer_pool().take_in_turn(size);
   block->size = size;
@@ -60,8 +65,8 @@ Buffer Buffer::in_turn(std::size_t size) {
   return buffer;
 }
 
-Buffer Buffer::zeroed(std::size_t size) {
-  Buffer buffer = dirty(size);
+Buffer Buffer::zeroed(std::size_t size, ProtectionKey key) {
+  Buffer buffer = dirty(size, key);
   std::memset(buffer.data(), 0, size);
   return buffer;
 }

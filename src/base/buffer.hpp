@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/protection_keys.hpp"
+
 namespace bellows {
 
 /// Memory for the cells of one field of one tile, be that live, saved, or on its way between nodes.
@@ -24,10 +26,10 @@ class Buffer {
 
   /// Holds anything. It is the last buffer of this size that the thread recycled, if there is one:
   /// that is the previous tile's old values, so it is likely still in the cache.
-  static Buffer dirty(std::size_t size);
+  static Buffer dirty(std::size_t size, ProtectionKey key = 0);
   /// The same, for a copy that is soon dropped. It may block: see BufferPool::take_in_turn.
   static Buffer in_turn(std::size_t size);
-  static Buffer zeroed(std::size_t size);
+  static Buffer zeroed(std::size_t size, ProtectionKey key = 0);
   static Buffer copy_of(std::string_view bytes);
 
   /// Keeps the memory for this thread's next buffer, unless it has another holder.
@@ -49,6 +51,7 @@ class Buffer {
     std::byte* data = nullptr;
     std::size_t size = 0;
     std::atomic<int> holders = 1;
+    ProtectionKey key = 0;
   };
 
   Block* block_ = nullptr;

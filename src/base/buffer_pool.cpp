@@ -40,9 +40,12 @@ std::size_t gap_to(const std::byte* address, std::size_t unit) {
 
 /// Fields are often a power of two long. Laid end to end, the same cell of each would then compete
 /// for one place in the cache.
+std::size_t stagger_of(std::size_t size) {
+  return 5 * kCacheLine + (size >= (256 << 10) ? 4096 : 0);
+}
+
 std::size_t stride_of(std::size_t size) {
-  const std::size_t stagger = 5 * kCacheLine + (size >= (256 << 10) ? 4096 : 0);
-  return round_up(size, kCacheLine) + stagger;
+  return round_up(size, kCacheLine) + stagger_of(size);
 }
 
 std::byte* map_slab(std::size_t bytes) {
@@ -72,18 +75,18 @@ BufferPool::~BufferPool() {
   for (const auto& [start, slab] : slabs_) munmap(start, slab.bytes);
 }
 
-std::byte* BufferPool::take(std::size_t size) {
-  if (size < kLeastPooled) {
+std::byte* BufferPool::take(std::size_t size, ProtectionKey key) {
+  if (size < kLeastPooled && key == 0) {
     return static_cast<std::byte*>(::operator new(size, std::align_val_t{kCacheLine}));
   }
   std::unique_lock lock(mutex_);
-  if (!bins_.contains(size)) {
+  if (!bins_.contains({size, key})) {
     // A list has another length at every save, so the spares that it leaves would never be taken.
     lock.unlock();
     free_while([&](std::size_t spare, const Bin&) { return !kept_.contains(spare); });
     lock.lock();
   }
-  return take_pooled(size);
+  return take_pooled({size, key});
 }
 
 std::byte* BufferPool::take_in_turn(std::size_t size) {
@@ -95,7 +98,7 @@ std::byte* BufferPool::take_in_turn(std::size_t size) {
     if (came_back_.wait_for(lock, patience_) == std::cv_status::timeout)
       waits_again_at_ = Clock::now() + kPatiencesOfRest * patience_;
   }
-  return *in_turn_.insert(take_pooled(size)).first;
+  return *in_turn_.insert(take_pooled({size})).first;
 }
 
 void BufferPool::set_ceiling(std::uint64_t bytes, std::chrono::milliseconds patience) {
@@ -109,30 +112,30 @@ void BufferPool::limit_slabs(std::size_t bytes) {
   largest_slab_ = std::min(largest_slab_, bytes);
 }
 
-std::byte* BufferPool::take_pooled(std::size_t size) {
-  auto& spares = bins_[size].spares;
-  if (spares.empty()) return take_unbacked(size);
+std::byte* BufferPool::take_pooled(Kind kind) {
+  auto& spares = bins_[kind].spares;
+  if (spares.empty()) return take_unbacked(kind);
   std::byte* block = spares.back().block;
   spares.pop_back();
-  spare_bytes_ -= size;
-  used_bytes_ += size;
+  spare_bytes_ -= kind.size;
+  used_bytes_ += kind.size;
   return block;
 }
 
-std::byte* BufferPool::take_unbacked(std::size_t size) {
-  Bin& bin = bins_[size];
-  if (bin.roomy.empty()) add_slab(bin, size);
+std::byte* BufferPool::take_unbacked(Kind kind) {
+  Bin& bin = bins_[kind];
+  if (bin.roomy.empty()) add_slab(bin, kind);
   auto& unbacked = slabs_.at(bin.roomy.back()).unbacked;
   std::byte* block = unbacked.back();
   unbacked.pop_back();
   if (unbacked.empty()) bin.roomy.pop_back();
-  used_bytes_ += size;
+  used_bytes_ += kind.size;
   return block;
 }
 
 std::size_t BufferPool::missing(std::size_t size, std::size_t wanted) const {
   if (size < kLeastPooled || used_bytes_ + spare_bytes_ + size > ceiling_bytes_) return 0;
-  const auto bin = bins_.find(size);
+  const auto bin = bins_.find({size});
   return wanted - (bin == bins_.end() ? 0 : std::min(wanted, bin->second.spares.size()));
 }
 
@@ -152,7 +155,7 @@ std::size_t BufferPool::add_spare(const BlockCounts& wanted) {
   });
   if (found == wanted.end() || missing(found->first, found->second) == 0) return 0;
   const std::size_t size = found->first;
-  std::byte* block = take_unbacked(size);
+  std::byte* block = take_unbacked({size});
   lock.unlock();
   for (std::size_t at = 0; at < size; at += page_bytes()) block[at] = {};
   give_back(block, size);
@@ -162,27 +165,31 @@ std::size_t BufferPool::add_spare(const BlockCounts& wanted) {
 void BufferPool::keep(BlockCounts spares) {
   const std::lock_guard lock(mutex_);
   kept_ = std::move(spares);
-  for (auto& [size, bin] : bins_) {
+  for (auto& [kind, bin] : bins_) {
     for (Spare& spare : bin.spares) spare.since = calls_;
   }
 }
 
 /// Slabs grow with the bin, so that a small job's memory is not rounded up to huge pages.
-void BufferPool::add_slab(Bin& bin, std::size_t size) {
-  const std::size_t stride = stride_of(size);
+void BufferPool::add_slab(Bin& bin, Kind kind) {
+  const std::size_t stride = stride_of(kind.size);
+  // A tile's fields with keys lie at the same place in slabs of their own.
+  const std::size_t head = kind.key * stagger_of(kind.size);
   const std::size_t blocks =
       std::max<std::size_t>(1, std::min(bin.blocks / 2, largest_slab_ / stride));
-  Slab slab{round_up(blocks * stride, page_bytes()), blocks};
+  Slab slab{round_up(head + blocks * stride, page_bytes()), blocks};
   slab.unbacked.reserve(blocks);
   std::byte* start = map_slab(slab.bytes);
-  for (std::size_t i = blocks; i > 0; --i) slab.unbacked.push_back(start + (i - 1) * stride);
+  give_key(start, slab.bytes, kind.key);
+  for (std::size_t i = blocks; i > 0; --i) slab.unbacked.push_back(start + head + (i - 1) * stride);
   slabs_.emplace(start, std::move(slab));
   bin.roomy.push_back(start);
   bin.blocks += blocks;
 }
 
-void BufferPool::give_back(std::byte* block, std::size_t size) noexcept {
-  if (size < kLeastPooled) return ::operator delete(block, std::align_val_t{kCacheLine});
+void BufferPool::give_back(std::byte* block, std::size_t size, ProtectionKey key) noexcept {
+  if (size < kLeastPooled && key == 0)
+    return ::operator delete(block, std::align_val_t{kCacheLine});
   const std::lock_guard lock(mutex_);
   used_bytes_ -= size;
   if (size > kLargestOutOfTurn) {
@@ -190,7 +197,7 @@ void BufferPool::give_back(std::byte* block, std::size_t size) noexcept {
     came_back_.notify_all();
   }
   try {
-    bins_.at(size).spares.push_back({block, calls_});
+    bins_.at({size, key}).spares.push_back({block, calls_});
     spare_bytes_ += size;
   } catch (const std::exception&) {
     drop_pages(block, block + size);  // With no memory even to note it, only its address is lost.
@@ -218,10 +225,10 @@ template <class Wanted>
 void BufferPool::free_while(Wanted wanted) {
   std::vector<Block> blocks;
   std::unique_lock lock(mutex_);
-  for (auto& [size, bin] : bins_) {
-    for (; !bin.spares.empty() && wanted(size, bin); bin.spares.pop_front()) {
-      blocks.push_back({bin.spares.front().block, size});
-      spare_bytes_ -= size;
+  for (auto& [kind, bin] : bins_) {
+    for (; !bin.spares.empty() && wanted(kind.size, bin); bin.spares.pop_front()) {
+      blocks.push_back({bin.spares.front().block, kind.size, kind.key});
+      spare_bytes_ -= kind.size;
     }
   }
   if (blocks.empty()) return;
@@ -245,13 +252,13 @@ void BufferPool::free_while(Wanted wanted) {
 void BufferPool::note_unbacked(const Block& block, std::vector<Block>& empty_slabs) {
   const auto found = std::prev(slabs_.upper_bound(block.data));
   auto& [start, slab] = *found;
-  Bin& bin = bins_.at(block.size);
+  Bin& bin = bins_.at({block.size, block.key});
   if (slab.unbacked.empty()) bin.roomy.push_back(start);
   slab.unbacked.push_back(block.data);
   if (slab.unbacked.size() < slab.blocks) return;
   std::erase(bin.roomy, start);
   bin.blocks -= slab.blocks;
-  if (bin.blocks == 0) bins_.erase(block.size);
+  if (bin.blocks == 0) bins_.erase({block.size, block.key});
   empty_slabs.push_back({start, slab.bytes});
   slabs_.erase(found);
 }

@@ -10,6 +10,8 @@
 #include <set>
 #include <vector>
 
+#include "base/protection_keys.hpp"
+
 namespace bellows {
 
 /// How many blocks of each size.
@@ -27,7 +29,8 @@ class BufferPool {
   ~BufferPool();
 
   /// Aligned to a cache line. It touches no page, so it is quick. Throws std::bad_alloc.
-  std::byte* take(std::size_t size);
+  /// A block with a key shares its pages only with others of that key.
+  std::byte* take(std::size_t size, ProtectionKey key = 0);
   /// For a copy that is soon given back. A large one that would pass the ceiling waits until it
   /// fits, or is the only such copy. Those may be kept, or be waiting for this one: so if none
   /// comes back within the patience, nobody waits for a good while.
@@ -37,7 +40,7 @@ class BufferPool {
   /// A slab stays mapped while any of its blocks is in use. One block is never split.
   void limit_slabs(std::size_t bytes);
   /// Never blocks, so a whole save may be dropped on any thread.
-  void give_back(std::byte* block, std::size_t size) noexcept;
+  void give_back(std::byte* block, std::size_t size, ProtectionKey key = 0) noexcept;
 
   /// The bytes by which the spares fall short of these.
   std::uint64_t shortfall(const BlockCounts& wanted) const;
@@ -65,7 +68,13 @@ class BufferPool {
     std::byte* block = nullptr;
     std::uint64_t since = 0;
   };
-  /// All blocks of one size.
+  struct Kind {
+    std::size_t size = 0;
+    ProtectionKey key = 0;
+
+    auto operator<=>(const Kind&) const = default;
+  };
+  /// All blocks of one kind.
   struct Bin {
     std::deque<Spare> spares;       ///< The oldest first.
     std::vector<std::byte*> roomy;  ///< The slabs that have unbacked blocks.
@@ -74,18 +83,19 @@ class BufferPool {
   struct Block {
     std::byte* data = nullptr;
     std::size_t size = 0;
+    ProtectionKey key = 0;
   };
 
   std::size_t missing(std::size_t size, std::size_t wanted) const;
-  std::byte* take_pooled(std::size_t size);
-  std::byte* take_unbacked(std::size_t size);
-  void add_slab(Bin& bin, std::size_t size);
+  std::byte* take_pooled(Kind kind);
+  std::byte* take_unbacked(Kind kind);
+  void add_slab(Bin& bin, Kind kind);
   template <class Wanted>
   void free_while(Wanted wanted);
   void note_unbacked(const Block& block, std::vector<Block>& empty_slabs);
 
   mutable std::mutex mutex_;
-  std::map<std::size_t, Bin> bins_;
+  std::map<Kind, Bin> bins_;
   std::map<std::byte*, Slab> slabs_;
   BlockCounts kept_;
   std::uint64_t used_bytes_ = 0;

@@ -16,6 +16,7 @@
 #include "base/check.hpp"
 #include "base/explain.hpp"
 #include "base/fiber.hpp"
+#include "base/protection_keys.hpp"
 #include "grid/call.hpp"
 #include "grid/check/tripwire.hpp"
 #include "grid/float_mode.hpp"
@@ -51,6 +52,10 @@ namespace {
   for (const char* name : kTeamSizeVariables) setenv(name, "1", 1);
   grid::forbid_teams_of_threads();
   link_before_libraries();
+}
+
+[[gnu::constructor(101)]] void claim_keys_before_any_thread() {
+  claim_protection_keys();
 }
 
 std::terminate_handler usual_terminate = nullptr;

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import program, wait_until
@@ -9,6 +10,10 @@ from harness import program, wait_until
 
 def start(job, slip, steps=10**6, **options):
     job.start("abc", program("slipper", slip, steps), tile="16,16", no_balancing=True, **options)
+
+
+def has_protection_keys():
+    return " ospke " in Path("/proc/cpuinfo").read_text()
 
 
 def ending(job):
@@ -52,6 +57,17 @@ def test_a_slip_that_is_caught_in_a_shadow_stops_the_job(job):
 def test_a_slip_stops_an_undisturbed_job(job, slip, complaint):
     start(job, slip, 200, save_every=20)
     expect_stop(job, complaint)
+
+
+@pytest.mark.skipif(not has_protection_keys(), reason="the processor has no protection keys")
+def test_a_write_to_an_input_between_two_changes_stops_the_job(job):
+    start(job, "rare-write-between-changes", 120)
+    expect_stop(job, "superstep 107", "it wrote to 'kind', which its phase only reads")
+
+
+def test_a_write_that_changes_no_input_does_no_harm(job, reference):
+    start(job, "write-back", 120)
+    assert ending(job).get("digest") == reference(program("slipper", "none", 120), tile="16,16")
 
 
 @pytest.mark.parametrize("slip", ["label", "trapped"])

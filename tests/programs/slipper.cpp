@@ -31,6 +31,7 @@ int main(int argc, char** argv) {
   bellows::Program program({.extent = {32, 32}});
   const auto u = program.field<double>("u");
   const auto kind = program.field<int>("kind");
+  const auto depth = program.field<int>("depth");  // With no halo.
   const auto taps = program.tile_list<bellows::Triple>("taps");
   program.start([=](auto& tile) {
     if (tile.box().contains(3, 3)) tile.write(taps).push_back({3, 3, 0});
@@ -59,17 +60,22 @@ int main(int argc, char** argv) {
     if (slip.ends_with("trapped") && is_rare_step) {
       tile.for_each([&](Index i, Index j, Index) { out(i, j) += in(i - 1, j - 1); });
     }
-    if (slip == "rare-write" && is_rare_step) const_cast<int&>(kinds(x + 5, y + 5)) = 7;
+    if (slip == "rare-write" && is_rare_step) const_cast<int&>(tile.read(depth)(x + 5, y + 5)) = 7;
     if (slip == "rare-halo-write" && is_rare_step) const_cast<int&>(kinds(x - 1, y)) = 7;
     if (slip == "random" || (slip == "rare-random" && is_rare_step))
       out(x, y) += 1e-9 * std::rand();  // NOLINT: it is the slip.
     static std::atomic<int> calls = 0;
     if (slip == "rare-static" && is_rare_step) out(x, y) += 1e-9 * ++calls;
+    if (slip == "write-back") {  // As Fortran does with a section of an array.
+      volatile int& cell = const_cast<int&>(kinds(x, y));
+      cell = kinds(x, y);
+    }
     if (slip == "rare-write-between-changes" && is_rare_step) const_cast<int&>(kinds(x, y)) = 7;
   };
   if (slip.ends_with("trapped")) feenableexcept(FE_INVALID);
   const bellows::Halo halo{.corners = slip.starts_with("declared")};
-  const auto spread = program.phase("spread").reads({u, kind}, halo).writes(u).kernel(kernel);
+  const auto spread =
+      program.phase("spread").reads({u, kind}, halo).reads(depth).writes(u).kernel(kernel);
   const auto warm = program.phase("warm").updates(u).kernel([=](auto& tile) {
     tile.for_each([&](Index i, Index j, Index) { tile.write(u)(i, j) += 100; });
     if (slip == "rare-noise" && tile.step() == kRareStep)

@@ -135,14 +135,14 @@ void Tripwire::lay(const Wire& wire, const RawView& view) const {
 
 bool Tripwire::run(KernelContext& real) const {
   if (wires_.empty() || real.box != real.whole || is_invalid_trapped()) {
-    phase_.kernel(real);
+    inputs_.run(real);
     return false;
   }
   for (const Wire& wire : wires_) {
     if (!wire.may_gain_corners || !is_in_sweep()) lay(wire, real.read(wire.field));
   }
   if (std::fetestexcept(FE_INVALID) != 0) std::feclearexcept(FE_INVALID);
-  phase_.kernel(real);
+  inputs_.run(real);
   return std::fetestexcept(FE_INVALID) != 0;
 }
 

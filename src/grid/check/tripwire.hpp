@@ -5,6 +5,7 @@
 
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
+#include "grid/check/input_lock.hpp"
 #include "grid/tiling.hpp"
 
 namespace bellows::grid {
@@ -41,6 +42,7 @@ class Tripwire {
 
   const Definition& definition_;
   const PhaseSpec& phase_;
+  const InputLock inputs_{definition_, phase_};  ///< Within, since laying the wires writes.
   std::vector<Wire> wires_;
 };
 

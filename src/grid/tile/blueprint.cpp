@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <numeric>
 #include <utility>
 
 #include "base/check.hpp"
@@ -77,6 +78,19 @@ std::vector<Halo> margins_of(const Definition& definition, std::vector<Halo> mar
   return margins;
 }
 
+/// For each field, the first of those that swaps can bring its buffer to.
+std::vector<std::uint32_t> swap_groups(const Definition& definition) {
+  std::vector<std::uint32_t> groups(definition.fields.size());
+  std::iota(groups.begin(), groups.end(), 0);
+  for (const PhaseSpec& phase : definition.phases) {
+    for (const auto& [first, second] : phase.swaps) {
+      const auto [kept, dropped] = std::minmax({groups[first], groups[second]});
+      std::ranges::replace(groups, dropped, kept);
+    }
+  }
+  return groups;
+}
+
 Blueprint::FrameUse frame_use(const Definition& definition, const PhaseSpec& phase,
                               std::uint32_t field) {
   Blueprint::FrameUse all{field, pieces_of(definition, field).front()};
@@ -150,6 +164,39 @@ std::vector<Access> access_of(const Definition& definition, const PhaseSpec& pha
   return access;
 }
 
+std::vector<bool> inputs_of(const Definition& definition, const PhaseSpec& phase) {
+  const std::vector<std::uint32_t> groups = swap_groups(definition);
+  const std::vector<Access> access = access_of(definition, phase);
+  std::vector<bool> is_changed(groups.size());
+  for (const auto& [first, second] : phase.swaps) is_changed[groups[first]] = true;
+  for (std::size_t field = 0; field < groups.size(); ++field) {
+    if (access[field] > Access::kRead) is_changed[groups[field]] = true;
+  }
+  std::vector<bool> is_input(groups.size());
+  for (std::size_t field = 0; field < groups.size(); ++field)
+    is_input[field] = access[field] == Access::kRead && !is_changed[groups[field]];
+  return is_input;
+}
+
+std::vector<ProtectionKey> keys_of(const Definition& definition) {
+  const std::vector<std::uint32_t> groups = swap_groups(definition);
+  const std::vector<Halo> halos = halos_of(definition, definition.phases);
+  std::span<const ProtectionKey> left = protection_keys();
+  std::vector<ProtectionKey> keys(groups.size());
+  for (const PhaseSpec& phase : definition.phases) {
+    const std::vector<bool> is_input = inputs_of(definition, phase);
+    for (std::size_t field = 0; field < groups.size() && !left.empty(); ++field) {
+      const FieldSpec& spec = definition.fields[field];
+      if (!is_input[field] || halos[field].depth == 0 || spec.per_tile || spec.frames) continue;
+      if (keys[groups[field]] != 0) continue;
+      keys[groups[field]] = left.front();
+      left = left.subspan(1);
+    }
+  }
+  for (std::size_t field = 0; field < groups.size(); ++field) keys[field] = keys[groups[field]];
+  return keys;
+}
+
 std::vector<Offset> offsets_of(std::size_t dimensions, bool corners) {
   Box around;
   for (std::size_t d = 0; d < dimensions; ++d) {
@@ -203,8 +250,9 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
   const std::vector<Halo> halos = halos_of(*definition, definition->phases);
   const std::vector<Halo> margins = margins_of(*definition, halos);
   const Box largest{.upper = {tiling.thickest(0), tiling.thickest(1), tiling.thickest(2)}};
+  const std::vector<ProtectionKey> keys = keys_of(*definition);
   for (std::uint32_t id = 0; id < halos.size(); ++id) {
-    fields.push_back({halos[id], margins[id]});
+    fields.push_back({.halo = halos[id], .margin = margins[id], .key = keys[id]});
     fields.back().buffer_bytes = shape_of(id, largest).bytes();
     if (halos[id].depth > 0) halo_fields.push_back(id);
     piece_count += 1 + definition->fields[id].frames.value_or(0);

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/protection_keys.hpp"
 #include "bellows/detail/definition.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "grid/tiling.hpp"
@@ -17,6 +18,15 @@ std::vector<Halo> halos_of(const Definition& definition, std::span<const PhaseSp
 
 /// For each field, the most that `phase` declares of it. A frame is stored in place.
 std::vector<Access> access_of(const Definition& definition, const PhaseSpec& phase);
+
+/// For each field, whether `phase` reads it, and changes neither it nor any field that it ever
+/// trades buffers with.
+std::vector<bool> inputs_of(const Definition& definition, const PhaseSpec& phase);
+
+/// For each field, the protection key of its buffers, while the keys last. Only one that has a halo
+/// and is some phase's input gets one. Without a margin, a live buffer may be one that was
+/// received.
+std::vector<ProtectionKey> keys_of(const Definition& definition);
 
 /// The ways to a tile's neighbours, in an order that reversed gives the opposite ways.
 std::vector<Offset> offsets_of(std::size_t dimensions, bool corners);
@@ -53,6 +63,7 @@ struct Blueprint {
     Halo margin;
     /// The same in every tile, with room for the largest, so that tiles can trade buffers.
     std::size_t buffer_bytes = 0;
+    ProtectionKey key = 0;
   };
 
   /// What a phase does with one set of frames.

@@ -48,8 +48,9 @@ KernelRun::KernelRun(const Blueprint& blueprint, const Blueprint::PhasePlan& pla
     copies_.resize(fields.size());
     if (blueprint.definition->fields[field].per_tile) continue;
     const std::size_t bytes = blueprint.buffer_bytes(field, shapes[field]);
-    copies_[field].cells =
-        plan.access[field] == Access::kWrite ? Buffer::zeroed(bytes) : Buffer::dirty(bytes);
+    const ProtectionKey key = blueprint.fields[field].key;
+    copies_[field].cells = plan.access[field] == Access::kWrite ? Buffer::zeroed(bytes, key)
+                                                                : Buffer::dirty(bytes, key);
   }
   if (phase == nullptr) return;
   partials_.reserve(phase->reductions.size());

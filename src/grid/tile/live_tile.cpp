@@ -50,7 +50,8 @@ LiveTile::LiveTile(std::shared_ptr<const Blueprint> blueprint, TileId id)
 void LiveTile::start() {
   for (std::uint32_t field = 0; field < fields_.size(); ++field) {
     if (!has_cells(blueprint_->definition->fields[field])) continue;
-    fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shapes_[field]));
+    fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shapes_[field]),
+                                          blueprint_->fields[field].key);
   }
   KernelRun run(*blueprint_, blueprint_->start, nullptr, fields_, shapes_);
   run.box = run.whole = box_;
@@ -386,7 +387,8 @@ void LiveTile::unpack_field(std::uint32_t field, const Buffer& packed) {
   } else if (!shape.has_margin()) {
     fields_[field].cells = packed;
   } else {
-    fields_[field].cells = Buffer::zeroed(blueprint_->buffer_bytes(field, shape));
+    fields_[field].cells =
+        Buffer::zeroed(blueprint_->buffer_bytes(field, shape), blueprint_->fields[field].key);
     shape.scatter(fields_[field].cells.data(), shape.own(), packed.chars());
     fill_outside(field);
   }
