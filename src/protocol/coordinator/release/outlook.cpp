@@ -16,10 +16,7 @@ Outlook::Outlook(const CoordinatorState& state, const Survey& survey)
       pulse_(survey.pulse()),
       room_(survey.save_room()),
       coordinator_(situation_.index_of(state.context.self())),
-      time_to_suspend_(2 * state.order().step_s()) {
-  // The tiles of lost nodes will be somewhere by then.
-  std::ranges::replace(situation_.problem.owners, plan::kNobody, 0);
-}
+      time_to_suspend_(2 * state.order().step_s()) {}
 
 void Outlook::suppose_leaving_at(plan::NodeIndex index) {
   situation_.problem.nodes.at(index).leaving = true;
@@ -27,9 +24,12 @@ void Outlook::suppose_leaving_at(plan::NodeIndex index) {
 }
 
 std::optional<Seconds> Outlook::time_to_drain() const {
-  const plan::Problem& problem = situation_.problem;
+  plan::Problem problem = situation_.problem;
   if (!plan::fits(problem)) return std::nullopt;
-  return problem.owners.empty() ? 0 : plan::estimate_release(problem, pulse_).released;
+  if (problem.owners.empty()) return 0;
+  // The tiles of lost nodes will be somewhere by then.
+  std::ranges::replace(problem.owners, plan::kNobody, 0);
+  return plan::estimate_release(problem, pulse_).released;
 }
 
 bool Outlook::tell(wire::Reply& reply, std::optional<Seconds> drain, Seconds within,
