@@ -35,14 +35,14 @@ void StateGuard::begin_decision() {
   witness_.begin_decision();
 }
 
-// The witness may have been resting, so a new copy always makes the last decision.
+// The witness may have been resting, or be turned off, so a new copy always makes the last decision.
 void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
                                 bool has_drawn) {
   const std::lock_guard lock(mutex_);
   witness_.end_decision(input, iteration_of(input.trail), decision);
   const Call call{input, Reference::results_of(decision), kToSetUp + witness_.limit(),
                   witness_.iterations_start()};
-  if (has_witness_ ? !decision.phase : has_drawn) return judge(call);
+  if (!decision.phase || (has_drawn && !has_witness_)) return judge(call);
   const auto followed = has_witness_ ? witness_.ask(input) : std::nullopt;
   if (!followed || are_alike(*followed, call.results)) return;
   if (*followed != Results{}) judge(call);

@@ -117,10 +117,8 @@ std::string name_in_source(std::string name) {
     if (const std::size_t at = name.rfind(scope); at != std::string::npos)
       name.erase(0, at + scope.size());
   }
-  // GCC numbers the static variables of C's and Fortran's functions.
-  const std::size_t last = name.find_last_not_of("0123456789");
-  if (last != std::string::npos && name[last] == '.') name.erase(last);
-  return name.substr(0, name.find('['));
+  // GCC numbers the static variables of C's and Fortran's functions, and those that it links itself.
+  return name.substr(0, name.find_first_of(".["));
 }
 
 /// What the file of a module says of its variables.
