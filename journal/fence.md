@@ -61,7 +61,8 @@ A Numba function with `cache=True` is now compiled by each process, since its ca
 
 Each test of the guessing was run once more with the fence up, as far as its first start of a program, with its own arguments and files. That program was then given to `bellows run` on two nodes, and the folder was compared before and after.
 
-None of the 545 changed a file before `run()` had returned, other than one that `--unchecked` named.
+Of the 545 jobs, the fence refused 405 at `create` and stopped 29 later. The rules for inputs stopped most of 60 more, and 51 that only read or had innocent habits finished.
+None changed a file before `run()` had returned, other than one that `--unchecked` named. Eleven cases of `test_stopped_jobs` did not get as far as the count, ten of them since their fixture's program was refused.
 
 | Old tests | What holds their ground |
 |---|---|

@@ -17,7 +17,7 @@ The options below were weighed by argument and against the tests. None was timed
 | A seek for each pause of the loop | It stops a correct loop that seeks, runs a phase and reads. A replay begins at the iteration's top |
 | **A seek for each iteration, or each call of a kernel** | Chosen |
 
-Reads from a buffer reach no stand-in. So a stream's position is looked at after each call, at the cost of up to one system call for each open input. A C++ stream's buffer is found through stand-ins for `std::__basic_file`.
+Reads from a buffer reach no stand-in. So a stream's position is looked at after each call, at the cost of up to one system call for each open input. A C++ stream's buffer was found through stand-ins for `std::__basic_file`, until [the freeze](the-freeze.md) refused any use of such a stream.
 A read from the start that is followed by a rewind passes. To ask for the position before any seek, and end up elsewhere, is to read on: the first form of the rule missed `seekg(tellg())`. HDF5, NetCDF and CFITSIO may skip a seek that they do not need, and offer no position to count on, so files that they open are not followed.
 
 ## `main()` repeats the first one

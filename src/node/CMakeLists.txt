@@ -24,6 +24,3 @@ target_compile_definitions(bellows_program INTERFACE $<$<CONFIG:Debug>:BELLOWS_C
 target_link_options(bellows_program INTERFACE LINKER:--wrap=__cpu_indicator_init)
 # Every job keeps a copy of its program, and four fifths of that would be for backtraces.
 target_link_options(bellows_program INTERFACE $<INSTALL_INTERFACE:LINKER:--compress-debug-sections=zlib>)
-# See computation/file_buffers.cpp.
-target_link_options(bellows_program INTERFACE LINKER:--wrap=_ZNSt12__basic_fileIcED1Ev
-                    LINKER:--wrap=_ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei)

@@ -8,7 +8,7 @@ from test_files import alone, breach, finish, home  # noqa: F401
 
 FILE = Path("file")
 OLD = "".join(f"old{number}\n" for number in range(50)).encode()
-DETOURS = "dup-stdio dup-descriptor moved-stream thread-stdio thread-descriptor".split()
+DETOURS = "dup-stdio dup-descriptor thread-stdio thread-descriptor".split()
 
 
 def run_in_two_halves(job, command, contents, unchecked="stream"):
@@ -22,23 +22,22 @@ def run_in_two_halves(job, command, contents, unchecked="stream"):
 
 
 @pytest.mark.parametrize("where", ["loop", "kernel"])
-@pytest.mark.parametrize("means", ["stdio", "stream", "descriptor"])
+@pytest.mark.parametrize("means", ["stdio", "descriptor"])
 @pytest.mark.parametrize("seeks", ["once", "never", "told"])
 def test_to_read_on_stops_the_job(job, means, seeks, where):
     FILE.write_bytes(OLD)
-    job.create(2, program("scribe", means, FILE, seeks, where), unchecked="stream")
+    job.create(2, program("scribe", means, FILE, seeks, where))
     assert "from where it left off" in breach(job)
 
 
 @pytest.mark.parametrize(
-    "name, means, seeks",
-    [("scribe", means, "never") for means in DETOURS]
-    + [("scribe", f"thread-{means}", "once") for means in ("stdio", "descriptor")]
-    + [("scribe_static", means, "never") for means in ("stream", "moved-stream")],
+    "means, seeks",
+    [(means, "never") for means in DETOURS]
+    + [(f"thread-{means}", "once") for means in ("stdio", "descriptor")],
 )
-def test_so_it_does_by_any_detour(job, name, means, seeks):
+def test_so_it_does_by_any_detour(job, means, seeks):
     FILE.write_bytes(OLD)
-    job.create(2, program(name, means, FILE, seeks), unchecked="stream")
+    job.create(2, program("scribe", means, FILE, seeks))
     assert "from where it left off" in breach(job)
 
 
@@ -57,7 +56,7 @@ def test_so_it_does_in_fortran(job, name, way):
         for means in ("stdio", "stream", "descriptor")
         for where in ("loop", "kernel")
     ]
-    + [("scribe", means, FILE, "each") for means in DETOURS]
+    + [("scribe", means, FILE, "each") for means in [*DETOURS, "moved-stream"]]
     + [("scribe", "stdio", FILE, "after"), ("diary", "reread", FILE)]
     + [("diary_static", "reread", FILE)],
     ids=lambda command: "-".join(map(str, command)),
@@ -66,7 +65,19 @@ def test_a_read_at_a_known_place_is_right(job, command):
     run_in_two_halves(job, program(*command), OLD)
 
 
-def test_a_stream_of_main_is_frozen(job):
+@pytest.mark.parametrize("where", ["loop", "kernel"])
+@pytest.mark.parametrize("seeks", ["each", "once", "told"])
+def test_a_stream_of_main_is_frozen(job, seeks, where):
     FILE.write_bytes(OLD)
-    job.create(2, program("scribe", "stream", FILE, "each"))
+    job.create(2, program("scribe", "stream", FILE, seeks, where))
     assert "changed memory that belongs to 'stream'" in breach(job)
+
+
+@pytest.mark.parametrize("name", ["scribe", "scribe_static"])
+@pytest.mark.parametrize("means", ["stream", "moved-stream"])
+@pytest.mark.parametrize("where", ["loop", "kernel"])
+def test_to_read_on_from_its_buffer_is_refused_at_once(job, name, means, where):
+    FILE.write_bytes(OLD)
+    result = job.attempt("create", "--", *program(name, means, FILE, "never", where), nodes=2)
+    assert result.returncode == 1
+    assert "changed memory that belongs to 'stream'" in result.stderr

@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <utility>
 
-#include "node/computation/file_buffers.hpp"
 #include "node/computation/placing.hpp"
 
 namespace bellows::node {
@@ -36,7 +35,7 @@ std::optional<off_t> LeftOpen::Handle::position() const {
   if (position < 0 && errno == ESPIPE) position = 1 + (stream->_IO_read_ptr - stream->_IO_buf_base);
   funlockfile(stream);
   if (position < 0) return std::nullopt;
-  return position - file_buffers::unread(stream);
+  return position;
 }
 
 bool LeftOpen::Handle::is_open() const {
