@@ -18,7 +18,7 @@ Every repeat really writes, and nothing has to know that it is one: the history 
 | Where the publisher runs | On the coordinator, in a pool of its own | On the history's thread it would need no protocol at all, but 10,000 small files take seconds, and saves and releases wait for that thread |
 | Staging a large file | Within the call | In the background, no save could count until its files were staged. That is a new dependency in the protocol, for what snapshots do already |
 | Comparing a shadow's drafts, or a check's | Never | HDF5 and gzip write the time into their files, so a shadow would dispute every dump |
-| A name of both kinds | Refused by the publisher, which stops the job until it is amended | Only the history knows all names. A set in each process would miss a name from before a handover |
+| A name of both kinds | Refused by the coordinator as it decides, and failing that by the publisher | The first alone misses a name from before a handover. The second alone is late: see below |
 
 **Telling that a draft is closed.** Linux grants a read lease only if nobody has the file open for writing, which covers every language's buffers and mappings in one call. But a spot check
 forks on another thread, and the copy holds the descriptor for a moment, and NFS grants no leases. So a lease that is granted is believed, and one that is denied is checked against `/proc/self`.
@@ -33,6 +33,7 @@ offset and overwritten a sound log. The note therefore has the logs' lengths. It
 - **Setting a replaced file aside is not enough for `amend`.** A restart file that was replaced beyond the checkpoint was simply absent afterwards, since a staged version has no copy in the history. The first test of an amendment after a kill
   showed it. A version now keeps a hard link while it spans a checkpoint, or a step beyond the last save.
 - **Publishing a staged file by one rename lost it** in the unit test's power cuts: the rename crosses two folders, and the test's disk may keep one half. It is now linked, renamed, noted, and only then removed.
+- **The publisher alone refused a clash of names too late.** A clash at step 90 left a checkpoint of step 141, so the mended program never wrote the files between. The coordinator now refuses it before the superstep counts, and the publisher keeps what it refuses.
 - **Output without a superstep came twice.** An amended program that ends at once logs its last output with no `step` event, by which alone repeats were known. If its nodes were lost before the final checkpoint, the resume logged it again.
   That held for emitted lines too. The history's summary now says whether the present program has had any output.
 - **An allocatable string is no result for Fortran.** gfortran keeps its length in a static variable of the caller, which the threads of a node would share. The path has a fixed length.

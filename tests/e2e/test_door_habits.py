@@ -75,6 +75,19 @@ def test_a_name_of_both_kinds_fails_a_job_until_it_is_amended(job, steps):
         runner = job.spawn("run", *command, nodes=1, threads=1, tile=TILE if command else None)
         assert runner.wait() == 1 and "'log' both with append() and replace()" in runner.stderr
         assert (job.path / "files/log").read_text() == "xxx"
+        assert job.status()["checkpoint_step"] <= 3
+    job.command("amend", "--", *misfiler("none"))
+    assert job.run(1).wait() == 0
+
+
+def test_if_the_first_kind_was_an_earlier_runs_the_refused_files_are_kept(job):
+    assert job.run(1, misfiler("both", 2), tile=TILE).wait() == 0
+    job.command("amend", "--", *misfiler("replacing"))
+    for _ in range(2):
+        runner = job.spawn("run", nodes=1, threads=1)
+        assert runner.wait() == 1 and "is in superseded-files/refused" in runner.stderr
+    assert (job.path / "files/log").read_text() == "xx"
+    assert [path.read_text() for path in job.path.glob("superseded-files/refused/*/log")] == ["4"]
     job.command("amend", "--", *misfiler("none"))
     assert job.run(1).wait() == 0
 

@@ -59,6 +59,8 @@ def iterate(loop):
         Path(path).write_text("y")
     if habit == "both":
         Path((loop.append if loop.iteration < 3 else loop.replace)("log")).write_text("x")
+    if habit == "replacing" and loop.step == 4:
+        Path(loop.replace("log")).write_text("4")
     if habit == "mapped":
         with open(loop.replace("map"), "w+b") as file:
             file.truncate(10)

@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "grid/skew/skewing.hpp"
+#include "grid/slip.hpp"
 #include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/phase_times.hpp"
 #include "wire/output.hpp"
@@ -37,6 +38,15 @@ wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
   traffic.set_seed_bytes(part(all.seed_bytes()));
   traffic.set_save_bytes(part(all.save_bytes()));
   return traffic;
+}
+
+/// So that no save lies beyond the mistake. Only the publisher knows the names of earlier terms.
+void refuse_clash_of_names(store::FileKinds& kinds, const std::vector<std::string>& output) {
+  for (const std::string& line : output) {
+    if (!wire::is_file_record(line)) continue;
+    if (const std::string why = kinds.admit(wire::event_of(line)); !why.empty())
+      throw grid::breach(why);
+  }
 }
 
 bool is_same_request(wire::Snapshot one, wire::Snapshot other) {
@@ -144,8 +154,9 @@ bool Stepper::has_decided() {
   decision_.reset();
   const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(state_.order());
   const auto decide = [engine = state_.context.config().engine, tally, lookahead = lookahead_,
-                       cursor = last, chapters = state_.chapters.find(last.chapters().last()),
-                       is_restoring, is_new, is_amended] {
+                       kinds = file_kinds_, cursor = last,
+                       chapters = state_.chapters.find(last.chapters().last()), is_restoring,
+                       is_new, is_amended] {
     Decided decided{.lookahead = lookahead};
     for (const auto& earlier : tally.earlier())
       decided.earlier_output.push_back(decode(earlier.partial()).lines());
@@ -158,6 +169,8 @@ bool Stepper::has_decided() {
         !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
         : is_new      ? engine->first_decision(total)
                  : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
+    for (const auto& output : decided.earlier_output) refuse_clash_of_names(*kinds, output);
+    refuse_clash_of_names(*kinds, decided.decision.output);
     return decided;
   };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {

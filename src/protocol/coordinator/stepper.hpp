@@ -1,11 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "protocol/coordinator/lookahead.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
+#include "store/publish/file_kinds.hpp"
 
 namespace bellows::protocol {
 
@@ -62,6 +64,8 @@ class Stepper {
   std::pair<std::uint64_t, Step> deciding_;  ///< The era and the superstep.
   std::optional<grid::Decision> decision_;
   std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.
+  /// For the thread that decides.
+  std::shared_ptr<store::FileKinds> file_kinds_ = std::make_shared<store::FileKinds>();
   Lookahead lookahead_;
   Seconds expected_s_ = 0;                ///< How long the stretch under way was to take.
   bool is_resumed_ = false;               ///< From the disk or the start, in this term.

@@ -17,6 +17,12 @@ std::string folder_of(const std::string& path) {
 
 }  // namespace
 
+OutputFolder OutputFolder::sibling(std::string folder) const {
+  Options options = options_;
+  options.folder = std::move(folder);
+  return {disk_, std::move(options)};
+}
+
 std::string OutputFolder::path_of(const std::string& name) const {
   return options_.folder.empty() ? name : options_.folder + '/' + name;
 }

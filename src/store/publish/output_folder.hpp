@@ -27,6 +27,9 @@ class OutputFolder {
   OutputFolder(std::shared_ptr<Disk> disk, Options options)
       : disk_(std::move(disk)), options_(std::move(options)) {}
 
+  /// Another folder, for the same writer.
+  OutputFolder sibling(std::string folder) const;
+
   std::string path_of(const std::string& name) const;
   std::optional<std::uint64_t> size(const std::string& name) const;
 

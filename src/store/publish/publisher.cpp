@@ -181,7 +181,12 @@ void Publisher::publish(const FileRecords& records, Plan plan, Report& report) {
     if (entry.rewind > 0) return;
     const bool is_new = entry.place > progress_.place;
     if (const std::string refusal = kinds_.admit(record); !refusal.empty()) {
-      if (is_new && next.refusal.empty()) next.refusal = refusal;
+      if (!is_new) return;
+      keep_refused(record);
+      if (next.refusal.empty())
+        next.refusal = fmt::format(
+            "{}, and amend the job; what it has written so from step {} on is in {}/refused",
+            refusal, record.step(), kSupersededFolder);
     } else if (is_append(record)) {
       if (is_new || plan.short_logs.contains(record.file())) appends.add(record);
     } else {
@@ -211,6 +216,19 @@ void Publisher::replace(const wire::Event& record, Report& report) {
   if (folder_.size(record.file()) == record.bytes()) return;
   report.notes.push_back(fmt::format("{} lacks its version of step {}, of which no copy is left",
                                      folder_.path_of(record.file()), record.step()));
+}
+
+/// The job may have been saved beyond it by now, and would not write it again.
+void Publisher::keep_refused(const wire::Event& record) {
+  if (!wire::flaw_of_file_name(record.file()).empty()) return;
+  OutputFolder refused = folder_.sibling(
+      fmt::format("{}/refused/{}-{}", kSupersededFolder, record.step(), record.serial()));
+  if (!is_staged(record)) {
+    refused.replace(record.file(), record.data());
+  } else if (job_->size(record.source())) {
+    refused.replace_by(record.file(), record.source());
+  }
+  refused.sync();
 }
 
 /// As the code after run() may have added, or a later run of a job that has since been restored.

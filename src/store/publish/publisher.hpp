@@ -56,6 +56,7 @@ class Publisher {
   Plan make_plan(const FileRecords& records, bool is_thorough) const;
   void publish(const FileRecords& records, Plan plan, Report& report);
   void replace(const wire::Event& record, Report& report);
+  void keep_refused(const wire::Event& record);
   void cut_foreign_ends(Report& report);
   void note(Progress progress);
 

@@ -37,6 +37,7 @@ class Story {
   void tell(const char* kind, Step step, wire::Event event = {}) {
     event.set_event(kind);
     event.set_step(step);
+    event.set_serial(++serial_);
     writer_->append({&event, 1}, true);
   }
 
@@ -88,6 +89,7 @@ class Story {
   std::unique_ptr<HistoryWriter> writer_;
   std::uint64_t term_ = 0;
   std::uint64_t tag_ = 0;
+  std::uint64_t serial_ = 0;
 };
 
 const Files kAtStepOne{
@@ -280,11 +282,14 @@ TEST_F(Published, DamageToTheHistoryShiftsNoLog) {
 TEST_F(Published, ANameKeepsItsKindUntilTheJobIsAmended) {
   story.replace(4, "log", "x");
   story.append(4, "small", "x");
-  story.replace(4, "dump", "x");
+  story.stage(4, "dump", "x");
   story.append(4, "log/below", "x");
   story.replace(4, "../settings.json", "x");
   EXPECT_THAT(publisher.catch_up().refusal, HasSubstr("'log' both with append() and replace()"));
   EXPECT_EQ(files_in(*disk), kAtStepThree);
+  EXPECT_EQ(
+      files_in(*disk, "superseded-files/refused"),
+      (Files{{"4-13/log", "x"}, {"4-14/small", "x"}, {"4-15/dump", "x"}, {"4-16/log/below", "x"}}));
   EXPECT_THAT(take_over(disk).refusal, HasSubstr("'log'"));
   story.begin_term();
   story.begin_term();
