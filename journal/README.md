@@ -134,6 +134,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [What the campaigns saw](campaigns.md): the counts for each promise, and the measurements behind the limits.
 - [Stalls and deadlines](stalls.md): why drains stalled, and how the exemptions for it were closed.
 - [Auditing the checks](audit.md): every change to a fault test, and whether it is as strict.
+- [A second reading of the three rules](contract-second-reading.md): 919 starts of the old programs behind the fence and the freeze, and whether the changed tests are as strict.
 - [Reading for lost work](reading-for-lost-work.md): the bugs that readers found where no campaign looks, and the suspicions that proved false.
 - [A contract for what no runtime can see](contract.md): eleven bugs closed as limits, and the fixes that were tried first.
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.
