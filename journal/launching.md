@@ -85,7 +85,7 @@ Other processes end by `_Exit`, since a destructor that writes a summary is code
 | `test_a_script_takes_no_project_folder_for_its_own`, `test_a_colleague_learns_from_ps_no_place_to_lay_a_library` | The same. No script is copied or started |
 | `test_a_script_that_finds_the_module_by_itself_clears_nothing_away` | Refused: `test_a_python_without_the_module_runs_no_line_of_the_script` |
 | `test_a_python_wrapper_*`, `test_a_program_that_would_be_confined_is_refused` | Python is admitted, and the command that it starts is refused like any other |
-| `test_create_hands_a_preloaded_runtime_on` | Ported: `test_a_python_program_may_be_started_in_any_usual_way` |
+| `test_create_hands_a_preloaded_runtime_on` | Refused with the remedy: `test_a_runtime_that_is_preloaded_into_the_command_is_refused`. That remedy is a case of `test_a_python_program_may_be_started_in_any_usual_way` |
 | `test_wrappers.py`, `test_script_monitor.py`, `test_run_waits_for_a_program_behind_a_wrapper` | Ported to `--wrap`, with the same results. The monitor's test now passes. The tool's last line is demanded only if the tool was not itself sent SIGTERM |
 | Scripts that failed, hung or killed a node, in `test_slurm.py`, `test_slurm_faults.py` and `test_commands_end.py` | The same shell, given to `--wrap` |
 | Scripts that held a program up, in `test_one_writer.py`, `test_exits.py` and `test_lifecycle.py` | The same shell, run in the program by `tests/programs/prelude.cpp` |

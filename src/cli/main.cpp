@@ -2,7 +2,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <string_view>
+#include <tuple>
 
 #include "base/explain.hpp"
 #include "cli/parse/command_line.hpp"
@@ -23,6 +25,21 @@ namespace {
 }
 
 [[gnu::section(".preinit_array"), gnu::used]] const auto kFirstOfAll = &hold_signals_for_node;
+
+/// This command has the runtime in it, and the constructors of a second one would abort.
+[[gnu::no_sanitize("address", "thread", "undefined")]] void refuse_second_runtime(
+    int /*argc*/, char** /*argv*/, char** environment) {
+  constexpr std::string_view kLine =
+      "bellows: take libbellows.so out of LD_PRELOAD, and give its path in BELLOWS_PRELOAD\n";
+  for (; *environment != nullptr; ++environment) {
+    const std::string_view entry = *environment;
+    if (!entry.starts_with("LD_PRELOAD=") || entry.find("libbellows.so") == entry.npos) continue;
+    std::ignore = write(STDERR_FILENO, kLine.data(), kLine.size());
+    _exit(EXIT_FAILURE);
+  }
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &refuse_second_runtime;
 
 /// Or a file of the job's would get the number of one that is closed, and be printed into. To write
 /// to them still fails.

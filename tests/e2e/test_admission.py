@@ -75,6 +75,13 @@ def test_a_python_without_the_module_runs_no_line_of_the_script(job, monkeypatch
     assert not Path("proof").exists()
 
 
+def test_a_runtime_that_is_preloaded_into_the_command_is_refused(job):
+    preload = {"LD_PRELOAD": str(MODULE / "bellows/libbellows.so")}
+    create = job.spawn("create", "--", sys.executable, HEAT_PY, nodes=1, env=preload)
+    assert create.wait() == 1 and "BELLOWS_PRELOAD" in create.stderr
+    assert len(create.stderr.splitlines()) == 1 and not job.path.exists()
+
+
 def test_amend_starts_no_launch_script_of_an_older_job(job):
     heat = program("heat", 16, 10**9)
     job.run(1, heat)
