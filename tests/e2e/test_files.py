@@ -66,7 +66,9 @@ def test_to_read_a_file_that_is_no_input_stops_the_job_until_it_is_declared(job,
 @pytest.mark.parametrize("where", LATE)
 def test_to_list_a_folder_stops_the_job(job, file, where):
     job.create(2, clerk(where, "list"))
-    assert f"lists {file.parent}," in breach(job)
+    why = breach(job)
+    assert f"lists {file.parent}," in why
+    assert where != "loop" or "the loop" in why
 
 
 def test_a_kernel_may_load_only_a_library_that_main_has_loaded(new_job, tmp_path):

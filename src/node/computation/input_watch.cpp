@@ -274,9 +274,12 @@ void InputWatch::fail(const Ingredient& ingredient, std::string_view how) {
   std::rethrow_exception(failure_);
 }
 
+/// The loop runs ahead of the kernels, so one of those may well be the first to report its breach.
 void InputWatch::fail_for_breach(std::string_view what) {
-  failure_ = std::make_exception_ptr(grid::breach(what));
-  std::rethrow_exception(failure_);
+  const bool is_loops = grid::own_call() && !grid::own_call()->tile;
+  const std::string cause = is_loops ? "the loop is the cause: " : "";
+  failure_ = std::make_exception_ptr(grid::breach(cause + std::string(what)));
+  throw grid::breach(what);
 }
 
 }  // namespace bellows::node
