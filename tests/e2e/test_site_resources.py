@@ -53,12 +53,15 @@ def test_a_control_groups_limits_hold(job):
 
 @pytest.mark.parametrize("limit", ["-v", "-d"])
 def test_saves_spill_under_a_limit_on_the_address_space(job, limit):
-    job.create(2, program("kestrel", "--state-mib", 400, "--noise", 3, "--steps", 12), save_every=3)
+    command = program("kestrel", "--state-mib", 400, "--noise", 3, "--steps", 10**6)
+    job.create(2, command, save_every=3)
     job.ledger()
     limited = after_shell(f"ulimit {limit} {1150 << 10}")
     nodes = [job.node(name, host_id=name, scratch=job.folder, launcher=limited) for name in "ab"]
+    wait_until(lambda: len(job.events.all("saved")) >= 2, "two saves")
+    job.command("suspend")
     assert [node.wait() for node in nodes] == [0, 0]
-    assert job.events.all("saved") and job.events.all("finished")
+    assert job.events.all("checkpoint") and not job.events.all("rollback")
     assert "bad_alloc" not in job.command("events")
     assert f"`ulimit {limit}` of 1150 MiB" in nodes[0].stderr
 
