@@ -90,7 +90,7 @@ BUGS = {
     ],
     "a boundary that waits for all of a debt": [
         (
-            "protocol/core/tuning.hpp",
+            "protocol/coordinator/resize/tuning.hpp",
             "kMostWait = 0.85;",
             "kMostWait = 8;",
         ),
