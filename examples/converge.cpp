@@ -1,11 +1,12 @@
 // Solves a screened Poisson equation in a periodic channel by Jacobi sweeps. Now and then it
 // measures the residual, which decides how many sweeps come next, and when to stop.
-// Usage: converge [SIZE [MAX_STEPS [TOLERANCE]]]
+// Usage: converge [SIZE [MAX_STEPS [TOLERANCE [LOG]]]]
 
 #include <algorithm>
 #include <bellows/bellows.hpp>
 #include <cmath>
 #include <cstdlib>
+#include <fstream>
 #include <string>
 
 using bellows::Index;
@@ -56,6 +57,7 @@ int main(int argc, char** argv) {
   const Index size = argc > 1 ? std::atol(argv[1]) : 48;
   const std::uint64_t max_steps = argc > 2 ? std::atol(argv[2]) : 10'000;
   const double tolerance = argc > 3 ? std::atof(argv[3]) : 1e-4;
+  const std::string log = argc > 4 ? argv[4] : "";
 
   bellows::Program program({.extent = {size, size, size}, .periodic = {true}});
   const auto u = program.field<double>("u");
@@ -82,6 +84,7 @@ int main(int argc, char** argv) {
   program.loop([=](auto& loop) {
     const double residual = loop.run(measure).result(worst);
     loop.emit("step " + std::to_string(loop.step()) + ": residual " + std::to_string(residual));
+    if (!log.empty()) std::ofstream(loop.append(log)) << loop.step() << ',' << residual << '\n';
     const double excess = residual / tolerance;
     if (excess <= 1) return false;
     for (int left = excess > 100 ? 40 : excess > 2 ? 10 : 3; left > 0; --left) {

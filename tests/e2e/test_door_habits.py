@@ -11,7 +11,7 @@ import pytest
 from harness import wait_until
 from harness.programs import ROOT
 from harness.workloads import ENDLESS
-from test_door import TILE, alone, home, suspend  # noqa: F401
+from test_door import TILE, alone, assert_has, files_in, home, suspend  # noqa: F401
 
 
 def misfiler(*words):
@@ -155,3 +155,13 @@ def test_the_code_after_run_finds_the_files(job):
     os.rename("files", "alone")
     assert job.run(1, misfiler("farewell"), tile=TILE).wait() == 0
     assert any("after run: goodbye" in log.read_text() for log in job.path.glob("logs/*"))
+
+
+def test_kernels_draw_in_figures_of_their_own(job, tmp_path):
+    painter = (sys.executable, str(ROOT / "tests/programs/painter.py"))
+    assert "a kernel has used pyplot" in alone((*painter, "pyplot")).stderr
+    run = alone((*painter, "figure"), BELLOWS_TILE="8,8", BELLOWS_FILES=str(tmp_path / "alone"))
+    assert run.returncode == 0, run.stderr
+    assert job.run(1, (*painter, "figure"), tile="8,8", threads=3).wait() == 0
+    assert len(files_in(tmp_path / "alone")) == 5
+    assert_has(job.path / "files", files_in(tmp_path / "alone"))
