@@ -51,6 +51,8 @@ A Numba function with `cache=True` is now compiled by each process, since its ca
 
 **Listings are served from a record,** as small inputs are. To compare them would refuse nearly every job, since Python lists the script's folder, in which JOB is then made. A trap on `getdents64` was written first, and covered `ftw` too. But the closing process has no filter, and would have seen another listing than the nodes. So `readdir` serves the record, and `ftw` and `nftw` are only compared with it.
 
+**Shared libraries' constructors run before the fence is up.** That was first left as a limit. But a solver's library that opens its log there had the log emptied by every later process, with no word. To raise the fence from `.preinit_array` would need rules that use no environment and no C++ library, and was not tried. Instead the descriptors are noted there, and a file that is newly open for writing once the constructors have run is refused, alone and at `create`. That one opening has had its effect, and a constructor that closes its file still passes.
+
 ## Wrong guesses
 
 - That a copy of the process might go on faking `mkdir` and `rename`. A kernel that heard "made" there and `EEXIST` here was called impure. Now a copy ends at any write but to a draft, and proves nothing. That also ended its guesses at what the original had been told.

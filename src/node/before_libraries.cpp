@@ -3,8 +3,12 @@
 
 #include "node/before_libraries.hpp"
 
+#include <cstdlib>
+
 #include "node/binding.hpp"
+#include "node/computation/fence.hpp"
 #include "node/entry.hpp"
+#include "node/options.hpp"
 
 namespace bellows::node {
 namespace {
@@ -18,9 +22,12 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_bindi
 }
 
 [[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
+[[gnu::section(".preinit_array"), gnu::used]] const auto kNoteFiles = &fence::note_inherited_files;
 
 [[gnu::constructor(102)]] void raise_fence_before_main() {
   raise_fence();
+  // A node has the libraries that `create` has seen, and perhaps a profiler.
+  if (std::getenv(kNodeVariable) == nullptr) fence::refuse_libraries_outputs();
 }
 
 }  // namespace

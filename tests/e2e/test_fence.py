@@ -214,6 +214,19 @@ def test_a_later_attempt_stops_the_job_and_keeps_its_work(job, language, where, 
     assert state_of_files() == before
 
 
+def test_a_log_that_a_library_opens_as_it_is_loaded_is_refused(job, monkeypatch):
+    command = trespasser("loop", "null")
+    monkeypatch.setenv("LD_PRELOAD", str(BIN / "libown_log.so"))
+    refusal = f"a library's constructor, the program would write {Path.cwd()}/log,"
+    assert refusal in alone(command).stderr
+    assert refusal in job.refused("create", "--", *command, nodes=1)
+    assert digest_alone(command, BELLOWS_UNCHECKED="log")
+
+
+def test_but_not_one_that_the_program_has_inherited():
+    assert digest_alone(["sh", "-c", 'exec "$@" 5>log', "sh", *trespasser("loop", "null")])
+
+
 def test_the_user_may_then_vouch_for_that_file_alone(job):
     command = trespasser("late-loop", "ofstream")
     job.create(2, command, unchecked="h*")  # As the name of the folder above it begins.

@@ -44,7 +44,7 @@ foreach(name prelude hiccup wrong_clock swap_at_exec)
 endforeach()
 
 foreach(variant seasoning:SEASONING=0.99 salt:SEASONING=0.98 round_up:ROUND_UP own_cbrt:OWN_CBRT
-                two_builds:TWO_BUILDS)
+                two_builds:TWO_BUILDS own_log:OWN_LOG)
   string(REPLACE ":" ";" variant ${variant})
   list(POP_FRONT variant name)
   add_library(${name} SHARED seasoning.cpp)

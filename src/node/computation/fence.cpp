@@ -13,6 +13,7 @@
 #include <cstdio>
 #include <cstring>
 #include <optional>
+#include <set>
 
 #include "base/own_data.hpp"
 #include "node/computation/caller.hpp"
@@ -50,6 +51,10 @@ struct State {
   void (*end_copy)(const char*) = nullptr;
 };
 [[BELLOWS_OWN_DATA]] constinit State state;
+
+/// An opening takes the lowest number that is free, so the constructors' files are among these.
+constexpr int kFirstDescriptors = 64;
+[[BELLOWS_OWN_DATA]] constinit std::uint64_t inherited_bits = 0;
 
 thread_local bool has_filter = false;
 thread_local bool has_filter_for_reads = false;
@@ -214,6 +219,33 @@ void raise() {
     refuse(
         "this system refuses a seccomp filter, without which the program's files are not safe; "
         "allow seccomp, or run it alone with BELLOWS_UNCHECKED=fence");
+  }
+}
+
+// No sanitizer need be ready yet.
+__attribute__((no_sanitize("address", "thread", "undefined"))) void note_inherited_files() {
+  for (int descriptor = 0; descriptor < kFirstDescriptors; ++descriptor) {
+    if (syscall(SYS_fcntl, descriptor, F_GETFD) >= 0) inherited_bits |= 1UL << descriptor;
+  }
+}
+
+void refuse_libraries_outputs() {
+  if (!state.is_closed) return;
+  const Inside inside;
+  std::set<std::pair<dev_t, ino_t>> inherited;  // A library may keep a duplicate of one.
+  struct stat file{};
+  for (int descriptor = 0; descriptor < kFirstDescriptors; ++descriptor) {
+    if ((inherited_bits >> descriptor & 1) != 0 && fstat(descriptor, &file) == 0)
+      inherited.emplace(file.st_dev, file.st_ino);
+  }
+  for (int descriptor = 0; descriptor < kFirstDescriptors; ++descriptor) {
+    if (fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode)) continue;
+    const int flags = fcntl(descriptor, F_GETFL);
+    if ((flags & O_ACCMODE) == O_RDONLY || inherited.contains({file.st_dev, file.st_ino}) ||
+        is_sanitizers(name_of(descriptor, "")))
+      continue;
+    if (const auto line = refusal_of({Deed::kOpen, true, descriptor, "", flags}); !line.empty())
+      refuse(("through a library's constructor, " + line).c_str());
   }
 }
 

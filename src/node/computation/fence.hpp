@@ -18,6 +18,11 @@ namespace bellows::node::fence {
 /// For this thread, and all that it starts from now on. Ends the process if Linux refuses.
 void raise();
 
+/// Shared libraries' constructors run before that. This is called before them,
+void note_inherited_files();
+/// and this after raise(). It stops the program if they have left a file open for writing.
+void refuse_libraries_outputs();
+
 /// For the time of run() in a program that is in no job. The fence is open afterwards.
 class Alone {
  public:
