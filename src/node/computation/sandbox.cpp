@@ -39,8 +39,9 @@ namespace {
 constexpr double kPatience = 8;
 
 constexpr std::array kHarmlessCalls{
-    SYS_brk,     SYS_mmap,       SYS_munmap, SYS_mremap, SYS_mprotect,
-    SYS_madvise, SYS_exit_group, SYS_gettid, SYS_getpid, SYS_sched_getaffinity};
+    SYS_brk,          SYS_mmap,       SYS_munmap, SYS_mremap, SYS_mprotect,
+    SYS_madvise,      SYS_exit_group, SYS_gettid, SYS_getpid, SYS_sched_getaffinity,
+    SYS_pkey_mprotect};
 /// These must succeed, or a program that checks its log would take another course.
 constexpr std::array kPrintingCalls{SYS_write, SYS_writev};
 
