@@ -28,8 +28,9 @@ def family_of(pid):
 def test_a_wrapped_node_is_released_and_exits_with_zero_only_then(job, shell):
     job.create(4, ENDLESS)
     job.ledger()
+    tool = careless(job, shell)  # A script cannot be started while it is written again.
     for name in "abcd":
-        job.node(name, wrap=careless(job, shell))
+        job.node(name, wrap=tool)
     job.events.wait("step")
     job.nodes["b"].signal(signal.SIGTERM)
     for pid in family_of(job.nodes["c"].pid):

@@ -24,7 +24,7 @@ int mask_all_but_traps(int how, const sigset_t* signals, Call call) {
 }  // namespace
 
 #define BELLOWS_MASKS(name)                                                                  \
-  BELLOWS_STANDS_IN(name, int, int how, const sigset_t* signals, sigset_t* before) {         \
+  BELLOWS_ALWAYS_STANDS_IN(name, int, int how, const sigset_t* signals, sigset_t* before) {  \
     return mask_all_but_traps(                                                               \
         how, signals, [&](const sigset_t* set) { return next_##name()(how, set, before); }); \
   }
@@ -32,11 +32,11 @@ BELLOWS_MASKS(pthread_sigmask)
 BELLOWS_MASKS(sigprocmask)
 
 // The C library opens the child's files with all signals blocked.
-#define BELLOWS_SPAWNS(name)                                                                \
-  BELLOWS_STANDS_IN(name, int, pid_t* child, const char* path, const void* actions,         \
-                    const void* attributes, char* const* words, char* const* environment) { \
-    if (fence::holds_here()) return fence::refuse_command(path, words);                     \
-    return next_##name()(child, path, actions, attributes, words, environment);             \
+#define BELLOWS_SPAWNS(name)                                                                       \
+  BELLOWS_ALWAYS_STANDS_IN(name, int, pid_t* child, const char* path, const void* actions,         \
+                           const void* attributes, char* const* words, char* const* environment) { \
+    if (fence::holds_here()) return fence::refuse_command(path, words);                            \
+    return next_##name()(child, path, actions, attributes, words, environment);                    \
   }
 BELLOWS_SPAWNS(posix_spawn)
 BELLOWS_SPAWNS(posix_spawnp)
@@ -49,7 +49,7 @@ BELLOWS_STANDS_IN(system, int, const char* command) {
   return fence::refuse_command("", std::array<const char*, 4>{"sh", "-c", command}.data());
 }
 
-BELLOWS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
+BELLOWS_ALWAYS_STANDS_IN(popen, FILE*, const char* command, const char* mode) {
   if (fence::holds_here())
     fence::refuse_command("", std::array<const char*, 4>{"sh", "-c", command}.data());
   return next_popen()(command, mode);

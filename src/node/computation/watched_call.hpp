@@ -41,7 +41,7 @@ Function* sanitizers_or_next(const char* name) {
   Result stand_in_##name(__VA_ARGS__)
 #define BELLOWS_STANDS_IN(...) BELLOWS_DEFINES([[gnu::weak]], next, __VA_ARGS__)
 /// A sanitizer that is linked into the program has weak definitions too, which come first. Without
-/// these few, the job would not know its inputs.
+/// these few, the job would not know its inputs, and the fence would kill threads.
 #define BELLOWS_ALWAYS_STANDS_IN(...) BELLOWS_DEFINES(, sanitizers_or_next, __VA_ARGS__)
 /// For one that a static library would displace, so that the linker also wraps the calls to it. The
 /// body passes the call on to `real`, and may be run twice for one call.
