@@ -24,4 +24,8 @@ At the first that differs it logs `superseded`, and from there the replay's outp
 
 Output up to the last reported checkpoint is not compared, since a recovery may still go to that checkpoint, and nothing before it would then be logged again.
 
+**What went wrong on the way.** The first version took the supersteps that a predecessor had left of its own replay, which come without their output, for a difference: three seeds in 13,000 showed doubled lines.
+A second reader then found that one unreadable old file of the history kept all new events from the disk, since the reading was tried for ever. After three tries the job now says so, and does without the comparison.
+The same reader noted two gaps, both within the limit on processors that err. The one superstep just beyond what a node remembers is not compared, and nor are those that a coordinator replays in the moment before it dies.
+
 **Test.** `MissedErrors.NoWrongLineStaysIfAllNodesAreLost`. It was the expected failure, and now leaves out the lines that the event takes back. The simulator's own check still counts every line, so a needless `superseded` fails it.

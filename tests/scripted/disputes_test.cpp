@@ -1089,6 +1089,22 @@ TEST_P(MissedErrors, NoWrongLineStaysIfAllNodesAreLost) {
   require(lines == right, "it finished with wrong lines");
 }
 
+TEST_P(MissedErrors, AnOldFileOfTheHistoryThatCannotBeReadHoldsUpNoNewEvent) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
+  begin_with(1, 3, 0);
+  checkpoint();
+  run_for(20);
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 2}) start(number);
+  run_until([&] { return events("coordinator").size() > 1; });
+  cluster().job_volume()->set_failing("events/0000000001");
+  const auto steps = events("step").size();
+  run_for(40);
+  EXPECT_GT(events("step").size(), steps + 10);
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("cannot be compared")));
+  cluster().job_volume()->set_failing(std::nullopt);
+}
+
 TEST_P(MissedErrors, ASecondRunShowsThoseOfANodeThatDiesWithinOneKernelOfTheSave) {
   do_without_reductions();
   begin_with(1, 3, 0, 2);

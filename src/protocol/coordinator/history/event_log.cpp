@@ -389,8 +389,16 @@ void EventLog::read_first_output() {
   };
   tasks_.run(Pool::kHistory, "read output", {}, work, [this](auto digests) {
     busy_ = false;
-    if (!digests.value) return failed(digests.error);
-    first_output_ = std::move(*digests.value);
+    if (digests.value) {
+      first_output_ = std::move(*digests.value);
+    } else if (++failed_readings_ < tuning::kReadingsOfOldOutput) {
+      next_try_ = context_.after(1);
+    } else {
+      // An old file that cannot be read must not keep new events from the disk.
+      first_output_ = {.after = kNoStep};
+      warn("the replay's output cannot be compared with the first run's, which therefore stands: " +
+           digests.error);
+    }
   });
 }
 

@@ -140,7 +140,8 @@ class EventLog {
   std::optional<store::SnapshotMark> last_snapshot_;
   std::set<std::string> last_snapshot_files_;
   std::optional<store::OutputDigests> first_output_;  ///< Once a replay has needed it.
-  store::Summary bequest_;                            ///< Of all that predecessors have left.
+  int failed_readings_ = 0;
+  store::Summary bequest_;               ///< Of all that predecessors have left.
   std::vector<wire::Event> bequeathed_;  ///< Of that, what waits for the history to open.
   std::vector<wire::Event> pending_;
   std::vector<wire::Event> unsynced_;       ///< With `saved` and silent `step` events abridged.

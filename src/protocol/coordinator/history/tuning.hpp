@@ -28,5 +28,7 @@ inline constexpr std::size_t kMaxUnsyncedOutputBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kProgressInLedgerBytes = 64 << 10;
 /// Supersteps in one abridgement. It bounds what one event in the ledger makes a successor write.
 inline constexpr Step kMostStepsAbridged = 100'000;
+/// Tries at reading the history's output, for a replay to be compared with.
+inline constexpr int kReadingsOfOldOutput = 3;
 
 }  // namespace bellows::protocol::tuning
