@@ -15,6 +15,7 @@ std::vector<Bytes> seeds() {
   file[3221] = 2;   // Samples.
   file[3225] = 3;   // Their format: integers of 16 bits.
   file[3500] = 2;   // The revision.
+  file[3519] = 4;   // Traces.
   for (const int nth : {0, 1, 2, 3}) {
     Bytes trace(244, '\0');
     trace[191] = static_cast<char>(1 + nth / 2);
