@@ -21,6 +21,13 @@
 
 #include "node/computation/fence.hpp"
 
+extern "C" {
+// See src/hooks/bellows.ld.in.
+[[gnu::weak]] extern const char bellows_allocator_code[], bellows_runtime_code[];
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+[[gnu::weak]] void __lsan_do_leak_check();
+}
+
 namespace bellows::node::fence {
 namespace {
 
@@ -115,7 +122,16 @@ Code when(std::uint32_t offset, std::uint16_t test, std::uint32_t value, const C
   return code + then;
 }
 
-/// Chooses by whether the call comes from the code of the library that has that in its path.
+/// Chooses by whether the call comes from the code between those addresses.
+Code from_code(std::uint64_t begin, std::uint64_t end, const Code& if_not, const Code& if_so) {
+  constexpr std::uint32_t kHigh = kCaller + sizeof(std::uint32_t);
+  return when(kHigh, BPF_JGE, begin >> 32, if_not, false) +
+         when(kHigh, BPF_JGT, end >> 32, if_not) +
+         when(kHigh, BPF_JEQ, begin >> 32, when(kCaller, BPF_JGE, begin, if_not, false)) +
+         when(kHigh, BPF_JEQ, end >> 32, when(kCaller, BPF_JGE, end, if_not)) + if_so;
+}
+
+/// The same for the library that has that in its path.
 Code from_library(std::string_view name, const Code& if_not, const Code& if_so) {
   struct Search {
     std::string_view name;
@@ -133,12 +149,16 @@ Code from_library(std::string_view name, const Code& if_not, const Code& if_so) 
     return 1;
   };
   dl_iterate_phdr(find, &search);
-  const auto [unused, begin, end] = search;
-  constexpr std::uint32_t kHigh = kCaller + sizeof(std::uint32_t);
-  return when(kHigh, BPF_JGE, begin >> 32, if_not, false) +
-         when(kHigh, BPF_JGT, end >> 32, if_not) +
-         when(kHigh, BPF_JEQ, begin >> 32, when(kCaller, BPF_JGE, begin, if_not, false)) +
-         when(kHigh, BPF_JEQ, end >> 32, when(kCaller, BPF_JGE, end, if_not)) + if_so;
+  return from_code(search.begin, search.end, if_not, if_so);
+}
+
+/// And for LeakSanitizer, be it in a shared library or in the program.
+Code from_leak_checker(const Code& if_not, const Code& if_so) {
+  const auto address = [](const char* code) { return reinterpret_cast<std::uint64_t>(code); };
+  const std::uint64_t begin = address(bellows_allocator_code), end = address(bellows_runtime_code);
+  const auto checker = reinterpret_cast<std::uint64_t>(&__lsan_do_leak_check);
+  return checker >= begin && checker < end ? from_code(begin, end, if_not, if_so)
+                                           : from_library("/libasan", if_not, if_so);
 }
 
 Code trap_unless_passed() {
@@ -172,7 +192,7 @@ bool install_filter(bool is_alone) {
   const Code scope = is_alone ? from_library("/libc.so", give(SECCOMP_RET_ALLOW), {}) : Code();
   const Code absent = scope + give(SECCOMP_RET_ERRNO | ENOSYS);
   // LeakSanitizer may open its log with the signal blocked.
-  const Code trap = scope + from_library("/libasan", trap_unless_passed(), give(SECCOMP_RET_ALLOW));
+  const Code trap = scope + from_leak_checker(trap_unless_passed(), give(SECCOMP_RET_ALLOW));
   Code code = when(offsetof(seccomp_data, arch), BPF_JEQ, AUDIT_ARCH_X86_64, absent, false) +
               when(kNumber, BPF_JGE, __X32_SYSCALL_BIT, absent);
   const auto add = [&](int number, const Code& rule) {
