@@ -16,6 +16,7 @@ The cause is that a table and a latch do the same to memory. Only the one call t
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | Which blocks of the heap? | Those that the program's code has allocated, and that its variables, `main()`'s frame or its captures lead to. One conservative scan finds them, as a garbage collector would | By the caller alone: the C++ library allocates both the program's strings and the buffer of `std::cout`. By pointers alone: a Fortran `PRINT` leaves the address of its unit in the frame of `main()` |
+| And what libgfortran allocates? | It counts unless only a frame points to it. That keeps the units out, and takes in an array that `spread` or `pack` has allocated in an assignment | Leaving all of it out, as at first: a kernel could then change such an array unseen. That is still so under a sanitizer |
 | Where do they lie? | In zones of addresses, one for each size, so that whole pages can be protected and a block is found by a division | Where `malloc` puts them: the runtime's blocks would share those pages, so all would have to be compared in every call |
 | And under a sanitizer? | Its hooks list the blocks. Large ones are protected in place, and small ones are compared | Taking `malloc` from it would blind it to overruns of the program's own tables |
 | Which variables, in a stripped file? | All of `.data`, `.bss` and the thread-local sections. A linker script moves those of the runtime and of the system's static libraries out of them | An attribute on each: it cannot reach the compiler's guards. Markers before and after the runtime's objects: CMake may put the program's own static library between them, which would then go unwatched |
@@ -56,6 +57,9 @@ A first prototype compared all thread-local variables in every call, which took 
 - **That two sections of thread-local zeros could follow each other.** GNU ld gave both the same addresses, and the runtime wrote into the program's variables. The freeze itself reported that, as a change in a generator that nothing had used. The runtime's section now begins with a value that is not zero.
 - **That a function's `static` is only its value.** One that is first computed as zero changes nothing but its guard. The guard is now frozen under the variable's name.
 - **That the probe's plain sandbox would do at `create`.** It ends at any opening of a file, and most real loops open one in their first iteration. It missed 4 of 17 programs for that or for a sleep, and none once it had the witness's view of files.
+- **That a stand-in may look up the real call at its first use.** `dlsym` frees the message of an earlier failure, so the first `free` could call itself without end. That showed only with the bundled libraries of the packages.
+- **That only programs are linked with a program's flags.** A user's shared library may be too, and then gets the stand-ins for `malloc`. They now refer to the runtime only weakly.
+- **That all of a library's Python state could be left out.** `pyplot` keeps open figures, so a loop that never closed one drew other pictures after a resume, and kernels drew into each other's. Both are refused now.
 - **That the runtime keeps the rule.** Its reader of classic NetCDF files held an `ifstream`, which a program's `InputArray` led to. It now uses `pread`.
 
 ## What became of the old tests
@@ -64,7 +68,7 @@ Every program that they ran is refused, or still runs and is held to the same re
 
 | Old test | Now |
 |---|---|
-| `test_hidden_state`: `WRONG`, alone, in a job and stripped | `EARLY`, `LATE` and `LATCHES`. All are run alone. Those of `LATE` are also run in a job, and a third of `EARLY` through `create`. `random-course` has its own test |
+| `test_hidden_state`: `WRONG`, alone, in a job and stripped | `EARLY`, `LATE` and `LATCHES`. All are run alone. Those of `LATE` are also run in a job, and those of `EARLY` through `create`. `random-course` has its own test |
 | `WRONG_IN_A_JOB`, `late-constant-of-main` | `test_main_may_not_set_a_thread_local_variable` |
 | `CORRECT`: `plain`, `mutex`, `output`, `text` | `CORRECT`, with further locks, counts of references and printing |
 | `CORRECT`: tables, scratch, flags, streams, indices and lines of text | Refused, in `EARLY` and `LATE`. Six have a port in `PORTED`, which must give the digest of the original with its variables vouched for |

@@ -136,6 +136,7 @@ class Watch:
                 ("numpy.random", np.random.mtrand, "_rand"),
             )
         ]
+        self._of_loop.append(self._gauge("figures-left-open-in-pyplot", _count_artists))
         self._roots = list(roots)
         todo = collections.deque(self._roots)
         seen: dict[int, Any] = {}
@@ -251,9 +252,12 @@ class Watch:
                 self._arrays.append((name, value))
             yield name, value.base
             if isinstance(value, np.ma.MaskedArray):
+                self._gauges.append(self._gauge(name, lambda: id(vars(value).get("_mask"))))
                 yield name, vars(value).get("_mask")
             if value.dtype == object:
                 yield from ((name, item) for item in value.flat)
+        elif isinstance(value, np.flatiter):
+            yield name, value.base
         elif isinstance(value, functools._lru_cache_wrapper):
             self._gauges.append(self._gauge(name, lambda: value.cache_info().currsize))
             yield name, value.__wrapped__
@@ -275,6 +279,13 @@ def _ids_in(local: threading.local) -> dict[str, int]:
     return {key: id(member) for key, member in vars(local).items()}
 
 
+def _count_artists() -> dict[int, int]:
+    """Of each figure that pyplot has open, by its number."""
+    helpers = sys.modules.get("matplotlib._pylab_helpers")
+    managers = helpers.Gcf.figs if helpers else {}
+    return {number: len(one.canvas.figure.findobj()) for number, one in managers.items()}
+
+
 def _checksum(cells: NDArray[Any]) -> int:
     return zlib.crc32(cells.tobytes())
 
@@ -285,6 +296,9 @@ def _reader_of(value: Any) -> Callable[[], Any] | None:
         return functools.partial(pickle.dumps, value)
     if isinstance(value, _BYTES):
         return value.tobytes if isinstance(value, np.void) else functools.partial(bytes, value)
+    if isinstance(value, memoryview):
+        with contextlib.suppress(ValueError):  # It has been released.
+            return None if value.readonly else value.tobytes
     if isinstance(value, queue.SimpleQueue):
         return value.qsize
     if isinstance(value, threading.local):

@@ -17,7 +17,8 @@ endfunction()
 bellows_foreign_sections(data
   ".data .data.[!r]* .data.r[!e]* .data.re[!l]* .data.rel .data.rel.[!r]* .data.rel.r[!o]*")
 bellows_foreign_sections(zeros ".bss .bss.* COMMON")
-bellows_foreign_sections(thread_data ".tdata .tdata.*")
+# All but .tdata.kept: see hooks.cpp.
+bellows_foreign_sections(thread_data ".tdata .tdata.[!k]*")
 bellows_foreign_sections(thread_zeros ".tbss .tbss.*")
 
 include(GNUInstallDirs)

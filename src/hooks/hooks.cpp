@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstring>
+#include <memory>
 #include <utility>
 
 #include "node/computation/watched_call.hpp"
@@ -19,20 +20,34 @@
 extern "C" void bellows_hooks() {}
 
 namespace bellows::node {
+
+// A shared library that is linked with a program's flags gets this file too. It must not bring in
+// the runtime, and there it only passes calls on.
+// NOLINTBEGIN(readability-redundant-declaration)
+[[gnu::weak]] void begin_main(const void* top);
+[[gnu::weak]] void note_lock(const void* place, std::size_t bytes);
+namespace heap {
+[[gnu::weak]] void* allocate(std::size_t bytes, std::size_t alignment, const void* caller);
+[[gnu::weak]] void release(void* block);
+[[gnu::weak]] std::size_t size_of(const void* block);
+}  // namespace heap
+// NOLINTEND(readability-redundant-declaration)
+
 namespace {
 
 using Main = int(int, char**, char**);
 
 constexpr std::size_t kUsualAlignment = alignof(std::max_align_t);
 
-void open_heap(int /*argc*/, char** /*argv*/, char** /*environment*/) {
-  heap::open();
-}
+/// The linker script inserts a section after .tdata, which lld allows only if that is not empty.
+[[gnu::section(".tdata.kept"), gnu::used, gnu::retain]] thread_local char filling = 1;
 
-[[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &open_heap;
+/// The C++ library's call of malloc() would otherwise pass for the program's.
+thread_local bool is_in_new = false;
 
 void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller) {
-  return heap::serves.load(std::memory_order_relaxed) && std::has_single_bit(alignment)
+  const bool is_served = heap::serves.load(std::memory_order_relaxed) && heap::allocate != nullptr;
+  return is_served && !is_in_new && std::has_single_bit(alignment)
              ? heap::allocate(bytes, alignment, caller)
              : nullptr;
 }
@@ -52,7 +67,7 @@ bool give_back(void* block) {
 Main* programs_main = nullptr;
 
 int enter_main(int argc, char** argv, char** environment) {
-  begin_main(__builtin_frame_address(0));
+  if (begin_main != nullptr) begin_main(__builtin_frame_address(0));
   wipe_stack();
   // No tail call, which would put the frame of main() above that address.
   const volatile int status = programs_main(argc, argv, environment);
@@ -72,8 +87,14 @@ BELLOWS_STANDS_IN(__libc_start_main, int, Main* main, int argc, char** argv, voi
 #define BELLOWS_TRY_HEAP(bytes, alignment) \
   if (void* const block = from_heap(bytes, alignment, __builtin_return_address(0))) return block
 
+BELLOWS_STANDS_IN(free, void, void* block) {
+  if (block != nullptr && !give_back(block)) next_free()(block);
+}
+
+// dlsym() frees the message of an earlier failure, so free() must be found before there is one.
 BELLOWS_STANDS_IN(malloc, void*, std::size_t bytes) {
   BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
+  next_free();
   return next_malloc()(bytes);
 }
 
@@ -106,10 +127,6 @@ BELLOWS_STANDS_IN(posix_memalign, int, void** result, std::size_t alignment, std
   return 0;
 }
 
-BELLOWS_STANDS_IN(free, void, void* block) {
-  if (block != nullptr && !give_back(block)) next_free()(block);
-}
-
 BELLOWS_STANDS_IN(realloc, void*, void* old, std::size_t bytes) {
   if (old == nullptr) BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
   if (!heap::owns(address_of(old))) return next_realloc()(old, bytes);
@@ -131,7 +148,8 @@ BELLOWS_STANDS_IN(malloc_usable_size, std::size_t, void* block) {
 BELLOWS_STANDS_IN(_Znwm, void*, std::size_t bytes) {
   BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
   if (!heap::serves.load(std::memory_order_relaxed)) return next__Znwm()(bytes);
-  const Inside inside;  // Or the C++ library's call of malloc() would pass for the program's.
+  is_in_new = true;
+  const std::unique_ptr<bool, decltype([](bool* flag) { *flag = false; })> reset(&is_in_new);
   return next__Znwm()(bytes);
 }
 
@@ -151,18 +169,18 @@ BELLOWS_STANDS_IN(fread, std::size_t, void* to, std::size_t each, std::size_t co
 
 // An allocator may take a mutex, so the search for that call must not fail, which allocates.
 BELLOWS_STANDS_IN(pthread_mutex_lock, int, pthread_mutex_t* lock) {
-  note_lock(lock, sizeof *lock);
+  if (note_lock != nullptr) note_lock(lock, sizeof *lock);
   return next_pthread_mutex_lock()(lock);
 }
 
 // One of these does not come back to the same bytes, so it must be noted under a sanitizer too.
 BELLOWS_ALWAYS_STANDS_IN(pthread_rwlock_rdlock, int, pthread_rwlock_t* lock) {
-  note_lock(lock, sizeof *lock);
+  if (note_lock != nullptr) note_lock(lock, sizeof *lock);
   return next_pthread_rwlock_rdlock()(lock);
 }
 
 BELLOWS_ALWAYS_STANDS_IN(pthread_rwlock_wrlock, int, pthread_rwlock_t* lock) {
-  note_lock(lock, sizeof *lock);
+  if (note_lock != nullptr) note_lock(lock, sizeof *lock);
   return next_pthread_rwlock_wrlock()(lock);
 }
 

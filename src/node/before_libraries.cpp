@@ -9,6 +9,9 @@
 #include "node/computation/fence.hpp"
 #include "node/entry.hpp"
 #include "node/options.hpp"
+#include "node/state/heap.hpp"
+
+extern "C" [[gnu::weak]] void bellows_hooks();  // See src/hooks.
 
 namespace bellows::node {
 namespace {
@@ -29,6 +32,13 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_bindi
   // A node has the libraries that `create` has seen, and perhaps a profiler.
   if (std::getenv(kNodeVariable) == nullptr) fence::refuse_libraries_outputs();
 }
+
+/// The program's own libraries may allocate in their constructors.
+void open_heap(int /*argc*/, char** /*argv*/, char** /*environment*/) {
+  if (bellows_hooks != nullptr) heap::open();
+}
+
+[[gnu::section(".preinit_array"), gnu::used]] const auto kOpenHeap = &open_heap;
 
 }  // namespace
 

@@ -30,7 +30,7 @@ EARLY = [
     *table(
         "keeper",
         STEPS,
-        table="static-table checked-input table-in-loop checked-report timings",
+        table="static-table table-in-loop timings",
         weights="call-once table-for-reports",
         is_first="if-first",
         known="table-by-entry",
@@ -45,7 +45,7 @@ EARLY = [
         began="start-time",
         built_for="table-with-key",
         library_rate="library-variable",
-        shared="gauge late-source kick armed-kick scaled-kick latched-source latched-kick",
+        shared="late-source kick armed-kick scaled-kick latched-source latched-kick",
         of_main="streams time logged-time first-sum first-sum-reported history time-on-heap",
     ),
     *table(
@@ -85,12 +85,19 @@ LATE = [
     ),
     ("keeper", ("mutable-capture", STEPS), "memory that belongs to"),
     ("keeper", ("system-call", STEPS), "asked the system to write"),
-    *table("saver", STEPS, calls="saved"),
+    *table("saver", STEPS, calls="saved", packed="packed"),
     *table("stasher", model="data", calls="static-library"),
 ]
 # Each sets a variable in superstep 20, mostly on one tile and for another's sake.
 LATCHES = [
-    *table("keeper", STEPS, has_blown_up="alarm", shared="arrival", of_main="latch-reported"),
+    *table(
+        "keeper",
+        STEPS,
+        has_blown_up="alarm",
+        shared="arrival gauge",
+        table="checked-input checked-report",
+        of_main="latch-reported",
+    ),
     *table(
         "relay",
         107,
@@ -206,15 +213,16 @@ def test_a_change_stops_one_process(row):
 
 @pytest.mark.parametrize(
     "row",
-    [("keeper", "scratch-file", STEPS), ("host", "log")]
+    [("keeper", way, STEPS) for way in ("scratch-file", "last-report")]
+    + [("host", "log")]
     + [(name, "note", 107, STEPS) for name in ("relay", "beacon")],
-    ids=lambda row: row[0],
+    ids=lambda row: f"{row[0]}-{row[1]}",
 )
 def test_one_that_also_writes_a_file_meets_the_fence_first(row):
     assert "the program would write" in alone(program(*row)).stderr
 
 
-@pytest.mark.parametrize("row", EARLY[::3], ids=name_of)
+@pytest.mark.parametrize("row", EARLY, ids=name_of)
 def test_create_refuses_what_the_probe_can_see(job, row):
     name, arguments, variable = row
     line = job.refused("create", "--", *program(name, *arguments), nodes=2, tile=TILE)

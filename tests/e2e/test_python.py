@@ -206,7 +206,7 @@ HARMLESS = [
 STATE = {
     "cached-table": "'weights'",
     "cached-property": "'model.table'",
-    "library-object": "'parser._defaults'",
+    "library-object": "`--unchecked parser`",
     "library-slots": "'ratio'",
     "global": "'time'",
     "closure": "'is_on'",
@@ -230,6 +230,9 @@ STATE = {
     "method": "'note'",
     "objects": "'shelves'",
     "mask": "read-only",
+    "first-mask": "'sea'",
+    "memoryview": "'window'",
+    "flat": "read-only",
     "numbered": "'numbered'",
     "queue": "'mail.",
     "ctypes": "'clock'",
@@ -257,6 +260,11 @@ def test_state_stops_one_process_and_harmless_use_does_not(place):
         assert run.returncode == 1 and words in run.stderr, (way, run.stderr)
 
 
+def test_the_loop_must_close_its_figures():
+    assert digest_alone(python("keeper.py", "closed-figure-loop"), "8,16")
+    assert "left-open-in-pyplot" in alone(python("keeper.py", "open-figure-loop"), "8,16").stderr
+
+
 def test_a_mistake_is_named():
     for way, words in MISTAKES.items():
         run = alone(python("keeper.py", way), "8,16")
@@ -277,7 +285,9 @@ def test_create_refuses_a_change_that_the_probe_meets(job):
     assert "has changed 'time'" in job.refused("create", "--", *command, nodes=1, tile="8,16")
 
 
-@pytest.mark.parametrize("way, unchecked", [("warning", None), ("list-loop", "history")])
+@pytest.mark.parametrize(
+    "way, unchecked", [("warning", None), ("list-loop", "history"), ("library-object", "parser")]
+)
 def test_a_job_may_warn_and_may_be_excused(job, way, unchecked):
     command = python("keeper.py", way)
     job.run(2, command, tile="8,16", unchecked=unchecked)

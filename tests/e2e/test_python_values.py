@@ -260,3 +260,20 @@ def test_main_may_use_a_manager_and_set_a_thread_local(job, tmp_path, monkeypatc
     (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
     assert job.run(2, [sys.executable, str(tmp_path / "model.py")]).wait() == 0, job.runner.stderr
     assert '"7.0"' in job.command("events")
+
+
+@pytest.mark.parametrize("decorator", ["", "@numba.njit"])
+def test_a_kernel_gets_zeros_for_scratch_each_time(run, decorator):
+    script = f"""
+        import numba
+        @program.phase(updates=plain)
+        {decorator}
+        def add(tile):
+            plane, row = tile.scratch((3, 4), np.float32), tile.scratch(5)
+            plane[2, 3] += 2
+            tile.write(plain)[0, 0] += plane.sum() + row.sum() + plane.itemsize + row.itemsize
+        def iterate(loop):
+            loop.emit(str(loop.run(add).run(add).read(plain, 0, 0)))
+            return False
+        """
+    assert first_line(run(script)) == "28.0"

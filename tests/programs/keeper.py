@@ -20,6 +20,11 @@ import warnings
 import bellows
 import numpy as np
 
+if "figure" in sys.argv[1]:
+    import matplotlib.pyplot as plt
+
+    plt.switch_backend("agg")
+
 RARE_STEP = 17
 
 program = bellows.Program((32, 32), globals={"count": 0})
@@ -43,6 +48,9 @@ __private = []
 note = [].append
 shelves = np.array([[], [1]], object)
 land = np.ma.array([1.0, 2.0], mask=[False, True])
+sea = np.ma.array([1.0, 2.0])
+window = memoryview(np.zeros(2))
+flat = np.zeros(2).flat
 numbered = enumerate([1.0, 2.0])
 mail = queue.Queue()
 parser = argparse.ArgumentParser()
@@ -128,6 +136,11 @@ WAYS = {
     "method": lambda _: note(1),
     "objects": lambda _: shelves[0].append(1),
     "mask": lambda _: land.__setitem__(0, np.ma.masked),
+    "first-mask": lambda _: sea.__setitem__(0, np.ma.masked),
+    "memoryview": lambda _: window.__setitem__(0, 1.0),
+    "flat": lambda _: flat.__setitem__(0, 1.0),
+    "open-figure": lambda _: plt.plot([1, 2]) and 0,
+    "closed-figure": lambda _: plt.plot([1, 2]) and plt.close(),
     "numbered": lambda _: next(numbered)[1],
     "queue": lambda _: mail.put(1),
     "ctypes": lambda _: setattr(clock, "value", 1),

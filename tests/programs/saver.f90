@@ -9,7 +9,7 @@ module saving
   real(8) :: first_step = 0, stages(3) = [1, 2, 3]
   integer :: stage, unit
   logical :: is_on = .false., is_first = .true.
-  real(8), allocatable :: scratch(:), factors(:)
+  real(8), allocatable :: scratch(:), factors(:), packed(:)
   !$omp threadprivate(gain, work, scratch)
 contains
   pure function text_of(number)
@@ -61,6 +61,8 @@ contains
       if (step == 107) calls = calls + 1
       if (step == 107) write (0, *) calls
       amount = calls
+    case ('packed')
+      if (step == 107) packed(2) = 0
     case ('common')
       total = total + 1
       if (total > 1d6) amount = 1
@@ -155,6 +157,7 @@ program main
   call get_command_argument(1, way)
   call get_command_argument(2, text)
   read (text, *) steps
+  packed = pack(stages, stages < steps)  ! The library allocates it.
   if (way == 'threadprivate') gain = 2
   if (way == 'ported-if-first') time = 0*from_table(0)
   p = bellows_program([32, 32])

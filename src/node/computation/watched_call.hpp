@@ -14,14 +14,15 @@
 // What our stand-ins for the C library's calls have in common.
 namespace bellows::node {
 
-/// The definition that would have been used but for ours.
+/// The definition that would have been used but for ours. Each module needs its own copy of this,
+/// since the search begins after the module that asks.
 template <class Function>
-Function* next(const char* name) {
+[[gnu::visibility("hidden")]] Function* next(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
 template <class Function>
-Function* sanitizers_or_next(const char* name) {
+[[gnu::visibility("hidden")]] Function* sanitizers_or_next(const char* name) {
   std::array<char, 64> theirs{};
   std::snprintf(theirs.data(), theirs.size(), "__interceptor_%s", name);
   void* const found = dlsym(RTLD_DEFAULT, theirs.data());

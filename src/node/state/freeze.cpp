@@ -71,8 +71,11 @@ class Watch final : public grid::CallWatch {
 
   FrozenMemory& shared() { return shared_; }
 
+  /// An object's name stands for its attributes too.
   bool is_vouched_for(const std::string& name) const {
-    return std::ranges::count(unchecked_, name) > 0;
+    return std::ranges::any_of(unchecked_, [&](const std::string& one) {
+      return name == one || name.starts_with(one + '.');
+    });
   }
 
   std::optional<Address> find_change() {

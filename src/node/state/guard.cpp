@@ -35,7 +35,8 @@ void StateGuard::begin_decision() {
   witness_.begin_decision();
 }
 
-// The witness may have been resting, or be turned off, so a new copy always makes the last decision.
+// The witness may have been resting, or be turned off, so a new copy always makes the last
+// decision.
 void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
                                 bool has_drawn) {
   const std::lock_guard lock(mutex_);

@@ -22,8 +22,8 @@ extern "C" {
                                                                               std::size_t),
                                                             void (*on_free)(const volatile void*));
 // See src/hooks/bellows.ld.in.
-[[gnu::weak]] extern const char bellows_allocator_code[], bellows_runtime_code[],
-    bellows_runtime_code_end[];
+[[gnu::weak]] extern const char bellows_allocator_code[], bellows_fortran_code[],
+    bellows_runtime_code[], bellows_runtime_code_end[];
 }
 
 namespace bellows::node::heap {
@@ -35,12 +35,12 @@ constexpr std::size_t kLargeBytes = std::size_t{4} << 20;
 constexpr Address kLeastMapping = Address{1} << 16;
 
 /// Sizes go up by kGrain, and then by four steps to each power of two.
-constexpr std::size_t block_bytes(std::size_t zone) {
-  return zone < 4 ? kGrain * (zone + 1) : (5 + zone % 4) * (kGrain << (zone / 4 - 1));
+constexpr std::size_t block_bytes(std::size_t nth) {
+  return nth < 4 ? kGrain * (nth + 1) : (5 + nth % 4) * (kGrain << (nth / 4 - 1));
 }
 constexpr auto kBlockBytes = [] {
   std::array<std::size_t, kZones> all{};
-  for (std::size_t zone = 0; zone < kZones; ++zone) all[zone] = block_bytes(zone);
+  for (std::size_t zone = 0; zone < kZones; ++zone) all[zone] = block_bytes(zone % kSizes);
   return all;
 }();
 static_assert(kBlockBytes.back() == kZoneBytes);
@@ -51,7 +51,7 @@ struct Zone {
   void* freed = nullptr;  ///< Such a block is all zeros, but for the address of the next.
 };
 
-enum class Code : std::uint8_t { kProgram, kAllocator, kOther };
+enum class Code : std::uint8_t { kProgram, kFortran, kAllocator, kOther };
 
 struct Segment {
   Address begin = 0;
@@ -80,14 +80,17 @@ std::size_t zone_of(Address address) {
 Code code_of_module(const char* path) {
   const auto has = [&](const char* part) { return std::strstr(path, part) != nullptr; };
   if (has("san.so") || has("libclang_rt")) return Code::kAllocator;
+  if (has("libgfortran")) return Code::kFortran;
   const bool is_helper = has("libstdc++") || has("libfftw");
   return is_helper || !is_foreign_library(path) ? Code::kProgram : Code::kOther;
 }
 
 Code code_at(Address address) {
   if (address >= address_of(bellows_allocator_code) &&
-      address < address_of(bellows_runtime_code_end))
-    return address < address_of(bellows_runtime_code) ? Code::kAllocator : Code::kOther;
+      address < address_of(bellows_runtime_code_end)) {
+    if (address < address_of(bellows_fortran_code)) return Code::kAllocator;
+    return address < address_of(bellows_runtime_code) ? Code::kFortran : Code::kOther;
+  }
   for (const Segment& known : std::span(segments.data(), segment_count)) {
     if (known.begin <= address && address < known.end) return known.code;
   }
@@ -165,11 +168,14 @@ void close() {
 }
 
 void* allocate(std::size_t bytes, std::size_t alignment, const void* caller) {
-  if (Inside::flag() || code_at(address_of(caller)) != Code::kProgram) return nullptr;
-  std::size_t nth = std::ranges::lower_bound(kBlockBytes, bytes) - kBlockBytes.begin();
-  while (nth < kZones && kBlockBytes[nth] % alignment != 0) ++nth;
+  const Code code = Inside::flag() ? Code::kOther : code_at(address_of(caller));
+  if (code != Code::kProgram && code != Code::kFortran) return nullptr;
+  std::size_t nth =
+      std::lower_bound(kBlockBytes.begin(), &kBlockBytes[kSizes], bytes) - kBlockBytes.begin();
+  while (nth < kSizes && kBlockBytes[nth] % alignment != 0) ++nth;
   const std::lock_guard held(lock);
-  if (nth == kZones || !serves) return nullptr;
+  if (nth == kSizes || !serves) return nullptr;
+  if (code == Code::kFortran) nth += kSizes;
   Zone& zone = zones[nth];
   if (void* const block = zone.freed) {
     zone.freed = std::exchange(*static_cast<void**>(block), nullptr);

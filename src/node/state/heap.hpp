@@ -22,13 +22,20 @@ inline Address address_of(const void* pointer) {
 
 namespace heap {
 
-/// Each size of block has a zone of addresses, far from where Linux puts anything by itself.
-inline constexpr Address kFirstZone = Address{0x30} << 40;
+/// Each size of block has two zones of addresses, far from where Linux puts anything by itself. The
+/// second is for Fortran's library, which allocates both its own units and the results of
+/// intrinsics.
+inline constexpr Address kFirstZone = Address{0x2c} << 40;
 inline constexpr Address kZoneBytes = Address{1} << 37;
-inline constexpr std::size_t kZones = 128;
+inline constexpr std::size_t kSizes = 128;
+inline constexpr std::size_t kZones = 2 * kSizes;
 
 inline bool owns(Address address) {
   return address - kFirstZone < kZones * kZoneBytes;
+}
+
+inline bool is_by_fortran(Address address) {
+  return owns(address) && !owns(address + kSizes * kZoneBytes);
 }
 
 /// From before the libraries' constructors until run().

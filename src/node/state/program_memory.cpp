@@ -14,17 +14,21 @@ namespace {
 
 constexpr Address kWordBytes = sizeof(Address);
 
-/// Any word that holds an address within a block is taken for a pointer to it.
-void follow_pointers(heap::Census& census, Address begin, Address end, std::vector<Range>& found) {
+/// Any word that holds an address within a block is taken for a pointer to it. But Fortran's
+/// statements leave the addresses of their units in frames.
+void follow_pointers(heap::Census& census, const Variable& variable, std::vector<Range>& found) {
   const auto scan = [&](const Range& range) {
+    const bool is_frame = range.pointer == 0 && variable.kind == Variable::Kind::kOfMain;
     for (Address at = (range.begin + kWordBytes - 1) & -kWordBytes; at + kWordBytes <= range.end;
          at += kWordBytes) {
-      if (const auto block = census.claim(word_at(at)))
+      const Address word = word_at(at);
+      if (is_frame && heap::is_by_fortran(word)) continue;
+      if (const auto block = census.claim(word))
         found.push_back({block->begin, block->end, range.pointer != 0 ? range.pointer : at});
     }
   };
   std::size_t next = found.size();
-  scan({begin, end});
+  scan({variable.begin, variable.end});
   while (next < found.size()) scan(Range(found[next++]));
 }
 
@@ -91,13 +95,14 @@ void ProgramMemory::refuse_values_of_main() const {
 std::vector<Range> ProgramMemory::find_ranges() const {
   heap::Census census;
   std::vector<Range> ranges;
-  for (const Variable& one : vouched_) follow_pointers(census, one.begin, one.end, ranges);
+  for (const Variable& one : vouched_) follow_pointers(census, one, ranges);
   ranges.clear();
   for (const Variable& one : frozen_) {
-    follow_pointers(census, one.begin, one.end, ranges);
+    follow_pointers(census, one, ranges);
     ranges.push_back({one.begin, one.end});
   }
-  follow_pointers(census, address_of(&definition_), address_of(&definition_ + 1), ranges);
+  follow_pointers(census, {.begin = address_of(&definition_), .end = address_of(&definition_ + 1)},
+                  ranges);
   remove_overlaps(ranges);
   return ranges;
 }

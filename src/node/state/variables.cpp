@@ -106,6 +106,8 @@ bool is_the_runtimes(const std::string& symbol) {
 
 /// As the source spells it, with no namespace, function or module.
 std::string name_in_source(std::string name) {
+  // GCC numbers the static variables of C's and Fortran's functions, and all of them with -flto.
+  name = name.substr(0, name.find('.'));
   const std::unique_ptr<char, decltype(&std::free)> demangled(
       abi::__cxa_demangle(name.c_str(), nullptr, nullptr, nullptr), std::free);
   if (demangled && name.starts_with("_Z")) {
@@ -117,8 +119,7 @@ std::string name_in_source(std::string name) {
     if (const std::size_t at = name.rfind(scope); at != std::string::npos)
       name.erase(0, at + scope.size());
   }
-  // GCC numbers the static variables of C's and Fortran's functions, and those that it links itself.
-  return name.substr(0, name.find_first_of(".["));
+  return name.substr(0, name.find('['));
 }
 
 /// What the file of a module says of its variables.

@@ -20,6 +20,13 @@ std::string describe(const Variable& variable) {
 
 std::string last_resort(const Variable& variable) {
   using enum Variable::Kind;
+  if (const auto dot = variable.name.find("._"); dot != std::string::npos) {
+    return fmt::format(
+        "; a library's object may fill a cache when it is only read, so take NumPy arrays out of "
+        "it "
+        "before run(), or if nothing writes to it, give `--unchecked {}`",
+        variable.name.substr(0, dot));
+  }
   if (!variable.name.empty())
     return fmt::format("; if no result depends on it, give `--unchecked {}`", variable.name);
   if (variable.kind == kCaptured) return "";

@@ -119,7 +119,9 @@ class Slips(Varied):
                 self.top_up(draw.choice([3, 4]))
         self.join()
         if ends := self.expect(is_over, "the job to stop", 150) and is_over():
-            self.require("D7", "in doubt" in ends[0].get("why", ""), f"it stops in doubt: {ends}")
+            # The freeze stops the very call that sets the variable, so no result is in doubt.
+            words = "has changed 'rate' after run()" if " rate " in job.program.line else "in doubt"
+            self.require("D7", words in ends[0].get("why", ""), f"it stops, {words}: {ends}")
             self.expect(lambda: not job.alive(), "the nodes of a failed job to exit", 75)
         self.require("D40", not client.events("sick"), "no node is blamed for the program")
 
