@@ -56,7 +56,7 @@ Nothing in `tests/scale` has changed, and no limit, timing or seed in `tests/fau
 
 ## The limits and promises
 
-No promise has been weakened in its words. Most new limits narrow an old one or give its reason. Two are what remains of a bug that was mended in the main: a stray write where there are no protection keys, and a restored backup on a disk with no extended attributes.
+No promise had been weakened in its words, though superseding has since given the first one an exception. Most new limits narrow an old one or give its reason. Two are what remains of a bug that was mended in the main: a stray write where there are no protection keys, and a restored backup on a disk with no extended attributes.
 One took the place of something that had worked, and is the first find below.
 
 ## What was found
@@ -68,10 +68,17 @@ One took the place of something that had worked, and is the first find below.
 | **`Slips` could not pass with `rate`.** It demanded a job in doubt, but the freeze now stops that program as at fault | That job was run by hand, and its `failed` event read |
 | **`bellows` aborted with `libbellows.so` in `LD_PRELOAD`,** which e699a4ad's manual asked of other languages | Even `--version` died in protobuf. The changelog has the upgrade step, but no line named it |
 
+The reader read the answers to these, and did not run them.
+
+- A file that a constructor leaves open for writing is now refused. It has been opened once by then, so `"w"` has emptied it, and a change that a constructor finishes is still not seen. That stays [a limit](../docs/limits.md).
+- After three failed readings of the history the job warns, and goes on without the comparison.
+- `Slips` now demands the freeze's own words for `rate`, and "in doubt" for all else. That is as strict.
+- The preloaded runtime is refused in one line.
+
 Three smaller doubts about superseding come from reading alone.
 
 - A history that is just one superstep beyond what an order remembers is compared neither by its globals nor by its output.
 - If the coordinator dies after a save beyond the first difference, but before it has written `superseded`, its successor drops the replay's lines as repeats. That takes a wrong node, the loss of all, and one more crash.
-- A program that emits the time has those lines twice in `events` after the loss of all nodes, which promise 1 did not allow for.
+- A program that emits the time has those lines twice in `events` after the loss of all nodes, which promise 1 did not allow for. It now states that exception.
 
 The other two changes, [reading back for leavers](bugs/a-save-counts-a-copy-whose-damage-is-unseen.md) and [a snapshot's second copies](bugs/snapshot-spoilt-after-a-later-save.md), were only read. No way was found in them to lose output, to double it, or to hang.
