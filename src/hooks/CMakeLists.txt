@@ -1,6 +1,9 @@
 # What only a program can have, and not the shared library: a say in malloc(), locks and main().
 bellows_layer(hooks bellows_node)
 target_link_libraries(bellows_program INTERFACE bellows_hooks)
+if(BELLOWS_SANITIZE)
+  target_compile_definitions(bellows_hooks PRIVATE BELLOWS_SANITIZED)
+endif()
 
 # Gives a line of the linker script for each static library whose variables are not the program's.
 function(bellows_foreign_sections result sections)

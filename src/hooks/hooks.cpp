@@ -37,26 +37,8 @@ namespace {
 
 using Main = int(int, char**, char**);
 
-constexpr std::size_t kUsualAlignment = alignof(std::max_align_t);
-
 /// The linker script inserts a section after .tdata, which lld allows only if that is not empty.
 [[gnu::section(".tdata.kept"), gnu::used, gnu::retain]] thread_local char filling = 1;
-
-/// The C++ library's call of malloc() would otherwise pass for the program's.
-thread_local bool is_in_new = false;
-
-void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller) {
-  const bool is_served = heap::serves.load(std::memory_order_relaxed) && heap::allocate != nullptr;
-  return is_served && !is_in_new && std::has_single_bit(alignment)
-             ? heap::allocate(bytes, alignment, caller)
-             : nullptr;
-}
-
-bool give_back(void* block) {
-  if (!heap::owns(address_of(block))) return false;
-  heap::release(block);
-  return true;
-}
 
 /// Addresses that constructors have left there would pass for pointers in the frame of main().
 [[gnu::noinline]] void wipe_stack() {
@@ -83,6 +65,31 @@ BELLOWS_STANDS_IN(__libc_start_main, int, Main* main, int argc, char** argv, voi
   programs_main = main;
   return next___libc_start_main()(enter_main, argc, argv, init, fini, loaders_fini, stack_end);
 }
+
+// A sanitizer makes these calls before it is ready to run code that was compiled for it.
+#ifndef BELLOWS_SANITIZED
+
+namespace {
+
+constexpr std::size_t kUsualAlignment = alignof(std::max_align_t);
+
+/// The C++ library's call of malloc() would otherwise pass for the program's.
+thread_local bool is_in_new = false;
+
+void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller) {
+  const bool is_served = heap::serves.load(std::memory_order_relaxed) && heap::allocate != nullptr;
+  return is_served && !is_in_new && std::has_single_bit(alignment)
+             ? heap::allocate(bytes, alignment, caller)
+             : nullptr;
+}
+
+bool give_back(void* block) {
+  if (!heap::owns(address_of(block))) return false;
+  heap::release(block);
+  return true;
+}
+
+}  // namespace
 
 #define BELLOWS_TRY_HEAP(bytes, alignment) \
   if (void* const block = from_heap(bytes, alignment, __builtin_return_address(0))) return block
@@ -172,6 +179,8 @@ BELLOWS_STANDS_IN(pthread_mutex_lock, int, pthread_mutex_t* lock) {
   if (note_lock != nullptr) note_lock(lock, sizeof *lock);
   return next_pthread_mutex_lock()(lock);
 }
+
+#endif
 
 // One of these does not come back to the same bytes, so it must be noted under a sanitizer too.
 BELLOWS_ALWAYS_STANDS_IN(pthread_rwlock_rdlock, int, pthread_rwlock_t* lock) {
