@@ -53,11 +53,14 @@ A Numba function with `cache=True` is now compiled by each process, since its ca
 
 **Shared libraries' constructors run before the fence is up.** That was first left as a limit. But a solver's library that opens its log there had the log emptied by every later process, with no word. To raise the fence from `.preinit_array` would need rules that use no environment and no C++ library, and was not tried. Instead the descriptors are noted there, and a file that is newly open for writing once the constructors have run is refused, alone and at `create`. That one opening has had its effect, and a constructor that closes its file still passes.
 
+**What stays in `src/node/computation` watches reads,** which neither the fence nor the freeze sees. Only the following of C++ streams' buffers could go once the freeze refused such streams. The positions of a `FILE`, a descriptor, a Fortran unit and a `gzFile` lie in the system's libraries or the kernel, and are not frozen. The sandbox and its faked files serve the probe and the loop's witness.
+
 ## Wrong guesses
 
 - That a copy of the process might go on faking `mkdir` and `rename`. A kernel that heard "made" there and `EEXIST` here was called impure. Now a copy ends at any write but to a draft, and proves nothing. That also ended its guesses at what the original had been told.
 - That a missing file could get `EROFS` as well. gfortran then tries a third time, for writing only, and that was refused.
 - That only reads of data need watching in `/dev/shm`. `sem_open` asks whether its temporary name exists.
+- That a program with a shared sanitizer stands for the sanitizer builds. Ours link AddressSanitizer statically, its `pthread_sigmask` displaced the weak stand-in, and every node died of a trap on a thread that had blocked all signals. The stand-ins for masks and commands are now strong.
 
 ## The old tests
 
