@@ -1,6 +1,6 @@
 # Streams of reclaims
 
-**The redesign that this page describes is not in the product.** It is commit `f7edbc69`, on the branch `streams-of-reclaims`. It misses its target and fails some tests, which are listed below. Only the simulator's scene is on main.
+**The redesign that this page describes is not in the product.** It is commit `f7edbc69`, the last of five that main's history holds by a merge which takes none of their changes. To go on, apply `3bcf4edc^..f7edbc69` again. "The branch" below means those. It misses its target and fails some tests, which are listed below. Only the simulator's scene is in the product.
 
 ## The problem
 
