@@ -6,6 +6,10 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 The most harmful come first. Each has a test that is expected to fail, unless its line says otherwise.
 
+### A wrong answer can go unnoticed
+
+- [A string from `strdup`, and a program's own mapping, escape the freeze](two-kinds-of-memory-escape-the-freeze.md).
+
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
@@ -33,6 +37,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 Nothing is lost.
 
+- [A program that only reads a pandas table is refused](reading-a-pandas-table-is-refused.md).
 - [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
 - [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).
 - [A newcomer that loses large packets towards one rack joins again and again](an-mtu-is-tested-on-one-path.md).

@@ -90,7 +90,8 @@ def own_modules() -> list[types.ModuleType]:
 
 
 def roots_of(functions: Iterable[Callable[..., Any]]) -> list[tuple[str, Any]]:
-    return [(getattr(root, "__name__", "a kernel"), root) for root in (*own_modules(), *functions)]
+    own = [(getattr(root, "__name__", "a kernel"), root) for root in (*own_modules(), *functions)]
+    return [("os.environ", vars(os.environ)["_data"]), *own]
 
 
 def _are_same(now: list[Any], before: list[Any]) -> bool:

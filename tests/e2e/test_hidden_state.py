@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import program
+from harness.known import still_open
 
 STEPS = 130
 TILE = "8,16"
@@ -308,6 +309,15 @@ def test_a_stripped_program_is_judged_alike(stripped):
 def test_a_stripped_job_is_stopped_too(job, stripped):
     job.run(2, stripped("keeper", "own-last-value", STEPS), tile=TILE)
     assert_is_stopped(job, "a thread-local variable")
+
+
+@still_open("two-kinds-of-memory-escape-the-freeze.md")
+@pytest.mark.parametrize("way", ["strdup", "mmap"])
+def test_memory_that_is_not_from_malloc_is_frozen_too(way):
+    run = alone(program("keeper", way, STEPS))
+    if run.returncode == 0:
+        pytest.fail("the change was not refused")
+    assert REFUSAL in run.stderr
 
 
 def run_through_changes(job, command_for):

@@ -230,6 +230,7 @@ STATE = {
     "method": "'note'",
     "objects": "'shelves'",
     "mask": "read-only",
+    "environment": "'os.environ'",
     "first-mask": "'sea'",
     "memoryview": "'window'",
     "flat": "read-only",

@@ -9,6 +9,7 @@ import h5py
 import numpy as np
 import pytest
 from harness import BIN
+from harness.known import still_open
 
 HEAD = """
 import bellows, numpy as np
@@ -277,3 +278,20 @@ def test_a_kernel_gets_zeros_for_scratch_each_time(run, decorator):
             return False
         """
     assert first_line(run(script)) == "28.0"
+
+
+@still_open("reading-a-pandas-table-is-refused.md")
+def test_a_pandas_table_may_be_read(run):
+    pytest.importorskip("pandas")
+    script = """
+        import pandas
+        table = pandas.DataFrame({"a": [1.0, 2.0]})
+        fill = program.phase("fill", writes=plain)(lambda tile: tile.write(plain).fill(1))
+        def iterate(loop):
+            loop.run(fill).emit(str(table.a.sum()))
+            return False
+        """
+    result = run(script)
+    if "has changed 'table." in result.stderr:
+        pytest.fail("it was refused")
+    assert first_line(result) == "3.0"

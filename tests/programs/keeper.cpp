@@ -3,6 +3,7 @@
 // cell.
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <unistd.h>
 
@@ -14,6 +15,7 @@
 #include <cmath>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <fstream>
 #include <functional>
 #include <iomanip>
@@ -422,6 +424,10 @@ void add_state_on_heap(Ways& ways, OfMain& of_main) {
   };
   rarely("far-link", [] { chain.next->next->text[50] = '!'; });
   rarely("malloc", [] { from_malloc[9000] = 1; });
+  static char* const text = strdup("text");
+  rarely("strdup", [] { text[0] = 'n'; });
+  void* const page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  rarely("mmap", [page] { *static_cast<char*>(page) = 1; });
   rarely("one-of-many", [] { huge[1'234'567] = 1; });
   rarely("all-of-many", [] { std::ranges::fill(huge, 1); });
   rarely("deep-in-main", [&] { of_main.on_stack[5000] = 1; });

@@ -10,6 +10,7 @@ import fractions
 import functools
 import itertools
 import logging
+import os
 import pathlib
 import queue
 import random
@@ -136,6 +137,7 @@ WAYS = {
     "method": lambda _: note(1),
     "objects": lambda _: shelves[0].append(1),
     "mask": lambda _: land.__setitem__(0, np.ma.masked),
+    "environment": lambda _: os.environ.update(KEEPER="1"),
     "first-mask": lambda _: sea.__setitem__(0, np.ma.masked),
     "memoryview": lambda _: window.__setitem__(0, 1.0),
     "flat": lambda _: flat.__setitem__(0, 1.0),
