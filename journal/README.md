@@ -125,6 +125,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [The redesign against the first version](against-the-first-version.md): the two run in turn, what became faster and what did not.
 - [The catalog and skewing, against 7a1920bd](against-7a1920bd.md): what gained, what got worse, and each target beside its figure.
 - [What the fixes since 80b94e9f cost](against-80b94e9f.md): nothing for Kestrel at 4 GiB, up to a fifth for a short run of it, and a third for tiny supersteps.
+- [What the three rules cost](against-e699a4ad.md): nothing on four nodes, and an untraced 14% for Kestrel on one.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.
 
 ## Finding bugs
