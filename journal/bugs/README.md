@@ -10,6 +10,10 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [A string from `strdup`, and a program's own mapping, escape the freeze](two-kinds-of-memory-escape-the-freeze.md).
 
+### A file can be changed
+
+- [A library's constructor runs before the fence is up](a-librarys-constructor-runs-before-the-fence.md), and can empty a file.
+
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.

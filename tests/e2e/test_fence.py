@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program, wait_until
+from harness.known import still_open
 
 WRITE_LOG, WRITE_DECK, COMMAND = "write {}/log,", "write {}/deck,", "start the command `rm"
 
@@ -225,6 +226,15 @@ def test_a_log_that_a_library_opens_as_it_is_loaded_is_refused(job, monkeypatch)
 
 def test_but_not_one_that_the_program_has_inherited():
     assert digest_alone(["sh", "-c", 'exec "$@" 5>log', "sh", *trespasser("loop", "null")])
+
+
+@still_open("a-librarys-constructor-runs-before-the-fence.md")
+def test_a_library_cannot_empty_a_file_as_it_is_loaded():
+    Path("log").write_text("of an earlier run")
+    run = alone(trespasser("loop", "null"), LD_PRELOAD=str(BIN / "libown_log.so"))
+    assert run.returncode == 1
+    if not Path("log").read_text():
+        pytest.fail("the file was emptied before the refusal")
 
 
 def test_the_user_may_then_vouch_for_that_file_alone(job):

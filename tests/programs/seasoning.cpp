@@ -19,7 +19,7 @@ const int rounding = std::fesetround(FE_UPWARD);
 
 #ifdef OWN_LOG
 #include <cstdio>
-FILE* const own_log = std::fopen("log", "a");
+FILE* const own_log = std::fopen("log", "w");
 #endif
 
 #ifdef OWN_CBRT
