@@ -39,6 +39,8 @@ using Main = int(int, char**, char**);
 
 /// The linker script inserts a section after .tdata, which lld allows only if that is not empty.
 [[gnu::section(".tdata.kept"), gnu::used, gnu::retain]] thread_local char filling = 1;
+/// That section must begin with something other than zeros, or GNU ld lays it over .tbss.
+[[gnu::used, gnu::retain]] thread_local char own_filling = 1;
 
 /// Addresses that constructors have left there would pass for pointers in the frame of main().
 [[gnu::noinline]] void wipe_stack() {
@@ -110,7 +112,7 @@ BELLOWS_STANDS_IN(calloc, void*, std::size_t count, std::size_t each) {
   if (std::size_t bytes = 0; !__builtin_mul_overflow(count, each, &bytes)) {
     BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
   }
-  thread_local bool may_look = true;  // The linker script counts on a value that is not zero.
+  thread_local bool may_look = true;
   if (!std::exchange(may_look, false)) return nullptr;
   Call_calloc* const real = next_calloc();
   may_look = true;
