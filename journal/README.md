@@ -32,6 +32,7 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
+- [Streams of reclaims](streams-of-reclaims.md): drains side by side, copies that move apart from any layout, and what still misses the target.
 - [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
 - [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.
 - [Growing back](regrowing.md): early newcomers that got four times their share, and balancing that never committed.

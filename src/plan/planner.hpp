@@ -74,7 +74,7 @@ struct Pulse {
   /// How long a save takes to cross, behind the halos and the uplinks. Zero if that is not known.
   Seconds save_s = 0;
   bool is_saving = false;
-  bool can_repair = true;  ///< The kept save is whole, and on the layout in force.
+  bool can_repair = true;  ///< The kept save is whole, and the leavers hold little of it.
 };
 
 /// How long draining the leavers will take. Cheap, unlike a plan.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "scale/director.hpp"
+#include "scale/fleet.hpp"
 #include "sim/checks/checks.hpp"
 
 namespace bellows::sim {
@@ -15,6 +16,7 @@ std::vector<MachineSpec> make_machines(const Story& story) {
   constexpr std::uint32_t kTimedEvery = 100;
   auto count = static_cast<std::uint32_t>(story.nodes);
   for (const Act& act : story.acts) count += act.grant;
+  count += Fleet::replacements(story.stream);
   const auto reader = std::make_shared<protocol::NewsReader>();
   std::vector<MachineSpec> machines;
   for (std::uint32_t index = 0; index < count; ++index) {
@@ -22,6 +24,8 @@ std::vector<MachineSpec> make_machines(const Story& story) {
     const std::uint32_t rack = story.oversubscription > 0 ? index / story.rack_nodes : 0;
     machines.push_back({.host = index / story.host_nodes,
                         .rack = rack,
+                        .preemptible = story.stream.lasts_s > 0 &&
+                                       std::cmp_greater_equal(index, story.stream.stable),
                         .news_reader = timed ? nullptr : reader,
                         .timed = timed});
   }
@@ -32,9 +36,9 @@ std::vector<MachineSpec> make_machines(const Story& story) {
 Fabric make_fabric(const Story& story, const grid::Engine& engine) {
   constexpr double kPayloadShare = 1448.0 / 1514;
   constexpr double kCellBytes = 20;
-  constexpr double kHaloBytes = 16;  // One field of floats, four deep.
+  
   const double tile_bytes = story.state_bytes / engine.tiling().tile_count();
-  const double face_bytes = kHaloBytes * std::pow(tile_bytes / kCellBytes, 2.0 / 3);
+  const double face_bytes = story.halo_bytes * std::pow(tile_bytes / kCellBytes, 2.0 / 3);
 
   Fabric fabric;
   fabric.latency = story.latency_s;
@@ -95,11 +99,10 @@ Scenario make_scenario(const Story& story) {
   return scenario;
 }
 
-}  // namespace
-
-nlohmann::json play(const Story& story) {
+template <class Player>
+nlohmann::json play_with(const Story& story) {
   Cluster cluster(story.seed, [&](Random&) { return make_scenario(story); }, Verbosity::kQuiet);
-  Director director(cluster, story);
+  Player player(cluster, story);
   const std::array checks{check_answer(cluster), check_saves(cluster)};
   for (const auto& check : checks) cluster.add(*check);
 
@@ -107,11 +110,17 @@ nlohmann::json play(const Story& story) {
   while (cluster.failure().empty() && !over()) cluster.timeline().step();
   if (cluster.failure().empty()) cluster.tell(&Watcher::on_end, cluster.whole_history());
 
-  auto figures = director.figures();
+  auto figures = player.figures();
   figures["story"] = story;
   figures["story"]["tiles"] = cluster.scenario().kernel_s.size();
   figures["failure"] = cluster.failure();
   return figures;
+}
+
+}  // namespace
+
+nlohmann::json play(const Story& story) {
+  return story.stream.lasts_s > 0 ? play_with<Fleet>(story) : play_with<Director>(story);
 }
 
 }  // namespace bellows::sim

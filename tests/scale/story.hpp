@@ -21,6 +21,20 @@ struct Act {
   bool power_cut = false;  ///< The crash is a silent one, and so is the end of each released node.
 };
 
+/// Preemptible nodes are taken one after another, whether or not the job has come to rest.
+struct Stream {
+  Seconds lasts_s = 0;  ///< Zero: the story has acts instead.
+  int stable = 0;       ///< The first so many nodes are never taken.
+  Seconds every_s = 10;
+  double jitter = 0;  ///< A turn comes late by up to so many of those.
+  int each = 1;
+  Seconds notice_s = 30;  ///< A node that is still there then is killed.
+  Seconds replaced_after_s = 60;
+  int burst_turn = 0;  ///< In this turn, counted from one, `burst` nodes are taken.
+  int burst = 0;
+  int crash_turn = 0;  ///< In this one there is no notice.
+};
+
 /// A job on a modelled site, and what happens to it. The defaults are the assumed hardware.
 struct Story {
   int nodes = 256;
@@ -28,6 +42,7 @@ struct Story {
   double state_bytes = 6e12;
   Seconds superstep_s = 4;  ///< On the first nodes.
   double link_mbit = 25'000;
+  double halo_bytes = 16;  ///< For each cell of a face: one field of floats, four deep.
   double oversubscription = 0;  ///< Of each rack's uplink. Zero: a flat network.
   int rack_nodes = 16;
   int host_nodes = 1;  ///< So many share a host, and one link that is as many times as fast.
@@ -38,19 +53,24 @@ struct Story {
   int rest_steps = 5;  ///< Before the first act, and after each.
   int save_every = 0;  ///< Zero: as the job sees fit.
   std::vector<Act> acts;
+  Stream stream;
   std::uint64_t seed = 1;
   bool verbose = false;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts, sigterm, wait_s,
                                                 over_s, crash_after_s, crash_coordinator, power_cut)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stream, lasts_s, stable, every_s, jitter, each,
+                                                notice_s, replaced_after_s, burst_turn, burst,
+                                                crash_turn)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
-                                                link_mbit, oversubscription, rack_nodes, host_nodes,
+                                                link_mbit, halo_bytes, oversubscription, rack_nodes, host_nodes,
                                                 skew, latency_s, handshake_s, plan_s, rest_steps,
-                                                save_every, acts, seed, verbose)
+                                                save_every, acts, stream, seed, verbose)
 
-/// Runs it in the simulator. Gives `start`, `rest` and `acts`, each with the figures that
-/// docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was lost.
+/// Runs it in the simulator. Gives `start`, `rest` and `acts`, or `stream`, each with the figures
+/// that docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was
+/// lost.
 nlohmann::json play(const Story& story);
 
 }  // namespace bellows::sim

@@ -1,6 +1,7 @@
 // What the controller owes a job beyond the promises: its own budget, newcomers that soon work, and
 // no resize without a reason.
 
+#include "sim/checks/step_time.hpp"
 #include "timed_script.hpp"
 
 namespace bellows::sim {
@@ -62,30 +63,45 @@ TEST_P(Steering, ALongDrainTakesOnANewcomer) {
   EXPECT_TRUE(cluster().member(node(8).id())->working());
 }
 
-// The drain has receivers enough, and takes a quarter of a minute.
-TEST_P(Steering, ANewcomerIsSeededBesideADrainAndCommittedAfterIt) {
+TEST_P(Steering, ANewcomerTakesTheLeaversPlaceInADrainThatHasOnlyBegun) {
   begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 1);
+  const auto before = holdings_of(cluster().record().layout());
+  const NodeId leaver = node(3).id();
   reclaim(3, 4);
   run_until_event("resize_begin");
   join(4);
+  run_until_event("resize_commit");
+  EXPECT_EQ(holdings_of(cluster().record().layout())[node(4).id()], before.at(leaver));
+}
+
+// The drain has a newcomer in its leaver's place, and takes a quarter of a minute.
+TEST_P(Steering, AFurtherNewcomerIsSeededBesideADrain) {
+  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 2);
+  join(4);
+  reclaim(3, 4);
+  run_until_event("resize_begin");
+  join(5);
   run_until_event("resize_begin");
   EXPECT_EQ(cluster().record().resizes_size(), 2);
-  run_until_event("resize_commit");
-  EXPECT_FALSE(protocol::takes_part(cluster().record().layout(), node(3).id()));
+  time_until_gone(3, 4);
   time_until_working(4);
+  time_until_working(5);
+  EXPECT_THAT(events("resize_commit"), ::testing::SizeIs(2));
   EXPECT_THAT(events("resize_abort"), IsEmpty());
 }
 
 TEST_P(Steering, AWaveThatLosesItsNewcomerDoesNotDisturbTheDrain) {
-  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 1);
+  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 2);
+  join(4);
   reclaim(3, 4);
   run_until_event("resize_begin");
-  join(4);
+  join(5);
   run_until_event("resize_begin");
-  node(4).crash();
-  run_until_event("resize_commit");
-  EXPECT_THAT(events("resize_abort"), IsEmpty());
+  node(5).crash();
   time_until_gone(3, 4);
+  EXPECT_THAT(events("resize_begin"), ::testing::SizeIs(2));
+  EXPECT_THAT(events("resize_abort"), ::testing::SizeIs(1));
+  EXPECT_THAT(events("resize_commit"), ::testing::SizeIs(1));
 }
 
 TEST_P(Steering, OneSlowKernelDoesNotSetANewcomerAside) {

@@ -46,6 +46,7 @@ add_test(NAME sim_regressions_failing_disk
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-failing-disk.txt)
 add_test(NAME sim_sick_nodes COMMAND ${sim} --seeds 1..1000 --weather rough --sick-nodes)
 add_test(NAME sim_slow_store COMMAND ${sim} --seeds 1001..2100 --weather storm --slow-store --nodes 6)
+add_test(NAME sim_stream COMMAND ${sim} --seeds 1..500 --stream)
 add_test(NAME sim_wrong_node COMMAND ${sim} --seeds 1..500 --wrong-node)
 add_test(NAME sim_short_steps COMMAND ${sim} --seeds 1..300 --short-steps)
 add_test(NAME sim_regressions_short_steps

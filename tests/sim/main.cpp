@@ -56,6 +56,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_option("--nodes", overrides.nodes, "This many machines, whatever the seed")
       ->check(CLI::PositiveNumber);
   app.add_option("--chunk-scale", overrides.chunk_scale, "Bytes on the wire for each of a tile's");
+  app.add_flag("--stream", overrides.stream, "Nodes go and come one or two at a time, and often");
   app.add_flag("--followed", overrides.followed, "A client follows the events");
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
   // These two put frames and chapters through the faults. Off, as they would change the story of

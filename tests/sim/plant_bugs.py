@@ -41,6 +41,18 @@ BUGS = {
             "const Cut kept;",
         )
     ],
+    "a leaver that goes before its copies have moved": [
+        (
+            "protocol/coordinator/state/cover.cpp",
+            "const Cut cut = cut_of(goal);",
+            "const Cut cut = cut_of(goal); if (goal.is_moving()) return true;",
+        ),
+        (
+            "protocol/coordinator/release/releaser.cpp",
+            "const Cut kept = kept_cut(state_);",
+            "const Cut kept = state_.order().kept().is_moving() ? Cut{} : kept_cut(state_);",
+        ),
+    ],
     "a catalog that claims too much": [
         (
             "protocol/work/save/copies.cpp",

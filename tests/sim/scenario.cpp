@@ -89,7 +89,8 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
   using enum Weather;
   const Weather weather = random.one_of(
       {kCalm, kCalm, kNewcomers, kRough, kRough, kRough, kRough, kStorm, kStorm, kStorm});
-  const int machines = overrides.nodes.value_or(draw_machine_count(random));
+  const int machines = overrides.nodes.value_or(overrides.stream ? random.between(8, 20)
+                                                                 : draw_machine_count(random));
   Scenario scenario{overrides.weather.value_or(weather),
                     Workload(random, machines,
                              {overrides.short_steps, overrides.frames, overrides.long_iterations})};
@@ -125,6 +126,11 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
     scenario.parts_take_turns = true;
   }
   scenario.request_gap_s = scenario.busy_s / random.between(2, 10);
+  scenario.stream = overrides.stream;
+  if (scenario.stream) {
+    scenario.request_gap_s /= 5;
+    scenario.settings.set_nodes(3 * machines / 4);
+  }
   // Otherwise the job ends only once all is quiet, and no fault would ever meet its end.
   if (random.chance(0.1)) scenario.workload.end_at(random.between(1, 15));
   return scenario;

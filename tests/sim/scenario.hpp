@@ -34,6 +34,7 @@ struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
   std::optional<Weather> weather;
   bool followed = false;              ///< See Scenario.
+  bool stream = false;                ///< See Scenario.
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
@@ -73,6 +74,7 @@ struct Scenario {
   bool link_rate_known = false;
   /// A client follows the events. That flushes them, so power cuts are harsher without one.
   bool followed = false;
+  bool stream = false;        ///< Nodes go and come one or two at a time, every few supersteps.
   bool failing_disk = false;  ///< While the shared disk is full, it refuses reads too.
   bool sick_nodes = false;    ///< One of the faults leaves a node alive, and misbehaving.
   bool short_steps = false;   ///< Milliseconds, and few reductions, so that nodes run ahead.

@@ -57,6 +57,14 @@ void Receiver::view_changed() {
 void Receiver::advance(Restraint restraint) {
   if (std::exchange(restraint_, restraint) > restraint) may_start_ = true;
   pacer_.advance();
+  // As at a leaver's own end: see Sender::reserve_for().
+  const auto is_from_leaver = [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    const auto* source = context_.view().member(transfer.queued.source());
+    return transfer.queued.errand.pull.purpose() == wire::RECLAIM && transfer.is_offered &&
+           !transfer.verifying && source != nullptr && is_draining(*source);
+  };
+  if (std::ranges::any_of(transfers_, is_from_leaver)) pacer_.reserve_for(wire::RECLAIM);
   limit_waiting();
   if (std::exchange(may_start_, false) || context_.due(next_start_)) start_pulls();
   for (auto& [id, transfer] : transfers_) grant(id, transfer);

@@ -61,7 +61,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
               [this](auto written) { publish(std::move(written)); }}),
       survey_(state_),
       stepper_(state_),
-      saver_(state_, checkpointer_),
+      saver_(state_, survey_, checkpointer_),
       ending_(state_, checkpointer_, saver_, disputes_),
       resizer_(state_, survey_),
       deadline_(state_, survey_),
@@ -242,7 +242,8 @@ void Coordinator::read_reports() {
     if (is_current && !report.crawl().empty()) detector_.retire_crawler(node, report.crawl());
     if (report.has_difference() && may_change_record()) disputes_.note(node, report.difference());
     // Too late to abort: the tile is about to be, or is already, the real one.
-    const auto& seeding = report.seeding();
+    const auto& seeding =
+        report.seedings().empty() ? wire::Seeding::default_instance() : report.seedings(0);
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
       state_.event_log.warn("rolling back, because " + seeding.mismatch());
       recovery_.begin(seeding.mismatch());

@@ -5,12 +5,6 @@
 // The numbers that steer this folder. core/tuning.hpp explains their units.
 namespace bellows::protocol::tuning {
 
-// ---- In release deadlines.
-
-/// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
-/// that differ by less, and with less left a deadline comes before all else.
-inline constexpr double kTimeToTell = 1.0 / 8;
-
 // ---- Ratios.
 
 /// Of the time that seeds should need: they are expected this soon. Hoping in vain costs a little

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -44,6 +45,11 @@ class Catalog {
   /// The same with all others counted, which looks only at this node's tiles.
   Cover cover_without(NodeId node, Cut cut) const;
 
+  bool holds(NodeId node, Cut cut, TileId tile) const {
+    return std::ranges::binary_search(tiles_on(node, cut), tile);
+  }
+  /// In rising order.
+  std::span<const TileId> tiles_on(NodeId node, Cut cut) const;
   /// For each tile, in rising order.
   std::vector<std::vector<NodeId>> holders(Cut cut) const;
   /// The same, only for the tiles that this node holds.
@@ -68,7 +74,6 @@ class Catalog {
   };
 
   Entry& entry_of(Cut cut);
-  std::span<const TileId> tiles_on(NodeId node, Cut cut) const;
   std::vector<std::uint16_t> copies(Cut cut, const Counts& counts) const;
   void forget_copies(NodeId node);
 

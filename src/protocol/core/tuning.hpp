@@ -30,6 +30,9 @@ inline constexpr double kUnnoticed = 0.1;
 
 /// Kept in hand for a last attempt, or for a loss.
 inline constexpr double kTimeInHand = 1.0 / 3;
+/// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
+/// that differ by less, and with less left a deadline comes before all else.
+inline constexpr double kTimeToTell = 1.0 / 8;
 /// With this left, tiles take all of a link that they ever may.
 inline constexpr double kScantTime = 0.25;
 

@@ -127,10 +127,12 @@ Seconds Allowance::debt_s() const {
 /// may slow the job to the speed that it will have afterwards.
 Seconds Allowance::slack_s() const {
   const auto& record = context_.record();
-  if (!has_target(record)) return context_.view().is_working(context_.self()) ? 0 : kNever;
+  if (!record.has_target()) return context_.view().is_working(context_.self()) ? 0 : kNever;
   Load load(context_.threads());
   replicas_.for_each([&](const Replica& replica) { load.add(replica.cost); });
-  return (1 - 2 * tuning::kNoise) * record.resizes(0).step_s() - load.seconds();
+  Seconds step_s = 0;
+  for (const auto& resize : resizes_in_target(record)) step_s = std::max(step_s, resize.step_s());
+  return (1 - 2 * tuning::kNoise) * step_s - load.seconds();
 }
 
 }  // namespace bellows::protocol

@@ -34,7 +34,8 @@ Work::Work(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint,
                  saves_.pin_if_wanted(replica);
                  route(faces, false);
                }),
-      saves_(context, copies, checkpoint, replicas_, receiver_),
+      saves_(context, copies, checkpoint, replicas_, receiver_,
+             [this] { return shadows_.first_seed_due(); }),
       scrubber_(context, copies),
       audit_samples_(context, audit_sample),
       fingerprints_(context, fingerprints),
@@ -85,6 +86,10 @@ void Work::move_bytes() {
                       .pins = saves_.has_tiles_to_pin(),
                       .lacks_room = saves_.lacks_room_for_drain(),
                       .spilling_s = saves_.spilling_s()});
+  // A save that had the link first would keep the seeds' windows too small to claim it.
+  if (!feeds_.empty() && is_draining(*context_.view().member(context_.self())) &&
+      feeds_.has_seeds_to_send())
+    sender_.reserve_for(wire::RECLAIM);
   sender_.advance(allowance_.restraint());
   receiver_.advance(allowance_.restraint());
 }

@@ -20,7 +20,12 @@ void Scheduler::keep_acting() {
   const auto free = static_cast<int>(cluster_.machines().size() - cluster_.alive().size());
   const double choice = random.unit();
   wire::Request request;
-  if (choice < 0.08) {
+  if (scenario.stream && choice > 0.03) {
+    const auto stays = [](const wire::Member& member) { return !member.has_deadline(); };
+    const auto staying = std::ranges::count_if(cluster_.record().members(), stays);
+    const bool is_short = std::cmp_less(staying + random.between(0, 2), scenario.settings.nodes());
+    is_short ? grant(draw_count(2), 0.5) : reclaim();
+  } else if (choice < 0.08) {
     request.mutable_checkpoint();
     client_.ask(request);
   } else if (choice < 0.11) {
@@ -78,7 +83,9 @@ void Scheduler::reclaim() {
   if (victims.empty()) return;
   const auto alive = static_cast<int>(victims.size());
   random.shuffle(victims);
-  victims.resize(random.chance(0.05) ? alive : draw_count(std::max(1, alive - 1)));
+  victims.resize(cluster_.scenario().stream ? draw_count(std::min(alive, 2))
+                 : random.chance(0.05)      ? alive
+                                            : draw_count(std::max(1, alive - 1)));
   const Seconds within = random.chance(0.8) ? 120 : random.spread(0.5, 30);
   if (random.chance(0.35)) {
     for (Process* victim : victims) {

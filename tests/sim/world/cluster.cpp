@@ -97,6 +97,7 @@ void Cluster::on_write(const Bytes& value, bool was_overtaken) {
     wire::Record tiles;
     *tiles.mutable_layout() = written->layout();
     *tiles.mutable_resizes() = written->resizes();
+    *tiles.mutable_target() = written->target();
     bytes += wire::pack_record(tiles).size() - tiles.ByteSizeLong();
   }
   if (bytes > kMostThatEtcdTakes) return fail("ledger: a record of {} bytes was written", bytes);

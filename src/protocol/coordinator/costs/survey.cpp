@@ -243,6 +243,11 @@ plan::Pulse Survey::pulse() const {
   // The last superstep may have waited for the shadows of an earlier drain.
   const Seconds step_s = state_.tempo.usual_s() > 0 ? state_.tempo.usual_s() : order.step_s();
   const Seconds into_step = state_.context.job_time() - order.cursor().issued_at();
+  const auto kept = state_.context.layout(order.kept().layout());
+  const auto leaves = [&](NodeId node) {
+    const auto* member = find_member(state_.draft(), node);
+    return member != nullptr && member->has_deadline();
+  };
   // In a save, nodes share uplinks, hosts and processors. Most have never had their link to
   // themselves, as a few survivors will.
   return {
@@ -252,7 +257,8 @@ plan::Pulse Survey::pulse() const {
       .saves = state_.are_saves_on(),
       .save_s = save_node_s_ / std::max(1, state_.draft().layout().nodes_size()),
       .is_saving = order.has_next() || order.kept().is_open(),
-      .can_repair = order.kept().is_met() && order.kept().layout() == order.cursor().layout()};
+      .can_repair = kept && (order.kept().is_met() || order.kept().is_moving()) &&
+                    !state_.has_flawed_save() && !is_deep_drain(*kept, leaves)};
 }
 
 SaveRoom Survey::save_room() const {

@@ -92,8 +92,7 @@ void Recovery::count_setback(NodeId lost) {
                                 state_.context.record().restore().source() == wire::Restore::MEMORY;
     // A resize since then may have moved a deadly tile back.
     const auto& kept = order.kept();
-    const bool lies_as_restored =
-        is_repair(kept) && !kept.is_moving() && kept.layout() == draft.layout().number();
+    const bool lies_as_restored = is_repair(kept) && kept.layout() == draft.layout().number();
     if (victim != nullptr && went_to_copies && lies_as_restored && is_part_of(before, *victim))
       return;
     now.set_first_step(std::max(now.first_step(), before.first_step()));
@@ -158,13 +157,23 @@ bool Recovery::can_do_without(const wire::Member& member) const {
             std::ranges::count(snapshot.extras(), node, &wire::Writing::Extra::node) > 0);
   };
   if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
-  const std::uint64_t layouts[] = {state_.context.record().layout().number(),
-                                   in_force,
-                                   order.handing_over(),
-                                   kept.layout(),
-                                   is_whole ? 0 : kept.source_layout(),
-                                   order.next().source_layout(),
-                                   order.next().layout() <= in_force ? order.next().layout() : 0};
+  const auto is_needed_for = [&](const wire::Goal& goal) {
+    return goal.is_moving() && !has_moved_from(state_, goal, node);
+  };
+  // A save that has not been promised can be begun again, which costs less than a rollback.
+  const bool may_give_up_next = kept.is_moving() && !order.next().is_reported();
+  if (is_needed_for(kept) || (!may_give_up_next && is_needed_for(order.next()))) return false;
+  const auto unless_moving = [](const wire::Goal& goal, std::uint64_t layout) {
+    return goal.is_moving() ? 0 : layout;
+  };
+  const std::uint64_t layouts[] = {
+      state_.context.record().layout().number(),
+      in_force,
+      order.handing_over(),
+      unless_moving(kept, kept.layout()),
+      unless_moving(kept, is_whole ? 0 : kept.source_layout()),
+      unless_moving(order.next(), order.next().source_layout()),
+      unless_moving(order.next(), order.next().layout() <= in_force ? order.next().layout() : 0)};
   return std::ranges::none_of(layouts, [&](auto layout) { return state_.may_be_in(layout, node); });
 }
 

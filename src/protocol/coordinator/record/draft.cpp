@@ -65,6 +65,28 @@ void forget_spent_receipts(wire::Record& record, Seconds now) {
            [&](const auto& receipt) { return std::ranges::count(spent, receipt.request()) > 0; });
 }
 
+/// No tile is in two resizes, and the target is the committed layout with the moves of all but the
+/// waves. So it can be committed as it is.
+void check_resizes(const wire::Record& record) {
+  std::vector<NodeId> goes_to(record.layout().owners().size());
+  std::vector<bool> moves(goes_to.size());
+  for (const auto& resize : record.resizes()) {
+    BELLOWS_CHECK(!resize.tiles().empty() && !(resize.wave() && resize.drain()));
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      BELLOWS_CHECK(!moves.at(tile) && to != owner_of(record.layout(), tile));
+      moves[tile] = true;
+      if (!resize.wave()) goes_to[tile] = to;
+    });
+  }
+  BELLOWS_CHECK(record.has_target() != resizes_in_target(record).empty());
+  if (!record.has_target()) return;
+  BELLOWS_CHECK(record.target().number() > record.layout().number());
+  for (TileId tile = 0; tile < goes_to.size(); ++tile) {
+    const NodeId owner = goes_to[tile] != 0 ? goes_to[tile] : owner_of(record.layout(), tile);
+    BELLOWS_CHECK(owner_of(record.target(), tile) == owner);
+  }
+}
+
 /// What every version keeps to, and every step from one to the next.
 void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(record.version() > previous.version() && record.term() >= previous.term());
@@ -75,15 +97,8 @@ void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(layout.number() >= previous.layout().number());
   BELLOWS_CHECK(layout.number() <= record.last_number());
   BELLOWS_CHECK(layout.keepers_size() == layout.owners_size());
-  // Only waves follow another resize, and no tile is in two.
-  std::vector<bool> moves(layout.owners().size());
-  for (const auto& resize : record.resizes()) {
-    BELLOWS_CHECK(resize.wave() || &resize == &record.resizes(0));
-    for (const TileId tile : resize.tiles()) {
-      BELLOWS_CHECK(!moves.at(tile));
-      moves[tile] = true;
-    }
-  }
+  check_resizes(record);
+  BELLOWS_CHECK(record.copy_moves().empty() || record.has_restore());
   BELLOWS_CHECK(record.resizes().empty() || (record.has_restore() && !has_ended(record)));
 }
 
@@ -281,12 +296,9 @@ std::uint64_t Draft::next_layout_number() {
 }
 
 void Draft::begin_resize(wire::Resize resize) {
-  BELLOWS_CHECK(resize.wave() ? !resize.tiles().empty() && !resize.has_target()
-                              : resize.has_target());
   edit().set_last_resize(record_.last_resize() + 1);
   resize.set_id(record_.last_resize());
   resize.set_began_at(context_.job_time());
-  if (!resize.wave()) resize.mutable_target()->set_number(next_layout_number());
   auto& event = announce("resize_begin");
   event.set_resize(resize.id());
   event.set_from(resize.from_count());
@@ -298,37 +310,34 @@ void Draft::begin_resize(wire::Resize resize) {
 void Draft::split_wave(std::uint64_t id, const std::set<NodeId>& nodes) {
   const auto wave = std::ranges::find(*edit().mutable_resizes(), id, &wire::Resize::id);
   BELLOWS_CHECK(wave != record_.resizes().end() && wave->wave());
-  const auto part = [whole = *wave, &nodes](bool is_named) {
-    wire::Resize some = whole;
-    some.clear_nodes();
-    some.clear_tiles();
-    some.clear_to();
-    std::map<NodeId, std::uint32_t> receivers;
-    for_each_move(whole, [&](TileId tile, NodeId to) {
-      if (nodes.contains(to) != is_named) return;
-      const auto [receiver, is_new] = receivers.try_emplace(to, some.nodes_size());
-      if (is_new) some.add_nodes(to);
-      some.add_tiles(tile);
-      some.add_to(receiver->second);
-    });
-    const double share = static_cast<double>(some.tiles_size()) / whole.tiles_size();
-    some.set_bytes(static_cast<std::uint64_t>(share * static_cast<double>(whole.bytes())));
-    return some;
-  };
-  *wave = part(false);
-  wire::Resize ahead = part(true);
+  wire::Resize ahead = part_of(*wave, [&](TileId, NodeId to) { return nodes.contains(to); });
+  *wave = part_of(*wave, [&](TileId, NodeId to) { return !nodes.contains(to); });
   ahead.set_from_count(record_.layout().nodes_size() - record_.layout().idle_keepers());
   ahead.set_to_count(ahead.from_count() + ahead.nodes_size());
   begin_resize(std::move(ahead));
 }
 
-void Draft::commit_resize(const wire::Resize& resize, wire::Layout layout, Step step) {
+void Draft::set_target(std::optional<wire::Layout> target) {
+  if (!target) return edit().clear_target();
+  target->set_number(next_layout_number());
+  *record_.mutable_target() = std::move(*target);
+}
+
+void Draft::commit_resizes(const std::vector<wire::Resize>& resizes, wire::Layout layout,
+                           Step step) {
   if (layout.number() == 0) layout.set_number(next_layout_number());
-  BELLOWS_CHECK(layout.number() > record_.layout().number());
-  const auto erased = erase_if(*edit().mutable_resizes(),
-                               [&](const auto& other) { return other.id() == resize.id(); });
-  BELLOWS_CHECK(erased == 1);
-  for (const NodeId node : resize.nodes()) set_working(node, true);
+  BELLOWS_CHECK(!resizes.empty() && layout.number() > record_.layout().number());
+  for (const auto& resize : resizes) {
+    const auto erased = erase_if(*edit().mutable_resizes(),
+                                 [&](const auto& other) { return other.id() == resize.id(); });
+    BELLOWS_CHECK(erased == 1);
+    for (const NodeId node : resize.nodes()) set_working(node, true);
+    auto& event = announce("resize_commit");
+    event.set_resize(resize.id());
+    event.set_layout(layout.number());
+    event.set_step(step);
+  }
+  record_.clear_target();
   if (layout.idle_keepers() > 0) {
     // A mere keeper has no hand in the answer.
     auto workers = record_.workers();
@@ -336,16 +345,18 @@ void Draft::commit_resize(const wire::Resize& resize, wire::Layout layout, Step 
     *record_.mutable_workers() = std::move(workers);
   }
   note_owners(record_, layout);
-  auto& event = announce("resize_commit");
-  event.set_resize(resize.id());
-  event.set_layout(layout.number());
-  event.set_step(step);
   *record_.mutable_layout() = std::move(layout);
 }
 
-void Draft::abort_resizes(const std::string& why) {
+void Draft::keep_resizes(const std::vector<wire::Resize>& going_on, const std::string& why) {
   if (record_.resizes().empty()) return;
   for (const auto& resize : record_.resizes()) {
+    const auto kept = std::ranges::find(going_on, resize.id(), &wire::Resize::id);
+    // Reports on a resize vouch only for the moves that it had, so it never gains one.
+    if (kept != going_on.end()) {
+      BELLOWS_CHECK(std::ranges::includes(resize.tiles(), kept->tiles()));
+      continue;
+    }
     auto& event = announce("resize_abort");
     event.set_resize(resize.id());
     event.set_why(why);
@@ -354,7 +365,12 @@ void Draft::abort_resizes(const std::string& why) {
     if (!member.working() && receives_in_drain(record_, member.info().id()))
       member.set_was_in_drain(true);
   }
-  record_.clear_resizes();
+  record_.mutable_resizes()->Assign(going_on.begin(), going_on.end());
+  if (resizes_in_target(record_).empty()) record_.clear_target();
+}
+
+void Draft::set_copy_moves(const std::vector<wire::CopyMove>& moves) {
+  edit_aside().mutable_copy_moves()->Assign(moves.begin(), moves.end());
 }
 
 // ---- Eras, and the end.
@@ -364,6 +380,7 @@ void Draft::begin_era(const std::string& why) {
   abort_resizes(why);
   edit().set_era(record_.era() + 1);
   record_.clear_restore();
+  record_.clear_copy_moves();
   if (record_.state() == wire::RUNNING) record_.set_state(wire::RECOVERING);
 }
 
@@ -440,6 +457,8 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
   record_.set_last_number(std::max(record_.last_number(), history.layout) + tuning::kLeap);
   record_.set_last_resize(std::max(record_.last_resize(), history.resize) + tuning::kLeap);
   record_.clear_resizes();
+  record_.clear_target();
+  record_.clear_copy_moves();
   for (const auto& member : inherited.members()) {
     const auto& info = member.info();
     if (info.id() == context_.self() || ends.nodes.contains(info.name())) continue;

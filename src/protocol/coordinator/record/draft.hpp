@@ -74,9 +74,14 @@ class Draft {
   void begin_resize(wire::Resize resize);
   /// Some of its newcomers, but not all, go on with their shadows in a new wave.
   void split_wave(std::uint64_t id, const std::set<NodeId>& nodes);
-  /// A layout that has no number is given the next. `step` is the one under way.
-  void commit_resize(const wire::Resize& resize, wire::Layout layout, Step step);
-  void abort_resizes(const std::string& why);
+  /// To follow any change to the resizes that are in it. It is given a new number.
+  void set_target(std::optional<wire::Layout> target);
+  /// A layout that has no number is given the next. `step` is the one under way. Drops the target.
+  void commit_resizes(const std::vector<wire::Resize>& resizes, wire::Layout layout, Step step);
+  /// Aborts all others. These may have fewer moves than they had.
+  void keep_resizes(const std::vector<wire::Resize>& going_on, const std::string& why);
+  void abort_resizes(const std::string& why) { keep_resizes({}, why); }
+  void set_copy_moves(const std::vector<wire::CopyMove>& moves);
 
   // ---- Eras, each in three steps, and the end.
 

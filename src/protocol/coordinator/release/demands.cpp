@@ -16,6 +16,22 @@
 
 namespace bellows::protocol {
 
+namespace {
+
+/// With the queue and that node among the leavers. A deep drain lasts until its cut is kept.
+bool would_be_deep(const CoordinatorState& state, NodeId another = 0) {
+  const auto& record = state.draft();
+  std::set<NodeId> leavers{another};
+  for (const auto& member : record.members()) {
+    if (member.has_deadline()) leavers.insert(member.info().id());
+  }
+  const auto leaves = [&](NodeId node) { return leavers.contains(node); };
+  const auto kept = state.context.layout(state.order().kept().layout());
+  return is_deep_drain(record.layout(), leaves) || (kept && is_deep_drain(*kept, leaves));
+}
+
+}  // namespace
+
 // ---- Requests.
 
 wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& release) {
@@ -187,7 +203,8 @@ bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   if (retirement_of(state_.draft(), leaver.info().id()) != nullptr) return false;
   if (!leaver.working() && !receives_in_drain(state_.draft(), leaver.info().id())) return false;
   return pace_.holds_the_job() ||
-         (deadline > state_.context.job_time() + tuning::kLeastTimeToDrain * within &&
+         (would_be_deep(state_, leaver.info().id()) &&
+          deadline > state_.context.job_time() + tuning::kLeastTimeToDrain * within &&
           std::ranges::any_of(state_.draft().members(), is_well_ahead));
 }
 
@@ -204,8 +221,7 @@ bool Demands::can_wait_until(Seconds deadline) {
     if (member.has_deadline()) (member.queued() ? queued : leavers).insert(member.info().id());
   }
   Seconds free_at = state_.context.job_time();
-  if (has_target(record)) {
-    const auto& drain = record.resizes(0);
+  for (const auto& drain : resizes_in_target(record)) {
     if (const auto seeded_at = state_.seeded_at(drain);
         seeded_at && state_.bytes_done(drain) < drain.bytes()) {
       free_at = std::max(free_at, *seeded_at);
@@ -241,7 +257,9 @@ void Demands::review_queue() {
   if (is_anyone_ahead && state_.has_cursor()) {
     // A job that stands still for a drain would go on standing for all that were added to it.
     if (pace_.holds_the_job()) return;
-    if (!state_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)) return;
+    if (would_be_deep(state_) &&
+        (!state_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)))
+      return;
   }
   state_.changes.call_up_queue();
   deadline_.leavers_changed();

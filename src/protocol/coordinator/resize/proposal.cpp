@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -116,8 +117,8 @@ std::optional<plan::Assignment> choose_owners(const plan::Problem& problem, Aim 
 
 }  // namespace
 
-void replace_resizes(Situation& situation,
-                     const google::protobuf::RepeatedPtrField<wire::Resize>& resizes) {
+void note_shadows(Situation& situation,
+                  const google::protobuf::RepeatedPtrField<wire::Resize>& resizes) {
   auto& shadows = situation.problem.shadows;
   shadows.assign(situation.problem.owners.size(), plan::kNobody);
   for (const auto& resize : resizes) {
@@ -125,24 +126,37 @@ void replace_resizes(Situation& situation,
   }
 }
 
-void add_to_waves(Situation& situation,
-                  const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
+void assume_moves(Situation& situation, std::span<const wire::Resize> resizes) {
   auto& problem = situation.problem;
   problem.frozen.resize(problem.owners.size());
-  for (const auto& wave : waves) {
-    for_each_move(wave, [&](TileId tile, NodeId to) {
+  for (const auto& resize : resizes) {
+    for_each_move(resize, [&](TileId tile, NodeId to) {
       problem.frozen[tile] = true;
       if (situation.index_of(to) == plan::kNobody) return;
       problem.owners[tile] = situation.index_of(to);
-      problem.nodes[problem.owners[tile]].may_receive = false;
     });
+  }
+}
+
+void relieve_only(plan::Problem& problem, Seconds stall_budget_s) {
+  std::vector<double> work(problem.nodes.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile)
+    work[problem.owners[tile]] += problem.work[tile];
+  double speed = 0;
+  for (const auto& node : problem.nodes) speed += node.leaving ? 0 : node.speed;
+  const Seconds even_s = std::reduce(work.begin(), work.end()) / speed;
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    const auto& owner = problem.nodes[problem.owners[tile]];
+    if (work[problem.owners[tile]] / owner.speed < tuning::kOverloaded * even_s ||
+        problem.work[tile] / owner.speed > tuning::kMostOverlap * stall_budget_s)
+      problem.frozen[tile] = true;
   }
 }
 
 void allow_for_later_arrivals(plan::Problem& problem,
                               const google::protobuf::RepeatedPtrField<wire::Resize>& waves) {
   double expected = 0;
-  for (const auto& wave : waves) expected += wave.nodes_size();
+  for (const auto& wave : waves) expected += wave.wave() ? wave.nodes_size() : 0;
   const auto nodes = static_cast<double>(problem.nodes.size());
   const double share = std::max(nodes / (nodes + expected), tuning::kLeastEarlyShare);
   const std::set owners(problem.owners.begin(), problem.owners.end());
@@ -159,7 +173,8 @@ std::optional<Proposal> propose(const Situation& situation, Aim aim,
   if (!target) return std::nullopt;
   deal_shares_by_age(problem, turns, *target);
   const auto owners = ration ? plan::next_wave(problem, *target, *ration) : *target;
-  Proposal proposal{{}, plan::step_time(problem, problem.owners), plan::step_time(problem, owners)};
+  Proposal proposal{.step_before = plan::step_time(problem, problem.owners),
+                    .step_after = plan::step_time(problem, owners)};
   auto& resize = proposal.resize;
   std::map<plan::NodeIndex, std::uint32_t> receivers;
   for (TileId tile = 0; tile < owners.size(); ++tile) {
@@ -179,13 +194,14 @@ std::optional<Proposal> propose(const Situation& situation, Aim aim,
                                   time_of_receivers(problem, owners) <
                                       tuning::kSpareBelow * proposal.step_before);
   resize.set_wave(aim == Aim::kWave);
-  if (!resize.wave()) *resize.mutable_target() = make_layout(situation, owners);
+  resize.set_drain(aim == Aim::kDrain);
   return proposal;
 }
 
-wire::Layout layout_after(const Situation& situation, const wire::Resize& wave) {
+wire::Layout layout_after(const Situation& situation, std::span<const wire::Resize> resizes) {
   auto owners = situation.problem.owners;
-  for_each_move(wave, [&](TileId tile, NodeId to) { owners[tile] = situation.index_of(to); });
+  for (const auto& resize : resizes)
+    for_each_move(resize, [&](TileId tile, NodeId to) { owners[tile] = situation.index_of(to); });
   return make_layout(situation, owners);
 }
 

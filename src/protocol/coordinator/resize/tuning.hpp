@@ -29,6 +29,15 @@ inline constexpr double kMostOverlap = 0.35;
 
 // ---- Ratios.
 
+/// Of a shallow drain's notice: until then, it is planned again for a newcomer.
+inline constexpr double kTimeToTakeOnNewcomers = 0.15;
+/// Supersteps for which what a drain makes uneven is taken to last, if it is not put right.
+inline constexpr double kStepsForeseen = 6;
+/// Of an even superstep: beside drains, only a node that takes longer is relieved.
+inline constexpr double kOverloaded = 1.1;
+/// Of a wave's moves: if a drain would take more, it takes the wave's newcomers too.
+inline constexpr double kMostTakenFromWave = 0.25;
+
 /// Machines differ twofold. Beyond this a newcomer is sick, however small its share.
 inline constexpr double kCrawlingSlowdown = 2.5;
 /// Of a superstep: a smaller change is not worth moving tiles for, nor refusing a newcomer for.

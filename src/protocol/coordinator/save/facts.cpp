@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include <set>
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
@@ -26,54 +25,12 @@ std::optional<std::uint64_t> layout_to_drain_into(const CoordinatorState& state)
     const auto committed = record.layout().number();
     return has_leavers(state, committed) ? std::nullopt : std::optional(committed);
   }
-  if (!has_target(record)) return std::nullopt;
-  const auto& resize = record.resizes(0);
-  const bool is_seeded = std::ranges::all_of(
-      resize.nodes(), [&](NodeId node) { return state.seeding_of(resize, node).seeded(); });
-  return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
-}
-
-/// Those that come in to the busiest node, if each holder in `to` gets the tiles that it lacks in
-/// `from`. Without `from`, a new cut: only keepers get any.
-std::uint64_t most_bytes_in(const CoordinatorState& state, const wire::Layout* from,
-                            const wire::Layout& to) {
-  std::vector<std::uint64_t> bytes(to.nodes_size());
-  for (TileId tile = 0; tile < state.context.tile_count(); ++tile) {
-    const auto lacks = [&](NodeId node) {
-      return from == nullptr || (node != owner_of(*from, tile) && node != keeper_of(*from, tile));
-    };
-    const auto size = state.context.engine().packed_bytes(tile);
-    const int index = static_cast<int>(tile);
-    if (from != nullptr && lacks(owner_of(to, tile))) bytes[to.owners(index)] += size;
-    if (lacks(keeper_of(to, tile))) bytes[to.keepers(index)] += size;
+  if (!record.has_target()) return std::nullopt;
+  for (const auto& resize : resizes_in_target(record)) {
+    const auto is_seeded = [&](NodeId node) { return state.seeding_of(resize, node).seeded(); };
+    if (!std::ranges::all_of(resize.nodes(), is_seeded)) return std::nullopt;
   }
-  return std::ranges::max(bytes);
-}
-
-std::optional<std::uint64_t> layout_to_repair_into(const CoordinatorState& state) {
-  const auto& record = state.context.record();
-  const auto& kept = state.order().kept();
-  const bool is_aborted = is_aborted_plan(state, kept.layout());
-  if (!state.do_all_know_the_layouts() || !state.has_switched() || !has_target(record) ||
-      !(kept.is_met() || is_aborted))
-    return std::nullopt;
-  const auto& to = record.resizes(0).target();
-  const auto from = state.context.layout(is_aborted ? kept.source_layout() : kept.layout());
-  if (!from || has_leavers(state, to.number())) return std::nullopt;
-  // A spare may be about to take the leavers' place as a keeper.
-  if (apartness_of(to) < apartness_of(*from) &&
-      !std::ranges::all_of(record.members(), &wire::Member::working))
-    return std::nullopt;
-  // A node that came after a layout was out of force does not know it, and so whom to ask.
-  const std::set<NodeId> holders(from->nodes().begin(), from->nodes().end());
-  const bool do_all_know_it =
-      from->number() == record.layout().number() ||
-      std::ranges::all_of(to.nodes(), [&](NodeId node) { return holders.contains(node); });
-  const auto for_new_cut = static_cast<double>(most_bytes_in(state, nullptr, to));
-  if (!do_all_know_it || static_cast<double>(most_bytes_in(state, from.get(), to)) >
-                             tuning::kRepairWorth * for_new_cut)
-    return std::nullopt;
-  return to.number();
+  return record.target().number();
 }
 
 /// Those of an earlier drain, who wait only for a save.
@@ -98,9 +55,7 @@ bool are_earlier_leavers_due(const CoordinatorState& state) {
 bool is_aborted_plan(const CoordinatorState& state, std::uint64_t layout) {
   const auto& record = state.context.record();
   return layout > state.order().cursor().layout() && layout != record.layout().number() &&
-         std::ranges::none_of(record.resizes(), [&](const wire::Resize& resize) {
-           return resize.target().number() == layout;
-         });
+         layout != record.target().number();
 }
 
 Facts facts_of(const CoordinatorState& state) {
@@ -142,11 +97,10 @@ Facts facts_of(const CoordinatorState& state) {
   }
   if (facts.layouts.at(facts.in_force).has_leavers) {
     facts.drain = {.target = layout_to_drain_into(state),
-                   .cheaper_by_repair = layout_to_repair_into(state),
+
                    .cannot_commit = state.record_writer.is_ledger_away() && state.has_switched(),
                    .are_earlier_leavers_due = are_earlier_leavers_due(state)};
     describe(facts.drain.target.value_or(0));
-    describe(facts.drain.cheaper_by_repair.value_or(0));
   }
   return facts;
 }

@@ -14,7 +14,8 @@ bool is_regrow_nearly_over(const CoordinatorState& state) {
   const auto& record = state.context.record();
   const auto saved = state.context.layout(state.order().kept().layout());
   const int nodes = record.layout().nodes_size();
-  if (!saved || nodes < tuning::kGrowthThatOutrunsASave * saved->nodes_size() || has_target(record))
+  if (!saved || nodes < tuning::kGrowthThatOutrunsASave * saved->nodes_size() ||
+      record.has_target())
     return false;
   int seeding = 0;
   for (const auto& wave : record.resizes()) seeding += wave.nodes_size();
@@ -37,6 +38,7 @@ void SaveSchedule::describe(Facts& facts) const {
   facts.saves.is_time = is_time_for_one();
   facts.saves.is_overdue = budget_.is_overdue();
   facts.saves.is_starved = is_starved();
+  facts.drain.has_lasted = have_drains_lasted();
   facts.saves.goes_before_seeds = budget_.is_overdue() && have_seeds_had_their_turn();
   facts.should_wait_for_room = should_wait_for_room();
 }
@@ -45,6 +47,12 @@ void SaveSchedule::note(const Facts& facts, const Reconciled& result) {
   const auto& order = state_.order();
   const auto& next = result.goals.next;
   const bool is_draining = facts.layouts.at(facts.in_force).has_leavers && !facts.has_stopped;
+  if (is_draining) {
+    draining_since_ = std::min(draining_since_, state_.context.now());
+    drained_at_ = state_.context.now();
+  } else if (state_.context.has_passed(drained_at_ + tuning::kBreakInDrains)) {
+    draining_since_ = kNever;
+  }
   if (is_draining) gives_way_since_ = std::min(gives_way_since_, state_.context.now());
   if ((next ? next->cut() : 0) != order.next().cut()) {
     if (order.has_next() && gives_way_since_ != kNever) ++given_up_for_drains_;
@@ -86,10 +94,12 @@ bool SaveSchedule::is_time_for_one() const {
   if (order.save_is_near()) return true;
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
-  const bool is_moving = !state_.context.record().resizes().empty() || !state_.has_switched();
+  const bool is_moving = !have_drains_lasted() &&
+                         (!state_.context.record().resizes().empty() || !state_.has_switched());
   if (!is_moving && would_a_loss_undo_a_grow()) return true;
   if (is_moving && !have_seeds_had_their_turn()) return false;
-  return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
+  return budget_.since_last() >=
+         (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval(have_drains_lasted());
 }
 
 /// Seeds have the links for as long as a save takes, which is enough to send all of the state once.
@@ -101,6 +111,10 @@ bool SaveSchedule::have_seeds_had_their_turn() const {
   if (is_regrow_nearly_over(state_))
     turn = std::max(turn, std::min(2 * turn, tuning::kMostAtRisk - tuning::kGivesWay));
   return !state_.order().has_kept() || state_.context.has_passed(resizing_since_ + turn);
+}
+
+bool SaveSchedule::have_drains_lasted() const {
+  return drained_at_ > draining_since_ + tuning::kGivesWay;
 }
 
 bool SaveSchedule::would_a_loss_undo_a_grow() const {

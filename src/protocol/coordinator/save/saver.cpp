@@ -77,6 +77,7 @@ std::optional<std::uint64_t> Saver::final_digest() const {
 Facts Saver::gather_facts() {
   const auto& order = state_.order();
   Facts facts = facts_of(state_);
+  mover_.describe(facts);
   schedule_.describe(facts);
   facts.unused_ids = {state_.next_id(), state_.next_id()};
   facts.saves.keep_failing = failures_ >= tuning::kSavesToRetire;
@@ -115,6 +116,7 @@ Facts Saver::gather_facts() {
 
 void Saver::reconcile_goals(bool may_wait) {
   const auto& order = state_.order();
+  move_copies();
   Facts facts = gather_facts();
   facts.should_wait_for_room = facts.should_wait_for_room && may_wait;
   const Reconciled result = reconcile(
@@ -127,6 +129,21 @@ void Saver::reconcile_goals(bool may_wait) {
     if (goal->cut() == result.checkpoints_cut) checkpointer_.begin(*goal);
   }
   follow();
+}
+
+void Saver::move_copies() {
+  const auto& order = state_.order();
+  mover_.review();
+  for (const auto* goal : {&order.kept(), &order.next()}) {
+    if (!goal->is_moving() && mover_.has_moves_for(*goal)) edit(*goal).set_is_moving(true);
+  }
+}
+
+void Saver::withdraw_next() {
+  const auto& order = state_.order();
+  if (is_accepting_) return;
+  schedule_.gave_up_for_a_leaver();
+  set_goals({.kept = goal_if_any(order.kept()), .for_disk = goal_if_any(order.for_disk())});
 }
 
 void Saver::set_goals(const Goals& goals) {
@@ -205,7 +222,7 @@ void Saver::follow(const wire::Goal& goal) {
   // Until the switch, some holders may be outside the tally, and the plan may yet be aborted. And
   // the tally says nothing of what went with a leaver.
   if (!goal.has_cursor() || goal.layout() > order.cursor().layout() ||
-      has_lost_a_node(state_, goal.layout()))
+      (has_lost_a_node(state_, goal.layout()) && !(goal.is_moving() && goal.has_digest())))
     return;
   limit_waiting(goal, *tally);
   if (!tally->owners_hold()) return;
@@ -276,8 +293,9 @@ bool Saver::has_its_copies(const wire::Goal& goal, const wire::GoalTally& tally)
   if (!is_on_two_nodes(state_, goal.layout()))
     return tally.all_hold() && is_in_catalog(goal, Cover::kOne);
   if (!is_in_catalog(goal, Cover::kTwo)) return false;
-  return tally.all_hold() || are_copies_apart(state_, cut_of(goal),
-                                              apartness_of(*state_.context.layout(goal.layout())));
+  return (tally.all_hold() && !goal.is_moving()) ||
+         are_copies_apart(state_, cut_of(goal),
+                          apartness_of(*state_.context.layout(goal.layout())));
 }
 
 // ---- From the next cut to the kept one.

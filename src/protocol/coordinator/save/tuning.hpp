@@ -12,6 +12,8 @@ inline constexpr double kTimeToMakeRoom = 0.5;
 
 // ---- Counts.
 
+/// Copies that one node is given in a row, when they are spread.
+inline constexpr int kCopiesInARow = 4;
 /// Saves in a row that may be given up for drains.
 inline constexpr int kSavesGivenUpForDrains = 3;
 /// Failure timeouts for which a save may stand still, at first.
@@ -34,11 +36,15 @@ inline constexpr double kFrameRoomThatHoldsTheJob = 0.8;
 inline constexpr double kGrowthWorthASave = 1.25;
 /// To halve a job takes the links as long as so many saves: one for seeds, and two for its own.
 inline constexpr double kSavesInADrain = 3;
+/// A drain that follows another within this time is of the same stream.
+inline constexpr Seconds kBreakInDrains = 15;
 /// Drains may put off a save that is overdue for this long: enough for one to meet its deadline.
 inline constexpr Seconds kLongestGivingWay = 120;
-/// Of the bytes that a new cut would send to the busiest node: a drain moves the kept cut instead
-/// if that takes no more. With as many bytes it is slower, as journal/drains-by-repair.md shows.
-inline constexpr double kRepairWorth = 0.75;
+/// Of the time to a deadline: a tile's future holder is given the leaver's copy only while all that
+/// it has to fetch fits in this. Others take the rest.
+inline constexpr double kTimeToMoveCopies = 0.4;
+/// Tiles' times on the wire, beside a failure timeout, in which some copy must have moved.
+inline constexpr double kCrossingsOfStandstill = 8;
 /// In nodes: a save under way is begun again if the job has grown so much, as that is sooner done.
 inline constexpr double kGrowthThatOutrunsASave = 2;
 /// However cheap saves are, they are no closer than this, nor than so many supersteps.

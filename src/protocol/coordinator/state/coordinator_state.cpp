@@ -77,8 +77,9 @@ const wire::Report& CoordinatorState::report_in(std::uint64_t era, NodeId node) 
 }
 
 const wire::Seeding& CoordinatorState::seeding_of(const wire::Resize& resize, NodeId node) const {
-  const auto& seeding = report_of(node).seeding();
-  return seeding.resize() == resize.id() ? seeding : wire::Seeding::default_instance();
+  const auto& seedings = report_of(node).seedings();
+  const auto found = std::ranges::find(seedings, resize.id(), &wire::Seeding::resize);
+  return found != seedings.end() ? *found : wire::Seeding::default_instance();
 }
 
 std::uint64_t CoordinatorState::bytes_done(const wire::Resize& resize) const {

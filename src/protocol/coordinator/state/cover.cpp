@@ -42,6 +42,46 @@ bool are_copies_apart_without(const CoordinatorState& state, Cut cut, plan::Apar
                              });
 }
 
+namespace {
+
+/// A keeper fetches only from the owner.
+bool have_keepers_fetched(const CoordinatorState& state, const wire::Goal& goal,
+                          const wire::Layout& layout, const Catalog::Counts& stays) {
+  for (TileId tile = 0; tile < state.context.tile_count() && goal.is_open(); ++tile) {
+    const NodeId keeper = keeper_of(layout, tile);
+    if (!stays(owner_of(layout, tile)) && stays(keeper) &&
+        !state.catalog.holds(keeper, cut_of(goal), tile))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool has_moved_from(const CoordinatorState& state, const wire::Goal& goal, NodeId node) {
+  const Cut cut = cut_of(goal);
+  const auto layout = state.context.layout(goal.layout());
+  // The digest is the sum of the owners' tallies.
+  if (!goal.is_moving() || !layout || (goal.is_open() && !goal.has_digest()) ||
+      state.catalog.cover_without(node, cut) < Cover::kTwo)
+    return false;
+  const auto stays = [&, works = working_members(state.draft())](NodeId other) {
+    return other != node && works(other);
+  };
+  // It may hold more than it has said so far.
+  return state.catalog.cover(cut, stays) >= (goal.is_open() ? Cover::kOne : Cover::kTwo) &&
+         are_copies_apart_without(state, cut, apartness_of(*layout), node) &&
+         have_keepers_fetched(state, goal, *layout, stays);
+}
+
+bool has_moved_from_the_gone(const CoordinatorState& state, const wire::Goal& goal) {
+  const auto layout = state.context.layout(goal.layout());
+  if (!goal.is_moving() || !layout || (goal.is_open() && !goal.has_digest())) return false;
+  const auto works = working_members(state.draft());
+  return state.catalog.cover(cut_of(goal), works) >= (goal.is_open() ? Cover::kOne : Cover::kTwo) &&
+         have_keepers_fetched(state, goal, *layout, works);
+}
+
 Catalog::Counts working_members(const wire::Record& record) {
   std::unordered_set<NodeId> working;
   for (const auto& member : record.members()) {

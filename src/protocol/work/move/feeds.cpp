@@ -70,6 +70,12 @@ bool Feeds::is_fed(TileId tile) const {
   return found != moves_.end() && found->second.feed;
 }
 
+bool Feeds::has_seeds_to_send() const {
+  return !on_their_way_.empty() || std::ranges::any_of(moves_, [](const auto& entry) {
+    return !entry.second.feed && entry.second.resize != 0;
+  });
+}
+
 bool Feeds::awaits_seeding(TileId tile) const {
   return are_seeds_first_ && is_to_move(tile) && !is_fed(tile);
 }

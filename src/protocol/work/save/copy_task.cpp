@@ -26,16 +26,13 @@ void CopyTask::follow(const wire::Goal& goal, const wire::Writing& writing) {
     goal_.clear_cursor();
     take_share();
   }
+  if (goal.is_moving()) follow_moves();
   follow_extras(writing);
 }
 
 std::optional<CopyTask::Need> CopyTask::need_for(TileId tile) const {
   const NodeId self = context_.self();
   if (!is_open()) return std::nullopt;
-  if (goal_.is_moving()) {
-    const bool holds = owner_of(*target_, tile) == self || keeper_of(*target_, tile) == self;
-    return holds ? std::optional(Need::kSecondCopy) : std::nullopt;
-  }
   if (owner_of(*target_, tile) == self)
     return !selection_ || selection_->takes_from(tile) ? std::optional(Need::kOwner) : std::nullopt;
   if (!goal_.keepers_too()) return std::nullopt;
@@ -54,16 +51,11 @@ void CopyTask::take_share() {
   restored_from_ = holders_in(is_repair(goal_) ? context_.record().restore()
                                                : wire::Restore::default_instance());
   losses_before_ = copies_.losses(cut_);
-  // What troubled an earlier revision may have passed.
-  if (goal_.is_moving()) {
-    error_.clear();
-    troubles_.clear();
-  }
   progressed_at_ = context_.now();
 
   std::set<TileId> unwanted;
   for (const auto& [tile, need] : missing_) {
-    if (need_for(tile) != need) unwanted.insert(tile);
+    if (need_for(tile).value_or(Need::kMoved) != need) unwanted.insert(tile);
   }
   stop_getting(unwanted);
   extras_from_.clear();
@@ -74,6 +66,7 @@ void CopyTask::take_share() {
   }
 
   digest_ = 0;
+  std::vector<TileId> to_pull;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
     const auto need = need_for(tile);
     owns_any_ = owns_any_ || need == Need::kOwner;
@@ -87,14 +80,61 @@ void CopyTask::take_share() {
       lacks_own_tile_ = true;
       cross_off(tile);
       give_up(fmt::format("its copy of tile {} was damaged, and no tile is live", tile));
-    } else if (!goal_.is_moving() && (need == Need::kOwner || computes(tile))) {
+    } else if (need == Need::kOwner || computes(tile)) {
       to_pin_.insert(tile);
     } else {
-      put_off_.insert(tile);
+      to_pull.push_back(tile);
     }
   }
-  if (!awaits_seeds()) pull_in_order();
+  pull_in_order(std::move(to_pull));
   shared_.replicas.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
+}
+
+void CopyTask::follow_moves() {
+  std::map<TileId, Move> moves;
+  for (const auto& move : context_.record().copy_moves()) {
+    if (move.cut() != cut_.id || move.to() != context_.self() || move.from().empty()) continue;
+    for (const TileId tile : move.tiles()) {
+      if (tile < context_.tile_count())
+        moves[tile] = {{move.from().begin(), move.from().end()}, move.due()};
+    }
+  }
+  std::set<TileId> unwanted;
+  for (const auto& [tile, need] : missing_) {
+    if (need == Need::kMoved && (!moves.contains(tile) || moves.at(tile).from != moves_[tile].from))
+      unwanted.insert(tile);
+  }
+  stop_getting(unwanted);
+  // A part may have been counting on them.
+  if (!unwanted.empty()) extras_from_.clear();
+  moves_ = std::move(moves);
+  for (const auto& [tile, move] : moves_) {
+    if (awaits(tile) || troubles_.contains(tile) || copies_.find(cut_, tile) != nullptr) continue;
+    want(tile, Need::kMoved);
+    put_off_.insert(tile);
+  }
+  hurry_leavers_tiles();
+}
+
+/// A leaver stays until its keepers have its tiles of the save under way. Those go before the rest
+/// of the save, but after its seeds.
+void CopyTask::hurry_leavers_tiles() {
+  if (!is_open() || goal_.purpose() != wire::SAVE) return;
+  std::set<TileId> tiles;
+  for (const TileId tile : pulling_) {
+    const auto* owner = context_.view().member(owner_of(*target_, tile));
+    if (missing_.at(tile) == Need::kSecondCopy && owner != nullptr && is_draining(*owner)) {
+      const bool has_seeds = owns_tiles(context_.record().layout(), owner->info().id());
+      const auto purpose = has_seeds ? wire::GROW : wire::RECLAIM;
+      if (purpose_of(tile) > purpose) tiles.insert(tile);
+      hurried_[tile] = purpose;
+    }
+  }
+  stop_getting(tiles);
+  for (const TileId tile : tiles) {
+    want(tile, Need::kSecondCopy);
+    pull_for_goal(tile);
+  }
 }
 
 void CopyTask::follow_extras(const wire::Writing& writing) {
@@ -147,8 +187,8 @@ void CopyTask::end() {
 }
 
 void CopyTask::advance() {
+  if (!put_off_.empty()) pull_moved_copies();
   if (!is_open() || is_snapshot()) return;
-  if (!put_off_.empty() && !awaits_seeds()) pull_in_order();
   if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_) ||
       shares_known_damage())
     give_up("one of its copies has turned out to be of no use");
@@ -162,7 +202,9 @@ void CopyTask::advance() {
 /// coordinator orders another. The clock runs only once the step has ended and no seeds are
 /// crossing, since until then a wait is no sign of anything.
 void CopyTask::limit_waiting() {
-  if (!error_.empty() || pulling_.size() <= missing_count_[Need::kExtra]) return;
+  if (!error_.empty() ||
+      pulling_.size() <= missing_count_[Need::kExtra] + missing_count_[Need::kMoved])
+    return;
   // Its own requests may be queued behind what it sends.
   const auto& meter = shared_.receiver.meter();
   const auto bytes = meter.bytes() + context_.sent().save_bytes();
@@ -186,22 +228,24 @@ void CopyTask::limit_waiting() {
 
 // ---- Pulls.
 
-/// A cut that moves takes a node's link only once that has had its seeds. Its sources have nothing
-/// else to send, so even one at a time would take half of it.
-bool CopyTask::awaits_seeds() const {
-  const auto& record = context_.record();
-  if (!goal_.is_moving() || !has_target(record) || goal_.purpose() == wire::RECLAIM) return false;
-  const auto& [drain, seeding] = std::tie(record.resizes(0), context_.report().seeding());
-  return !(seeding.resize() == drain.id() && seeding.seeded()) &&
-         std::ranges::count(drain.nodes(), context_.self()) > 0;
+/// The earliest deadline has the link first, and for each its seeds go before its copies. Those who
+/// send the copies have nothing else to send, so even one at a time would take half of the link.
+void CopyTask::pull_moved_copies() {
+  std::vector<TileId> tiles;
+  for (const TileId tile : put_off_) {
+    if (moves_.at(tile).due < shared_.first_seed_due()) tiles.push_back(tile);
+  }
+  std::ranges::stable_sort(tiles, {}, [&](TileId tile) { return moves_.at(tile).due; });
+  for (const TileId tile : tiles) {
+    put_off_.erase(tile);
+    pull(tile, moves_.at(tile).from);
+  }
 }
 
 /// First what gives the cut two copies. Then all keepers take the leavers in the same order, so
 /// that they become free one after another, and not all at the end. The last in the tree come
 /// first, as their going moves nobody.
-void CopyTask::pull_in_order() {
-  std::vector<TileId> tiles(put_off_.begin(), put_off_.end());
-  put_off_.clear();
+void CopyTask::pull_in_order(std::vector<TileId> tiles) {
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const Need need = missing_.at(tile);
     const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);
@@ -217,34 +261,28 @@ void CopyTask::pull_for_goal(TileId tile) {
   const bool frees_leaver = missing_.at(tile) == Need::kFreesLeaver;
   std::vector<NodeId> sources(frees_leaver ? tuning::kTriesToFree : 1, owner_of(*source_, tile));
   if (restored_from_.contains(tile)) sources = restored_from_.at(tile);
-  if (goal_.is_moving()) sources = holders_before(tile);
+
   sources.push_back(owner_of(*target_, tile));
   std::erase(sources, context_.self());
   if (sources.empty()) return give_up(fmt::format("the only copy of tile {} is damaged", tile));
   pull(tile, std::move(sources));
 }
 
-/// A leaver's link is busy with its seeds, so one that stays comes first, and then the keeper.
-std::vector<NodeId> CopyTask::holders_before(TileId tile) const {
-  std::vector holders{keeper_of(*source_, tile), owner_of(*source_, tile)};
-  const auto stays = [&](NodeId node) {
-    const auto* member = context_.view().member(node);
-    return member != nullptr && !is_draining(*member);
-  };
-  std::ranges::stable_partition(holders, stays);
-  return holders;
+wire::Purpose CopyTask::purpose_of(TileId tile) const {
+  if (missing_.at(tile) == Need::kExtra) return wire::SAVE;
+  if (missing_.at(tile) == Need::kMoved) return wire::RECLAIM;
+  return hurried_.contains(tile) ? std::min(hurried_.at(tile), goal_.purpose()) : goal_.purpose();
 }
 
 void CopyTask::pull(TileId tile, std::vector<NodeId> sources) {
-  const bool is_extra = missing_.at(tile) == Need::kExtra;
   const auto earlier = is_snapshot() ? store::Copy{} : copies_.newest(tile);
   Errand errand = errand_for_copy(context_, shared_.tasks, cut_, tile, earlier, holder_of(tile));
-  errand.pull.set_purpose(is_extra ? wire::SAVE : goal_.purpose());
+  errand.pull.set_purpose(purpose_of(tile));
   errand.frees_source = missing_.at(tile) == Need::kFreesLeaver;
   errand.sources = std::move(sources);
-  errand.prepare = [task = weak_from_this(), is_extra](wire::Pull& pull) {
-    if (const auto alive = task.lock(); alive && !is_extra)
-      pull.set_purpose(alive->goal_.purpose());
+  errand.prepare = [task = weak_from_this()](wire::Pull& pull) {
+    if (const auto alive = task.lock(); alive && alive->awaits(pull.tile()))
+      pull.set_purpose(alive->purpose_of(pull.tile()));
   };
   pulling_.insert(tile);
   shared_.receiver.add(std::move(errand));
@@ -364,7 +402,12 @@ void CopyTask::hold(TileId tile, Result<store::Copy> copy) {
   }
   troubles_[tile] = copy.error;
   lacks_own_tile_ = lacks_own_tile_ || need == Need::kOwner;
-  if (need != Need::kStandIn && need != Need::kExtra) fail(copy.error, copy.is_out_of_room);
+  if (need == Need::kMoved) {
+    context_.tried_to(Chore::kSave, copy.error, copy.is_out_of_room);
+    context_.edit_report().set_cannot_hold(cut_.id);
+  } else if (need != Need::kStandIn && need != Need::kExtra) {
+    fail(copy.error, copy.is_out_of_room);
+  }
 }
 
 void CopyTask::count_in_digest(const store::Copy& copy) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,6 +25,8 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
     Copies& copies;
     Replicas& replicas;
     Receiver& receiver;
+    /// The earliest deadline of a leaver whose seeds are yet to come here.
+    std::function<Seconds()> first_seed_due;
     Pinning pinning{context, copies, replicas};
     Tasks tasks{context.world()};
     int waits_in_vain = 0;
@@ -66,7 +69,13 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
     kSecondCopy,
     kStandIn,      ///< It computes the tile, and holds it until the new keeper does.
     kFreesLeaver,  ///< It is the keeper, and the old owner stands in meanwhile.
+    kMoved,        ///< It takes the place of a leaver.
     kExtra,        ///< Only to write it.
+  };
+
+  struct Move {
+    std::vector<NodeId> from;
+    Seconds due = 0;
   };
 
   bool is_snapshot() const { return selection_ != nullptr; }
@@ -74,14 +83,16 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
   bool computes(TileId tile) const { return owner_of(*source_, tile) == context_.self(); }
   std::optional<Need> need_for(TileId tile) const;
   void take_share();
+  void follow_moves();
+  void hurry_leavers_tiles();
   void follow_extras(const wire::Writing& writing);
   void want(TileId tile, Need need);
   void cross_off(TileId tile);
   void stop_getting(const std::set<TileId>& tiles);
-  bool awaits_seeds() const;
-  void pull_in_order();
+  void pull_moved_copies();
+  void pull_in_order(std::vector<TileId> tiles);
   void pull_for_goal(TileId tile);
-  std::vector<NodeId> holders_before(TileId tile) const;
+  wire::Purpose purpose_of(TileId tile) const;
   void pull(TileId tile, std::vector<NodeId> sources);
   std::optional<Replicas::Visit> pin(TileId tile, const Replica* at_rest);
   bool should_pull_instead(TileId tile) const;
@@ -107,8 +118,10 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
   std::map<TileId, Need> missing_;
   std::map<Need, std::size_t> missing_count_;
   std::set<TileId> to_pin_;   ///< Expected from a replica here.
-  std::set<TileId> put_off_;  ///< To be pulled.
+  std::set<TileId> put_off_;  ///< To be moved here, once the seeds before them have come.
   std::set<TileId> pulling_;
+  std::map<TileId, wire::Purpose> hurried_;
+  std::map<TileId, Move> moves_;
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
   std::map<TileId, std::vector<NodeId>>
       restored_from_;  ///< For a repair: the leavers that have a tile.

@@ -16,7 +16,7 @@ void Headroom::advance(bool awaits_copies) {
   const std::uint32_t threads = context_.threads();
   // A drain ends in a save, so idle cores make its room while the seeds cross. Seeds land in that
   // memory too, which spares the lanes its first touch.
-  const bool drains = order.release_by() > 0 && has_target(context_.record());
+  const bool drains = order.release_by() > 0 && context_.record().has_target();
   shelf->keep_room(order.save_is_near() || awaits_copies || drains);
   // What is a trifle in fresh memory may take a slow disk seconds.
   const bool must_spill = order.release_by() > 0 && shelf->bytes_to_spill() > 0;
@@ -40,9 +40,10 @@ void Headroom::advance(bool awaits_copies) {
 }
 
 bool Headroom::lacks_room_for_drain() const {
-  if (!has_target(context_.record())) return false;
-  const auto& receivers = context_.record().resizes(0).nodes();
-  return std::ranges::find(receivers, context_.self()) != receivers.end() &&
+  const auto gives_tiles = [&](const auto& resize) {
+    return gives_tiles_to(resize, context_.self());
+  };
+  return std::ranges::any_of(resizes_in_target(context_.record()), gives_tiles) &&
          !context_.config().shelf->has_room_for(pin_bytes_);
 }
 
@@ -52,8 +53,7 @@ void Headroom::expect_copies() {
   const auto& record = context_.record();
   if (!record.has_restore()) return;
   const auto in_force = context_.layout_in_force();
-  const bool is_draining = has_target(record);
-  const auto& next = is_draining ? record.resizes(0).target() : record.layout();
+  const auto& next = next_layout(record);
   const NodeId self = context_.self();
   const auto& settings = context_.settings();
   const bool are_saves_on = !settings.has_save_every() || settings.save_every() > 0;

@@ -59,10 +59,10 @@ std::vector<Copies::Listed> cuts_in(const wire::Order& order) {
 }  // namespace
 
 Saves::Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint, Replicas& replicas,
-             Receiver& receiver)
+             Receiver& receiver, std::function<Seconds()> first_seed_due)
     : context_(context),
       copies_(copies),
-      shared_{context, copies, replicas, receiver},
+      shared_{context, copies, replicas, receiver, std::move(first_seed_due)},
       headroom_(context, copies),
       disk_work_(context, copies, checkpoint) {
   copies_.drop_snapshots_but(lasting_snapshots(context.order()));
