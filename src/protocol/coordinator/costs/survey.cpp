@@ -246,7 +246,9 @@ plan::Pulse Survey::pulse() const {
   const auto kept = state_.context.layout(order.kept().layout());
   const auto leaves = [&](NodeId node) {
     const auto* member = find_member(state_.draft(), node);
-    return member != nullptr && member->has_deadline();
+    // One whose tiles have gone, and whose copies are moving, will soon be out of the way.
+    return member != nullptr && member->has_deadline() &&
+           (!order.kept().is_moving() || takes_part(state_.draft().layout(), node));
   };
   // In a save, nodes share uplinks, hosts and processors. Most have never had their link to
   // themselves, as a few survivors will.
