@@ -226,17 +226,20 @@ TEST(Scale, NewcomersAmongLeaversAreSoonInUse) {
   }
 }
 
+// The smaller request is drained at once, beside the one before it.
 TEST(Scale, TheEstimateForARequestThatIsQueuedCountsItsWait) {
-  const auto figures = play({.nodes = 32,
-                             .tiles = 1024,
-                             .state_bytes = 32.0 * (64 << 20),
-                             .link_mbit = 72,
-                             .plan_s = 0.03,
-                             .rest_steps = 12,
-                             .acts = {{.release = 8, .sigterm = 4, .wait_s = 17}}});
-  ASSERT_EQ(figures["failure"], "");
-  const Seconds took = figures["acts"][0]["release_s"];
-  EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4);
+  for (const int release : {8, 12}) {
+    const auto figures = play({.nodes = 32,
+                               .tiles = 1024,
+                               .state_bytes = 32.0 * (64 << 20),
+                               .link_mbit = 72,
+                               .plan_s = 0.03,
+                               .rest_steps = 12,
+                               .acts = {{.release = release, .sigterm = 4, .wait_s = 17}}});
+    ASSERT_EQ(figures["failure"], "");
+    const Seconds took = figures["acts"][0]["release_s"];
+    EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4) << release;
+  }
 }
 
 // The slowest newcomer's wait depends on where the boundaries and the saves happen to fall, so the

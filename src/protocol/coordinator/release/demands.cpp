@@ -18,16 +18,23 @@ namespace bellows::protocol {
 
 namespace {
 
-/// With the queue and that node among the leavers. A deep drain lasts until its cut is kept.
+/// With the queue among the leavers, and those that are being asked for. A deep drain that has been
+/// committed lasts until its cut is kept.
 bool would_be_deep(const CoordinatorState& state, NodeId another = 0) {
   const auto& record = state.draft();
   std::set<NodeId> leavers{another};
+  for (const auto& receipt : record.receipts())
+    leavers.insert(receipt.ids().begin(), receipt.ids().end());
   for (const auto& member : record.members()) {
     if (member.has_deadline()) leavers.insert(member.info().id());
   }
   const auto leaves = [&](NodeId node) { return leavers.contains(node); };
+  const auto is_drained = [&](NodeId node) {
+    return leaves(node) && find_member(record, node) != nullptr &&
+           !takes_part(record.layout(), node);
+  };
   const auto kept = state.context.layout(state.order().kept().layout());
-  return is_deep_drain(record.layout(), leaves) || (kept && is_deep_drain(*kept, leaves));
+  return is_deep_drain(record.layout(), leaves) || (kept && is_deep_drain(*kept, is_drained));
 }
 
 }  // namespace
@@ -89,7 +96,9 @@ wire::Reply Demands::dry_run(const wire::Request::Release& release) const {
   return reply;
 }
 
-void Demands::grant(wire::Receipt receipt, Seconds deadline) {
+void Demands::grant(const wire::Receipt& receipt, Seconds deadline) {
+  // First, so that its nodes are queued all together or not at all.
+  state_.changes.keep(receipt);
   for (int i = 0; i < receipt.ids_size(); ++i) {
     auto& event = state_.changes.announce("receipt", receipt.names(i));
     event.set_request(receipt.request());
@@ -97,7 +106,6 @@ void Demands::grant(wire::Receipt receipt, Seconds deadline) {
     event.set_deadline(deadline);
     mark(receipt.ids(i), deadline, receipt.at());
   }
-  state_.changes.keep(std::move(receipt));
 }
 
 void Demands::recall(const std::vector<wire::Event>& events) {
