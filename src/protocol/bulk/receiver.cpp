@@ -57,7 +57,7 @@ void Receiver::view_changed() {
 void Receiver::advance(Restraint restraint) {
   if (std::exchange(restraint_, restraint) > restraint) may_start_ = true;
   pacer_.advance();
-  // As at a leaver's own end: see Sender::reserve_for().
+  // As at a leaver's own end: see Sender::reserve_for_seeds().
   const auto is_from_leaver = [&](const auto& entry) {
     const Transfer& transfer = entry.second;
     const auto* source = context_.view().member(transfer.queued.source());

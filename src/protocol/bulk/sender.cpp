@@ -45,6 +45,17 @@ void Sender::chunks_lost(NodeId receiver) {
   context_.send(receiver, wire::Lane::kBulk, std::move(message));
 }
 
+/// One that was pulled before this node was asked for is still a grow's.
+void Sender::reserve_for_seeds() {
+  wire::Purpose least_urgent = wire::RECLAIM;
+  const auto note = [&](const wire::Pull& pull) {
+    if (is_for_seed(pull)) least_urgent = std::max(least_urgent, pull.purpose());
+  };
+  for (const auto& [key, transfer] : transfers_) note(transfer.pull);
+  for (const auto& [receiver, pull] : waiting_) note(pull);
+  right_of_way_.started(least_urgent, context_.now());
+}
+
 void Sender::advance(Restraint restraint) {
   right_of_way_.set_deadline(context_.order().release_by() > 0);
   const auto& sent = context_.sent();

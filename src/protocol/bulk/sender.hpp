@@ -45,8 +45,9 @@ class Sender {
   void chunks_lost(NodeId receiver);
   void view_changed();
   void advance(Restraint restraint);
-  /// For a moment, holds all that is less urgent to its share, even if the link then stands idle.
-  void reserve_for(wire::Purpose purpose) { right_of_way_.started(purpose, context_.now()); }
+  /// For a moment, holds all that is less urgent than its seeds to its share, even if the link then
+  /// stands idle.
+  void reserve_for_seeds();
 
   std::size_t transfers() const { return transfers_.size(); }
 

@@ -89,7 +89,7 @@ void Work::move_bytes() {
   // A save that had the link first would keep the seeds' windows too small to claim it.
   if (!feeds_.empty() && is_draining(*context_.view().member(context_.self())) &&
       feeds_.has_seeds_to_send())
-    sender_.reserve_for(wire::RECLAIM);
+    sender_.reserve_for_seeds();
   sender_.advance(allowance_.restraint());
   receiver_.advance(allowance_.restraint());
 }
