@@ -25,6 +25,7 @@
 #include <fstream>
 #include <future>
 #include <map>
+#include <mutex>
 #include <string>
 #include <thread>
 
@@ -80,6 +81,11 @@ int seek_and_read_held(Path path) {
 
 /// The C library reads files of its own for each of these.
 int use_machine(Path /*path*/) {
+#ifdef __SANITIZE_THREAD__
+  // ThreadSanitizer does not see the locks that the C library has around its locales.
+  static std::mutex seen;
+  const std::lock_guard lock(seen);
+#endif
   const std::time_t time = 0;
   std::tm parts{};
   localtime_r(&time, &parts);
