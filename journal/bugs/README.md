@@ -12,6 +12,7 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 ### A file can be changed
 
+- [A copied job's code after `run()` can overwrite the original's files](a-copy-runs-its-closing-code-in-the-originals-folder.md). It has no test.
 - [A library's constructor runs before the fence is up](a-librarys-constructor-runs-before-the-fence.md), and can empty a file.
 
 ### A release can be late, or cost a rollback
@@ -41,6 +42,10 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 Nothing is lost.
 
+- [A steady stream of reclaims stops the job](a-stream-of-reclaims-stops-the-job.md). It has no test.
+- [A node that is ten times as slow is never relieved](a-slow-node-is-never-relieved.md). It has no test.
+- [Eight preemptions within one superstep fail the job](preemptions-in-a-trickle-fail-the-job.md). It has no test.
+- [A coordinator that alone is cut from the ledger keeps its role](a-coordinator-cut-from-the-ledger-keeps-its-role.md). It has no test.
 - [A program that only reads a pandas table is refused](reading-a-pandas-table-is-refused.md).
 - [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
 - [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).
