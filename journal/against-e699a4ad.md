@@ -17,5 +17,5 @@ The other suspects are the freeze's comparison, on which 32 threads meet, the ke
 
 ## The reproductions of old bugs
 
-Of 68 scripts on lost saves, labels and the new finds, run on da7eb963 beside a whole test run, 65 showed no bug and two could not set their scenes.
+Of 68 scripts on lost saves, labels and the new finds, run on da7eb963 beside a whole test run, 65 showed no bug and two could not set their scenes. One of those needs sshfs. The other slows some nodes by a variable, and shows no bug once `--unchecked` names that.
 One shows a refusal that is now meant: a SEG-Y model with lines numbered from zero, whose header counts no traces, needs `--grid`. The case "lines from zero" of `test_segy_inputs.py` reads such lines from a file that counts them.
