@@ -22,6 +22,7 @@ def parse_arguments():
     add("--job", type=Path, metavar="DIR", help="the job's folder, as this host sees it")
     add("--start", type=float, metavar="T", help="of the first nodes, in Unix time")
     add("--listen", default="127.0.0.1", metavar="ADDRESS", help="this host's")
+    add("--link", default="lo", metavar="INTERFACE", help="host: whose bytes are counted")
     add("--index", type=int, help="host: which one this is, from 0")
     add("--local", type=Path, metavar="DIR", help="host: for its nodes' logs and scratch")
     add("--program", choices=["wave", "kestrel"], default="wave")

@@ -10,6 +10,7 @@ from pathlib import Path
 from limits.compute import (
     kestrel_forward,
     kestrel_longer,
+    large_faces,
     light_stencil,
     many_threads,
     small_messages,
@@ -26,6 +27,7 @@ SCENARIOS = {
         kestrel_longer,
         light_stencil,
         small_messages,
+        large_faces,
         tile_cost,
         flow_twin,
         elastic_twin,
@@ -37,10 +39,10 @@ SCENARIOS = {
 }
 
 
-def run(names, binaries, before=None, saves=True):
-    setups = [Setup("now", binaries.resolve(), saves)]
+def run(names, binaries, before=None, saves=True, one_host=False):
+    setups = [Setup("now", binaries.resolve(), saves, one_host)]
     if before:
-        setups.append(Setup("before", before.resolve(), saves))
+        setups.append(Setup("before", before.resolve(), saves, one_host))
     with tempfile.TemporaryDirectory() as folder:
         for name in names:
             for line in SCENARIOS[name](Rig(binaries.resolve(), Path(folder), setups)):
@@ -54,9 +56,10 @@ def main():
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
     add("--before", type=Path, metavar="DIR", help="another build's programs, to run alternately")
     add("--no-saves", action="store_true", help="instead of the default")
+    add("--one-host", action="store_true", help="nodes share memory, as on a real machine")
     add("--repeats", type=int, default=1)
     asked = parser.parse_args()
-    run(asked.names * asked.repeats, asked.bin, asked.before, not asked.no_saves)
+    run(asked.names * asked.repeats, asked.bin, asked.before, not asked.no_saves, asked.one_host)
 
 
 if __name__ == "__main__":

@@ -96,15 +96,16 @@ def jobs(rig: Rig, size: Size, command: list[object]) -> Iterator[tuple[str, Set
 
 
 def write_survey(path: Path, size: Size) -> None:
-    """A layered model with a blemish in each cell, and one shot that 1,024 receivers heard."""
+    """A layered model with a blemish in each cell, and one shot that 1,024 receivers heard.
+    All lie on cells, since the plain runner cannot send their parts between blocks."""
     import h5py
     import numpy
 
     random = numpy.random.default_rng(1)
     nx = size.side(44, 3)
     ny = round(math.sqrt((size.mib << 20) / 44 / nx))
-    along = [10.0 * nx * (1 + n / 31) / 3 for n in range(32)]
-    depth = 10.0 * nx / 4
+    along = [10.0 * round(nx * (1 + n / 31) / 3) for n in range(32)]
+    depth = 10.0 * round(nx / 4)
     receivers = [[x, y, depth] for y in along for x in along]
     with h5py.File(path, "w") as file:
         file.update(source=[[along[16], along[16], depth]] * len(receivers), receiver=receivers)

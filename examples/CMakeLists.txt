@@ -1,4 +1,4 @@
-foreach(example heat converge hotplate)
+foreach(example heat converge ensemble hotplate)
   add_executable(${example} ${example}.cpp)
   target_link_libraries(${example} Bellows::bellows)
 endforeach()

@@ -6,6 +6,8 @@ and the machine that the entry names; the current ones are on [the page of bench
 
 Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-80b94e9f.md) says what became of those that were known at 80b94e9f. What the fixes cost was measured [before that commit](cost-of-the-fixes.md) and [after it](against-80b94e9f.md).
 
+The developers, testers and readers whom these pages mention were language models. An *independent* one had not written the code in question.
+
 ## Start with these ten
 
 1. [Four ways to move tiles](moving-tiles.md): why a new owner computes along with the old one, and what the alternatives cost.
@@ -32,10 +34,15 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [One rule for debt](debt.md): what the shadows that fell behind had in common, and what replaced the special cases.
 - [Catching up](catching-up.md): why a newcomer with no time to spare fell behind, and how it no longer does.
 - [The deep shrink](deep-shrink.md): taking 50 nodes of 64, and what stays out of reach.
-- [Streams of reclaims](streams-of-reclaims.md): why they stop the job, and a redesign that is not good enough yet.
+- [Streams of reclaims](streams-of-reclaims.md): drains side by side, copies that move apart from any layout, and what still misses the target.
+- [Probation](probation.md): a node that was lost stays a spare, for longer each time.
 - [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
 - [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.
+- [The early cut](the-early-cut.md): seeds that are copies of the drain's cut, and so outlive a crash.
+- [A survivor falls behind](a-survivor-falls-behind.md): giving its seeds and second copies to the others, which was built and left out.
 - [Growing back](regrowing.md): early newcomers that got four times their share, and balancing that never committed.
+- [What a join asks of the file server](joining.md): 6,700 requests, most of them to check where a trace may go, and a program that was read three times.
+- [Five hundred joins](a-thousand-joins.md): what filled the coordinator's link, why newcomers leave the ledger alone, and what breaks among 1,600 processes.
 - [Holders](holders.md): one list of nodes that are out of the job with copies.
 - [The finer rules](finer-rules.md): what the page on the protocol no longer says.
 - [Keeping deadlines](deadlines.md): streams of demands, copies that left too early, and what an exemption hid.
@@ -48,8 +55,14 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [Tiles](tiles.md): what they cost against one block a core, and their shape.
 - [Threads take the tiles](threads-take-tiles.md): getting the protocol out of the compute path, and running ahead of the barrier.
 - [Skewing](skewing.md): several supersteps while the cells are in cache, across nodes too, with threads that never wait for long.
+- [Channels](channels.md): faces leave the protocol's thread, by a short cut that judges nobody.
+- [Open orders](open-orders.md): owners vote and decide for themselves, and share the witness.
 - [Cutting a stretch short](stretches.md): one round trip to agree on a boundary, and one executor for rest and for resizes.
 - [A kernel for any box](any-box.md): sources, receivers and reductions whose bits no box changes, and finding a false promise.
+- [What reproducible flags cost a Fortran code](fortran-flags.md): mostly divisions, and partly the vector `pow`.
+- [The search for negative NaNs](nan-search.md): why no flag can replace it, and how it stays in the cache.
+- [Kestrel against its roofline and its rivals](kestrel-speed.md): sums in threes, explicit vectors, and where the time goes.
+- [What holds Kestrel's step](kestrel-roofline.md): the bus on Zen 3, single loads on a Xeon, and what a save costs a sweep.
 - [Catching up with MPI](catching-mpi.md): a checksum that slowed kernels, cores that must not sleep, and how far to run ahead.
 - [Spot checks](spot-checks.md): catching an undeclared halo in an ordinary run.
 - [Hidden state](hidden-state.md): five rules for telling state in variables from tables, locks and scratch.
@@ -74,9 +87,10 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [`amend` guesses nothing](amend-guesses-nothing.md): an exact replay and named reductions in place of probes.
 - [No exception through foreign frames](foreign-frames.md): how a rollback leaves a C function or an interpreter, and Boost's fibers.
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
+- [Members](members.md): shots side by side, and a sum over them that needs no new message.
 - [Kestrel on a real survey](kestrel-surveys.md): a PML that needs no memory of its own, receivers between tiles, and what each feature gains.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
-- [The manual](manual.md): a port from the docs alone, and why they are not half as long.
+- [The manual](manual.md): two ports and a first change from the docs alone, why they are not half as long, and why they grew again.
 - [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.
 
 ## What outlives a node
@@ -84,9 +98,11 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [The catalog](catalog.md): one place that knows who holds which copy, and what it costs to fill.
 - [The reconciler](reconciler.md): three goals in place of one slot, and parts that any node can write.
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
+- [A detour to the ledger](ledger-detour.md): a member makes the calls that the coordinator cannot.
 - [Four versions of etcd](etcd-versions.md): errors by their codes, logging in, why etcd stopped, and renewing TLS keys.
 - [The history](history.md): one story from many coordinators.
 - [NFS](nfs.md): a job on two real clients, and two waits that no model of them had shown.
+- [Did any old bug come back?](known-bugs-at-the-end.md): 315 reproductions run again, and why many passed for the wrong reason at first.
 - [Events by number](event-numbers.md): why one counter is too few, a CRC from many nodes, and marks on damaged checkpoints.
 - [A second opinion](second-opinion.md): telling a sick node from a faulty program.
 - [Uneven work after a loss](uneven-recovery.md): costs that outlive a coordinator, and costly tiles that land on one survivor.
@@ -103,6 +119,10 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [A node as a process](node-process.md): its threads, its memory, and how it leaves.
 - [The transport](transport.md): what TLS costs, and serving sockets by priority.
 - [Lanes](lanes.md): taking the bytes away from the protocol, a floor for bulk, and a budget for saves.
+- [Making a byte cheap](cheap-bytes.md): the cipher, records, and each pass over memory on a tile's way.
+- [The reclaim's ceiling](the-reclaims-ceiling.md): why cheaper bytes did not make it faster on one machine.
+- [A drain goes first](a-drain-goes-first.md): supersteps wait while it needs the processors, and windows open beside busy kernels.
+- [Borrowed and discarded fields](borrowed-fields.md): a save's memory, and why 4.3 shares is out of reach.
 - [Sharing a path with other users](neighbours.md): telling their queue from ours, and a share for each purpose.
 - [The pause in a drain](a-drains-pause.md): fresh memory, and what a byte costs.
 - [Making room for a save](room.md): why saves stalled supersteps where fresh memory is slow, and how they stopped.
@@ -120,12 +140,13 @@ Each bug has [a page of its own](bugs/README.md), and [one table](known-bugs-at-
 - [Hundreds of nodes on a quiet machine](hundreds-of-nodes.md): false timeouts, trickles of signals, and the width of the tree.
 - [Changing the tree](changing-the-tree.md): two trees at once, and what else held up a barrier on 1,000 nodes.
 - [Real machines](real-machines.md): the story on separate machines, with power cuts and partitions.
+- [Where the time goes](where-the-time-goes.md): each phase of the main job on 256 machines, beside its limit, with its tail and what it waited for.
 - [200 of 256, on 256 machines](256-machines.md): the deep reclaim and the grow back, with real compute and crashes.
 - [The soak](soak.md): whether a long job's memory or descriptors grow.
 - [The redesign against the first version](against-the-first-version.md): the two run in turn, what became faster and what did not.
 - [The catalog and skewing, against 7a1920bd](against-7a1920bd.md): what gained, what got worse, and each target beside its figure.
 - [What the fixes since 80b94e9f cost](against-80b94e9f.md): nothing for Kestrel at 4 GiB, up to a fifth for a short run of it, and a third for tiny supersteps.
-- [What the three rules cost](against-e699a4ad.md): nothing on four nodes, and an untraced 14% for Kestrel on one.
+- [What the three rules cost](against-e699a4ad.md): nothing on four nodes, and 14% for Kestrel on one, of which half a second remains. It ends with the last figures, each beside its target.
 - [The testbed](testbed.md): shaped links on one machine, and making MPI a fair rival.
 
 ## Finding bugs

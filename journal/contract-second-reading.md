@@ -81,4 +81,14 @@ Three smaller doubts about superseding come from reading alone.
 - If the coordinator dies after a save beyond the first difference, but before it has written `superseded`, its successor drops the replay's lines as repeats. That takes a wrong node, the loss of all, and one more crash.
 - A program that emits the time has those lines twice in `events` after the loss of all nodes, which promise 1 did not allow for. It now states that exception.
 
+The first two have since [been mended](bugs/a-wrong-line-outlived-its-replay.md), and so has [the constructor](bugs/a-librarys-constructor-runs-before-the-fence.md).
+
 The other two changes, [reading back for leavers](bugs/a-save-counts-a-copy-whose-damage-is-unseen.md) and [a snapshot's second copies](bugs/snapshot-spoilt-after-a-later-save.md), were only read. No way was found in them to lose output, to double it, or to hang.
+
+## New programs
+
+A later reader, who had not written the door, wrote one reaction-diffusion program in each of the four languages from the manual. Each reads a deck, by `ifstream`, by `getline` into a mapping, by a unit with no `ACTION`, or by pandas.
+Its loop keeps a log, its kernels append to one log and dump staged files, and its code after `run()` appends a summary.
+Each job had its deck edited, grew from two nodes to five, lost its coordinator to a release, a worker and then a coordinator to a crash, was suspended and resumed, and lost all its nodes. The digests, the summaries and all files equalled those of a run alone: 542 or 543 files of 21 to 34 MB, and 128 in Python, whose run was shorter.
+
+Compiling a kernel that writes files took 3.0 s with `gnu::flatten` and 3.2 s without, or 6.3 and 5.8 s with fmt's headers inlined. So a report that the attribute makes such kernels slow to compile could not be reproduced.

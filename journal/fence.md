@@ -6,7 +6,7 @@
 
 ## How it works
 
-A seccomp filter goes up in a constructor, before the program's own. It traps the 36 system calls that can change a file, an opening only if it may write, and `execve`. The handler runs on the calling thread. It makes the call itself, with a mark in the unused sixth argument, if that is the runtime's or is allowed. Otherwise it stops the program. In a node the thread stays where it is, as after a crash, while the others report a breach and write the save.
+A seccomp filter goes up before the constructors of the program and its libraries. It traps the 36 system calls that can change a file, an opening only if it may write, and `execve`. The handler runs on the calling thread. It makes the call itself, with a mark in the unused sixth argument, if that is the runtime's or is allowed. Otherwise it stops the program. In a node the thread stays where it is, as after a crash, while the others report a breach and write the save.
 
 | Option | Why not |
 |---|---|
@@ -51,7 +51,7 @@ A Numba function with `cache=True` is now compiled by each process, since its ca
 
 **Listings are served from a record,** as small inputs are. To compare them would refuse nearly every job, since Python lists the script's folder, in which JOB is then made. A trap on `getdents64` was written first, and covered `ftw` too. But the closing process has no filter, and would have seen another listing than the nodes. So `readdir` serves the record, and `ftw` and `nftw` are only compared with it.
 
-**Shared libraries' constructors run before the fence is up.** That was first left as a limit. But a solver's library that opens its log there had the log emptied by every later process, with no word. To raise the fence from `.preinit_array` would need rules that use no environment and no C++ library, and was not tried. Instead the descriptors are noted there, and a file that is newly open for writing once the constructors have run is refused, alone and at `create`. That one opening has had its effect, and a constructor that closes its file still passes.
+**Shared libraries' constructors** ran before the fence at first. It now [goes up before them](bugs/a-librarys-constructor-runs-before-the-fence.md).
 
 **What stays in `src/node/computation` watches reads,** which neither the fence nor the freeze sees. Only the following of C++ streams' buffers could go once the freeze refused such streams. The positions of a `FILE`, a descriptor, a Fortran unit and a `gzFile` lie in the system's libraries or the kernel, and are not frozen. The sandbox and its faked files serve the probe and the loop's witness.
 
@@ -61,6 +61,19 @@ A Numba function with `cache=True` is now compiled by each process, since its ca
 - That a missing file could get `EROFS` as well. gfortran then tries a third time, for writing only, and that was refused.
 - That only reads of data need watching in `/dev/shm`. `sem_open` asks whether its temporary name exists.
 - That a program with a shared sanitizer stands for the sanitizer builds. Ours link AddressSanitizer statically, its `pthread_sigmask` displaced the weak stand-in, and every node died of a trap on a thread that had blocked all signals. The stand-ins for masks and commands are now strong.
+
+## What is left of `src/node`
+
+The three rules were to bring it under 16,000 lines, and it has about 17,100. A search for logic that was written twice found 200: two tables of open inputs, two readers of ELF files, two kinds of draft, and two passes of the probe's trials. The rest of `computation/` and `state/` guards reads and libraries' state, which neither the fence nor the freeze sees. These would go further, by estimate:
+
+| Cut | Lines | Price |
+|---|--:|---|
+| Freeze the position of a file that `main()` left open, and stop following seeks | 550 | A program that seeks and reads in an open `FILE`, unit or `gzFile` is refused, though it is correct |
+| Watch reads only by the filter, with no stand-ins for `open`, `stat` and listings | 270 | Every opening of the runtime's costs 15 µs, and the closing process needs a filter |
+| Let the witness's copies write real drafts, with no faked files | 100 | Each system call of a library has to be allowed by name |
+| Drop check mode's second process, and the probe's second thread | 150 | State in a library is caught less often |
+
+Together they would barely reach the figure, so none was made.
 
 ## The old tests
 

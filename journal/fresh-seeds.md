@@ -83,3 +83,12 @@ In 1100820023, a node crashed just after it was asked back, and its successor of
 
 From 1,300,000,000, all with `--last-copy`: 6,000 mixed, 4,000 rough, 8,000 storms, and 2,000 with several sick nodes. One failed, [1300001121](bugs/a-released-newcomer-had-the-last-copy.md), and did so before that change too. It has been mended since.
 The late leaver 1200020389 passes now, only because the record is a few bytes longer. **It does not count as mended.** Seed 92000178 still shows a late leaver.
+
+## Two of CI's own, after newcomers came to leave the ledger alone
+
+[That change](a-thousand-joins.md) shifted the stories in which a newcomer waits. Two of the first 10,000 then failed, in code that it did not touch. The first is listed as known.
+
+| Seed | What happens |
+|---|---|
+| 2483 | Three of five nodes lose power, the coordinator among them, and a node is asked back 3 s later. The other two are a minority, and so need 26 s to elect a coordinator. It [counts the 120 s from then](bugs/a-deadline-starts-after-an-election.md). The check allows 20 s for an election, and otherwise counts from the request |
+| 9230 | A name is asked back while a restarted process of that name runs. That process is cut off, joins again under a new id, and is released as it joins. It was asked for, but the check knew it only by its first id. The check now follows the process, and the seed passes |

@@ -111,8 +111,8 @@ so those two columns are mostly of frequencies that were not fitted. One band ha
 The earth is our own, made after Marmousi: folded beds from 1,550 to 4,600 m/s, three faults, a fast wedge and an unconformity. We did not run Marmousi itself again.
 Two dimensions made all this possible: the grid has 21,586 cells, and a gradient takes about 5 s.
 
-As a job it is 2.6 million supersteps of about 0.1 ms, which is the runtime's worst case. Three nodes were several times slower than one, and the history takes nearly 500 MB.
-Shots side by side would mend both.
+With one shot at a time the job was 2.6 million supersteps of about 0.1 ms, which is the runtime's worst case. Three nodes were several times slower than one, and the history took nearly 500 MB.
+With [all twelve at once](members.md) it is 218,000 supersteps, and the whole folder 148 MB. The misfits fall 12.5-fold to 29-fold, and the error from 284 to 172 m/s, as before.
 
 ## Checks
 
@@ -138,7 +138,6 @@ on its cells and between Kestrel's, and between the cells of both along x.
 Modelling the data with `--traces` took over a minute a shot. After every superstep the runtime looked for NaNs in the whole of a list that the phase
 appends to, though each item had been looked at when it came. Without that, a shot takes 6 s.
 
-## For shots side by side
+## A second reading
 
-Kernels learn their shot only from `shot_of(tile)`, and all that a shot needs in the loop is `Inversion::add_to_gradient`. The signature and the weights in the globals
-are those of one shot. Members will need a set each, and so larger globals than stored jobs have, or a second type of them.
+The physics and the updates were read again line by line, and nothing was found wrong in them. A two-dimensional model's one coordinate along y was never read, so a line that lay off y = 0 was refused. That is mended.

@@ -96,4 +96,4 @@ Other processes end by `_Exit`, since a destructor that writes a summary is code
 | `test_stopping_run_leaves_no_process_and_a_job_to_resume` | After SIGINT or SIGTERM it now demands a suspended job |
 | `test_a_leaver_*` and `test_what_may_be_a_footer_is_kept_beside_the_file`, of `test_output_habits.py` | The loop's own buffer is a change to the program's memory, and is refused. No leaver runs the code after `run()`: `test_it_does_not_run_at_create_nor_for_a_release_or_a_suspension` |
 | `test_or_without_a_log_that_may_go` | Its check is gone. The door rebuilds a log that has been moved away |
-| The case `closes` of `test_so_does_one_made_before_the_first_write` | **Weaker.** A copy's code after `run()` is no longer kept from the original's folder, just as that of a second job in the folder never was. The manual says so |
+| The case `closes` of `test_so_does_one_made_before_the_first_write` | It was lost for a while, and [is back](bugs/a-copy-runs-its-closing-code-in-the-originals-folder.md) |

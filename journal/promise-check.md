@@ -915,3 +915,59 @@ Four could not set their scene: one needs a build of an old commit, one an SFTP 
 
 **`tests/known`,** three at a time: 15 passed, 25 failed as expected, and two that may go either way passed, among them the job of 1,000 nodes. Two refused to run on busy cores.
 One that used to pass failed: [cut-off leavers](bugs/a-leaver-that-is-cut-off-stays.md) now stay until their save is on disk. It keeps its limits, and is expected to fail.
+
+## Members, files and the hardest resizes
+
+Made from the documents alone. `tests/programs/witness.cpp` and `scenes/witnesses.py` are new, and have had no second reading. The program has members, a loop that branches on reductions, and logs and replaced files from both tiles and loop.
+Its files are held byte for byte to a run alone. A reader also looks four times a second: each log must be a beginning of the final one, and no version may be partial or older than the last.
+
+### Gaps in the list
+
+All 36 promises have a row in `CHECKS.md`. The tests of 23, 26, 31, 35 and 36 were read, and assert what their rows say. No bug was planted to try them.
+
+| Promise | What no test held |
+|---|---|
+| All | **The rig gives every job `--unchecked` variables, which turns open orders off.** So no campaign or scene had run the time loop on every node. We saw it only because the loop's prints were in one node's log. The new scenes leave the variables out, unless nodes must sicken |
+| 23 | What a reader sees while real nodes fail. `test_door.py` compares the files when the job has stopped |
+| 26 | The ten minutes for which a retry gets the same nodes. They are still untested |
+| 31 | A core that is too small, and a limit beside a fault. Both held in `submittedwitness`. No test times the 1.5 s of `top` |
+| 36 | Any fault of real processes but one crash |
+
+The documents also leave three things unsaid. Promise 4 does not say that the job rolls back for a leaver only at its *last* deadline, and not at an earlier `--within`.
+The limits give the wait for silent holders as the work since the last checkpoint, but a side with no more than half of the nodes waits the full 120 s. And no page says how many open files a small job's node needs: limits of 96 or 128 were at times too few for about nine.
+
+### The runs
+
+| Version | Seeds from | Rounds | Faults | Rollbacks and resumes | Held to a reference | No breach |
+|---|--:|--:|--:|--:|--:|--:|
+| `f892834e` | 4100000 | 126 | 520 | 506 | 124 | 73 |
+| `30ce291a` with [the relief of a slow survivor](a-survivor-falls-behind.md), which was then left out | 4200000 | 24 | 95 | 91 | 24 | 6 |
+| `91cf2938`, before the two fixes for [2,400 nodes](a-thousand-joins.md#2400-processes-on-48-machines) | 4300000, and two earlier ones | 36 | 181 | 167 | 36 | 20 |
+
+**No digest, line or file was wrong, and no single fault went back past a save.** One round differed because its scene had not given `submit` the reference's tiling. One more was cut off by our own time limit, and is not counted.
+Each pass had a job of 112 nodes, of which 100 joined at once, and which lost a rack and its coordinator. Each also had Slurm, racks, old ledgers, little memory and few open files, regrows with a crash, releases amid seeding, and probation.
+
+- **The early cut.** In the three passes 22, 3 and 9 recoveries in a deep reclaim went on from a superstep beyond the last reported save. The first rounds had none, since their supersteps were too short.
+- **Deep reclaims,** of 9 nodes in 12 with a notice of 25 s or more, mostly had a crash. None of 92 was late in the first pass, and none of 16 in the last, also where the survivors shared one core.
+- **With one survivor's link four or eight times as slow,** 8 of 28 missed a notice of 25 to 29 s in the first pass, and the latest took 102 s. None of 8 did in the last, which is too few to show a gain.
+- **Short supersteps** ran at a median of 280 to 1,540 a second in the last pass, and at up to 3,265. Every working node was seen to run the loop just before 49 of the 50 faults and resizes.
+
+| Id | Rounds | What the record shows |
+|---|---|---|
+| D10 | `rackedwitness` 4301010, `hosts` 4100004 | **New.** [Copies stay off nodes that are on probation](bugs/copies-stay-off-nodes-on-probation.md) |
+| D40 | `storewitness` 4201006 | **New.** [A full disk gets a healthy node blamed](bugs/a-full-disk-gets-a-writers-node-blamed.md) |
+| None | `nodescriptors` 4102020 | **New.** [A copy that cannot be opened suspends the job](bugs/a-copy-that-cannot-be-opened-suspends-the-job.md). The judges have no rule against a needless suspension |
+| D33, D40, D49 | `nodescriptors`, `testimony`, `lopsided` | Nodes were retired or lost that had no open files left, or whose link we had slowed. The scenes do not note those as faults |
+| B8, B14, D14, D45 | `storewitness` | A full or slow disk held the job, its checkpoints and its leavers, and once stopped it, as the documents say |
+| D14 | `sprints` 4107011, 4201000, 4301000 | Two nodes died together, and the rest waited 120 s for them |
+| B10 | 64 rounds | Mostly the slower pace of a deep shrink. Against the slower size, `lopsided` stalled for up to 4.9 s in the first pass and 9.8 s in the second. With members the judge's usual superstep is too short, since the rounds of a sum are not paced: that explains the flags of the 112 nodes, and may explain five others, which were not traced |
+| D46 | 4 of the second pass, and `rackedwitness` 4101013 | `status` took over 5 s at a load of up to 760. One `status` was ended by a SIGTERM from an unknown sender |
+| D49 | `hosts` 4100004 | A node that had been lost was sent SIGTERM before it had joined again, and exited with 0 |
+
+**The check's own mistakes.** Four rounds took an amendment's return to its checkpoint for files that went back, and one gave its nodes too little memory for any save.
+`checker/` takes a recorded `--dry-run` for a request, so the scenes do not record theirs. It also flags leavers that go with a second copy 1 s before a short deadline, as the promises allow.
+
+**Not exercised:** wrong nodes, wrong clocks, strangers, NFS, `heavy`, most sicknesses, and promise 35. The load was 50 to 190 on 32 cores in the first pass, and 20 to 440 in the last, so no stall is a clean measurement.
+
+**After the last fix,** at `add2956d`, its author played eight of these scenes once each, from seed 4400000: `throng`, `rackedwitness`, `submittedwitness`, `sprints`, `testimony`, `tides`, `deep` and `ledgerwitness`. No digest, line or file was wrong, and six had no breach.
+In `testimony` a node was retired that had no open files left, as above. `throng`, the job of 112 nodes, was flagged for three stalls of up to 3.7 s, with simulations on all cores beside it.

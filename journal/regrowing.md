@@ -24,6 +24,40 @@ The cost is some twenty `resize_abort` events, and the seeds that are dropped.
 
 **We had planned to cap a wave's size.** On paper that makes every large grant take two rounds, since nothing tells whether more nodes will follow. Trimming waves in place needs no aborts, but cannot take back what a wave has committed. Neither was built.
 
+## Shares for the nodes that are still to come
+
+**The problem.** With a crash in the middle, newcomers waited over 75 s. Planning again did not help the first ones: their shares took two supersteps to cross, so the crash found none at work, and afterwards all asked for too much at once.
+
+**The choice.** While nodes keep arriving at a job whose supersteps take over 10 s, a newcomer gets its share among all who will be there two supersteps later, at the rate of the last 20 s, and at most the job's largest size. Three smaller rules hold for such supersteps too: owners compute a wave's tiles last, so that they can be checked at once; a ready newcomer does not wait 30 s for later ones; and ready waves commit together.
+
+From the simulator: 64 nodes of 48 MiB on 54 Mbit/s shrink to 14, with supersteps of 21 s, and 50 come back. Each cell is the longest wait (s), and with no crash the node-seconds lost. One seed.
+
+| | At once | Over 30 s | Over 90 s | And a crash at 30 s | at 48 s | at 62 s |
+|---|---|---|---|--:|--:|--:|
+| Before | 42; 2,120 | 44; 2,070 | 42; 2,320 | 77 | 77 | 80 |
+| After | 42; 2,120 | 41; 1,410 | 39; 1,990 | 56 | 58 | **72** |
+
+Another seed lost only 1,610 over 90 s before, so that gain is within the noise. With the crash at 62 s the stall is 2.7 s, where it was 2.1.
+
+What each gains by itself, in a job that starts on 14 and is told of the 64: over 90 s, and with a crash at 48 s.
+
+| | Longest wait (s) | Node-seconds lost | With the crash (s) |
+|---|--:|--:|--:|
+| None | 66 | 2,670 | 85 |
+| Tiles last | 53 | 2,440 | 82 |
+| No 30 s, and commits together | 66 | 2,440 | 85 |
+| Final shares | 39 | 1,780 | 68 |
+| All | 39 | 1,710 | 67 |
+
+**The cost.** If the stream stops early, the shares are too small until the next balancing: after six newcomers the superstep took 19.3 s, and not 15.7.
+
+**What lost.**
+
+- Always to expect the largest size: 4,250 node-seconds against 1,850 when the 50 came over 300 s.
+- To split those that came together: 57 s for 63 in one scene, but 61 for 42 in another.
+- The same rule for short supersteps: beside drains with skewed costs, one seed in six met a drain that took 70 s to commit. A survivor that traded tiles could not pay its debt. That was not traced further.
+- Slowing the newcomers in the plan was not enough: the planner's last stage filled them up again, by 45%. It now stops at their share.
+
 ## Balancing that never committed
 
 With skewed costs the same scene took 130 to 240 s, and planning again did not help. The log showed why: the 14 nodes had never been balanced, and took 72 s a superstep where 19 is even.

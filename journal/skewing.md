@@ -3,6 +3,8 @@
 A stencil that takes one step at a time is bound by memory, under MPI as under Bellows. For phases with [`any_box()`](any-box.md), a node now takes small boxes
 through several supersteps at once, on the same tiles, with the same faces and the same bits. With 32 threads of Zen 3, a synthetic shot of Kestrel went from 60 ms a superstep to 31. This stands. A real survey, with its saves, has 1.4 to 1.8 times the plain loop's speed on one node.
 
+Kestrel has since halved its own traffic, and skewing now adds little to that. Its tiles have changed too: see [its speed](kestrel-speed.md).
+
 ## The schedule
 
 Diamonds along y, a wavefront along z, and along x a *lane* for each column of tiles: see `src/grid/skew/schedule.hpp`. A spike had chosen that shape. On Zen 3 it had twice the

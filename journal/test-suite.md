@@ -35,6 +35,48 @@ A test now also counts a history's events without parsing them, which took nine 
 The same runs found [a false report](bugs/a-kill-during-the-leak-check-failed-the-stage.md), [a flaw of the checker](bugs/the-checker-asked-for-a-save-before-its-sync.md),
 and races in [`cancel`](bugs/cancel-lost-a-race-with-a-suspension.md) and in [a coordinator's retirement](bugs/a-crawling-coordinator-left-unnamed.md).
 
+### A machine that stalls
+
+Two runs of CI in a row each failed in one test of over 9,000. The second had asked that a grow from 3 to 5 nodes gained time. CI's host withholds cores for seconds, so we imitated that:
+every 3 to 9 s, all processes of a run of the tests got SIGSTOP for 0.5 to 2 s. That brought back CI's failure in the first round. Other work kept the load average between 80 and 750 on 32 cores.
+
+| Round | Mean load | Failures |
+|---|--:|--:|
+| `e2e`, 2,463 tests | 302 | 1 |
+| `e2e` with stalls | 166 | 6 |
+| 29 of its newest or most doubtful, ten times each | 169 | 1 |
+| `e2e`, with those mended | 205 | 1 |
+| `e2e` again, beside a job of 1,600 processes | 555 | 1 |
+| `faults`, 401 tests | 140 | 0 |
+| `faults` with stalls | 87 | 2 |
+| `faults` again, 411 tests | 95 | 0 |
+| The unit tests with a real clock, without and with stalls | 94, 68 | 0 |
+
+Only two of the failures compared times. Three were the product's, and the others, as far as we know, were races of the tests.
+
+| Test | Cause | Now |
+|---|---|---|
+| The report's story | Whether a grow gains is up to the machine | The card must equal what the test works out from the events. A made-up history checks both labels |
+| The same | It clicked the first resize, which is aborted if two newcomers do not join together | It clicks the first that committed, and asks for that layout |
+| Lists that do not fit | It took a rebalancing's commit for the release's | Its jobs do not balance |
+| A node that is outvoted | [The verdict ignored the inquiry](bugs/an-inquirys-findings-were-not-used.md), in 3 runs of 60 | Mended |
+| A request that waits for the ledger | [A coordinator that had just woken passed for gone](bugs/a-coordinator-that-had-just-woken-passed-for-gone.md) | Mended |
+| The resume that ends a fault test | `run` looked once for a ledger, in a stall, and was refused a second one | After a refusal it looks again. To look twice beforehand only moved the window by 1.5 s |
+| A snapshot of a volume | Any test's `unshare --mount` keeps every other test's mounts alive. So `umount` freed nothing, and the image was overwritten under a live file system | The second snapshot has an image of its own |
+| Thin links | A standstill of 21 s, where 15 were allowed | They count bytes and supersteps |
+| An allocation whose `srun` is held up | Its one look found no port of `srun`, at a load of over 1,000. We do not know why | It waits until they are listed |
+| Frames through an amendment | A shot outlasted the 10 s that `suspend` waits | The amendment allows that |
+
+Reading found four more, none of which had failed. The operator's test gave Slurm 2.5 s to start a job, and that comparison is now in `tests/known`. The tests of channels counted on a thread getting a core within a second, and one of beats
+within half a second. A test of clients compared two layouts while the job was free to balance.
+
+Two failures were left alone, since they need far more than CI does to a machine. `test_damaged_frames_do_not_defeat_a_suspension` checkpoints 2,000 frames, and its `suspend` ran out of its 240 s at a load of 166 with stalls.
+`test_a_spare_with_a_dead_bulk_card_costs_no_rollback` saw no eviction in 300 s of stalls. That takes 36 s without them; we suppose that each pause wipes the evidence, but did not check it.
+
+Every whole round of `e2e` found another failure, so more are likely to be left.
+
+**Wrong guesses.** We expected the newest tests to fail most, and repeated those first. But all the failures in `e2e` were in older tests, so whole rounds found more. And three tests of SIGHUP failed in every round until we saw that `nohup` had started the rounds.
+
 ## The second time: 22 to 31 minutes
 
 We measured each test's processor time at 7a1920bd, on five cores that other work shared.

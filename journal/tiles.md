@@ -61,3 +61,18 @@ nodes. As one node, 232 x 29 x 29 gained 3 to 12%. On 8 GiB, rows of 292 were no
 other edges. To do that for long rows too would have given the tiles of 6 TB a sixth more faces, which every move has to forward.
 
 Halos are now also [copied straight from tile to tile](threads-take-tiles.md).
+
+## Fewer tiles for small jobs
+
+A job of 64 MiB to 4 GiB had up to 512 tiles, and a smaller one 128, whatever that did to its rows. Four busy cores of Zen 5, ms a superstep once memory had been touched, one or two runs each:
+
+| | As it was | Larger tiles | The twin |
+|---|---|---|---|
+| `multigrid --class B` | 4.1, with 512 tiles | 3.0, with 16 | 2.8 |
+| `rtm 128` | 2.0, with 128 of 64 x 16 x 16 | 1.5, with 64 of 128 x 16 x 16, and no less with 16 | 1.3 |
+| `kestrel --grid 64,64,64`, three cores | 0.5-0.6, with 64 | 0.36-0.41, with 16 | |
+
+Now a job has 128 tiles up to 1 GiB, or half as many if that keeps its rows whole. With `--max-nodes 1` it has 16 to 64.
+
+**Tried, and taken back.** A floor of 32 tiles for every job, with rows never under 64 cells. But a job that has not said how far it may grow must be able to: one of our own tests takes such a job to 56 nodes.
+The count cannot follow `--nodes` either, since the digest would then depend on it. So the smallest jobs keep their tiles unless they are told that they stay on one node.

@@ -14,7 +14,7 @@ endforeach()
 # A sanitized program takes 150 MB, so only those are built that tests marked `sanitize` run.
 if(BELLOWS_SANITIZE)
   get_directory_property(targets DIRECTORY programs BUILDSYSTEM_TARGETS)
-  list(REMOVE_ITEM targets album annalist beads-c beads-fortran clerk cores echoes-c echoes-fortran foreigner
+  list(REMOVE_ITEM targets album annalist beads-c beads-fortran choir clerk cores echoes-c echoes-fortran foreigner
        gauntlet keeper lottery seesaw survey tour trespasser)
   foreach(target ${targets})
     get_target_property(type ${target} TYPE)

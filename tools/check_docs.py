@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Checks that the pages' links and paths lead somewhere, that the journal's indexes are whole,
-and that the open bugs are the same on their pages, in their index and in the manual."""
+"""Checks that the pages' links and paths lead somewhere, that the lists of the journal's pages and
+of the test programs are whole, that the invariants name functions which assert something, and that
+the open bugs are the same on their pages, in their index and in the manual."""
 
 import re
 import sys
@@ -14,6 +15,7 @@ OPEN_MARK = "**Still open"
 
 LINK = re.compile(r"\]\((?!https?:)([^)# ]*)#?([^) ]*)\)")
 PATH = re.compile(r"`([a-z_0-9]+/[a-z_0-9/.-]*)`")  # Whole, or its end, with any extension or none.
+ASSERTION = re.compile(r"`([\w/]+\.cpp)`: `([\w:]+)\(\)`")
 
 
 def anchors_of(page: Path) -> set[str]:
@@ -50,6 +52,27 @@ def unlisted_entries(folder: Path) -> Iterator[str]:
         yield f"{index.relative_to(ROOT)}: it does not list {entry.name}"
 
 
+def unlisted_programs() -> Iterator[str]:
+    """A helper such as tour_physics.py goes by the name of its program."""
+    index = ROOT / "tests/programs/README.md"
+    listed = set(re.findall(r"`(\w+)`", index.read_text()))
+    for path in sorted(index.parent.iterdir()):
+        is_source = path.suffix in (".c", ".cpp", ".f90", ".py")
+        if is_source and not {path.stem, path.stem.rpartition("_")[0]} & listed:
+            yield f"{index.relative_to(ROOT)}: it does not list {path.name}"
+
+
+def lost_assertions() -> Iterator[str]:
+    page = "docs/protocol-invariants.md"
+    for name, function in ASSERTION.findall((ROOT / page).read_text()):
+        source = ROOT / name if name.startswith("src/") else ROOT / "src/protocol" / name
+        text = source.read_text() if source.exists() else ""
+        # From its definition to the first brace that is indented no further.
+        body = re.search(rf"^( *)\w[^=(\n]* {function}\([^;{{]*{{\n.*?^\1}}", text, re.M | re.S)
+        if not body or "BELLOWS_CHECK" not in body[0]:
+            yield f"{page}: {name} has no {function}() with an assertion"
+
+
 def misplaced_bugs() -> Iterator[str]:
     index = BUGS / "README.md"
     pages = set(BUGS.glob("*.md")) - {index}
@@ -72,6 +95,8 @@ def complaints() -> Iterator[str]:
             yield f"{page.relative_to(ROOT)}: {complaint}"
     yield from unlisted_entries(BUGS.parent)
     yield from unlisted_entries(BUGS)
+    yield from unlisted_programs()
+    yield from lost_assertions()
     yield from misplaced_bugs()
 
 

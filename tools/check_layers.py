@@ -11,9 +11,9 @@ from pathlib import Path
 ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node hooks bindings cli",
     "src/grid": "tiling call slip float_mode in_copy user_code drafts chapters "
-    "coarse frames transit validate reduce engine tile loop skew check",
+    "coarse frames transit members labels validate reduce engine tile loop skew check",
     "src/plan": "apartness problem geometry planner owners",
-    "src/protocol": "carrier task_clock world copies core bulk member work coordinator",
+    "src/protocol": "carrier channels task_clock world copies core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history publish",
     "src/protocol/work": "tuning tiles save move audit",
     "src/protocol/coordinator": "tuning history record state costs sickness writing save failure "

@@ -83,7 +83,7 @@ def constants(folder):
 def second_designs(folder):
     for file in sorted(folder.rglob("*.?pp")):
         for name in sorted(set(REPLACED.findall(file.read_text()))):
-            yield f"{file.name}: goals and holders do the work of {name}; see docs/protocol.md"
+            yield f"{file.name}: goals and holders replace {name}; see docs/protocol-saves.md"
 
 
 def main():

@@ -25,6 +25,10 @@ MIXES = {
     "--long-iterations --weather storm": 200,
     "--weather rough --last-copy --refusals --lasting-full-disk": 300,
     "--weather rough --last-copy --lasting-sickness": 100,
+    "--stream": 100,
+    "--deep-drains --weather storm --last-copy": 100,
+    "--open-orders": 100,
+    "--members --skewing": 100,
 }
 
 

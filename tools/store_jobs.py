@@ -33,8 +33,9 @@ JOBS: dict[str, tuple[str, int | None]] = {
     "elastic-suspended": ("elastic 12 12 12 100000000 1000", 20),  # In Fortran.
     "heat-c-suspended": ("heat-c 16 100000000", 20),
     "heat.py-suspended": ("heat.py 16 100000000", 20),
+    "counter_log.py-suspended": ("counter_log.py 100000000", 20),  # With a file of its own.
 }
-FLAT = ("flow", "pic", "heat")
+FLAT = ("flow", "pic", "heat", "counter_log")
 LEFT_OUT = {"credentials", "ledger", "logs", "program"}
 
 
@@ -90,7 +91,8 @@ def main() -> None:
         for program in "bellows", "kestrel", "flow", "reef", "rtm", "pic", "elastic", "heat-c":
             shutil.copy(args.bin / program, work)
         build = args.bin.resolve().parent
-        shutil.copy(build.parent / "examples" / "heat.py", work)
+        for script in "examples/heat.py", "tests/programs/counter_log.py":
+            shutil.copy(build.parent / script, work)
         os.environ["PYTHONPATH"] = str(shutil.copytree(build / "python", work / "python"))
         for name, (command, suspend_at) in JOBS.items():
             make_job(work, name, command, suspend_at)

@@ -70,9 +70,10 @@ def shoot(path: str) -> None:
 
 
 def invert(shots: str, iterations: int) -> None:
-    """A grid this small is fastest on one node, so two more stay for only a few updates."""
+    """All shots run at once, each in one tile. The job has four more nodes for a while."""
     options = ["--frequency", BANDS, "--iterations", str(iterations), "--misfits", "misfits.csv"]
-    run = "bellows run job --nodes 1 --threads 1 --tile 64,1,999 --".split()
+    options += ["--shots-at-once", str(SHOTS)]
+    run = "bellows run job --nodes 2 --threads 1 --tile 999 --".split()
     job = subprocess.Popen([*run, *kestrel("start.h5", shots), *options, *UPDATES])
     table = Path("job/files/misfits.csv")
 
@@ -84,14 +85,14 @@ def invert(shots: str, iterations: int) -> None:
 
     try:
         await_models(iterations)
-        subprocess.check_call("bellows add job --nodes 2 --threads 1".split())
-        await_models(iterations + 3)
-        subprocess.check_call("bellows release job --any 2 --wait".split())
+        subprocess.check_call("bellows add job --nodes 4 --threads 1".split())
+        await_models(4 * iterations)
+        subprocess.check_call("bellows release job --any 4 --wait".split())
         if job.wait():
             sys.exit("The job has failed.")
     finally:
         job.terminate()
-    subprocess.check_call("bellows export job recovered.h5 --fields velocity".split())
+    subprocess.check_call("bellows export job recovered.h5 --fields velocity --member 0".split())
 
 
 def misfits_of(model: str, shots: str) -> list[float]:
@@ -122,7 +123,7 @@ def judge(shots: str, true: Array) -> None:
         subprocess.check_call(["bellows", "events", "job"], stdout=events)
     files = "recovered.h5 events.jsonl picture.png --true true.h5 --start start.h5".split()
     subprocess.check_call([sys.executable, Path(__file__).with_name("plot.py"), *files])
-    os.remove("events.jsonl")  # It has a line for each of millions of supersteps.
+    os.remove("events.jsonl")  # It has a line for each of 200,000 supersteps.
     print(f"The picture is {Path('picture.png').resolve()}")
 
 

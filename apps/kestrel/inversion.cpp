@@ -18,6 +18,11 @@ bellows::Halo halo_of(const Scheme& scheme, int depth, bool corners) {
   return halo;
 }
 
+/// Noise is to change every field in every superstep.
+std::int16_t may_sum_in_threes(const Options& options) {
+  return options.noise_seed ? 0 : 1;
+}
+
 }  // namespace
 
 Inversion::Inversion(const Options& options, const Bands& bands, const Survey& survey,
@@ -29,12 +34,14 @@ Inversion::Inversion(const Options& options, const Bands& bands, const Survey& s
       model_(model),
       earth_(scheme_),
       program_(bellows::Grid{.extent = {scheme_.extent().begin(), scheme_.extent().end()}},
-               {.survey = survey.fingerprint()}),
-      fields_(program_, std::ssize(survey.sources())),
+               {.survey = survey.fingerprint(), .sums_in_threes = may_sum_in_threes(options)}),
+      fields_(program_, std::ssize(survey.sources()), options.shots_at_once),
       phases_(options, scheme_.extent(), fields_),
       receivers_(program_, bands, fields_, survey),
-      misfit_(program_, bands, fields_, survey, receivers_),
+      misfit_(program_, bands, fields_, survey, receivers_, phases_),
       update_(program_, options, bands, fields_, phases_) {
+  const double spacing = options.spacing_m;
+  program_.coordinates({{spacing, spacing, spacing}, options.origin_m, "m", /*is_z_depth=*/true});
   for (const Scheme& band : bands) waves_.emplace_back(band, fields_, survey.sources());
   if (options.traces) geophones_.emplace(program_, scheme_, fields_, survey);
   if (scheme_.has_free_surface()) {
@@ -47,7 +54,11 @@ Inversion::Inversion(const Options& options, const Bands& bands, const Survey& s
   if (model != nullptr) program_.preflight([this] { check_velocities(*model_, scheme_); });
   program_.premise(premise());
   program_.start([this](Tile& tile) { start(tile); });
-  program_.loop([this](Loop& loop) { return work_on_shot(loop); });
+  program_.loop([this](Loop& loop) {
+    if (!work_on_shots(loop)) return false;
+    loop.globals().sums_in_threes = may_sum_in_threes(options_);
+    return true;
+  });
   options.steps ? program_.stop_after(*options.steps) : program_.expect_steps(expected_steps());
 }
 
@@ -66,11 +77,13 @@ void Inversion::declare_passes() {
 
   auto adjoint = program_.phase("adjoint");
   if (receivers_.heard()) adjoint.reads(*receivers_.heard());
+  if (misfit_.fits()) adjoint.reads(*misfit_.fits());
   std::vector<Field> summed = scheme_.has_pml() ? spectrum : std::vector<Field>{};
   summed.push_back(fields_.gradient);
   adjoint_ = declare_pass(adjoint, summed, [this](Tile& tile) {
-    wave_of(tile).adjoint(tile);
-    misfit_.inject_residuals(tile, wave_of(tile));
+    wave_of(tile).adjoint(
+        tile, [&] { return misfit_.has_residuals(tile); },
+        [&] { misfit_.inject_residuals(tile, wave_of(tile)); });
   });
 }
 
@@ -80,24 +93,27 @@ void Inversion::declare_pass_ends() {
   std::vector<Field> waves_and_spectrum = spectrum;
   waves_and_spectrum.insert(waves_and_spectrum.end(), waves.begin(), waves.end());
 
-  record_ = phases_.declare(program_.phase("record").updates(fields_.traces), {},
-                            waves_and_spectrum, [this](Tile& tile) { misfit_.record(tile); });
+  record_ =
+      phases_.declare(program_.phase("record").updates(fields_.traces), {}, waves_and_spectrum,
+                      on_shots([this](Tile& tile) { misfit_.record(tile); }));
   auto comparison = program_.phase("compare");
   if (geophones_) geophones_->with_samples([&](auto samples) { comparison.updates(samples); });
   if (const auto heard = receivers_.heard()) {
     comparison.updates(*heard);
     auto listen = program_.phase("listen").writes(*heard).sends(*heard, halo_of(scheme_, 1, true));
-    listen_ = phases_.declare(listen, {}, {}, [this](Tile& tile) { receivers_.send_parts(tile); });
+    listen_ = phases_.declare(listen, {}, {},
+                              on_shots([this](Tile& tile) { receivers_.send_parts(tile); }));
   }
   compare_ = phases_.declare(comparison.reduces(misfit_.reduction()),
                              scheme_.has_pml() ? spectrum : std::vector<Field>{}, waves,
-                             [this](Tile& tile) { compare(tile); });
+                             on_shots([this](Tile& tile) { compare(tile); }));
   clear_ = phases_.declare(program_.phase("clear"), {}, waves_and_spectrum, [](Tile&) {});
 }
 
 /// A time step, which also adds to the fields in `summed`.
 Phase Inversion::declare_pass(Builder builder, const std::vector<Field>& summed, Kernel step,
                               bool reads_corners) {
+  step = on_shots(std::move(step));
   builder.any_box()
       .reads(fields_.pressure, halo_of(scheme_, Wave::kHaloDepth, reads_corners))
       .updates(fields_.previous)
@@ -114,9 +130,23 @@ Phase Inversion::declare_pass(Builder builder, const std::vector<Field>& summed,
   });
 }
 
+/// In the last turn, some members may have no shot.
+Kernel Inversion::on_shots(Kernel kernel) const {
+  if (fields_.shots % fields_.members == 0) return kernel;
+  return [shots = fields_.shots, kernel = std::move(kernel)](Tile& tile) {
+    if (shot_of(tile) < shots) kernel(tile);
+  };
+}
+
+/// That it takes for all shots to have run.
+std::uint64_t Inversion::turns() const {
+  return (fields_.shots + fields_.members - 1) / fields_.members;
+}
+
 void Inversion::start(Tile& tile) const {
   const auto traces = tile.write(fields_.traces);
-  for (const Trace& trace : survey_.traces_in(tile.box())) traces.push_back(trace);
+  for (const Trace& trace : survey_.traces_in(tile.box(), {tile.member(), fields_.members}))
+    traces.push_back(trace);
 
   const auto velocity = tile.write(fields_.velocity);
   if (const auto& noise = phases_.noise()) {
@@ -139,7 +169,7 @@ void Inversion::compare(Tile& tile) const {
 }
 
 /// One iteration of the time loop.
-bool Inversion::work_on_shot(Loop& loop) const {
+bool Inversion::work_on_shots(Loop& loop) const {
   Globals& globals = loop.globals();
   // Only the start reads the traces, and an amended job does not start again.
   if (globals.survey != 0 && !survey_.matches(globals.survey)) {
@@ -151,18 +181,18 @@ bool Inversion::work_on_shot(Loop& loop) const {
             : ""));
   }
   if (loop.iteration() == 0) introduce(loop);
-  const std::size_t shots = survey_.sources().size();
-  const bool is_observing = survey_.is_synthetic() && loop.iteration() < shots * bands_.size();
+  const bool is_observing = survey_.is_synthetic() && loop.iteration() < turns() * bands_.size();
   if (is_observing) {
     run_pass(loop, observe_);
     phases_.run(loop, record_);
   } else {
     add_to_gradient(loop);
   }
-  globals.shot = static_cast<std::int32_t>((globals.shot + 1) % shots);
-  if (globals.shot > 0) return true;
+  globals.shot += static_cast<std::int32_t>(fields_.members);
+  if (globals.shot < fields_.shots) return true;
+  globals.shot = 0;
   if (!is_observing) return update_.run(loop);
-  globals.band = static_cast<std::int32_t>((globals.band + 1) % bands_.size());
+  globals.band = static_cast<std::int16_t>((globals.band + 1) % bands_.size());
   return true;
 }
 
@@ -218,13 +248,14 @@ std::string Inversion::premise() const {
 
 /// A guess, as it cannot count rejected models. It leaves out the few supersteps of L-BFGS.
 std::uint64_t Inversion::expected_steps() const {
-  const std::uint64_t shots = survey_.sources().size();
   const std::uint64_t models = options_.iterations.value_or(0) + 1;
-  const std::uint64_t listening = receivers_.heard() ? 2 * shots : 0;
+  const std::uint64_t listening = receivers_.heard() ? 2 * turns() : 0;
+  const std::uint64_t sharing = fields_.members > 1 ? fields_.shots + 3 * fields_.members : 0;
   std::uint64_t steps = 0;
   for (const Scheme& band : bands_) {
-    const std::uint64_t all_shots = shots * (band.steps_per_pass() + 1);
-    steps += (survey_.is_synthetic() ? all_shots : 0) + models * (2 * all_shots + listening + 2);
+    const std::uint64_t all_shots = turns() * (band.steps_per_pass() + 1);
+    steps += (survey_.is_synthetic() ? all_shots : 0) +
+             models * (2 * all_shots + listening + sharing + 2);
   }
   return steps - 1;
 }

@@ -17,6 +17,9 @@ namespace kestrel {
 ///     for each band, for each model:
 ///         for each shot: forward (a pass), compare, adjoint (a pass), clear
 ///         the update
+///
+/// With several shots at once, each is a member of the program, and a pass serves them all. A
+/// member sums the gradients of its own shots, and the update begins by adding the members' sums.
 class Inversion {
  public:
   /// `model` may be null, to start from the synthetic earth's background. The arguments must
@@ -34,10 +37,12 @@ class Inversion {
   Phase declare_pass(Builder builder, const std::vector<Field>& summed, Kernel step,
                      bool reads_corners = false);
   const Wave& wave_of(const Tile& tile) const { return waves_[tile.globals().band]; }
+  Kernel on_shots(Kernel kernel) const;
+  std::uint64_t turns() const;
   void start(Tile& tile) const;
   void compare(Tile& tile) const;
 
-  bool work_on_shot(Loop& loop) const;
+  bool work_on_shots(Loop& loop) const;
   void add_to_gradient(Loop& loop) const;
   void run_pass(Loop& loop, Phase time_step) const;
   void introduce(Loop& loop) const;

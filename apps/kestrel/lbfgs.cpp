@@ -66,6 +66,7 @@ void Lbfgs::declare_recursion(Program& program) {
 }
 
 void Lbfgs::multiply(Tile& tile) const {
+  if (!speaks_for_the_model(tile)) return;
   const Scheme& scheme = bands_[tile.globals().band];
   const auto direction = tile.read(fields_.change);
   const auto step = tile.read(steps_), turn = tile.read(turns_);

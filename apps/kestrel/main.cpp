@@ -1,7 +1,9 @@
 // Kestrel: an acoustic full-waveform inversion. See docs/kestrel.md.
 
+#include <bellows/unchecked.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstdlib>
 #include <exception>
@@ -30,7 +32,7 @@ Triple grid_holding(double state_mib) {
 }
 
 Triple choose_extent(const Options& options, const ModelFile* model) {
-  if (options.state_mib) return grid_holding(*options.state_mib);
+  if (options.state_mib) return grid_holding(*options.state_mib / options.shots_at_once);
   if (model == nullptr) return options.grid.value_or(kDefaultGrid);
   const Triple extent = model->extent();
   if (options.grid.value_or(extent) != extent) {
@@ -43,6 +45,8 @@ Triple choose_extent(const Options& options, const ModelFile* model) {
 
 // This runs when the job is created as well, so a bad file is refused before any node starts.
 int run(Options options) {
+  if (options.observed_path.empty())
+    options.shots_at_once = std::min(options.shots_at_once, options.shots.value_or(kDefaultShots));
   const auto model = options.model_path.empty() ? nullptr : open_model(options);
   if (model) place_grid(*model, options);
   const auto shots = options.observed_path.empty() ? nullptr : open_shots(options);
@@ -54,6 +58,8 @@ int run(Options options) {
   } else {
     survey = std::make_unique<SyntheticSurvey>(bands, options.shots.value_or(kDefaultShots));
   }
+  options.shots_at_once =
+      std::min(options.shots_at_once, static_cast<int>(survey->sources().size()));
   return Inversion(options, bands, *survey, model.get()).program().run();
 }
 
@@ -61,6 +67,7 @@ int run(Options options) {
 }  // namespace kestrel
 
 int main(int argc, char** argv) {
+  bellows_unchecked_environment("KESTREL_SLOWDOWN");
   try {
     const auto options = kestrel::parse_options(argc, argv);
     return options ? kestrel::run(*options) : EXIT_SUCCESS;

@@ -12,12 +12,24 @@ enum Sum : std::size_t { kModelled, kObserved, kCrossReal, kCrossImaginary, kSum
 }  // namespace
 
 Misfit::Misfit(Program& program, const Bands& bands, const Fields& fields, const Survey& survey,
-               const Receivers& receivers)
+               const Receivers& receivers, const Phases& phases)
     : bands_(bands),
       fields_(fields),
       survey_(survey),
       receivers_(receivers),
-      sums_(program.sum<double>(kSums * kFrequencies, "misfit")) {}
+      phases_(phases),
+      sums_(program.sum<double>(kSums * kFrequencies, "misfit")) {
+  if (fields.members == 1) return;
+  program.per_member(sums_);
+  const auto fits = fits_.emplace(program.tile_list<Fit>("fit"));
+  hand_out_ = program.phase("hand out a fit")
+                  .updates(fits)
+                  .kernel([=, members = fields.members](Tile& tile) {
+                    if (!ShotShare{tile.member(), members}.has(tile.globals().shot)) return;
+                    tile.write(fits).clear();
+                    tile.write(fits).push_back(tile.globals().fit);
+                  });
+}
 
 double Misfit::emphasis(const Tile& tile, const Place& receiver) const {
   return bands_.front().emphasis(squared_distance(receiver, survey_.sources()[shot_of(tile)]));
@@ -49,15 +61,32 @@ void Misfit::compare(Tile& tile) const {
 
 void Misfit::total(Loop& loop) const {
   Globals& globals = loop.globals();
+  if (!fits_) return fit(globals, loop.result(sums_));
+  const std::int32_t first = globals.shot;
+  for (; globals.shot < std::min(first + fields_.members, fields_.shots); ++globals.shot) {
+    fit(globals, loop.member(globals.shot - first).result(sums_));
+    phases_.run(loop, hand_out_);
+  }
+  globals.shot = first;
+}
+
+void Misfit::fit(Globals& globals, std::span<const double> all) const {
   const auto terms = static_cast<double>(kFrequencies * survey_.sources().size());
   for (int f = 0; f < kFrequencies; ++f) {
-    const auto sums = loop.result(sums_).subspan(f * kSums, kSums);
+    const auto sums = all.subspan(f * kSums, kSums);
     const Complex cross(sums[kCrossReal], sums[kCrossImaginary]);
-    globals.signature[f] = sums[kModelled] > 0 ? cross / sums[kModelled] : 0;
-    globals.weight[f] = sums[kObserved] > 0 ? 1 / (terms * sums[kObserved]) : 0;
-    const double explained = (std::conj(globals.signature[f]) * cross).real();
-    globals.misfit += globals.weight[f] * std::max(0.0, sums[kObserved] - explained);
+    globals.fit.signature[f] = sums[kModelled] > 0 ? cross / sums[kModelled] : 0;
+    globals.fit.weight[f] = sums[kObserved] > 0 ? 1 / (terms * sums[kObserved]) : 0;
+    const double explained = (std::conj(globals.fit.signature[f]) * cross).real();
+    globals.misfit += globals.fit.weight[f] * std::max(0.0, sums[kObserved] - explained);
   }
+}
+
+bool Misfit::has_residuals(const Tile& tile) const {
+  bool has_receivers = false;
+  if (tile.globals().time < bands_[tile.globals().band].burst_steps())
+    receivers_.for_each_in(tile, [&](const Receivers::Heard&) { has_receivers = true; });
+  return has_receivers;
 }
 
 // The signature is at a minimum of the misfit, so its own change with the model adds nothing.
@@ -65,14 +94,15 @@ void Misfit::inject_residuals(Tile& tile, const Wave& wave) const {
   const Globals& globals = tile.globals();
   const Scheme& scheme = bands_[globals.band];
   if (globals.time >= scheme.burst_steps()) return;
+  const Fit& fit = fits_ ? tile.read(*fits_).front() : globals.fit;
   std::optional<Spectrum> burst;  // Most boxes have no receiver.
   receivers_.for_each_in(tile, [&](const Receivers::Heard& heard) {
     if (!burst) burst = scheme.burst(globals.time);
     double amplitude = 0;
     for (int f = 0; f < kFrequencies; ++f) {
-      const Complex residual = globals.signature[f] * heard.modelled[f] - heard.observed[f];
+      const Complex residual = fit.signature[f] * heard.modelled[f] - heard.observed[f];
       amplitude +=
-          2 * globals.weight[f] * (globals.signature[f] * std::conj(residual) * (*burst)[f]).real();
+          2 * fit.weight[f] * (fit.signature[f] * std::conj(residual) * (*burst)[f]).real();
     }
     wave.inject(tile, heard.window, emphasis(tile, heard.place) * amplitude);
   });

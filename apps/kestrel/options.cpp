@@ -23,6 +23,10 @@ void add_job_options(CLI::App& app, Options& options) {
   app.add_option("--state-mib", options.state_mib, "Pick a grid whose fields come to this size")
       ->check(CLI::Range(0.05, 1e9).description(""))
       ->excludes(grid);
+  app.add_option("--shots-at-once", options.shots_at_once,
+                 "Run so many shots side by side, each on a grid of its own [1]")
+      ->type_name("N")
+      ->check(CLI::Range(1, 10'000).description(""));
   app.add_option("--steps", options.steps, "Stop after exactly this many supersteps")
       ->check(CLI::Range(0.0, 1e18).description(""));
   app.add_option("--iterations", options.iterations,

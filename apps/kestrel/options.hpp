@@ -27,6 +27,10 @@ struct Options {
   std::string observed_path;
   std::optional<int> shots;
   std::optional<Index> trace_count;
+  /// Gives each node a larger part of fewer shots, so that few halos cross the network. Off, as
+  /// each shot at once takes the memory of a whole grid. Give it the most nodes that the job may
+  /// get, over those that one shot needs. See journal/members.md.
+  int shots_at_once = 1;
 
   double spacing_m = 10;
   std::array<double, 3> origin_m{0, 0, 0};

@@ -15,11 +15,12 @@ Phase Phases::declare(Builder builder, const std::vector<Field>& updated,
   builder.reads(fields_.velocity, fields_.gradient, fields_.change, fields_.traces);
   for (const Field field : fields_.spectrum) builder.reads(field);
   for (const Field field : updated) builder.updates(field);
-  for (const Field field : cleared) builder.updates(field);
+  for (const Field field : cleared) noise_ ? builder.updates(field) : builder.discards(field);
   return builder.kernel([this, cleared, kernel = std::move(kernel)](Tile& tile) {
     const Load::Charge charge(load_, tile.box());
     kernel(tile);
-    for (const Field field : cleared) clear(tile, field);
+    if (!noise_) return;
+    for (const Field field : cleared) noise_->fill(tile, field);
   });
 }
 
@@ -30,12 +31,6 @@ Loop& Phases::run(Loop& loop, Phase phase, std::optional<Index> frame) const {
   if (snapshot_every_ > 0 && loop.step() / snapshot_every_ > before / snapshot_every_)
     loop.snapshot(fields_.pressure);
   return loop;
-}
-
-void Phases::clear(Tile& tile, Field field) const {
-  if (noise_) return noise_->fill(tile, field);
-  const auto values = tile.write(field);
-  tile.for_each([&](Index i, Index j, Index k) { values(i, j, k) = 0; });
 }
 
 }  // namespace kestrel

@@ -20,14 +20,12 @@ class Phases {
   Phases(const Options& options, const Triple& extent, const Fields& fields);
 
   /// Any kernel may read the model, the spectrum and the traces, without a halo. The fields in
-  /// `cleared` are reset after it.
+  /// `cleared` are dead after it: zeros, or under `--noise`, noise.
   Phase declare(Builder builder, const std::vector<Field>& updated,
                 const std::vector<Field>& cleared, Kernel kernel) const;
 
   /// One superstep, and its snapshot if one is due.
   Loop& run(Loop& loop, Phase phase, std::optional<Index> frame = {}) const;
-
-  void clear(Tile& tile, Field field) const;
 
   const std::optional<Noise>& noise() const { return noise_; }
 

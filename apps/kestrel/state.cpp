@@ -6,13 +6,15 @@
 
 namespace kestrel {
 
-Fields::Fields(Program& program, Index shot_count)
+Fields::Fields(Program& program, Index shot_count, Index shots_at_once)
     : shots(shot_count),
-      velocity(program.field<float>("velocity")),
-      gradient(program.field<float>("gradient")),
-      change(program.field<float>("change")),
+      members(shots_at_once),
+      velocity(program.field<float>("velocity", {.units = "m/s"})),
+      gradient(program.field<float>("gradient", {.units = "s/m"})),
+      change(program.field<float>("change", {.units = "m/s"})),
       pressure(program.field<float>("pressure")),
       previous(program.field<float>("previous")) {
+  if (members > 1) program.members(members);
   for (int n = 0; n < kSpectrumFields; ++n) {
     spectrum[n] = program.field<float>(fmt::format("spectrum{}_{}", n / 2, n % 2 ? "im" : "re"));
   }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <bit>
 #include <cmath>
+#include <cstdint>
+#include <type_traits>
 
 #include "options.hpp"
 
@@ -31,18 +34,31 @@ template <class Visit>
   for (Index i = from; i < to; ++i) visit(i);
 }
 
+template <int kValue>
+using Constant = std::integral_constant<int, kValue>;
+
 /// The sum of the second derivatives along so many axes, to the eighth order. `ring(r)` adds up the
 /// cells that are r away from the centre.
-template <int kAxes, class Ring>
-[[gnu::always_inline]] inline float second_derivatives(float centre, Ring ring) {
-  return kAxes * (-205.0F / 72) * centre + (8.0F / 5) * ring(1) - (1.0F / 5) * ring(2) +
-         (8.0F / 315) * ring(3) - (1.0F / 560) * ring(4);
+template <int kAxes, class Floats, class Ring>
+[[gnu::always_inline]] inline Floats second_derivatives(Floats centre, Ring ring) {
+  return kAxes * (-205.0F / 72) * centre + (8.0F / 5) * ring(Constant<1>()) -
+         (1.0F / 5) * ring(Constant<2>()) + (8.0F / 315) * ring(Constant<3>()) -
+         (1.0F / 560) * ring(Constant<4>());
 }
 
 /// The stencil runs ahead of the wave with ever smaller values, and arithmetic on denormal numbers
 /// is many times slower. Dropping them here needs no processor flag.
-[[gnu::always_inline]] inline float unless_faint(float value) {
-  return std::abs(value) < 1e-18F ? 0 : value;
+template <class Floats>
+[[gnu::always_inline]] inline Floats unless_faint(Floats value) {
+  constexpr float kFaint = 1e-18F;
+  if constexpr (std::is_same_v<Floats, float>) {
+    return std::abs(value) < kFaint ? 0 : value;
+  } else {  // On the bits, since g++ compares lane by lane if the processor's vectors are narrower.
+    using Bits = decltype(value < kFaint);
+    const auto bits = reinterpret_cast<Bits>(value);
+    const Bits is_faint = ((bits & INT32_MAX) - std::bit_cast<std::int32_t>(kFaint)) >> 31;
+    return reinterpret_cast<Floats>(bits & ~is_faint);
+  }
 }
 
 }  // namespace kestrel

@@ -21,6 +21,14 @@ struct Receiver {
   Index trace = 0;  ///< In the file.
 };
 
+/// The shots that one member works on.
+struct ShotShare {
+  Index member = 0;
+  Index members = 1;
+
+  bool has(Index shot) const { return shot % members == member; }
+};
+
 /// Where the shots were fired and heard.
 class Survey {
  public:
@@ -30,7 +38,7 @@ class Survey {
   virtual const std::vector<Place>& sources() const = 0;
 
   /// In order of band and shot.
-  virtual std::vector<Trace> traces_in(const Box& box) const = 0;
+  virtual std::vector<Trace> traces_in(const Box& box, ShotShare share) const = 0;
 
   /// If even one is, all count as such.
   virtual bool has_receivers_between_cells() const { return false; }

@@ -79,7 +79,7 @@ SyntheticSurvey::SyntheticSurvey(const Bands& bands, int shots) : bands_(std::ss
   }
 }
 
-std::vector<Trace> SyntheticSurvey::traces_in(const Box& box) const {
+std::vector<Trace> SyntheticSurvey::traces_in(const Box& box, ShotShare share) const {
   const auto inside = [&](int axis) {
     return within(lattice_[axis], box.lower[axis], box.upper[axis]);
   };
@@ -99,6 +99,7 @@ std::vector<Trace> SyntheticSurvey::traces_in(const Box& box) const {
   }
   std::vector<Trace> traces;
   for (std::int64_t shot = 0; shot < bands_ * std::ssize(sources_); ++shot) {
+    if (!share.has(shot % std::ssize(sources_))) continue;
     for (const Triple& cell : receivers) traces.push_back({.shot = shot, .cell = cell});
   }
   return traces;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "survey.hpp"
+#include "vectors.hpp"
 
 namespace kestrel {
 
@@ -18,7 +19,11 @@ class SyntheticEarth {
 
   /// The velocities along one row.
   struct Row {
-    float operator[](Index i) const { return background + contrast * bump_x[i] * bump_y * bump_z; }
+    template <class Floats>
+    [[gnu::always_inline]] Floats at(Cells<Floats> cells) const {
+      return background + contrast * cells.of(bump_x) * bump_y * bump_z;
+    }
+    float operator[](Index i) const { return at(Cells<float>{i}); }
 
     const float* bump_x;
     float background, contrast, bump_y, bump_z;
@@ -56,7 +61,7 @@ class SyntheticSurvey : public Survey {
   SyntheticSurvey(const Bands& bands, int shots);
 
   const std::vector<Place>& sources() const override { return sources_; }
-  std::vector<Trace> traces_in(const Box& box) const override;
+  std::vector<Trace> traces_in(const Box& box, ShotShare share) const override;
   bool is_synthetic() const override { return true; }
 
  private:

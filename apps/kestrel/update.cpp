@@ -37,11 +37,14 @@ Update::Update(Program& program, const Options& options, const Bands& bands, con
     next_band_ = phases.declare(program.phase("next band"), {}, {fields.gradient, fields.change},
                                 [](Tile&) {});
   }
+  if (fields.members > 1) add_gradients_ = program.sum_over_members(fields.gradient);
   if (options.lbfgs > 0) lbfgs_.emplace(program, bands, fields, phases, options.lbfgs);
 }
 
 bool Update::run(Loop& loop) const {
   Descent& descent = loop.globals().descent;
+  loop.globals().sums_in_threes = 0;  // The job may end here, with a digest of its globals too.
+  if (add_gradients_) phases_.run(loop, *add_gradients_);
   phases_.run(loop, measure_);
   const std::int64_t iteration = descent.models_kept;
   const Descent::Evaluation evaluation{.misfit = std::exchange(loop.globals().misfit, 0),
@@ -62,8 +65,13 @@ bool Update::run(Loop& loop) const {
 void Update::report(Loop& loop, std::int64_t iteration, double misfit, bool is_kept) const {
   loop.emit(
       fmt::format("iteration {} misfit {:.9g}{}", iteration, misfit, is_kept ? "" : " (rejected)"));
-  if (misfits_name_.empty()) return;
   const int band = loop.globals().band;
+  if (is_kept)
+    loop.record(bands_.size() == 1
+                    ? "misfit"
+                    : fmt::format("misfit at {:.6g} Hz", bands_[band].frequency_hz()),
+                misfit);
+  if (misfits_name_.empty()) return;
   std::ofstream table(loop.append(misfits_name_));
   if (band == 0 && iteration == 0) table << "hz,iteration,misfit,kept\n";
   table << fmt::format("{:.6g},{},{:.9g},{:d}\n", bands_[band].frequency_hz(), iteration, misfit,
@@ -107,7 +115,7 @@ void Update::measure(Tile& tile) const {
     slope += double{gradient(i, j, k)} * change(i, j, k);
     steepest = std::max(steepest, std::abs(scheme.freedom(i, j, k) * gradient(i, j, k)));
   });
-  tile.reduce(slope_, slope);
+  if (speaks_for_the_model(tile)) tile.reduce(slope_, slope);
   tile.reduce(steepest_, steepest);
 }
 
@@ -126,7 +134,7 @@ void Update::descend(Tile& tile) const {
     change(i, j, k) = velocity(i, j, k) - old;
     slope += double{gradient(i, j, k)} * change(i, j, k);
   });
-  tile.reduce(slope_, slope);
+  if (speaks_for_the_model(tile)) tile.reduce(slope_, slope);
 }
 
 void Update::retreat(Tile& tile) const {

@@ -33,6 +33,7 @@ class Update {
   bellows::Reduction<double> slope_;
   bellows::Reduction<double> steepest_;
   std::optional<Lbfgs> lbfgs_;
+  std::optional<Phase> add_gradients_;
   Phase measure_, descend_, retreat_, next_band_;
 };
 

@@ -1,17 +1,16 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "matched_layer.hpp"
 #include "state.hpp"
+#include "sums.hpp"
 #include "synthetic.hpp"
 
 namespace kestrel {
-
-/// One for each of the spectrum's fields.
-using Weights = std::array<float, Fields::kSpectrumFields>;
 
 /// One time step of  u''/v^2 + damping - laplacian(u) = source  on one box: second order in time
 /// and eighth in space. Each step writes the next pressure over `previous`, to be swapped in.
@@ -27,8 +26,10 @@ class Wave {
   /// The same through the true earth, to make observed data.
   void observe(Tile& tile, const SyntheticEarth& earth) const;
 
-  /// Steps a wave without sources, and adds its product with the forward wave to the gradient.
-  void adjoint(Tile& tile) const;
+  /// Steps a wave with other sources, and adds its product with the forward wave to the gradient.
+  /// If `has_sources()` is false, `inject_sources()` must leave the box alone.
+  void adjoint(Tile& tile, const std::function<bool()>& has_sources,
+               const std::function<void()>& inject_sources) const;
 
   /// Adds a point source to the step just taken through the model.
   void inject(Tile& tile, const Window& window, double amplitude) const;
@@ -44,7 +45,14 @@ class Wave {
   };
 
   Factors work_out_factors(Index time) const;
-  Factors factors(const Tile& tile) const;
+  Factors factors(Index time) const;
+
+  bool has_source(const Tile& tile) const;
+  void step(Tile& tile, const std::optional<ThreeTerms>& three) const;
+  /// Calls `step(three)`, which must leave the next pressure complete, and add any terms it is
+  /// given.
+  template <class HasSources, class Step>
+  void sum_around(Tile& tile, Sums::Kind kind, const HasSources& has_sources, Step step) const;
 
   template <class Velocity>
   void inject(Tile& tile, const Window& window, double amplitude, Velocity velocity) const;

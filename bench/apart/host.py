@@ -11,8 +11,8 @@ from harness.processes import Process, RunFailed, output_of
 from rig.paths import BIN
 from rig.recorder import Notes
 
-from .jitter import SAMPLE_S, kernel_totals, stolen_s
 from .timetable import Clock, slot_of
+from .usage import SAMPLE_S, machine_counters, trace_totals
 
 POLL_S = 0.05
 
@@ -39,11 +39,12 @@ class HostPart:
             self._do_duties(now)
             self._note_exits()
             if self._running and now >= sample_at:
-                self._note("stolen", host=self._host.name, total_s=stolen_s())
+                counters = machine_counters(self._options.link)
+                self._note("machine", host=self._host.name, counters=counters)
                 sample_at = now + SAMPLE_S
             self._clock.sleep_until(now + POLL_S)
         for trace in self._options.local.glob("n*.json"):
-            self._note("kernels", node=trace.stem, totals=kernel_totals(trace))
+            self._note("trace", node=trace.stem, totals=trace_totals(trace))
         self._scribe.shutdown()
         if self._due or self._running:
             raise RunFailed("the job did not get through the scenario")

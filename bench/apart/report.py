@@ -2,16 +2,19 @@
 
 import json
 from dataclasses import asdict
+from statistics import median
 
 from checker import Record
 from harness import results, tables
 from harness.answers import References
 from harness.job import Node, Request
+from harness.scenario import MIB
 from harness.series import Series
 from harness.timeline import Timeline
 from rig.paths import BIN
 
-from .jitter import Jitter
+from .phases import Hardware, Phase, finishes, percentile
+from .spending import Spending
 from .timetable import slot_of
 
 
@@ -78,10 +81,8 @@ def _start_line(record, timetable, nodes):
     )
 
 
-def _superstep_lines(record, job):
+def _superstep_lines(record, timeline, spending):
     """Each superstep, under the number of its request or as `rest`, with the machines' jitter."""
-    timeline = Timeline(job)
-    jitter = Jitter(e for kind in ("node_start", "stolen", "kernels") for e in record.entries(kind))
     windows = {step: index for index, steps in enumerate(timeline.windows) for step in steps}
     for step in timeline.supersteps:
         label, sizes = "rest", [step.nodes]
@@ -92,8 +93,58 @@ def _superstep_lines(record, job):
             label = "rollback"
         over_s = step.seconds - max(map(timeline.baseline, sizes))
         counts = f"step={step.number} nodes={step.nodes}"
-        spread = asdict(jitter.between(step.start, step.end))
+        spread = asdict(spending.spread(step.start, step.end))
         yield _line("superstep", label, counts, took_s=step.seconds, over_s=over_s, **spread)
+
+
+def _rest_lines(timeline, spending, hardware):
+    """The median superstep at each size. Its limit is the kernels' time, spread evenly."""
+    for size in timeline.measured_baselines:
+        rows = []
+        for step in (step for step in timeline.undisturbed if step.nodes == size):
+            starts = dict.fromkeys(spending.computing(step.start, step.end), step.start)
+            kernels_s = sum(spending.gain(n, "kernels", step.start, step.end) for n in starts)
+            rows.append(
+                {"took_s": step.seconds, "limit_s": kernels_s / size / hardware.threads}
+                | Phase(spending, hardware, "kernels", starts, step.end).figures()
+            )
+        yield _line("phase rest kernels", **{key: median(r[key] for r in rows) for key in rows[0]})
+
+
+def _request_lines(label, request, timeline, spending, hardware, state_bytes):
+    """The limit is the time of the busiest links: two copies of what goes, or one of what comes."""
+    nodes, t = timeline.nodes, request["t"]
+    held = {name for name, node in nodes.items() if node["arrived"] < t < (node["left"] or t + 1)}
+    state_s = state_bytes / hardware.link_bytes_per_s
+    if leavers := request["released"]:
+        times = {"exit": [nodes[name]["left"] - t for name in leavers]}
+        starts, end = dict.fromkeys(held - set(leavers), t), t + max(times["exit"])
+        limit_s = 2 * state_s * len(leavers) / len(held) / len(starts)
+    else:
+        starts = {name: nodes[name]["arrived"] for name in request["granted"]}
+        joined = {event["node"]: event["t"] for event in timeline.events_of("joined")}
+        times = {
+            "join": [joined[name] - start for name, start in starts.items()],
+            "in_use": [timeline.in_use_at(name) - start for name, start in starts.items()],
+        }
+        end = max(map(timeline.in_use_at, starts))
+        limit_s = state_s / (len(held) + len(starts)) * max(len(starts) / len(held), 1)
+    for kind in ("seeds", "copies"):
+        if (phase := Phase(spending, hardware, kind, starts, end)).parts:
+            yield _line("phase", label, kind, **phase.figures())
+    for name, seconds in times.items():
+        yield _line("phase", label, name, **finishes(seconds), limit_s=limit_s)
+
+
+def _phase_lines(record, scenario, timeline, spending):
+    hardware = Hardware(scenario.threads, scenario.link_mbit * 1e6 / 8)
+    yield from _rest_lines(timeline, spending, hardware)
+    for number, request in enumerate(timeline.requests, 1):
+        state_bytes = scenario.state_mib() * MIB
+        yield from _request_lines(str(number), request, timeline, spending, hardware, state_bytes)
+    for verb in ("status", "layout"):
+        took = [poll["t"] - poll["began"] for poll in record.answers(verb)]
+        yield _line("request", verb, typical_s=median(took), **{"99%_s": percentile(took, 0.99)})
 
 
 def report(timetable, options):
@@ -113,7 +164,10 @@ def report(timetable, options):
         job = {"events": record.history, "nodes": [asdict(node) for node in nodes.values()]}
         run["jobs"] = [job | {"requests": [asdict(each) for each in _requests(record, nodes)]}]
         run["exact"] = references.match(scenario, run)
-        print(Series.of(run), *_superstep_lines(record, run["jobs"][0]), sep="\n")
+        timeline = Timeline(run["jobs"][0])
+        spending = Spending(entry for kind in Spending.NOTES for entry in record.entries(kind))
+        print(Series.of(run), *_superstep_lines(record, timeline, spending), sep="\n")
+        print(*_phase_lines(record, scenario, timeline, spending), sep="\n")
         print(_start_line(record, timetable, nodes))
     (options.out / "record.json").write_text(json.dumps(run))
     print(*map(tables.every_figure, results.rows_of([run])), sep="\n")

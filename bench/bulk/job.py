@@ -1,15 +1,21 @@
 """A job of Kestrel on this machine, and what its processes use."""
 
+import contextlib
 import json
 import shutil
 import tempfile
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 from harness.processes import Process, RunFailed, follow_lines, output_of
 
 PATIENCE_S = 900
+
+
+def on(cores, *command):
+    return ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
 
 
 class Job:
@@ -37,17 +43,19 @@ class Job:
     def _command(self, verb, *arguments):
         return list(map(str, [self._programs / "bellows", verb, self._folder / "job", *arguments]))
 
-    def start(self, count, *options):
+    def start(self, count, *options, cores=None):
         for _ in range(count):
             name = f"n{len(self._nodes)}"
             command = self._command("node", "--name", name, "--host-id", name, *options)
             if self._hosts:
                 host = self._hosts[len(self._nodes)]
                 command = [*host.launcher, *command, "--listen", host.address]
+            if cores:
+                command = on(cores, *command)
             self._nodes.append(Process([*command, "--scratch", self._folder], self._folder / "log"))
 
-    def release(self, count):
-        output_of(self._command("release", "--any", count))
+    def release(self, nodes):
+        output_of(self._command("release", "--names", ",".join(f"n{node}" for node in nodes)))
 
     def of(self, kind):
         return [event for event in self.events if event["event"] == kind]
@@ -67,12 +75,24 @@ class Job:
 
     def runtime_core_s(self):
         """The processor time of all the nodes' threads but those that run kernels."""
-        threads = [thread for node in self._nodes for thread in node.folder().glob("task/*")]
-        return 1e-9 * sum(
-            int((thread / "schedstat").read_text().split()[0])
-            for thread in threads
-            if not (thread / "comm").read_text().startswith("compute")
-        )
+        used = self.core_s(len(self._nodes))
+        return used.total() - used["compute"]
+
+    def core_s(self, count):
+        """The processor time of so many of the first nodes, by the names of their threads."""
+        used = Counter()
+        for thread in (
+            each for node in self._nodes[:count] for each in node.folder().glob("task/*")
+        ):
+            with contextlib.suppress(OSError):  # It has just ended.
+                name = (thread / "comm").read_text().split()[0]
+                used[name] += 1e-9 * int((thread / "schedstat").read_text().split()[0])
+        return used
+
+    def peak_bytes(self, count):
+        """Of the largest of so many of the first nodes."""
+        texts = [(node.folder() / "status").read_text() for node in self._nodes[:count]]
+        return max(int(text.split("VmHWM:")[1].split()[0]) << 10 for text in texts)
 
     def watch_memory(self):
         """Gives a list that grows by the time and the largest node's bytes, until the job ends."""

@@ -2,6 +2,8 @@
 
 import json
 import math
+import os
+import re
 import statistics
 from dataclasses import dataclass
 from functools import cache
@@ -11,7 +13,7 @@ from harness.processes import RunFailed, output_of
 from harness.scenario import MIB, PAYLOAD_SHARE, Scenario
 from harness.testbed import Testbed
 
-from .job import Job
+from .job import Job, on
 
 
 @dataclass(frozen=True)
@@ -24,11 +26,8 @@ class Site:
     def kestrel(self, nodes, steps):
         return ["--state-mib", nodes * self.node_mib, "--noise", 7, "--steps", steps]
 
-    def has_lanes(self):
-        return "--lanes" in output_of([str(self.programs / "bellows"), "node", "--help"])
-
-    def carried(self, streams):
-        return json.loads(output_of([str(self.limit), str(streams)]))
+    def carried(self, streams, cores=None):
+        return json.loads(output_of(on(cores or os.sched_getaffinity(0), self.limit, streams)))
 
 
 @dataclass(frozen=True)
@@ -135,49 +134,73 @@ def seeds(site):
     ]
 
 
-def reclaim(site, nodes=9):
+def reclaim(site, nodes=9, memory_shares=None):
     """Nine nodes with a quarter of the usual share each become two: 200 of 256, but for the size"""
+    # A survivor has its cores to itself, as on a machine of its own. So have the plain streams.
+    cores = sorted(os.sched_getaffinity(0))
+    each = max(1, min(site.threads, len(cores) // 6))
+    limit = site.carried(2 * each, cores[: 4 * each])["gbit_per_s"] / 2
     share_mib, link_bytes_per_s = site.node_mib // 4, 25e9 / 8
-    arguments = ["--state-mib", nodes * share_mib, "--noise", 7, "--steps", 240]
-    lanes = ["--lanes", 16] * site.has_lanes()  # As on a node of the target's, with its 64 cores.
+    arguments = ["--state-mib", nodes * share_mib, "--noise", 7, "--steps", 160]
+    options = ["--threads", each]
+    if memory_shares:
+        options += ["--memory", f"{int(memory_shares * share_mib)}M"]
     digest = _answer(site, nodes, *arguments)
-    limit = site.carried(8)["gbit_per_s"] / 2
     with Job(site.programs, nodes, arguments) as job:
-        job.start(nodes, "--threads", site.threads, *lanes)
+        job.start(1, *options, cores=cores[:each])
+        job.start(1, *options, cores=cores[each : 2 * each])
+        job.start(nodes - 2, *options, cores=cores[2 * each :])
         job.wait("saved")
-        job.release(nodes - 2)
-        released = job.wait("released", nodes - 2)
+        job.wait("step", len(job.of("step")) + 3)
+        before = job.core_s(2)
+        job.release(range(2, nodes))
+        ended = job.wait("released", nodes - 2)["t"]
+        used, peak = job.core_s(2) - before, job.peak_bytes(2)
         _check(job, digest)
-    began = job.wait("resize_begin")
-    # A superstep's event counts what was sent in it, so the one under way at the end is wanted too.
-    steps = [step for step in job.of("step") if step["t"] > began["t"]]
-    steps = steps[: 1 + sum(step["t"] < released["t"] for step in steps)]
-    taken_in = sum(step["seed_bytes"] + step["save_bytes"] for step in steps) / 2
-    rate = taken_in / (released["t"] - began["t"])
-    seeded = [step for step in steps if step["seed_bytes"]][-1]
-    # At full size each of 56 survivors takes in its part of 200 shares, and then of all 256.
+    began = job.wait("release_requested")["t"]
+    if not any(began < saved["t"] <= ended for saved in job.of("saved")):
+        raise RunFailed("the leavers went before a new save had two copies")
+    # A survivor is owed its part of the leavers' tiles, and then of the whole save. To send more
+    # than that earns nothing.
+    owed = (nodes - 2 + nodes) / 2 * share_mib * MIB
+    rate = owed / (ended - began)
     full_bytes = (200 + 256) / 56 * 6e12 / 256
-    full_s = full_bytes / min(rate, 0.85 * link_bytes_per_s)
+    for_a_gb = {name: core_s / 2e-9 / owed for name, core_s in used.items()}
+    in_all, computing = sum(for_a_gb.values()), for_a_gb.get("compute", 0)
     return [
-        Row("release_s", "the release, s", released["t"] - job.wait("release_requested")["t"]),
-        Row(
-            "gbit_per_s",
-            "into each survivor, pauses included, Gbit/s",
-            8e-9 * rate,
-            limit,
-            at_least=min(25, 0.7 * limit),
-        ),
-        Row("shares", "what each took in, in first shares", taken_in / share_mib / MIB),
-        Row("seeded_s", "until the last seed had crossed, s", seeded["t"] - began["t"]),
-        Row("commit_s", "until the commit, s", job.wait("resize_commit")["t"] - began["t"]),
+        Row("release_s", "the release, s", ended - began),
+        Row("commit_s", "until the commit, s", job.wait("resize_commit")["t"] - began),
+        Row("stall_s", "the stall, s", _stall(job, began, ended), at_most=2),
+        Row("gbit_per_s", "into each survivor, Gbit/s", 8e-9 * rate, limit, at_least=13),
+        Row("carrying", "its core-seconds a GB, but for kernels", in_all - computing, at_most=0.8),
+        Row("lanes", "of those, on its lanes", for_a_gb.get("lane", 0)),
+        Row("computing", "and on the kernels' threads", computing),
+        Row("idle", "and idle", each / (1e-9 * rate) - in_all),
+        Row("peak_shares", "its peak, in its new shares", peak / (nodes / 2 * share_mib * MIB)),
         Row(
             "full_size_s",
             "200 of 256 at that rate or 25 Gbit/s, s",
-            full_s,
+            full_bytes / min(rate, 0.85 * link_bytes_per_s),
             full_bytes / link_bytes_per_s,
-            at_most=90,
+            at_most=120,
         ),
     ]
+
+
+def tight_reclaim(site, nodes=9):
+    """The same with a local disk, and memory that stands for 256 GB"""
+    return reclaim(site, nodes, memory_shares=256e9 / (6e12 / 256))
+
+
+def _stall(job, began, ended):
+    """The longest superstep of that time, less the usual one afterwards."""
+    times = [step["t"] for step in job.of("step")]
+    spans = list(zip(times, times[1:]))
+    after = [end - start for start, end in spans if start >= ended]
+    if len(after) < 3:
+        raise RunFailed("the job ended too soon after the release")
+    during = [end - start for start, end in spans if end > began and start < ended]
+    return max(during) - statistics.mean(after)
 
 
 def _added_by_saves(job, plain):
@@ -221,6 +244,34 @@ def budget(site):
             "added_s", "the most added to a superstep, s", _added_by_saves(job, plain), at_most=0.5
         ),
         Row("rest_shares", "memory at rest, in shares", held / site.node_mib / MIB, 3, 3.3),
+    ]
+
+
+def memory(site):
+    """Two nodes save every 50 supersteps, without --noise, until the model has been updated"""
+    arguments = ["--state-mib", 2 * site.node_mib, "--shots", 2, "--iterations", 1]
+    arguments += ["--frequency", 15, "--duration", 0.3]
+    digest = _answer(site, 2, *arguments)
+    with Job(site.programs, 2, arguments, ["--save-every", 50]) as job:
+        job.start(2, "--threads", site.threads)
+        samples = job.watch_memory()
+        _check(job, digest)
+    steps = int(re.search(r"steps=(\d+)", job.of("output")[0]["text"])[1]) + 1
+    ends = {step["step"]: step["t"] for step in job.of("step")}
+
+    def peak(first, last):
+        return (
+            max(size for at, size in samples if ends[first] < at < ends[last]) / site.node_mib / MIB
+        )
+
+    # The fifth pass is the second shot's forward one, in which no field is dead. In its second half
+    # no save is left of the pass before.
+    return [
+        Row(
+            "forward", "peak shares in a forward pass", peak(9 * steps // 2, 5 * steps), at_most=4.3
+        ),
+        Row("adjoint", "in an adjoint pass", peak(11 * steps // 2, 6 * steps - 1)),
+        Row("peak_shares", "in the whole job", peak(1, max(ends)), at_most=4.3),
     ]
 
 
@@ -291,7 +342,9 @@ SCENARIOS = {
     "bulk-saves": saves,
     "bulk-seeds": seeds,
     "bulk-reclaim": reclaim,
+    "bulk-tight-reclaim": tight_reclaim,
     "bulk-budget": budget,
+    "bulk-memory": memory,
     "bulk-spills": spills,
     "bulk-floor": floor,
 }

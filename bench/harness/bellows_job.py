@@ -23,7 +23,8 @@ CREATE_OPTIONS = {
 def create_arguments(scenario, bellows, program):
     tiling = scenario.tiling_options(bellows)
     options = ["--nodes", scenario.nodes, *scenario.create_options, *tiling]
-    options += ["--unchecked", "WAVE_SLOWDOWN"]
+    if "--unchecked" in output_of([bellows, "create", "--help"]):  # The first version lacks it.
+        options += ["--unchecked", "WAVE_SLOWDOWN"]
     return [*options, "--", program, *scenario.answer_arguments(), *scenario.cost_arguments()]
 
 
@@ -79,6 +80,18 @@ class BellowsJob(Job):
         command = self._command("release", "--any", count, "--within", within_s, "--json")
         reply = json.loads(output_of(command))
         request.released, request.estimate_s = reply["names"], reply["estimate_s"]
+
+    def add(self, slot):
+        self._start(self.add_node(slot))
+
+    def give_notice(self, nodes, within_s):
+        """Does not wait for the reply, which a recovery would hold up."""
+        names = ",".join(node.name for node in nodes)
+        command = self._command("release", "--names", names, "--within", within_s)
+        Process(command, self.folder / f"release-{nodes[0].name}.log")
+
+    def kill(self, node):
+        self._kill(node, cuts_power=False)
 
     def crash(self, request, count, draw):
         """Kills nodes that worked before the request, and are to work after it, host by host."""

@@ -6,6 +6,7 @@ from .scenario import MIB, PAYLOAD_SHARE
 from .timeline import Timeline
 
 LAST_STEPS = 8  # How many undisturbed supersteps at the end show where the job has settled.
+LEAST_TIME_FOR_LINKS_S = 10  # Their counters are read once a second.
 
 
 def _payload_bytes_s(mbit):
@@ -37,6 +38,13 @@ def uplink_figures(scenario, samples, racks, start, end):
     if scenario.cross_traffic:
         figures["cross_traffic_kept"] = cross / (capacity * scenario.cross_traffic)
     return figures
+
+
+def links_used(scenario, samples, slots, start, end):
+    """The share of the links into `slots` that was in use, headers and halos included."""
+    first, last = (min(samples, key=lambda sample: abs(sample["t"] - t)) for t in (start, end))
+    received = statistics.mean(last["into_slot"][s] - first["into_slot"][s] for s in slots)
+    return received / (scenario.link_mbit * 125_000 * (last["t"] - first["t"]))
 
 
 def _grant_figures(scenario, record, timeline, request):
@@ -88,6 +96,15 @@ def resize_figures(scenario, record, timelines, index):
         figures |= _grant_figures(scenario, record, timeline, request)
     if request["released"]:
         figures |= _release_figures(timeline, request)
+        if record.get("links") and figures["release_s"] > LEAST_TIME_FOR_LINKS_S:
+            start, end = request["t"], request["t"] + figures["release_s"]
+            slots = [
+                node["slot"]
+                for node in timeline.nodes.values()
+                if node["arrived"] < start and (node["left"] is None or node["left"] > end + 1)
+            ]
+            if slots:
+                figures["links_used"] = links_used(scenario, record["links"], slots, start, end)
     if request["crashed_at"]:
         figures["recovery_s"] = timeline.recovery_s(request)
         if not request["released"]:

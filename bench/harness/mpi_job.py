@@ -33,6 +33,15 @@ class MpiJob(Job):
             request.released.append(node.name)
         self._launch()
 
+    def relaunch(self, leavers, arrivals):
+        """Each arrival is a slot, and the time since which it has been held."""
+        self._stop()
+        for node in leavers:
+            node.left = time.time()
+        for slot, since in arrivals:
+            self.add_node(slot).arrived = since
+        self._launch()
+
     def settled(self, request):
         return self.steps[-1]["layout"] == self._launches
 

@@ -10,6 +10,7 @@ from .scenario import from_json
 OURS = "shadows"
 HIGHER_IS_BETTER = {
     "uplink_use",
+    "links_used",
     "cross_traffic_kept",
     "least_copies",
     "fallbacks",  # Only a scenario that is about one has a gate on them.

@@ -45,6 +45,7 @@ RECORDED_NAMES = SHORT_NAMES | {
     "release_mean_s": "mean",
     "estimate_error": "err",
     "least_copies": "copies",
+    "links_used": "links",
     "baseline_before_s": "before",
     "baseline_after_s": "after",
     "imbalance": "imb",

@@ -19,6 +19,7 @@ from .namespace import Namespace
 
 LEAST_QUEUE_BYTES = 32 * 1514
 SAMPLE_EVERY_S = 0.25
+SAMPLE_LINKS_EVERY_S = 1
 # A switch's address is on none of its ports, and namespaces inherit the machine's setting.
 ANSWER_FOR_ANY_ADDRESS = ("ipv4/conf/all/arp_ignore", 0)
 
@@ -60,6 +61,7 @@ class Testbed:
         )
         self._switches = []
         self._samples = []
+        self._link_samples = []
         self._cross = []
         self._networks = []  # For each slot.
         self.hosts = []
@@ -67,15 +69,17 @@ class Testbed:
         per_rack = scenario.rack_nodes if scenario.oversubscription else slots
         for first in range(0, slots, per_rack):
             self._add_rack(range(first, min(first + per_rack, slots)))
+        if any(resize.release for resize in scenario.resizes) and scenario.host_nodes == 1:
+            threading.Thread(target=self._sample_links, daemon=True).start()
         if scenario.oversubscription:
             threading.Thread(target=self._sample_uplinks, daemon=True).start()
 
     def measurements(self):
-        """Packets that the switches dropped, and each uplink's byte counts over time."""
+        """Packets that the switches dropped, and each link's byte counts over time."""
         shown = [switch.batch("tc -s -j", ["qdisc show"]) for switch in self._switches]
         shown.append(self._core.batch("tc -s -j", ["qdisc show"]))
         drops = sum(queue["drops"] for text in shown for queue in json.loads(text))
-        return {"drops": drops, "uplinks": list(self._samples)}
+        return {"drops": drops, "uplinks": list(self._samples), "links": list(self._link_samples)}
 
     def cut_power(self, slot):
         """From now on nothing that it sends gets past its switch. Unlike a change to its link, this
@@ -181,6 +185,17 @@ class Testbed:
             ],
         )
         node.batch("tc", [self._cap("eth0", self._scenario.host_mbit())])
+
+    def _sample_links(self) -> None:
+        while True:
+            into_slot: list[int] = []
+            for switch in self._switches:
+                with switch.entered():
+                    sent = _bytes_sent_by_device()
+                ports = sum(name.startswith("port") for name in sent)
+                into_slot += [sent[f"port{i}"] for i in range(ports)]
+            self._link_samples.append({"t": time.time(), "into_slot": into_slot})
+            time.sleep(SAMPLE_LINKS_EVERY_S)
 
     def _sample_uplinks(self):
         while True:

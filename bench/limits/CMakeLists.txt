@@ -2,6 +2,8 @@ find_package(OpenMP QUIET COMPONENTS CXX)
 
 add_executable(plate plate.cpp)
 target_link_libraries(plate PRIVATE Bellows::bellows)
+add_executable(faces faces.cpp)
+target_link_libraries(faces PRIVATE Bellows::bellows)
 add_library(bare_wave OBJECT bare_wave.cpp)
 target_link_libraries(bare_wave PUBLIC Bellows::bellows)
 add_executable(bare-wave)

@@ -1,5 +1,6 @@
 """What the runtime costs a job at rest, against a plain loop and against MPI."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 from limits.rig import MPI_OVER_TCP, check, figures, mpirun, on_cores, run, usable_cores
@@ -88,18 +89,32 @@ def light_stencil(rig):
                     yield f"[{name}] {setup} side={side} {figures(limit_s, job.step_s(steps))}"
 
 
-def small_messages(rig, steps=4000):
-    """A superstep that is all messages, on 8 nodes of one small tile, against MPI over TCP"""
-    nodes = min(8, len(usable_cores()))
-    for kind in ([], ["reducing"]):
+def small_messages(rig, steps=10000):
+    """A superstep that is all messages, on 8 and 32 nodes of one tile, against MPI's"""
+    counts = sorted({min(count, len(usable_cores())) for count in (8, 32)})
+    for nodes, kind in itertools.product(counts, ([], ["reducing"])):
         arguments = [16 * nodes, steps, *kind]
         for setup in rig.having("plate"):
-            twin = mpirun(nodes, [rig.bin / "plate-mpi", *arguments], *MPI_OVER_TCP)
+            way = [] if setup.one_host else MPI_OVER_TCP
+            twin = mpirun(nodes, [rig.bin / "plate-mpi", *arguments], *way)
             limit_s, checksum = twin.stdout.split()
             with setup.job(nodes, 1, ["plate", *arguments], "--tile", f"{16 * nodes},16") as job:
                 check("the plate", job.all("output", "text"), [checksum])
                 name = " ".join([f"{nodes}x1", *kind])
                 yield f"[{name}] {setup} {figures(float(limit_s), job.step_s(steps))}"
+
+
+def large_faces(rig, side=256, steps=150):
+    """Two nodes of 8 threads that do little but swap 67 MB of faces, in GB/s each way"""
+    threads = min(8, len(usable_cores()) // 2)
+    tile = f"{side // 4},{side // 4},{side}"
+    for setup in rig.having("faces"):
+        alone = run([setup.bin / "faces", side, steps], BELLOWS_TILE=tile).stdout.split()[-1]
+        with setup.job(2, threads, ["faces", side, steps], "--tile", tile) as job:
+            check("the box", job.all("finished", "digest"), [alone])
+            each_way = job.all("step", "halo_bytes")[steps // 2] / 2
+            rate = each_way / job.step_s(steps)
+            yield f"[2x{threads}] {setup} mb={each_way / 1e6:.1f} gb_per_s={rate / 1e9:.2f}"
 
 
 def tile_cost(rig, side=512, steps=400):

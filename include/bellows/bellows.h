@@ -96,6 +96,7 @@ typedef struct {
   const void* globals;
   void* runtime;
   bellows_box whole; /* The tile. `box` is all of it, unless the phase has bellows_any_box(). */
+  int64_t member;    /* Which copy of the grid it belongs to, from 0. */
 } bellows_tile;
 
 typedef struct {
@@ -122,6 +123,13 @@ typedef bool bellows_body(bellows_loop* loop, void* data);
 
 bellows_program* bellows_create(int dimensions, const int64_t* extent, const bool* periodic);
 
+/* So many copies of the grid, with no halo between them. Call it before bellows_load(). */
+void bellows_members(bellows_program* program, int64_t count);
+
+/* For exports and snapshots: cell i lies at origin + i * spacing. Each has three elements. */
+void bellows_coordinates(bellows_program* program, const double* spacing, const double* origin,
+                         const char* units);
+
 /* Gives the program globals of that size, and returns their first value to fill in. It is zeros. */
 void* bellows_add_globals(bellows_program* program, size_t bytes);
 
@@ -131,6 +139,10 @@ bellows_field bellows_add_field(bellows_program* program, const char* name, bell
 /* A kernel gets its superstep's frame from bellows_read() or bellows_write(). */
 bellows_field bellows_add_frames(bellows_program* program, const char* name, bellows_type type,
                                  int64_t count, const bellows_field_options* options);
+
+/* Likewise for them: a field's unit, and one after another the names of a cell's values. */
+void bellows_set_units(bellows_program* program, bellows_field field, const char* units);
+void bellows_name_component(bellows_program* program, bellows_field field, const char* name);
 
 /* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. If it has
  * padding, assign its members one by one and not the whole, so that the padding stays zero. The
@@ -145,6 +157,12 @@ bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combin
 bellows_reduction bellows_add_named_reduction(bellows_program* program, const char* name,
                                               bellows_combine combine, bellows_type type,
                                               int64_t size);
+
+/* Keeps each member's own result too: see bellows_choose_member(). */
+void bellows_per_member(bellows_program* program, bellows_reduction reduction);
+
+/* A phase that leaves the sum of all members' values of the field in each of them. */
+bellows_phase bellows_sum_over_members(bellows_program* program, bellows_field field);
 
 /* `signs` has one element, or one for each value of a cell. With none, the sign is 1. */
 void bellows_mirror(bellows_program* program, bellows_field field, int edges, int sign_count,
@@ -163,6 +181,10 @@ void bellows_load(bellows_program* program, bellows_field field, const char* hdf
 /* `units` and `missing` are those of Hdf5Dataset in hdf5.hpp. Either may be null. */
 void bellows_load_as(bellows_program* program, bellows_field field, const char* hdf5_file,
                      const char* dataset, const char* units, const double* missing);
+/* The same from one member of a dataset that has several, into all the program's. */
+void bellows_load_member(bellows_program* program, bellows_field field, const char* hdf5_file,
+                         const char* dataset, const char* units, const double* missing,
+                         const int64_t* member);
 
 bellows_phase bellows_add_phase(bellows_program* program, const char* name, bellows_kernel* kernel,
                                 void* data);
@@ -172,6 +194,8 @@ void bellows_reads(bellows_program* program, bellows_phase phase, bellows_field 
                    bellows_halo halo);
 void bellows_swaps(bellows_program* program, bellows_phase phase, bellows_field first,
                    bellows_field second);
+/* After the phase the field is zeros, and is neither saved nor moved until it next changes. */
+void bellows_discards(bellows_program* program, bellows_phase phase, bellows_field field);
 void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_reduction reduction);
 
 /* Promises that the kernel may be called on any box of a tile. It can then only append to lists. */
@@ -265,6 +289,12 @@ void bellows_note_state(const char* variable);
 void bellows_run_phase(bellows_loop* loop, bellows_phase phase);
 /* For a phase that stores or loads frames. They count from 0. */
 void bellows_run_phase_on_frame(bellows_loop* loop, bellows_phase phase, int64_t frame);
+
+/* From now on in this iteration, results, cells, gathers, scatters and snapshots are of that
+ * member. At first they are of all. */
+enum { BELLOWS_ALL_MEMBERS = -1 };
+void bellows_choose_member(bellows_loop* loop, int64_t member);
+
 double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element);
 int64_t bellows_result_integer(bellows_loop* loop, bellows_reduction reduction, int64_t element);
 
@@ -295,6 +325,7 @@ void* bellows_globals(bellows_loop* loop);
 int64_t bellows_step(const bellows_loop* loop);
 int64_t bellows_iteration(const bellows_loop* loop);
 void bellows_emit(bellows_loop* loop, const char* line);
+void bellows_record(bellows_loop* loop, const char* name, double value);
 void bellows_allow_export(bellows_loop* loop);
 
 /* Each gives the path of a new, private file, to be written in any way and closed before the

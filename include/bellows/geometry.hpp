@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <string>
 #include <vector>
 
 namespace bellows {
@@ -20,6 +21,14 @@ using Triple = std::array<Index, 3>;
 struct Grid {
   std::vector<Index> extent;       ///< Cells along each of one to three dimensions.
   std::array<bool, 3> periodic{};  ///< A dimension that is not periodic has fixed edges.
+};
+
+/// Where the cells lie, for those who read exports and snapshots: cell i at origin + i * spacing.
+struct Coordinates {
+  std::array<double, 3> spacing{1, 1, 1};
+  std::array<double, 3> origin{};
+  std::string units{};
+  bool is_z_depth = false;  ///< It grows downwards, which files then say.
 };
 
 /// The cells from `lower` up to but not including `upper`, by global index. A dimension that the

@@ -29,6 +29,9 @@ struct Hdf5Dataset {
   /// What to put in cells that the file marks as missing. Without it they are refused, but a NaN
   /// stays a NaN.
   std::optional<double> missing{};
+  /// Which to take, if the dataset has an axis named `member`, as the export of a program with
+  /// members does. Without it, load() gives each member its own.
+  std::optional<Index> member{};
 };
 
 /// One dimension of an InputArray.

@@ -79,6 +79,14 @@ class [[nodiscard]] PhaseBuilder {
     return reads(first, second);
   }
 
+  /// For scratch, such as fluxes, in the phase that last needs it. After the kernel and any swaps
+  /// these fields are zeros. Until a phase changes them again, they are neither saved nor moved.
+  template <std::convertible_to<AnyField>... Handles>
+  PhaseBuilder& discards(Handles... fields) {
+    (spec().discards.push_back(id_of(fields)), ...);
+    return reads(fields...);
+  }
+
   template <class... Reductions>
   PhaseBuilder& reduces(Reductions... reductions) {
     (spec().reductions.push_back(reduction_id(reductions)), ...);

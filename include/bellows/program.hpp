@@ -51,6 +51,9 @@ struct FieldOptions {
   /// One of its cells covers so many of the grid's, which they must divide. It has indices and
   /// halos of its own: cell i covers those from i * factor on. Zero counts as one.
   Triple coarsen{};
+  /// For exports and snapshots: its unit, and for an ArrayField a name for each of a cell's values.
+  std::string units{};
+  std::vector<std::string> components{};
 };
 
 /// A grid program. Every node runs the same main(), which must declare the same things in the same
@@ -67,6 +70,14 @@ class Program {
   }
 
   const Grid& grid() const { return definition_.grid; }
+
+  /// Gives the program so many copies of the grid, with no halo between them: the shots of a
+  /// survey, or the runs of an ensemble. Each has all the fields, and a superstep runs on all. Call
+  /// it before load().
+  void members(Index count) { definition_.set_members(count); }
+
+  /// Exports and snapshots then tell where each cell lies.
+  void coordinates(Coordinates coordinates) { definition_.coordinates = std::move(coordinates); }
 
   /// T is any trivially copyable type. Every cell begins as zero bytes.
   template <class T>
@@ -89,6 +100,8 @@ class Program {
     spec.width_last = options.width_last;
     spec.margin = options.margin;
     spec.has_fixed_layout = options.margin.has_value();
+    spec.units = options.units;
+    spec.components = options.components;
     return {append(definition_.fields, std::move(spec))};
   }
 
@@ -174,6 +187,30 @@ class Program {
   template <class T>
   ArrayReduction<T> max(std::size_t size, std::string name = "") {
     return {reduction<T>(Combine::kMax, size, std::move(name)), size};
+  }
+
+  /// Keeps each member's own result of that reduction too: see Loop::member().
+  template <class T>
+  Reduction<T> per_member(Reduction<T> reduction) {
+    definition_.reduce_per_member(reduction.id);
+    return reduction;
+  }
+  template <class T>
+  ArrayReduction<T> per_member(ArrayReduction<T> reduction) {
+    definition_.reduce_per_member(reduction.id);
+    return reduction;
+  }
+
+  /// A phase that leaves the sum of all members' values of a field in each member. They are added
+  /// from the first member to the last. It takes about three supersteps for each member.
+  template <class T>
+  Phase sum_over_members(ArrayField<T> field) {
+    static_assert(!std::is_same_v<T, bool>, "a sum of bools is no bool: use a field of integers");
+    return definition_.add_sum_over_members(field.id);
+  }
+  template <class T>
+  Phase sum_over_members(Field<T> field) {
+    return sum_over_members(ArrayField<T>{field.id});
   }
 
   /// Adds a kernel that sets up a tile before the first superstep. It may change every field and

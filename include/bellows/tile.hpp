@@ -47,6 +47,9 @@ class Tile {
   const Box& whole() const { return context_.whole; }
   const Globals& globals() const { return globals_; }
 
+  /// Which copy of the grid the tile belongs to, counting from 0: see Program::members().
+  Index member() const { return context_.member; }
+
   /// The number of this superstep, counting from one. Zero in a start kernel.
   std::uint64_t step() const { return context_.step; }
 

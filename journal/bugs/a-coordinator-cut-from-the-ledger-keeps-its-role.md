@@ -1,7 +1,9 @@
-# A coordinator that alone is cut from the ledger keeps its role
+# A coordinator that alone was cut from the ledger held the job
 
-**Still open,** and it has no test here yet.
+**How it showed.** One link broke, between the coordinator's machine and etcd's. No node was then released, and after a loss the job stood while `status` said `running`.
 
-It resigns only if its disk is bad too. No node is then released, and after a loss the job stands while `status` says `running`.
+**Cause.** The coordinator took its own view for everybody's, and no member stands against a coordinator that answers.
 
-**Way out.** Mend the link.
+**Fix.** Another member makes its calls. See [the decision](../ledger-detour.md).
+
+**Test.** `CoordinatorState.OneThatAloneIsCutFromTheLedgerStillReleasesAndRecovers`.

@@ -6,6 +6,8 @@
 
 If the firewall is the coordinator's, a healthy node can be lost just as the refusals end. The simulator shows that in one seed of 1,000 with refusals, such as 1200130260. It has not been traced.
 
+If the ledger is away, the loss can be written long after the refusals have ended: 32 s after them in seed 800030305. That seed passed for a time only because a later fault excused the same loss.
+
 **Cause.** The machine of a process that has crashed refuses connections in just the same way. A majority believes that at once, if it has the whole save without that node.
 
 **Why it stays.** The job is to step again 3 s after a crash. A node behind a firewall can show life only by its beacon, which may take 5.5 s. So one of the two promises has to give, and crashes are the more common.

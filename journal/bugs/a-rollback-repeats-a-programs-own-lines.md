@@ -1,6 +1,6 @@
 # A rollback repeats the lines of a program's own log
 
-Found by a reader who held the manual against the brief. Lines that are given to `emit` appear once, and are never lost.
+Found by comparing the manual with the requirements. Lines that are given to `emit` appear once, and are never lost.
 
 **How it shows.** The loop adds a line to a file in each iteration, and a node is lost. The lines since the last save are then there twice. A crash can also drop lines that were still in a buffer, and NFS can mix those of two machines.
 

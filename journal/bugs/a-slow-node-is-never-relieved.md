@@ -1,9 +1,9 @@
-# A node that is ten times as slow is never relieved
+# A node that was ten times as slow was never relieved
 
-**Still open,** and it has no test here yet.
+**How it showed.** With supersteps of 1.5 s, balancing began and did not commit, and there was no warning.
 
-With supersteps of 1.5 s, balancing begins and does not commit, and there is no warning. The plan also gives tiles to the slow node, as `limit_overlap()` allows, and it has no time for their shadows.
+**Cause.** The plan also gave tiles to the slow node, which had no time for their shadows.
 
-**Way out.** Release that node.
+**Fix.** No node is given a tile that would make it as slow as the slowest is now. Such moves wait for a second round, in which the node has been relieved.
 
-**Not tried.** To give no tile to a node that is already slower than the plan's superstep.
+**Test.** `Proposal.BalancingGivesTheSlowestNodeNothingUntilItIsRelieved`.

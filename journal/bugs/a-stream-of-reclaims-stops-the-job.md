@@ -1,5 +1,9 @@
-# A steady stream of reclaims stops the job
+# A steady stream of reclaims stopped the job
 
-**Still open,** and it has no test here yet.
+**How it showed.** With one of 64 nodes asked back every 10 s, on 30 s of notice, the job made no progress.
 
-With one of 64 nodes asked back every 10 s, on 30 s of notice, the job makes no progress. There is one drain at a time, each request aborts it, and saves wait behind it. [The redesign](../streams-of-reclaims.md) is unfinished, and its page has the simulator's scene.
+**Cause.** There was one drain at a time, each request aborted it, and saves waited behind it.
+
+**Fix.** [Drains run side by side](../streams-of-reclaims.md). That page says how much of the time is useful now.
+
+**Tests.** `tests/scripted/streams_test.cpp`, `Scale.AStreamOfReclaimsCostsNoRollbackAndLittleWork`, and the simulator's `--stream`.

@@ -10,4 +10,4 @@ Seed 1100828137, replayed at `9df7a67f`, tells the same story with a pause in pl
 
 **Not tried.** The history's summary could carry the `exposed` event. That changes a stored format.
 
-**Test.** Seed 1000030724, in `tests/sim/known-failures.txt`.
+**Test.** None shows it now. Seed 1000030724 passes only because its faults fall otherwise.

@@ -26,6 +26,9 @@ Output up to the last reported checkpoint is not compared, since a recovery may 
 
 **What went wrong on the way.** The first version took the supersteps that a predecessor had left of its own replay, which come without their output, for a difference: three seeds in 13,000 showed doubled lines.
 A second reader then found that one unreadable old file of the history kept all new events from the disk, since the reading was tried for ever. After three tries the job now says so, and does without the comparison.
-The same reader noted two gaps, both within the limit on processors that err. The one superstep just beyond what a node remembers is not compared, and nor are those that a coordinator replays in the moment before it dies.
+The same reader noted two gaps, which scripts then showed.
 
-**Test.** `MissedErrors.NoWrongLineStaysIfAllNodesAreLost`. It was the expected failure, and now leaves out the lines that the event takes back. The simulator's own check still counts every line, so a needless `superseded` fails it.
+- The one superstep just beyond what a node remembers was not compared. It now is, so a coordinator that dies between logging a superstep and issuing the next costs a reading of the history.
+- If the disk was full, the replay went on beyond the difference, and its coordinator died before `superseded` was written. Its successor then took the replay for the first run. The job now waits while a comparison or that event is outstanding. To hold back only the saves did not suffice: it is the order that remembers the replay.
+
+**Test.** `MissedErrors.NoWrongLineStaysIfAllNodesAreLost`. It was the expected failure, and now leaves out the lines that the event takes back. The simulator's own check still counts every line, so a needless `superseded` fails it. The two tests after it are for the gaps.

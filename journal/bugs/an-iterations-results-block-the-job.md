@@ -15,7 +15,8 @@ Found by an independent tester of frames, multigrid and particles.
 - The same mistake elsewhere: a keeper asked for the results again after each failure timeout, and was sent them again.
 
 **Cost.** A long message needs an ack for each 128 KiB. A coordinator's release takes longer by one crossing of the results. A crashed coordinator's successor still needs that one crossing, unless it holds the first tile: 3.3 s in the scene above, and 15 ms on 25 Gbit/s.
+In one run, after tiles had been balanced, the first superstep also came only after the save was repaired, which took as long as a second crossing.
 
 **A wrong guess.** To have the successor fetch the results after the handover would have been simpler, and a stall of 3.3 s.
 
-**Tests.** `tests/e2e/test_thin_links.py`, `tests/known/test_holdups.py`, and `Post.SendsALongControlMessageALittleAtATimeAndInOrder`.
+**Tests.** `tests/e2e/test_thin_links.py`, the scripts `ThinLinks`, `tests/known/test_holdups.py`, and `Post.SendsALongControlMessageALittleAtATimeAndInOrder`.

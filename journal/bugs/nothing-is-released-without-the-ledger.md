@@ -1,6 +1,6 @@
 # Nothing is released while the ledger is away
 
-**Still open.** Found by a reader who held the manual against the brief. No saved work is lost.
+**Still open.** Found by comparing the manual with the requirements. No saved work is lost.
 
 **How it shows.** A node is asked back while etcd is away. It stays until its deadline, and then exits with 1, once the save is on disk. No `released` event comes by then.
 

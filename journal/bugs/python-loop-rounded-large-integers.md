@@ -1,6 +1,6 @@
 # Python's `loop.read` rounded large integers
 
-**How it showed.** A cell of 2^53 + 1 was read as 2^53. It was found from the lead of an independent tester of the clients.
+**How it showed.** A cell of 2^53 + 1 was read as 2^53. An independent test of the clients pointed to it.
 
 **Cause.** It used `bellows_cell`, which gives a double. C and Fortran say so in their types; Python's manual did not.
 

@@ -1,13 +1,11 @@
-# A program that only reads a pandas table is refused
+# A program that only read a pandas table was refused
 
-**Still open.** A tester of [the freeze](../the-freeze.md) found it. Nothing is lost.
+**How it showed.** The loop computed `table.a.sum()`, for a table from before `run()`. The job stopped, and said that the program had changed `table._mgr`. A tester of [the freeze](../the-freeze.md) found it.
 
-**How it shows.** The loop computes `table.a.sum()`, for a table from before `run()`. The job stops, and says that the program has changed `table._mgr`.
+**Cause.** The attributes of libraries' objects are frozen, and pandas fills caches in them when it is read.
 
-**Cause.** The attributes of libraries' objects are frozen, and pandas fills caches in them when it is read. Nothing tells those from the attributes that hold the data.
+**Fix.** A table, a series or an index is watched by what holds its data: its arrays, which become read-only, its axes, its name and the attributes that a program may set. Its blocks are consolidated at `run()`, since a reading would otherwise replace them. That uses private names of pandas, and has been run with 1.5.3 only.
 
 **Not taken.** To leave pandas out would let a new column pass unseen. To compare the table's contents would cost a pass over it in every call.
 
-**What to do.** Take NumPy arrays out of it before `run()`, or give `--unchecked table`, as the message says.
-
-**Test.** `test_a_pandas_table_may_be_read`, in `tests/e2e/test_python_values.py`, is expected to fail.
+**Test.** `test_a_pandas_table_may_be_read` and `test_but_not_changed`, in `tests/e2e/test_python_values.py`.

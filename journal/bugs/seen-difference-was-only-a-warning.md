@@ -9,7 +9,7 @@ erased the dispute, a resume erased all of them, and the end of the job never lo
 **Fix.** Both hashes go into the record, and the job cannot finish until the owner's has been borne out. A newcomer that differs again, where a third node agrees with
 the owner, is retired. Otherwise the job goes back to its last save, which it has kept for that, and computes the superstep again on two nodes.
 With no third node it suspends, and a resume does the same. If a node that has ever worked is the faulty one, going back is not enough, since nothing tells how
-long it has been wrong: the job writes its save, and stops in doubt. [The protocol](../../docs/protocol.md#audits-and-disputes) has the rules.
+long it has been wrong: the job writes its save, and stops in doubt. [The protocol](../../docs/protocol-audits.md) has the rules.
 
 **Test.** `tests/scripted/disputes_test.cpp`, and `bellows-sim --wrong-node`, which makes one machine err for good or for a while. The simulator also found that a machine
 which had worked wrongly could come back as a newcomer, be retired as harmless, and leave its results behind. So the record now remembers who has worked.

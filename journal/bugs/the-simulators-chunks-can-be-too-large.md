@@ -9,5 +9,6 @@ A simulated chunk is a whole tile, and pulls and grants wait behind it, so nodes
 
 **What was tried.** With the size clamped, all four pass. That was not kept, since it lightens the workload of every such seed.
 
-**Test.** Seed 710000817 in `tests/sim/known-failures.txt`. The other three pass only because the protocol's timing has changed.
-So `HugeChunks.*` in `tests/scripted` show the failed save and the eviction, with tiles that need 22 and 30 s to cross a link. Both are expected to fail. Of 14 seeds of each script, five and two did.
+**Test.** None shows it now. All four seeds pass only because the protocol's timing has changed.
+So `HugeChunks.*` in `tests/scripted` show the failed save and the eviction, with tiles that need 22 and 30 s to cross a link. Of 14 seeds of each script, five and two failed.
+The first is expected to fail. The second's two seeds have passed since drains run side by side, probably by chance of timing.

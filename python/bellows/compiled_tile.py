@@ -176,6 +176,10 @@ def _step(tile: TileType) -> Code:
     return _code("tile", [f"return _word_at(_address_of(tile) + {native.Tile.step.offset})"])
 
 
+def _member(tile: TileType) -> Code:
+    return _code("tile", [f"return _word_at(_address_of(tile) + {native.Tile.member.offset})"])
+
+
 def _globals(tile: TileType) -> Code:
     address = f"_word_at(_address_of(tile) + {native.Tile.globals.offset})"
     make = _array_maker(tile.globals_type, 1, "C", False)
@@ -201,7 +205,7 @@ overload_method(TileType, "scratch", strict=False)(_scratch)
 overload_method(TileType, "reduce", strict=False)(_reduce)
 for _name in ("append", "replace"):
     overload_method(TileType, _name, strict=False)(_refuse_file)
-for _name, _choose in (("box", _box), ("step", _step), ("globals", _globals)):
+for _name, _choose in (("box", _box), ("step", _step), ("member", _member), ("globals", _globals)):
     overload_attribute(TileType, _name, strict=False)(_choose)
 
 

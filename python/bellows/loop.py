@@ -8,7 +8,7 @@ import numpy as np
 
 from bellows import native
 from bellows.handles import Box, Field, Phase, Reduction, TileList
-from bellows.values import Globals, array_at
+from bellows.values import Globals, array_at, unmasked
 
 
 class Loop:
@@ -54,16 +54,20 @@ class Loop:
         native.check()
         return self
 
-    def result(self, reduction: Reduction) -> Any:
+    def result(self, reduction: Reduction, *, member: int | None = None) -> Any:
         """A number, or for a reduction with a size an array."""
+        self._choose(member)
         fetch = native.result_integer if reduction.is_integer else native.result
         values = [fetch(self._address, reduction.id, nth) for nth in range(reduction.size or 1)]
         native.check()
         return values[0] if reduction.size is None else np.array(values)
 
-    def read(self, field: Field, *cell: int, component: int = 0) -> float:
+    def read(
+        self, field: Field, *cell: int, component: int = 0, member: int | None = None
+    ) -> float:
         """One value of one cell: an int, if the field holds those. It takes a superstep."""
         self._check_state()
+        self._choose(member)
         fetch = native.cell if field.dtype.kind == "f" else native.cell_integer
         value: float = fetch(self._address, field.id, *self._triple(cell), component)
         native.check()
@@ -71,6 +75,13 @@ class Loop:
 
     def emit(self, line: str) -> None:
         native.emit(self._address, line.encode())
+        native.check()
+
+    def record(self, name: str, value: float) -> None:
+        """Adds a value to the series of that name, once however often this is run."""
+        if np.iscomplexobj(unmasked(value, name)):
+            raise TypeError(f"the series '{name}' cannot hold a complex number")
+        native.record(self._address, native.label(name), value)
         native.check()
 
     def append(self, name: native.FileName) -> str:
@@ -89,7 +100,9 @@ class Loop:
         box: Box | None = None,
         every: Sequence[int] | None = None,
         time: float | None = None,
+        member: int | None = None,
     ) -> None:
+        self._choose(member)
         options = native.SnapshotOptions(series.encode())
         if box is not None:
             ends = self._triple(box.lower), self._triple(box.upper, 1)
@@ -105,6 +118,11 @@ class Loop:
     def allow_export(self) -> None:
         native.allow_export(self._address)
         native.check()
+
+    def _choose(self, member: int | None) -> None:
+        if member is not None and not 0 <= member < 2**63:
+            raise IndexError(f"members count from 0, and there is no member {member}")
+        native.choose_member(self._address, native.ALL_MEMBERS if member is None else member)
 
     def _triple(self, values: Sequence[int], rest: int = 0) -> tuple[int, ...]:
         return native.triple(values, self._dimensions, rest)

@@ -12,6 +12,7 @@ from bellows import launch
 
 TYPES = {np.dtype(name): code for code, name in enumerate(["f8", "f4", "i8", "i4", "u1"])}
 READS, UPDATES, WRITES, OVERWRITES = range(1, 5)
+ALL_MEMBERS = -1
 
 FileName = str | os.PathLike[str]
 Triple = c_int64 * 3
@@ -45,6 +46,7 @@ class Tile(Structure):
         ("globals", c_void_p),
         ("runtime", c_void_p),
         ("whole", Box),
+        ("member", c_int64),
     ]
 
 
@@ -92,6 +94,12 @@ def _bind(name: str, result: Any, *arguments: Any, library: ctypes.CDLL = _LOCKE
 P = c_void_p
 raise_fence = _bind("raise_fence", None)
 create = _bind("create", P, c_int, P, P)
+members = _bind("members", None, P, c_int64)
+coordinates = _bind("coordinates", None, P, P, P, c_char_p)
+set_units = _bind("set_units", None, P, Handle, c_char_p)
+name_component = _bind("name_component", None, P, Handle, c_char_p)
+per_member = _bind("per_member", None, P, Handle)
+sum_over_members = _bind("sum_over_members", Handle, P, Handle)
 add_globals = _bind("add_globals", P, P, ctypes.c_size_t)
 add_field = _bind("add_field", Handle, P, c_char_p, c_int, P)
 add_frames = _bind("add_frames", Handle, P, c_char_p, c_int, c_int64, P)
@@ -104,11 +112,12 @@ extend = _bind("extend", None, P, Handle, c_int)
 edge = _bind("edge", None, P, Handle, c_int, EdgeFunction, P)
 limit_tiles = _bind("limit_tiles", None, P, P, P, P)
 add_start = _bind("add_start", None, P, Kernel, P)
-load = _bind("load_as", None, P, Handle, c_char_p, c_char_p, c_char_p, P)
+load = _bind("load_member", None, P, Handle, c_char_p, c_char_p, c_char_p, P, P)
 add_phase = _bind("add_phase", Handle, P, c_char_p, Kernel, P)
 uses = _bind("uses", None, P, Handle, c_int, Handle)
 reads = _bind("reads", None, P, Handle, Handle, Halo)
 swaps = _bind("swaps", None, P, Handle, Handle, Handle)
+discards = _bind("discards", None, P, Handle, Handle)
 reduces = _bind("reduces", None, P, Handle, Handle)
 any_box = _bind("any_box", None, P, Handle)
 appends = _bind("appends", None, P, Handle, Handle)
@@ -142,6 +151,8 @@ result = _bind("result", c_double, P, Handle, c_int64, library=_UNLOCKED)
 result_integer = _bind("result_integer", c_int64, P, Handle, c_int64, library=_UNLOCKED)
 snapshot = _bind("snapshot", None, P, c_int, P, P, library=_UNLOCKED)
 emit = _bind("emit", None, P, c_char_p, library=_UNLOCKED)
+record = _bind("record", None, P, c_char_p, c_double, library=_UNLOCKED)
+choose_member = _bind("choose_member", None, P, c_int64)
 append_file = _bind("append_file", c_char_p, P, c_char_p, library=_UNLOCKED)
 replace_file = _bind("replace_file", c_char_p, P, c_char_p, library=_UNLOCKED)
 allow_export = _bind("allow_export", None, P, library=_UNLOCKED)
@@ -170,7 +181,13 @@ def draft(ask: Any, address: int, name: FileName) -> str:
     return os.fsdecode(path)
 
 
-def triple(values: Sequence[int], dimensions: int, rest: int = 0) -> tuple[int, ...]:
+def label(text: str) -> bytes:
+    if "\0" in text:
+        raise ValueError(f"the name {text!r} has a null character")
+    return text.encode()
+
+
+def triple(values: Sequence[Any], dimensions: int, rest: int = 0) -> tuple[Any, ...]:
     """From NumPy's order of axes to x, y, z."""
     if len(values) != dimensions:
         raise ValueError(f"{values} needs one value for each of the grid's {dimensions} axes")

@@ -80,6 +80,23 @@ class Program:
             room = native.add_globals(self._program, first.nbytes)
             array_at(room, (), first.dtype, True)[...] = first
 
+    def members(self, count: int) -> None:
+        """So many copies of the grid, with no halo between them. Call it before load()."""
+        native.members(self._program, int(np.int64(operator.index(count))))
+
+    def coordinates(
+        self,
+        spacing: Sequence[float] | None = None,
+        origin: Sequence[float] | None = None,
+        units: str = "",
+    ) -> None:
+        """For exports and snapshots: cell i lies at origin + i * spacing."""
+        steps, first = (
+            None if one is None else (ctypes.c_double * 3)(*native.triple(one, self._dimensions))
+            for one in (spacing, origin)
+        )
+        native.coordinates(self._program, steps, first, native.label(units))
+
     def field(
         self,
         name: str,
@@ -89,6 +106,8 @@ class Program:
         width: int | None = None,
         staggered: Sequence[bool] | None = None,
         margin: int | Halo | None = None,
+        units: str = "",
+        components: Sequence[str] = (),
     ) -> Field:
         """With a `width`, its arrays have one more axis, which comes last. A `margin` fixes the
         ghost cells around its whole array: see Tile.read_whole()."""
@@ -101,6 +120,7 @@ class Program:
         else:
             options.integer_outside = outside
         id = native.add_field(self._program, name.encode(), _type_code(kind), ctypes.byref(options))
+        self._label(id, units, components)
         return Field(id, name, kind, width, margin is not None)
 
     def frames(
@@ -111,11 +131,14 @@ class Program:
         *,
         width: int | None = None,
         staggered: Sequence[bool] | None = None,
+        units: str = "",
+        components: Sequence[str] = (),
     ) -> Field:
         """A kernel reads or writes the one that the loop has named for its superstep."""
         kind = np.dtype(dtype)
         options = ctypes.byref(self._options(width, staggered))
         id = native.add_frames(self._program, name.encode(), _type_code(kind), count, options)
+        self._label(id, units, components)
         return Field(id, name, kind, width, False)
 
     def tile_list(self, name: str, dtype: DTypeLike = np.float64) -> TileList:
@@ -142,6 +165,16 @@ class Program:
 
     def max(self, name: str = "", dtype: DTypeLike = float, size: int | None = None) -> Reduction:
         return self._reduction(2, name, dtype, size)
+
+    def per_member(self, reduction: Reduction) -> Reduction:
+        """Keeps each member's own result of it too."""
+        native.per_member(self._program, _all_of([reduction], Reduction)[0].id)
+        return reduction
+
+    def sum_over_members(self, field: Field) -> Phase:
+        """A phase that leaves the sum of all members' values of the field in each of them."""
+        id = native.sum_over_members(self._program, _all_of([field], Field)[0].id)
+        return Phase(id, f"(sum {field.name} over members)")
 
     def mirror(self, field: Field, edges: Edge = Edge.ALL, signs: int | Sequence[int] = ()) -> None:
         values = np.array(signs, np.intc, ndmin=1)
@@ -182,11 +215,13 @@ class Program:
         *,
         units: str = "",
         missing: float | None = None,
+        member: int | None = None,
     ) -> None:
         """Fills a field from HDF5 or NetCDF."""
         fill = None if missing is None else ctypes.byref(ctypes.c_double(missing))
         names = os.fsencode(path), dataset.encode(), units.encode()
-        native.load(self._program, field.id, *names, fill)
+        chosen = None if member is None else ctypes.byref(ctypes.c_int64(member))
+        native.load(self._program, field.id, *names, fill, chosen)
 
     def start(self, kernel: Kernel) -> Kernel:
         """Decorates a kernel that sets up a tile."""
@@ -204,6 +239,7 @@ class Program:
         stores: Some = (),
         loads: Some = (),
         swaps: Iterable[tuple[Field, Field]] = (),
+        discards: Field | Iterable[Field] = (),
         reduces: Reduction | Iterable[Reduction] = (),
         appends: TileList | Iterable[TileList] = (),
         any_box: bool = False,
@@ -233,6 +269,8 @@ class Program:
                     native.uses(program, id, access, field.id)
             for first, second in _all_of(swaps, tuple):
                 native.swaps(program, id, first.id, second.id)
+            for field in _all_of(discards, Field):
+                native.discards(program, id, field.id)
             for reduction in _all_of(reduces, Reduction):
                 native.reduces(program, id, reduction.id)
             for items in _all_of(appends, TileList):
@@ -308,6 +346,11 @@ class Program:
         if width is not None and width < 1:
             raise ValueError(f"a width is at least 1, and not {width}")
         return native.FieldOptions(staggered=self._triple(staggered), width=width or 0)
+
+    def _label(self, id: int, units: str, components: Sequence[str]) -> None:
+        native.set_units(self._program, id, native.label(units))
+        for component in components:
+            native.name_component(self._program, id, native.label(component))
 
     def _halo(self, given: int | Halo) -> native.Halo:
         halo = given if isinstance(given, Halo) else Halo(operator.index(given))

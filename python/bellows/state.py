@@ -15,6 +15,7 @@ import gc
 import io
 import itertools
 import logging
+import mmap
 import operator
 import os
 import pathlib
@@ -32,7 +33,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from bellows import native, read_only
+from bellows import native, read_only, tables
 
 _ATOMS = frozenset({int, float, complex, bool, str, bytes, type(None)})
 _CONSTANT = (
@@ -131,7 +132,7 @@ class Watch:
         self._gauges: list[tuple[str, Callable[[], Any], Any]] = []
         # A kernel that draws is found by spot checks, at less cost.
         self._of_loop = [
-            self._gauge(name, functools.partial(pickle.dumps, vars(module)[member]))
+            self._gauge(name, _pickler_of(vars(module)[member]))
             for name, module, member in (
                 ("random", random, "_inst"),
                 ("numpy.random", np.random.mtrand, "_rand"),
@@ -251,7 +252,8 @@ class Watch:
             if value.flags.writeable:
                 value.flags.writeable = False
                 self._arrays.append((name, value))
-            yield name, value.base
+            if not isinstance(value.base, mmap.mmap):  # Only the array leads there.
+                yield name, value.base
             if isinstance(value, np.ma.MaskedArray):
                 self._gauges.append(self._gauge(name, lambda: id(vars(value).get("_mask"))))
                 yield name, vars(value).get("_mask")
@@ -265,6 +267,9 @@ class Watch:
             yield from ((name, part) for part in gc.get_referents(value))
         elif isinstance(value, functools.cached_property):
             yield name, value.func
+        elif tables.is_one(value):
+            yield from ((name, part) for part in tables.settle(value))
+            self._gauges.append(self._gauge(name, functools.partial(tables.shape_of, value)))
         elif is_compiled(value):
             self.compiled.append(value)
         else:
@@ -291,15 +296,46 @@ def _checksum(cells: NDArray[Any]) -> int:
     return zlib.crc32(cells.tobytes())
 
 
+def _pickler_of(generator: Any) -> Callable[[], bytes]:
+    """To pickle a Mersenne twister takes longer than a short superstep. All its state lies in the
+    objects themselves, so it is pickled again only if their bytes have changed."""
+    twister = getattr(generator, "_bit_generator", None)
+    if type(generator) is np.random.RandomState and type(twister) is np.random.MT19937:
+        objects = [generator, twister]
+    elif type(generator) is random.Random:
+        objects = [generator]
+    else:
+        return functools.partial(pickle.dumps, generator)
+    head = object.__basicsize__
+    views = [
+        (ctypes.c_char * (type(one).__basicsize__ - head)).from_address(id(one) + head)
+        for one in objects
+    ]
+    last: tuple[Any, bytes] = None, b""
+
+    def read() -> bytes:
+        nonlocal last
+        now = [*map(bytes, views), getattr(generator, "gauss_next", None)]
+        if now != last[0] or getattr(generator, "_bit_generator", None) is not twister:
+            last = now, pickle.dumps(generator)
+        return last[1]
+
+    return read
+
+
 def _reader_of(value: Any) -> Callable[[], Any] | None:
     """For an object whose state is no other object."""
     if isinstance(value, _GENERATORS) and not isinstance(value, random.SystemRandom):
-        return functools.partial(pickle.dumps, value)
+        return _pickler_of(value)
     if isinstance(value, _BYTES):
         return value.tobytes if isinstance(value, np.void) else functools.partial(bytes, value)
     if isinstance(value, memoryview):
         with contextlib.suppress(ValueError):  # It has been released.
             return None if value.readonly else value.tobytes
+    if isinstance(value, mmap.mmap) and not value.closed:
+        with memoryview(value) as view:
+            is_fixed = view.readonly
+        return lambda: (value.tell(), is_fixed or zlib.crc32(value))
     if isinstance(value, queue.SimpleQueue):
         return value.qsize
     if isinstance(value, threading.local):

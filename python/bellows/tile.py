@@ -50,6 +50,11 @@ class Tile:
         return box_of(self._tile.whole, self._dimensions)
 
     @property
+    def member(self) -> int:
+        """Which copy of the grid the tile belongs to, from 0."""
+        return int(self._tile.member)
+
+    @property
     def step(self) -> int:
         return int(self._tile.step)
 

@@ -24,7 +24,9 @@ module bellows
 
   type :: bellows_program
     type(c_ptr), private :: handle = c_null_ptr
+    integer, private :: dimensions = 0
   contains
+    procedure :: members, coordinates, per_member, sum_over_members
     procedure :: globals, field, list, mirror, extend, edge, tiles, start, load
     procedure, nopass :: final_globals => bellows_final_globals  ! After run, for c_f_pointer.
     procedure :: sum => add_sum
@@ -68,6 +70,7 @@ contains
     integer, intent(in) :: extent(:)
     logical, intent(in), optional :: periodic(:)
     program%handle = bellows_create(size(extent), int(extent, c_int64_t), three_flags(periodic))
+    program%dimensions = size(extent)
   end function
 
   ! `depth` serves each side that `below` and `above` do not name. It is 1 if none is given.
@@ -78,6 +81,49 @@ contains
     halo%sides%above = int(three(above, or_else(depth, 1)))
     halo%sides%corners = .false.
     if (present(corners)) halo%sides%corners = corners
+  end function
+
+  subroutine members(program, count)
+    class(bellows_program), intent(in) :: program
+    integer, intent(in) :: count
+    call bellows_members(program%handle, int(count, c_int64_t))
+  end subroutine
+
+  ! `origin` is where the first cell lies.
+  subroutine coordinates(program, spacing, origin, units)
+    class(bellows_program), intent(in) :: program
+    real(c_double), intent(in), optional :: spacing(:), origin(:)
+    character(*), intent(in), optional :: units
+    character(:), allocatable :: text
+    text = ''
+    if (present(units)) text = units
+    call bellows_coordinates(program%handle, along_all(spacing, 1d0), along_all(origin, 0d0), &
+                             c_text(text))
+  contains
+    function along_all(values, rest)
+      real(c_double), intent(in), optional :: values(:)
+      real(c_double), intent(in) :: rest
+      real(c_double) :: along_all(3)
+      along_all = rest
+      if (.not. present(values)) return
+      if (size(values) /= program%dimensions .or. size(values) > 3) then
+        write (0, '(a)') 'bellows: a spacing or an origin needs one value for each dimension'
+        call c_exit(1)
+      end if
+      along_all(:size(values)) = values
+    end function
+  end subroutine
+
+  subroutine per_member(program, reduction)
+    class(bellows_program), intent(in) :: program
+    type(bellows_reduction), intent(in) :: reduction
+    call bellows_per_member(program%handle, reduction)
+  end subroutine
+
+  type(bellows_phase) function sum_over_members(program, field)
+    class(bellows_program), intent(in) :: program
+    type(bellows_field), intent(in) :: field
+    sum_over_members = bellows_sum_over_members(program%handle, field)
   end function
 
   ! The first value of the globals, for c_f_pointer. It is all zeros. `mold` is of their type.
@@ -130,16 +176,18 @@ contains
 
   ! The field has the type and kind of `outside`. With `frames`, it is a set of so many frames.
   type(bellows_field) function field(program, name, outside, margin, staggered, width, width_last, &
-                                     frames, coarsen)
+                                     frames, coarsen, units, components)
     class(bellows_program), intent(in) :: program
     character(*), intent(in) :: name
     class(*), intent(in) :: outside
     type(bellows_halo), intent(in), optional :: margin
     logical, intent(in), optional :: staggered(:), width_last
     integer, intent(in), optional :: width, frames, coarsen(:)
+    character(*), intent(in), optional :: units, components(:)
     type(c_field_options) :: options
     type(c_halo), target :: sides
     integer(c_int) :: code
+    integer :: n
     call classify(outside, code, options)
     ! Fortran counts on an array's bounds, so they never depend on what the phases read.
     sides = c_halo(0, 0, .false.)
@@ -155,6 +203,11 @@ contains
     else
       field = bellows_add_field(program%handle, c_text(name), code, options)
     end if
+    if (present(units)) call bellows_set_units(program%handle, field, c_text(units))
+    if (.not. present(components)) return
+    do n = 1, size(components)
+      call bellows_name_component(program%handle, field, c_text(components(n)))
+    end do
   end function
 
   ! Its items have the type of `mold`, which may be a derived one.
@@ -259,26 +312,30 @@ contains
     call bellows_add_start(program%handle, c_funloc(call_kernel), c_loc(latest))
   end subroutine
 
-  subroutine load(program, field, file, dataset, units, missing)
+  subroutine load(program, field, file, dataset, units, missing, member)
     class(bellows_program), intent(in) :: program
     type(bellows_field), intent(in) :: field
     character(*), intent(in) :: file, dataset
     character(*), intent(in), optional :: units
     real(c_double), intent(in), optional :: missing
+    integer, intent(in), optional :: member
+    integer(c_int64_t), allocatable :: from_zero  ! It counts as absent unless it is allocated.
     character(:), allocatable :: wanted
     wanted = ''
     if (present(units)) wanted = units
-    call bellows_load_as(program%handle, field, c_text(file), c_text(dataset), c_text(wanted), missing)
+    if (present(member)) from_zero = member - 1
+    call bellows_load_member(program%handle, field, c_text(file), c_text(dataset), c_text(wanted), &
+                             missing, from_zero)
   end subroutine
 
   ! `halo` is that of all the fields in `reads`. The method `reads` adds others.
   type(bellows_phase) function phase(program, name, kernel, reads, halo, updates, writes, &
-                                     overwrites, reduces, any_box, appends, loads, stores)
+                                     overwrites, reduces, any_box, appends, loads, stores, discards)
     class(bellows_program), intent(in) :: program
     character(*), intent(in) :: name
     procedure(kernel_type) :: kernel
     type(bellows_field), intent(in), optional :: reads(:), updates(:), writes(:), overwrites(:)
-    type(bellows_field), intent(in), optional :: loads(:), stores(:)
+    type(bellows_field), intent(in), optional :: loads(:), stores(:), discards(:)
     type(bellows_halo), intent(in), optional :: halo
     type(bellows_reduction), intent(in), optional :: reduces(:)
     logical, intent(in), optional :: any_box
@@ -301,6 +358,11 @@ contains
     end if
     if (present(loads)) call uses(program, phase, access_reads, loads)
     if (present(stores)) call uses(program, phase, access_writes, stores)
+    if (present(discards)) then
+      do n = 1, size(discards)
+        call bellows_discards(program%handle, phase, discards(n))
+      end do
+    end if
     if (.not. present(reduces)) return
     do n = 1, size(reduces)
       call bellows_reduces(program%handle, phase, reduces(n))
@@ -369,10 +431,13 @@ contains
   ! Runs `body` for as long as it gives .true. A failure ends the process. In a job it returns only
   ! once, in a new process that is started when the job has finished.
   subroutine run(program, body)
+    use, intrinsic :: iso_fortran_env, only: output_unit
     class(bellows_program), intent(in) :: program
     procedure(body_type) :: body
     integer :: state(seed_words)
     integer(c_int) :: status
+    ! What the program has printed comes before the run's lines. It may have closed the unit.
+    flush (output_unit, iostat=status)
     ! The first look may ask the system for a seed, which a confined copy of the process cannot.
     call look_at_generator(state)
     call add_callback()

@@ -44,6 +44,7 @@ module bellows_c
     integer(c_int64_t) :: step
     type(c_ptr) :: globals, runtime
     type(c_box) :: whole
+    integer(c_int64_t) :: member
   end type
   type, bind(c) :: c_view
     type(c_ptr) :: data, array
@@ -66,6 +67,39 @@ module bellows_c
       integer(c_int), value :: dimensions
       integer(c_int64_t), intent(in) :: extent(*)
       logical(c_bool), intent(in) :: periodic(*)
+    end function
+    subroutine bellows_members(program, count) bind(c)
+      import
+      type(c_ptr), value :: program
+      integer(c_int64_t), value :: count
+    end subroutine
+    subroutine bellows_coordinates(program, spacing, origin, units) bind(c)
+      import
+      type(c_ptr), value :: program
+      real(c_double), intent(in) :: spacing(*), origin(*)
+      character(kind=c_char), intent(in) :: units(*)
+    end subroutine
+    subroutine bellows_set_units(program, field, units) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_field), value :: field
+      character(kind=c_char), intent(in) :: units(*)
+    end subroutine
+    subroutine bellows_name_component(program, field, name) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_field), value :: field
+      character(kind=c_char), intent(in) :: name(*)
+    end subroutine
+    subroutine bellows_per_member(program, reduction) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_reduction), value :: reduction
+    end subroutine
+    type(bellows_phase) function bellows_sum_over_members(program, field) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_field), value :: field
     end function
     type(c_ptr) function bellows_add_globals(program, bytes) bind(c)
       import
@@ -134,12 +168,13 @@ module bellows_c
       type(c_ptr), value :: program, data
       type(c_funptr), value :: kernel
     end subroutine
-    subroutine bellows_load_as(program, field, file, dataset, units, missing) bind(c)
+    subroutine bellows_load_member(program, field, file, dataset, units, missing, member) bind(c)
       import
       type(c_ptr), value :: program
       type(bellows_field), value :: field
       character(kind=c_char), intent(in) :: file(*), dataset(*), units(*)
       real(c_double), intent(in), optional :: missing
+      integer(c_int64_t), intent(in), optional :: member
     end subroutine
     type(bellows_phase) function bellows_add_phase(program, name, kernel, data) bind(c)
       import
@@ -166,6 +201,12 @@ module bellows_c
       type(c_ptr), value :: program
       type(bellows_phase), value :: phase
       type(bellows_field), value :: first, second
+    end subroutine
+    subroutine bellows_discards(program, phase, field) bind(c)
+      import
+      type(c_ptr), value :: program
+      type(bellows_phase), value :: phase
+      type(bellows_field), value :: field
     end subroutine
     subroutine bellows_reduces(program, phase, reduction) bind(c)
       import
@@ -303,6 +344,17 @@ module bellows_c
       type(c_ptr), value :: loop
       type(bellows_phase), value :: phase
       integer(c_int64_t), value :: frame
+    end subroutine
+    subroutine bellows_choose_member(loop, member) bind(c)
+      import
+      type(c_ptr), value :: loop
+      integer(c_int64_t), value :: member
+    end subroutine
+    subroutine bellows_record(loop, name, number) bind(c)
+      import
+      type(c_ptr), value :: loop
+      character(kind=c_char), intent(in) :: name(*)
+      real(c_double), value :: number
     end subroutine
     real(c_double) function bellows_result(loop, reduction, element) bind(c)
       import

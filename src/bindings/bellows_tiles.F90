@@ -11,6 +11,7 @@ module bellows_tiles
     integer :: whole_lo(3), whole_hi(3)
     ! The last point to compute along a dimension in which a field is staggered.
     integer :: staggered_hi(3)
+    integer :: member  ! Which copy of the grid it belongs to, from 1.
     integer(c_int64_t) :: step
     type(c_ptr) :: globals
     type(c_ptr), private :: handle
@@ -64,6 +65,7 @@ contains
     tile%whole_lo = int(lent%whole%lower) + 1
     tile%whole_hi = int(lent%whole%upper)
     tile%staggered_hi = tile%hi + merge(1, 0, tile%hi == tile%whole_hi)
+    tile%member = int(lent%member) + 1
     tile%step = lent%step
     tile%globals = lent%globals
     tile%handle = handle

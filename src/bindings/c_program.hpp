@@ -129,6 +129,7 @@ struct bellows_loop {
   bellows::bindings::ForeignCall foreign;
   bellows::bindings::KeptValue kept;
   bellows::grid::AlignedBytes gathered{};
+  bellows::grid::WhichMember member{};
 
   void hand_in_globals() { context.globals = globals.bytes(padding_of_globals); }
 };

@@ -89,6 +89,13 @@ grid::PhaseSpec* find(bellows_program* program, bellows_phase phase) {
              : nullptr;
 }
 
+grid::FieldSpec* find(bellows_program* program, bellows_field field) {
+  std::vector<grid::FieldSpec>& fields = program->definition.fields;
+  return require(program, field.id < fields.size(), "a field is labelled before it is declared")
+             ? &fields[field.id]
+             : nullptr;
+}
+
 void add_handover(bellows_program* program, bellows_phase phase, bellows_field field,
                   bool is_of_items, const bellows_halo& reach) {
   grid::PhaseSpec* const spec = find(program, phase);
@@ -119,6 +126,18 @@ bellows_program* bellows_create(int dimensions, const int64_t* extent, const boo
   return program;
 }
 
+void bellows_members(bellows_program* program, int64_t count) {
+  program->definition.set_members(count);
+}
+
+void bellows_coordinates(bellows_program* program, const double* spacing, const double* origin,
+                         const char* units) {
+  Coordinates coordinates{.units = units != nullptr ? units : ""};
+  if (spacing != nullptr) std::copy_n(spacing, 3, coordinates.spacing.begin());
+  if (origin != nullptr) std::copy_n(origin, 3, coordinates.origin.begin());
+  program->definition.coordinates = std::move(coordinates);
+}
+
 void* bellows_add_globals(bellows_program* program, size_t bytes) {
   program->globals.assign(std::string(bytes, '\0'));
   program->padding_of_globals = {};
@@ -144,6 +163,14 @@ bellows_field bellows_add_frames(bellows_program* program, const char* name, bel
   const bellows_field frames = bellows_add_field(program, name, type, options);
   program->definition.fields[frames.id].frames = count;
   return frames;
+}
+
+void bellows_set_units(bellows_program* program, bellows_field field, const char* units) {
+  if (auto* spec = find(program, field)) spec->units = units != nullptr ? units : "";
+}
+
+void bellows_name_component(bellows_program* program, bellows_field field, const char* name) {
+  if (auto* spec = find(program, field)) spec->components.emplace_back(name != nullptr ? name : "");
 }
 
 bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
@@ -207,6 +234,16 @@ bellows_reduction bellows_add_named_reduction(bellows_program* program, const ch
                                      static_cast<std::size_t>(size), name == nullptr ? "" : name})};
 }
 
+void bellows_per_member(bellows_program* program, bellows_reduction reduction) {
+  if (require(program, reduction.id < program->definition.reductions.size(),
+              "a reduction is used before it is declared"))
+    program->definition.reduce_per_member(reduction.id);
+}
+
+bellows_phase bellows_sum_over_members(bellows_program* program, bellows_field field) {
+  return {program->definition.add_sum_over_members(field.id).id};
+}
+
 void bellows_mirror(bellows_program* program, bellows_field field, int edges, int sign_count,
                     const int* signs) {
   grid::EdgeSpec rule{.kind = grid::EdgeSpec::Kind::kMirror};
@@ -245,6 +282,12 @@ void bellows_load(bellows_program* program, bellows_field field, const char* hdf
 
 void bellows_load_as(bellows_program* program, bellows_field field, const char* hdf5_file,
                      const char* dataset, const char* units, const double* missing) {
+  bellows_load_member(program, field, hdf5_file, dataset, units, missing, nullptr);
+}
+
+void bellows_load_member(bellows_program* program, bellows_field field, const char* hdf5_file,
+                         const char* dataset, const char* units, const double* missing,
+                         const int64_t* member) {
   const std::vector<grid::FieldSpec>& fields = program->definition.fields;
   const bool is_plain = field.id < fields.size() && !fields[field.id].per_tile &&
                         !fields[field.id].frames && fields[field.id].width == 1;
@@ -254,7 +297,8 @@ void bellows_load_as(bellows_program* program, bellows_field field, const char* 
     return;
   hdf5::load(program->definition, field.id,
              {hdf5_file, dataset, units != nullptr ? units : "",
-              missing != nullptr ? std::optional(*missing) : std::nullopt});
+              missing != nullptr ? std::optional(*missing) : std::nullopt,
+              member != nullptr ? std::optional(*member) : std::nullopt});
 }
 
 bellows_phase bellows_add_phase(bellows_program* program, const char* name, bellows_kernel* kernel,
@@ -285,6 +329,11 @@ void bellows_swaps(bellows_program* program, bellows_phase phase, bellows_field 
   for (const bellows_field field : {first, second})
     bellows_uses(program, phase, BELLOWS_READS, field);
   if (auto* spec = find(program, phase)) spec->swaps.emplace_back(first.id, second.id);
+}
+
+void bellows_discards(bellows_program* program, bellows_phase phase, bellows_field field) {
+  bellows_uses(program, phase, BELLOWS_READS, field);
+  if (auto* spec = find(program, phase)) spec->discards.push_back(field.id);
 }
 
 void bellows_reduces(bellows_program* program, bellows_phase phase, bellows_reduction reduction) {

@@ -6,6 +6,8 @@
 
 #include "base/check.hpp"
 #include "bellows/bellows.h"
+#include "bellows/unchecked.h"
+#include "node/entry.hpp"
 #include "node/state/freeze.hpp"
 
 namespace bellows::bindings {
@@ -44,6 +46,10 @@ void bellows_fail(const char* message) {
 void bellows_note_state(const char* variable) {
   if (ForeignCall* const call = ForeignCall::current())
     call->serve([&] { bellows::node::refuse_change(variable); });
+}
+
+void bellows_unchecked_environment(const char* name) {
+  bellows::node::unchecked_environment().insert(name);
 }
 
 bool bellows_must_return() {

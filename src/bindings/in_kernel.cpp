@@ -21,8 +21,9 @@ KernelCall::KernelCall(const bellows_program& program, grid::KernelContext& lent
     : definition(program.definition),
       context(lent),
       globals(lent.globals),
-      tile{to_c(lent.box), static_cast<std::int64_t>(lent.step), globals.data(), this,
-           to_c(lent.whole)},
+      tile{to_c(lent.box),   static_cast<std::int64_t>(lent.step),
+           globals.data(),   this,
+           to_c(lent.whole), lent.member},
       foreign(program.returns_on_failure) {}
 
 void check_reduction(const grid::Definition& definition, bellows_reduction reduction,

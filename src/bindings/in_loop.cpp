@@ -32,7 +32,7 @@ template <class T>
 T result(bellows_loop* loop, bellows_reduction reduction, Index element) {
   return loop->foreign.serve([&] {
     check_reduction(loop->definition, reduction, element, std::is_integral_v<T>);
-    return element_of<T>(loop->context.result(reduction.id), element);
+    return element_of<T>(loop->context.result(reduction.id, loop->member), element);
   });
 }
 
@@ -40,7 +40,7 @@ template <class Result>
 Result cell_as(bellows_loop* loop, bellows_field field, const Triple& index, Index m) {
   return loop->foreign.serve([&] {
     const std::byte* cell = nullptr;
-    in_superstep(loop, [&] { cell = loop->context.cell(field.id, index, m); });
+    in_superstep(loop, [&] { cell = loop->context.cell(field.id, index, m, loop->member); });
     const grid::FieldSpec& spec = loop->definition.fields[field.id];
     return with_type(spec.type,
                      [&]<class T>(T) { return static_cast<Result>(element_of<T>(cell, 0)); });
@@ -60,6 +60,10 @@ void bellows_run_phase(bellows_loop* loop, bellows_phase phase) {
 void bellows_run_phase_on_frame(bellows_loop* loop, bellows_phase phase, int64_t frame) {
   loop->foreign.serve(
       [&] { in_superstep(loop, [&] { loop->context.run(Phase{phase.id}, frame); }); });
+}
+
+void bellows_choose_member(bellows_loop* loop, int64_t member) {
+  loop->member = member == BELLOWS_ALL_MEMBERS ? std::nullopt : grid::WhichMember(member);
 }
 
 double bellows_result(bellows_loop* loop, bellows_reduction reduction, int64_t element) {
@@ -86,7 +90,7 @@ void* bellows_gather(bellows_loop* loop, bellows_field field, int64_t* count) {
   return loop->foreign.serve([&] {
     not_null(count, "the count of a gather");
     std::span<const std::byte> bytes;
-    in_superstep(loop, [&] { bytes = loop->context.gather(field.id); });
+    in_superstep(loop, [&] { bytes = loop->context.gather(field.id, loop->member); });
     const grid::FieldSpec& spec = loop->definition.fields[field.id];
     *count = std::ssize(bytes) /
              static_cast<int64_t>(spec.per_tile ? spec.element_bytes : spec.value_bytes());
@@ -104,7 +108,7 @@ void bellows_scatter(bellows_loop* loop, bellows_field field, bellows_type type,
     if (count > 0) not_null(values, "the values to scatter");
     const std::span bytes(static_cast<const std::byte*>(values),
                           count * fields[field.id].value_bytes());
-    in_superstep(loop, [&] { loop->context.scatter(field.id, bytes); });
+    in_superstep(loop, [&] { loop->context.scatter(field.id, bytes, loop->member); });
   });
 }
 
@@ -124,7 +128,7 @@ void bellows_snapshot(bellows_loop* loop, int count, const bellows_field* fields
     std::transform(fields, fields + ids.size(), ids.begin(),
                    [](bellows_field field) { return field.id; });
     loop->hand_in_globals();
-    loop->context.snapshot(snapshot, ids);
+    loop->context.snapshot(snapshot, ids, loop->member);
   });
 }
 
@@ -142,6 +146,10 @@ int64_t bellows_iteration(const bellows_loop* loop) {
 
 void bellows_emit(bellows_loop* loop, const char* line) {
   loop->foreign.serve([&] { loop->context.emit(not_null(line, "a line to emit")); });
+}
+
+void bellows_record(bellows_loop* loop, const char* name, double value) {
+  loop->foreign.serve([&] { loop->context.record(not_null(name, "the name of a series"), value); });
 }
 
 const char* bellows_append_file(bellows_loop* loop, const char* name) {

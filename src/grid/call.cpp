@@ -26,6 +26,7 @@ struct alignas(64) Slot {
   std::atomic<const char*> function{""};
   std::atomic<const char*> name{nullptr};
   std::atomic<TileId> tile{kNoTile};
+  std::atomic<std::optional<std::uint32_t>> member{};
   std::atomic<Step> step{0};
   std::atomic<bool> is_swept{false};
   std::atomic<bool> is_taken{true};
@@ -35,7 +36,8 @@ struct alignas(64) Slot {
   void count() { serial.store(serial + 1, std::memory_order_release); }
   Call call() const {
     const TileId id = tile;
-    return {function, name, id == kNoTile ? std::nullopt : std::optional(id), step, is_swept};
+    return {function, name,     id == kNoTile ? std::nullopt : std::optional(id),
+            step,     is_swept, member};
   }
 };
 
@@ -78,6 +80,7 @@ std::string describe(const Call& call, const char* verb) {
                          ? fmt::format("{} '{}' {}", call.function, call.name, verb)
                          : fmt::format("{} {}", call.function, verb);
   if (call.tile) text += fmt::format(" on tile {}", *call.tile);
+  if (call.member) text += fmt::format(" of member {}", *call.member);
   if (call.step > 0) text += fmt::format(" {} superstep {}", call.tile ? "in" : "after", call.step);
   return text;
 }
@@ -89,6 +92,7 @@ InCall::InCall(const Call& call) {
   own_slot->function.store(call.function, std::memory_order_relaxed);
   own_slot->name.store(call.name, std::memory_order_relaxed);
   own_slot->tile.store(call.tile.value_or(kNoTile), std::memory_order_relaxed);
+  own_slot->member.store(call.member, std::memory_order_relaxed);
   own_slot->step.store(call.step, std::memory_order_relaxed);
   own_slot->is_swept.store(call.is_swept, std::memory_order_relaxed);
   own_slot->count();

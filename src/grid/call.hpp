@@ -18,6 +18,7 @@ struct Call {
   std::optional<TileId> tile;
   Step step = 0;          ///< The superstep that it belongs to; zero before the first.
   bool is_swept = false;  ///< Other parts of its tile may be at other supersteps.
+  std::optional<std::uint32_t> member{};  ///< Of the tile, if the program has several.
 };
 
 /// As in "phase 'flow' failed on tile 3 in superstep 60", for the verb "failed".

@@ -4,12 +4,27 @@
 
 #include <array>
 
+#include "base/check.hpp"
 #include "base/hash.hpp"
 
 namespace bellows::grid {
 
+Buffer PinnedField::fetch() const {
+  return is_frame ? fetch_frame(*blob) : blob->fetch();
+}
+
+bool PinnedField::is_blank() const {
+  return is_discarded && blob->hash() == blank_blob(blob->size())->hash();
+}
+
+Buffer fetch_frame(const Blob& frame) {
+  Buffer bytes = frame.fetch();
+  if (!frame.is_intact(bytes)) throw Damage("a stored frame is damaged");
+  return bytes;
+}
+
 Bytes Tile::pack(std::uint32_t field) const {
-  return Bytes(pin(field).copy->get().text());
+  return Bytes(pin(field).fetch().text());
 }
 
 std::unique_ptr<Tile> Engine::unpack(TileId tile, Step step, std::span<const PackedField> fields,

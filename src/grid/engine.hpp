@@ -11,7 +11,6 @@
 
 #include "base/blob.hpp"
 #include "base/buffer.hpp"
-#include "base/lazy_buffer.hpp"
 #include "base/types.hpp"
 #include "grid/chapters.hpp"
 #include "grid/reduce/partial.hpp"
@@ -44,15 +43,24 @@ struct PackedField {
 struct FieldBuffer {
   Step version = 0;
   Buffer bytes;
-  SharedBlob blob{};  ///< For a stored frame, in place of `bytes`. The tile shares it.
+  SharedBlob blob{};  ///< In place of `bytes`: a stored frame, which the tile shares, or a blank.
 };
 
 /// One field as it was when it was pinned, whatever the tile has computed since.
 struct PinnedField {
   Step version = 0;
-  std::shared_ptr<const LazyBuffer> copy;  ///< May be asked for on any thread.
-  SharedBlob blob{};                       ///< Of a stored frame, which then needs no copy.
+  SharedBlob blob;        ///< For any thread. Its hash may take as long as its bytes.
+  bool is_frame = false;  ///< Then the blob is the very one that the tile holds.
+  bool is_discarded = false;
+
+  Buffer fetch() const;  ///< A frame is checked.
+  /// Whether it is discarded, and still zeros: C and Fortran can write what they only read. That
+  /// takes a reading.
+  bool is_blank() const;
 };
+
+/// Throws Damage if it no longer has its hash.
+Buffer fetch_frame(const Blob& frame);
 
 /// Finds a place for a frame, which has that hash. It may block, and may throw.
 using Shelver = std::function<SharedBlob(Buffer bytes, std::uint64_t hash)>;
@@ -67,6 +75,20 @@ struct Decision {
   std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
   bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
   bool is_debut = false;                  ///< The job has never run `phase` before.
+
+  /// If not, the coordinator has to act on it, and so there is a barrier.
+  bool is_routine() const { return phase && output.empty() && snapshots.empty(); }
+};
+
+/// A decision of Engine::foresee(), and what it was made from.
+struct Foreseen {
+  Step step = 0;
+  std::uint32_t phase = 0;
+  Bytes globals;
+  Bytes trail;
+  Partial total;
+  Chapters chapters;
+  Decision decision;
 };
 
 /// A tile's cells in memory, with room for halos. One thread at a time may use it.
@@ -98,6 +120,8 @@ class Tile {
   /// Runs superstep step() + 1. Every face of step() must have been absorbed. Throws Error, naming
   /// the tile and the superstep, if the kernel throws.
   virtual Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut = false) = 0;
+  /// Says that hash() will follow the next compute(), which may then do that work in the cache.
+  virtual void expect_hash() {}
   /// Says that this is a copy, made to compute another node's superstep again.
   virtual void mark_as_audit_sample() {}
 
@@ -107,8 +131,8 @@ class Tile {
   /// The one for the neighbour on that side.
   virtual Face face(Side side) const = 0;
 
-  /// A field's own cells, or its list. It takes no time, since the copy is made later: by whoever
-  /// first asks for it, or else by compute(), just before it changes the field.
+  /// A field's own cells, or its list. It takes no time, since the blob borrows the cells until it
+  /// is detached: by its holder, or else by compute(), just before it changes the field.
   virtual PinnedField pin(std::uint32_t field) const = 0;
   Bytes pack(std::uint32_t field) const;
   /// Makes the copies that compute() would have to, so that they can be timed apart from it. False
@@ -153,6 +177,9 @@ class Engine {
   /// What a move or a first save has to carry.
   std::uint64_t whole_bytes(TileId tile) const { return packed_bytes(tile) + frame_bytes(tile); }
 
+  /// Whether a save after that phase needs a new copy of the field.
+  virtual bool fills(std::uint32_t phase, std::uint32_t field) const = 0;
+
   virtual bool is_frame(std::uint32_t field) const = 0;
   /// Of the bytes of all frames, by one superstep.
   virtual double share_stored(std::uint32_t phase) const = 0;
@@ -182,7 +209,7 @@ class Engine {
   /// False for a phase that the runtime has added, which shows nothing of a node's arithmetic.
   virtual bool is_programs_own(std::uint32_t /*phase*/) const { return true; }
 
-  // These three run the program's loop, and throw Error if that does.
+  // These run the program's loop, and throw Error if that does.
 
   /// `start` is what the start kernels gave. The output comes with that of the first superstep.
   virtual Decision first_decision(const Partial& start = {}) const = 0;
@@ -192,6 +219,21 @@ class Engine {
   virtual Decision decide(Step step, std::uint32_t phase, std::string_view globals,
                           std::string_view trail, const Partial& total,
                           const Chapters& chapters = nullptr) const = 0;
+
+  /// Whether any owner may make decisions.
+  virtual bool can_foresee() const { return false; }
+  /// As decide(), but nothing that follows from it may count until it has been through check(). If
+  /// decide() is asked the same next, that need not run the loop.
+  virtual Decision foresee(Step step, std::uint32_t phase, std::string_view globals,
+                           std::string_view trail, const Partial& total,
+                           const Chapters& chapters) const {
+    return decide(step, phase, globals, trail, total, chapters);
+  }
+  /// Another node has decided after superstep `step`, from that total. A body that waits here, and
+  /// has missed no other total, comes as far. If it returns on the way, no other is begun.
+  virtual void follow(Step /*step*/, const Partial& /*total*/) const {}
+  /// They are in order, and took at most `took_s` together.
+  virtual void check(std::span<const Foreseen> /*decisions*/, Seconds /*took_s*/) const {}
 
   /// Makes afresh a decision that another program made, before the job was amended.
   virtual Decision take_over(Step step, std::string_view globals, std::string_view trail,

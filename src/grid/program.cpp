@@ -1,5 +1,6 @@
 #include "grid/program.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.hpp"
@@ -45,6 +46,8 @@ class ProgramEngine final : public Engine {
     }
   }
 
+  ~ProgramEngine() override { delete foreseen_.load(); }
+
   const Tiling& tiling() const override { return blueprint_->tiling; }
   std::uint32_t field_count() const override { return blueprint_->piece_count; }
   Step expected_steps() const override { return definition_.expected_steps; }
@@ -73,6 +76,11 @@ class ProgramEngine final : public Engine {
     for (const FieldSpec& spec : definition_.fields)
       bytes += spec.frames.value_or(0) * bytes_of(spec, tile);
     return bytes;
+  }
+
+  bool fills(std::uint32_t phase, std::uint32_t field) const override {
+    return std::ranges::count(blueprint_->phases.at(phase).changed, field) > 0 &&
+           std::ranges::count(definition_.phases[phase].discards, field) == 0;
   }
 
   bool is_frame(std::uint32_t field) const override { return field >= definition_.fields.size(); }
@@ -112,14 +120,14 @@ class ProgramEngine final : public Engine {
   }
 
   bool has_reductions(std::uint32_t phase) const override {
-    return !definition_.phases.at(phase).reductions.empty() ||
-           phase == RuntimePhases(definition_).gathering();
+    return gives_results(definition_, phase);
   }
 
   const Skewing* skewing() const override { return &skewing_; }
 
   bool is_programs_own(std::uint32_t phase) const override {
-    return phase < RuntimePhases(definition_).cell_reading();
+    return phase < RuntimePhases(definition_).cell_reading() &&
+           definition_.phases[phase].summed == kNoId;
   }
 
   Decision first_decision(const Partial& start) const override {
@@ -141,8 +149,11 @@ class ProgramEngine final : public Engine {
     // closed. So one goes first too.
     const auto earlier = ask_a_copy(CopyMay::kNotFail);
     begin_decision();
-    Decision decision = checked({step, phase, globals, trail, total, chapters},
-                                loop_.decide(step, phase, globals, trail, total, chapters));
+    std::optional<Decision> foreseen = take_foreseen(step, phase, globals, trail, total);
+    Decision decision =
+        checked({step, phase, globals, trail, total, chapters},
+                foreseen ? std::move(*foreseen)
+                         : loop_.decide(step, phase, globals, trail, total, chapters));
     if (!definition_.is_in_check_mode) return decision;
     const Findings ours = findings_of(decision);
     if (earlier == ours && ask_a_copy(CopyMay::kFail).value_or(ours) == ours) return decision;
@@ -155,6 +166,36 @@ class ProgramEngine final : public Engine {
     return decision;
   }
 
+  bool can_foresee() const override { return !definition_.is_in_check_mode; }
+
+  Decision foresee(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
+                   const Partial& total, const Chapters& chapters) const override {
+    Decision decision = loop_.decide(step, phase, globals, trail, total, chapters);
+    std::unique_ptr<Foreseen> last(foreseen_.exchange(nullptr));
+    if (!last) last = std::make_unique<Foreseen>();
+    last->step = step;
+    last->phase = phase;
+    last->globals = globals;
+    last->trail = trail;
+    last->total = total;
+    last->decision = decision;
+    delete foreseen_.exchange(last.release());
+    return decision;
+  }
+
+  void follow(Step step, const Partial& total) const override { loop_.follow(step, total); }
+
+  void check(std::span<const Foreseen> decisions, Seconds took_s) const override {
+    if (!check_.check || decisions.empty()) return;
+    const auto check_one = [&](const Foreseen& one) {
+      begin_decision(std::exchange(took_s, 0));
+      check_.check(input_of(one), one.decision);
+    };
+    check_one(decisions.front());
+    const auto rest = decisions.subspan(1);
+    std::ranges::for_each(rest.subspan(check_.confirm ? check_.confirm(rest) : 0), check_one);
+  }
+
   Decision take_over(Step step, std::string_view globals, std::string_view trail,
                      const Chapters& chapters) const override {
     begin_decision();
@@ -162,8 +203,17 @@ class ProgramEngine final : public Engine {
   }
 
  private:
-  void begin_decision() const {
-    if (check_.begin) check_.begin();
+  void begin_decision(Seconds took_s = 0) const {
+    if (check_.begin) check_.begin(took_s);
+  }
+
+  std::optional<Decision> take_foreseen(Step step, std::uint32_t phase, std::string_view globals,
+                                        std::string_view trail, const Partial& total) const {
+    const std::unique_ptr<Foreseen> last(foreseen_.exchange(nullptr));
+    if (!last || last->step != step || last->phase != phase || last->globals != globals ||
+        last->trail != trail || last->total.encode() != total.encode())
+      return std::nullopt;
+    return std::move(last->decision);
   }
 
   std::uint64_t bytes_of(const FieldSpec& spec, TileId tile) const {
@@ -187,6 +237,8 @@ class ProgramEngine final : public Engine {
   const LoopCheck check_;
   TimeLoop loop_{definition_};
   TimeLoop second_loop_{definition_};
+  /// The last, which `loop_` has gone past. Owned. A caller takes it out to use it.
+  mutable std::atomic<Foreseen*> foreseen_ = nullptr;
   std::uint64_t live_bytes_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "bellows/detail/definition.hpp"
 #include "grid/engine.hpp"
@@ -19,11 +20,18 @@ struct LoopInput {
   Chapters chapters{};
 };
 
+inline LoopInput input_of(const Foreseen& one) {
+  return {one.step, one.phase, one.globals, one.trail, one.total, one.chapters};
+}
+
 struct LoopCheck {
   /// Sees each decision before it counts. If it throws, the loop has failed.
   std::function<void(const LoopInput&, const Decision&)> check;
-  /// Before each decision.
-  std::function<void()> begin;
+  /// Before each decision. For one that has been made already, with the time that it took.
+  std::function<void(Seconds took_s)> begin;
+  /// For decisions that follow the last one checked: how many, from the first on, need no `check`.
+  /// It is quicker, and leaves it to that one to say what is wrong with the next.
+  std::function<std::size_t(std::span<const Foreseen>)> confirm;
 };
 
 /// Binds a program to its job's tiling. Throws Error for a schema that describe() could not have

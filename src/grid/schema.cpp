@@ -6,6 +6,8 @@
 
 #include "base/check.hpp"
 #include "grid/coarse.hpp"
+#include "grid/labels.hpp"
+#include "grid/members.hpp"
 #include "grid/skew/skewing.hpp"
 #include "grid/tile/blueprint.hpp"
 #include "grid/user_code.hpp"
@@ -15,15 +17,19 @@ namespace bellows::grid {
 namespace {
 
 constexpr Index kMaxTiles = Index{1} << 24;
+/// Tiles of a small job.
+constexpr Index kEnoughToGrow = 128;
 
 /// Many tiles spread evenly over many nodes and cross a link quickly; large ones compute faster.
-/// A small grid shares growth between the two, until it has 512 tiles. Then tiles grow to the size
-/// that is fast, and stay there until the job is very large: 4 GiB gives 512 tiles of 8 MiB, and
-/// 6 TB gives 153,000 of 37 MiB.
+/// A small grid has 128, so that it can grow, until at 1 GiB its tiles have the size that is fast.
+/// They stay there until the job is very large: 4 GiB gives 512 tiles of 8 MiB, and 6 TB gives
+/// 153,000 of 37 MiB. A job that stays on one node needs only enough for its threads.
 ///
 /// A job that knows its most nodes gives each enough tiles to even out a load in which some cells
 /// cost dozens of times more than others, unless that makes tiles so small that they are slow. Then
 /// a node gets just a few. With fast tiles to spare, it gets plenty for its threads.
+///
+/// All this is of the whole job. The result is one member's share.
 Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kFastMib = 8;
   constexpr double kSkewedMib = 32;  // Fewer boxes then cross from one tile to the next.
@@ -31,17 +37,19 @@ Index wanted_tiles(const Definition& definition, std::uint32_t max_nodes) {
   constexpr double kFewForANode = 16;
   constexpr double kEnoughForANode = 64;
   constexpr double kPlentyForANode = 256;
-  double mib = bytes_of_a_cell(definition) / (1 << 20);
+  const auto members = static_cast<double>(definition.member_count());
+  double mib = members * bytes_of_a_cell(definition) / (1 << 20);
   for (const Index extent : definition.grid.extent) mib *= static_cast<double>(extent);
-  const double if_small = std::clamp(16 * std::sqrt(mib), 128.0, 512.0);
+  const double if_small =
+      max_nodes == 1 ? std::clamp(mib / 2, kFewForANode, kEnoughForANode) : kEnoughToGrow;
   const double if_large = std::max(64 * std::sqrt(mib), kPlentyForANode * max_nodes);
   const double for_nodes =
       std::clamp(mib / kSlowMib, kFewForANode * max_nodes, kEnoughForANode * max_nodes);
   double wanted = std::max(if_small, std::min(mib / kFastMib, if_large));
   if (is_worth_skewing(definition))
-    wanted = std::min(wanted, std::max(kPlentyForANode, mib / kSkewedMib));
-  wanted = std::max(wanted, for_nodes);
-  return static_cast<Index>(std::min(wanted, kMaxTiles / 2.0));
+    wanted = std::min(wanted, std::max<double>(kEnoughToGrow, mib / kSkewedMib));
+  if (max_nodes > 1) wanted = std::max(wanted, for_nodes);
+  return static_cast<Index>(std::min(wanted, kMaxTiles / 2.0) / members);
 }
 
 /// How many tiles the program allows along each dimension.
@@ -91,25 +99,28 @@ Index row_ratio(std::size_t dimensions, Index row) {
 }
 
 /// Of a row, in all its fields, for a grid of three dimensions that is to be skewed. With longer
-/// rows, few fit in a cache. Shorter ones are mostly ends (journal/skewing.md).
+/// rows, few fit in a cache. Shorter ones are mostly ends, whose ghost cells cross between the
+/// threads' caches (journal/skewing.md, journal/kestrel-speed.md).
 std::optional<Index> longest_skewed_row(const Definition& definition) {
   constexpr Index kBytes = 6 << 10;
+  constexpr Index kCells = 512;
   if (definition.grid.extent.size() < 3 || !is_worth_skewing(definition)) return std::nullopt;
-  return std::max<Index>(1, static_cast<Index>(kBytes / bytes_of_a_cell(definition)));
+  return std::max(kCells, static_cast<Index>(kBytes / bytes_of_a_cell(definition)));
 }
 
 /// A tile may have only a few cells of the coarsest field along an edge. One more would then make
 /// it far larger than the others, and every tile has the memory of the largest.
 bool is_uneven(Index grains, Index count) {
-  return 8 * ((grains - 1) / count + 1) * count > 9 * grains;
+  return 8 * ((grains - 1) / count + 1) * count >= 9 * grains;
 }
 
-/// Cuts more finely across whichever dimension has the longest tiles, until there are enough.
+/// Cuts more finely across whichever dimension has the longest tiles, until there are enough. The
+/// few of a single node must also be shared evenly by eight threads.
 Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
-  Index least_edge = 8;
-  for (const Halo& halo : halos_of(definition, definition.phases)) {
-    least_edge = std::max(least_edge, Index{4} * halo.depth);
-  }
+  Index depth = 0;
+  for (const Halo& halo : halos_of(definition, definition.phases))
+    depth = std::max<Index>(depth, halo.depth);
+  Index least_edge = std::max<Index>(8, 4 * depth);
   for (const PhaseSpec& phase : definition.phases) {
     for (const auto& [field, is_of_items, reach] : phase.handovers) {
       const Index factor = std::ranges::max(definition.fields[field].coarsen);
@@ -135,10 +146,17 @@ Triple automatic_counts(const Definition& definition, std::uint32_t max_nodes) {
       count = next_round_count(count);
     return std::min(count, grains / least_grains);
   };
-  while (counts[0] * counts[1] * counts[2] < wanted) {
+  const auto total = [&] { return counts[0] * counts[1] * counts[2]; };
+  // Rows of a few halos cost a small volume a quarter of its speed. Half the tiles is better.
+  const auto spares_rows = [&] {
+    return extent.size() == 3 && wanted <= kEnoughToGrow && 2 * total() >= wanted &&
+           counts[0] == 1 && extent[0] / 2 < 32 * depth;
+  };
+  while (total() < wanted || (max_nodes == 1 && total() % 8 != 0)) {
     std::optional<std::size_t> longest;
     for (std::size_t d = 0; d < extent.size(); ++d) {
       if (finer(d) <= counts[d] || finer(d) > limits.most[d]) continue;
+      if (d == 0 && spares_rows()) continue;
       if (!longest || length(d) >= length(*longest)) longest = d;
     }
     if (!longest) break;
@@ -200,10 +218,13 @@ wire::Schema schema_of(const Definition& definition, const Triple& counts) {
     if (has_width) field.set_width(static_cast<std::uint32_t>(spec.width));
     field.set_width_last(has_width && spec.width_last);
   }
+  schema.set_members(static_cast<std::uint32_t>(definition.members.value_or(0)));
+  add_labels(definition, schema);
   return schema;
 }
 
 wire::Schema as_stored(wire::Schema schema, const wire::Schema& stored) {
+  take_labels(stored, schema);
   const auto plainly = [](wire::FieldSchema plain) {
     if (plain.per_tile() && plain.has_cell()) {
       plain.clear_cell();
@@ -299,7 +320,9 @@ Tiling tiling_of(const wire::Schema& schema) {
   Triple counts{1, 1, 1};
   Triple grain{1, 1, 1};
   std::array<bool, 3> periodic{};
-  Index tiles = 1;
+  const Index members = std::max(1U, schema.members());
+  Index tiles = members;
+  if (members > kMaxMembers) throw Error("the job's schema is damaged: it has {} members", members);
   for (int d = 0; d < dimensions; ++d) {
     extent[d] = schema.extent(d);
     counts[d] = schema.tiles(d);
@@ -313,7 +336,7 @@ Tiling tiling_of(const wire::Schema& schema) {
     tiles *= counts[d];
     if (tiles > kMaxTiles) throw Error("the grid has over {} tiles: use larger ones", kMaxTiles);
   }
-  return {extent, periodic, counts, grain};
+  return {extent, periodic, counts, grain, members};
 }
 
 }  // namespace bellows::grid

@@ -25,7 +25,8 @@ wire::Schema describe(const Definition& definition, std::optional<Triple> tile_s
 wire::Schema schema_of(const Definition& definition, const Triple& counts);
 
 /// A job's schema never changes. One of format 3 or before has a list of records as bytes, and no
-/// width of 1. This takes from a program's schema what `stored` does not tell.
+/// width of 1. This takes from a program's schema what `stored` does not tell, and gives it that
+/// one's labels.
 wire::Schema as_stored(wire::Schema schema, const wire::Schema& stored);
 
 /// A program that takes over a job finds the tiles cut already, perhaps as its kernels cannot use.

@@ -11,7 +11,11 @@
 namespace bellows::grid {
 
 Selection::Selection(const wire::Schema& schema, const wire::Snapshot& snapshot)
-    : tiling_(tiling_of(schema)) {
+    : tiling_(tiling_of(schema)),
+      members_(snapshot.has_member() ? 1 : tiling_.members()),
+      has_member_axis_(schema.members() > 0 && !snapshot.has_member()) {
+  if (snapshot.member() >= tiling_.members()) throw Error("a snapshot's member is not in the job");
+  first_tile_ = tiling_.tile_at({}, snapshot.member());
   const auto& listed = snapshot.fields();
   for (auto next = listed.begin(); next != listed.end();) {
     const std::uint32_t id = field_of_piece(schema, *next);
@@ -22,6 +26,10 @@ Selection::Selection(const wire::Schema& schema, const wire::Snapshot& snapshot)
       fields_.push_back(schema.fields(static_cast<int>(id)));
       frames_.push_back(frame++);
     }
+  }
+  for (int d = 0; d < std::min(3, schema.axes_size()); ++d) {
+    coordinates_.spacing[d] = schema.axes(d).spacing();
+    coordinates_.origin[d] = schema.axes(d).origin();
   }
   box_.upper.fill(std::numeric_limits<Index>::max());
   const auto take = [](const auto& numbers, Triple& triple) {
@@ -72,6 +80,22 @@ Box Selection::taken_of(int nth, const Box& cells) const {
   return taken;
 }
 
+/// A coarse cell lies amid those that it covers, and a staggered point half a cell before the cell
+/// of the same index.
+double Selection::coordinate(int nth, int dimension, Index at) const {
+  const auto& staggered = field(nth).staggered();
+  const double within = dimension < staggered.size() && staggered[dimension] ? 0 : 0.5;
+  const auto index = static_cast<double>(origin(nth)[dimension] + at * every_[dimension]);
+  const double cells =
+      (index + within) * static_cast<double>(coarsening_of(field(nth))[dimension]) - 0.5;
+  return coordinates_.origin[dimension] + cells * coordinates_.spacing[dimension];
+}
+
+double Selection::spacing(int nth, int dimension) const {
+  return static_cast<double>(coarsening_of(field(nth))[dimension] * every_[dimension]) *
+         coordinates_.spacing[dimension];
+}
+
 Triple Selection::extent(int nth) const {
   return taken_of(nth, {.upper = held_by(nth, tiling_.tile_count() - 1).upper}).upper;
 }
@@ -87,6 +111,7 @@ Box Selection::place(int nth, TileId tile) const {
 }
 
 bool Selection::takes_from(TileId tile) const {
+  if (tile < first_tile_ || tile - first_tile_ >= tile_count()) return false;
   for (int nth = 0; nth < field_count(); ++nth) {
     if (field(nth).per_tile() || place(nth, tile).cells() > 0) return true;
   }
@@ -97,7 +122,7 @@ std::uint64_t Selection::bytes() const {
   std::uint64_t bytes = 0;
   for (int nth = 0; nth < field_count(); ++nth) {
     if (!field(nth).per_tile())
-      bytes += Box{.upper = extent(nth)}.cells() * field(nth).element_bytes();
+      bytes += members_ * Box{.upper = extent(nth)}.cells() * field(nth).element_bytes();
   }
   return bytes;
 }

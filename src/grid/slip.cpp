@@ -26,6 +26,14 @@ ProgramError beyond_limit(std::string_view what) {
   return {wire::Fault::LIMIT, what};
 }
 
+ProgramError overwritten(TileId tile, std::uint32_t field, Step since, Step until) {
+  return slip(fmt::format(
+      "field number {} (from 1, as declared) of tile {} changed between supersteps {} and {}, in "
+      "which no phase changes it: if the node's memory is sound, a kernel writes what it only "
+      "reads",
+      field + 1, tile, since, until));
+}
+
 FaultKind kind_of(const std::exception& error) {
   const auto* const known = dynamic_cast<const ProgramError*>(&error);
   return known != nullptr ? known->kind() : wire::Fault::FAILURE;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/check.hpp"
+#include "base/types.hpp"
 #include "wire/record.pb.h"
 
 // The failures of a program's code that stop its job at once, with no second try on another node.
@@ -26,6 +27,8 @@ ProgramError slip(std::string_view what);
 ProgramError impurity(std::string_view what);
 ProgramError breach(std::string_view what);
 ProgramError beyond_limit(std::string_view what);
+/// The slip of a field that has changed between two supersteps, though no phase changed it.
+ProgramError overwritten(TileId tile, std::uint32_t field, Step since, Step until);
 
 FaultKind kind_of(const std::exception& error);
 

@@ -12,6 +12,8 @@
 #include "base/check.hpp"
 #include "grid/coarse.hpp"
 #include "grid/frames.hpp"
+#include "grid/labels.hpp"
+#include "grid/members.hpp"
 #include "grid/transit.hpp"
 #include "grid/user_code.hpp"
 
@@ -135,6 +137,18 @@ void validate_swaps(const Definition& definition, const PhaseSpec& phase) {
   }
 }
 
+void validate_discards(const Definition& definition, const PhaseSpec& phase) {
+  for (const std::uint32_t id : phase.discards) {
+    const FieldSpec& field = definition.fields[id];
+    if (field.per_tile || field.frames)
+      throw Error("phase '{}' discards '{}': only fields can be", phase.name, field.name);
+    if (std::ranges::count(phase.handovers, id, &HandoverSpec::field) > 0) {
+      throw Error("phase '{}' accumulates '{}', and discards it too: discard it in another phase",
+                  phase.name, field.name);
+    }
+  }
+}
+
 void validate_fields(const std::vector<FieldSpec>& fields, std::uint32_t transit) {
   if (fields.empty()) throw Error("the program has no fields: declare one with field()");
   std::set<std::string_view> names;
@@ -196,7 +210,8 @@ void validate_reductions(const Definition& definition, const PhaseSpec& phase) {
     if (std::ranges::count(phase.reductions, id) > 1) {
       throw Error("phase '{}' lists a reduction twice: list it once", phase.name);
     }
-    elements += std::min(definition.reductions[id].size, kMaxReducedElements + 1);
+    const ReductionSpec& reduction = definition.reductions[id];
+    elements += std::min(reduction.size, kMaxReducedElements + 1) * (1 + reduction.members);
   }
   if (elements > kMaxReducedElements) {
     throw Error(
@@ -274,6 +289,8 @@ void validate(const Grid& grid) {
 void validate(const Definition& definition) {
   validate(definition.grid);
   validate_fields(definition.fields, definition.transit);
+  validate_members(definition);
+  validate_labels(definition);
   validate_handovers(definition);
   for (const FieldSpec& field : definition.fields) validate_layout(field, definition.grid);
   validate_edges(definition);
@@ -290,6 +307,7 @@ void validate(const Definition& definition) {
     if (!phase.kernel) throw Error("phase '{}' has no kernel: end it with kernel()", phase.name);
     validate_uses(definition, phase);
     validate_swaps(definition, phase);
+    validate_discards(definition, phase);
     validate_reductions(definition, phase);
     if (phase.any_box) validate_any_box(definition, phase);
     validate_appends(definition, phase);

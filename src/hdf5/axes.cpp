@@ -430,6 +430,21 @@ void check_free_text(const ArrayFile& file, const std::string& name, const Varia
   }
 }
 
+/// An axis of one cell has no direction, so only now does its place matter. One that cannot be read
+/// is left unknown.
+InputAxis with_only_place(const ArrayFile& file, const Dimension& dimension, InputAxis axis) try {
+  if (axis.size != 1 || dimension.coordinates.size() != 1) return axis;
+  InputAxis placed = axis;
+  const Variable coordinates = file.describe(dimension.coordinates[0]);
+  if (!coordinates.type.empty())
+    read_coordinates(file, dimension.coordinates[0], coordinates, placed);
+  axis.coordinates = placed.coordinates;
+  axis.rounding = placed.rounding;
+  return axis;
+} catch (const Error&) {
+  return axis;
+}
+
 }  // namespace
 
 Axes axes_of(const ArrayFile& file, const std::string& name, const Variable& variable,
@@ -452,7 +467,7 @@ Axes axes_of(const ArrayFile& file, const std::string& name, const Variable& var
   Axes result{.dimensions = ordered(kept, all)};
   for (const std::size_t d : result.dimensions) {
     if (result.dimensions != kept) check_free_text(file, name, variable, variable.dimensions[d]);
-    result.axes.push_back(all[d]);
+    result.axes.push_back(with_only_place(file, variable.dimensions[d], all[d]));
   }
   return result;
 }

@@ -198,6 +198,7 @@ double export_checkpoint(store::CheckpointReader& checkpoint, const fs::path& pa
   for (int field = 0; options.fields.empty() && field < manifest.schema().fields_size(); ++field)
     chosen.push_back(field);
   std::erase(chosen, grid::transit_of(manifest.schema()));
+  if (options.member) manifest.mutable_snapshot()->set_member(*options.member);
   manifest.mutable_snapshot()->clear_fields();
   for (const std::uint32_t field : chosen) {
     for (const std::uint32_t piece : grid::pieces_of(manifest.schema(), field))

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "store/checkpoint/part_set.hpp"
@@ -11,7 +12,8 @@
 namespace bellows::hdf5 {
 
 struct ExportOptions {
-  std::vector<std::uint32_t> fields;  ///< None: all.
+  std::vector<std::uint32_t> fields;      ///< None: all.
+  std::optional<std::uint32_t> member{};  ///< Likewise.
   unsigned threads = 1;
   std::uint64_t share_bytes = 32 << 20;  ///< The least, where the file has several.
   /// Asks other processes to join in, by naming a store::ExportFolder. The result is kept for as

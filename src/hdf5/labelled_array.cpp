@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/labels.hpp"
+
 namespace bellows {
 namespace hdf5 {
 namespace {
@@ -38,6 +40,15 @@ Variable find_numbers(const ArrayFile& file, const std::string& name) {
   return variable;
 }
 
+std::optional<std::size_t> find_members(const Variable& variable, std::optional<Index> member) {
+  const auto found =
+      std::ranges::find(variable.dimensions, grid::kMemberAxisName, &Dimension::name);
+  if (!member || found == variable.dimensions.end()) return std::nullopt;
+  if (*member < 0 || *member >= found->size)
+    throw Error("it has no member {} (from 0), but only {}", *member, found->size);
+  return found - variable.dimensions.begin();
+}
+
 }  // namespace
 
 LabelledArray::LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form form)
@@ -46,9 +57,31 @@ LabelledArray::LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form 
       file_(open_home(place_)),
       variable_(find_numbers(*file_, place_.name)),
       encoding_(variable_),
-      axes_(axes_of(*file_, place_.name, variable_, rank, form)),
+      member_dimension_(find_members(variable_, dataset_.member)),
+      axes_(axes_of_a_member(rank, form)),
       units_(variable_.units()),
       unit_factor_(unit_factor(units_, dataset_.units)) {}
+
+Axes LabelledArray::axes_of_a_member(std::optional<int> rank, Form form) const {
+  if (!member_dimension_) {
+    const auto unchosen = find_members(variable_, 0);
+    if (unchosen && variable_.shape()[*unchosen] > 1 &&
+        std::ssize(variable_.dimensions) > rank.value_or(3))
+      throw Error("it has {} members; say which to read", variable_.shape()[*unchosen]);
+    return axes_of(*file_, place_.name, variable_, rank, form);
+  }
+  Variable one = variable_;
+  one.dimensions.erase(one.dimensions.begin() + static_cast<std::ptrdiff_t>(*member_dimension_));
+  Axes axes = axes_of(*file_, place_.name, one, rank, form);
+  for (std::size_t& dimension : axes.dimensions)
+    dimension += dimension >= *member_dimension_ ? 1 : 0;
+  return axes;
+}
+
+std::optional<Index> LabelledArray::members() const {
+  if (!member_dimension_) return std::nullopt;
+  return variable_.dimensions[*member_dimension_].size;
+}
 
 std::vector<Index> LabelledArray::extent() const {
   std::vector<Index> sizes;
@@ -85,6 +118,13 @@ void LabelledArray::check_whole() const {
   }
 }
 
+void LabelledArray::verify() const {
+  file_->verify(place_.name);
+  for (const Dimension& dimension : variable_.dimensions) {
+    for (const std::string& coordinates : dimension.coordinates) file_->verify(coordinates);
+  }
+}
+
 Number LabelledArray::value_of(Number stored, const Triple& cell) const {
   const char* why = encoding_.why_missing(stored);
   if (dataset_.missing && (why != nullptr || std::isnan(stored))) return *dataset_.missing;
@@ -100,6 +140,7 @@ Number LabelledArray::value_of(Number stored, const Triple& cell) const {
 std::vector<Number> LabelledArray::read(const Box& box) const {
   const std::size_t rank = variable_.dimensions.size();
   std::vector<Index> first(rank, 0), size(rank, 1);
+  if (member_dimension_) first[*member_dimension_] = dataset_.member.value_or(0);
   for (int a = 0; a < 3; ++a) {
     const Index cells = a < std::ssize(axes()) ? axes()[a].size : 1;
     if (box.lower[a] < 0 || box.size(a) < 1 || box.upper[a] > cells)

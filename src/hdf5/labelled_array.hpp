@@ -29,6 +29,9 @@ class LabelledArray {
   const std::string& stated_units() const { return units_; }
   std::vector<Index> extent() const;
 
+  /// How many the dataset has, if Hdf5Dataset::member chooses among them. Otherwise none.
+  std::optional<Index> members() const;
+
   bool holds_integers() const;
 
   /// Whether its values are stored just as a field of `type` holds them, so that none can be bad.
@@ -36,12 +39,13 @@ class LabelledArray {
 
   /// Throws unless all of its cells are there. Reads them only if its labels leave a doubt.
   void check_whole() const;
-  void verify() const { file_->verify(place_.name); }
+  void verify() const;
 
   /// With x varying fastest. Throws for a missing cell that nothing is to replace.
   std::vector<Number> read(const Box& box) const;
 
  private:
+  Axes axes_of_a_member(std::optional<int> rank, Form form) const;
   Number value_of(Number stored, const Triple& cell) const;
 
   Hdf5Dataset dataset_;
@@ -49,6 +53,7 @@ class LabelledArray {
   std::unique_ptr<ArrayFile> file_;
   Variable variable_;
   Encoding encoding_;
+  std::optional<std::size_t> member_dimension_;
   Axes axes_;
   std::string units_;
   double unit_factor_;

@@ -28,8 +28,12 @@ bool store_as(Number value, std::byte* cell) {
 /// Fills one field from one dataset.
 class Loader {
  public:
-  Loader(Hdf5Dataset dataset, std::vector<Index> extent, std::string type)
-      : dataset_(std::move(dataset)), extent_(std::move(extent)), type_(std::move(type)) {
+  Loader(Hdf5Dataset dataset, std::vector<Index> extent, std::optional<Index> members,
+         std::string type)
+      : dataset_(std::move(dataset)),
+        extent_(std::move(extent)),
+        members_(members),
+        type_(std::move(type)) {
     const std::map<std::string, Store> stores{
         {"f32", store_as<float>},        {"f64", store_as<double>},
         {"i8", store_as<std::int8_t>},   {"u8", store_as<std::uint8_t>},
@@ -43,27 +47,38 @@ class Loader {
   /// Throws whatever fill() would for any tile.
   void check() const {
     about(dataset_, [&] {
-      const LabelledArray array = open();
+      const LabelledArray array = open(0);
       array.check_whole();
       array.verify();
       if (array.is_plainly(type_)) return;
       Box whole;
       std::ranges::copy(extent_, whole.upper.begin());
       std::array<std::byte, sizeof(Number)> unused{};
-      read(array, whole, [&](const Triple&) { return unused.data(); });
+      const Index sources = dataset_.member ? 1 : array.members().value_or(1);
+      for (Index member = 0; member < sources; ++member)
+        read(open(member), whole, [&](const Triple&) { return unused.data(); });
     });
   }
 
-  void fill(const grid::RawView& cells, std::size_t cell_bytes) const {
+  void fill(Index member, const grid::RawView& cells, std::size_t cell_bytes) const {
     about(dataset_, [&] {
-      read(open(), cells.box,
+      read(open(member), cells.box,
            [&](const Triple& cell) { return cells.first + cells.offset(cell) * cell_bytes; });
     });
   }
 
  private:
-  LabelledArray open() const {
-    LabelledArray array(dataset_, std::ssize(extent_));
+  /// What that member is to have.
+  LabelledArray open(Index member) const {
+    Hdf5Dataset dataset = dataset_;
+    if (members_ && !dataset_.member) dataset.member = member;
+    LabelledArray array(dataset, std::ssize(extent_));
+    if (!dataset_.member && array.members() && array.members() != members_) {
+      throw Error(
+          "it has {} members, but the program has {}; to load one into all, give load() that "
+          "member",
+          *array.members(), members_.value_or(0));
+    }
     if (const std::vector<Index> found = array.extent(); found != extent_) {
       throw Error("its shape is ({}), but the grid needs ({}), with x last",
                   fmt::join(found.rbegin(), found.rend(), ", "),
@@ -98,6 +113,7 @@ class Loader {
 
   Hdf5Dataset dataset_;
   std::vector<Index> extent_;
+  std::optional<Index> members_;
   std::string type_;
   Store store_ = nullptr;
 };
@@ -110,10 +126,10 @@ void load(grid::Definition& definition, std::uint32_t field, const Hdf5Dataset& 
   std::vector<Index> extent = definition.grid.extent;
   const Box points = grid::all_points_of(definition.grid, spec);
   for (std::size_t d = 0; d < extent.size() && d < 3; ++d) extent[d] = points.upper[d];
-  const Loader loader(dataset, extent, is_bool ? "bool" : spec.type);
+  const Loader loader(dataset, extent, definition.members, is_bool ? "bool" : spec.type);
   definition.preflights.emplace_back([=] { loader.check(); });
   definition.starts.emplace_back([=, cell_bytes = spec.element_bytes](grid::KernelContext& tile) {
-    loader.fill(tile.write(field), cell_bytes);
+    loader.fill(tile.member, tile.write(field), cell_bytes);
   });
 }
 

@@ -152,7 +152,7 @@ std::vector<Dimension> dimensions_of(hid_t data, const std::string& path) {
 }
 
 bool is_bare_dimension(hid_t data) {
-  return attribute_of(data, "NAME").text.starts_with("This is a netCDF dimension but not");
+  return attribute_of(data, "NAME").text.starts_with(kBareDimension);
 }
 
 bool is_netcdf(hid_t data) {

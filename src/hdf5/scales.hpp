@@ -3,6 +3,7 @@
 #include <hdf5.h>
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "hdf5/array_file.hpp"
@@ -13,6 +14,10 @@ namespace bellows::hdf5 {
 
 /// Of the dataset that has this path from the root. Throws if it refers to scales that are not its.
 std::vector<Dimension> dimensions_of(hid_t data, const std::string& path);
+
+/// How the NAME of such a scale as the next begins.
+inline constexpr std::string_view kBareDimension =
+    "This is a netCDF dimension but not a netCDF variable.";
 
 /// Whether it is the empty scale that NetCDF-4 gives to a dimension without coordinates.
 bool is_bare_dimension(hid_t data);

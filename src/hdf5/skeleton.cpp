@@ -6,8 +6,10 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "grid/labels.hpp"
 #include "grid/loop/snapshot_request.hpp"
 #include "hdf5/handle.hpp"
+#include "hdf5/naming.hpp"
 #include "hdf5/number_type.hpp"
 #include "hdf5/sparse_image.hpp"
 
@@ -97,6 +99,8 @@ void write_attributes(hid_t file, const wire::Manifest& manifest,
   write_attribute(file, "step", H5T_NATIVE_UINT64, {}, &step);
   write_attribute(file, "globals", H5T_NATIVE_UINT8, {globals.size()}, globals.data());
   if (manifest.snapshot().has_time()) write_attribute(file, "time", H5T_NATIVE_DOUBLE, {}, &time);
+  if (const std::uint32_t member = manifest.snapshot().member(); manifest.snapshot().has_member())
+    write_attribute(file, "member", H5T_NATIVE_UINT32, {}, &member);
   const auto write_triple = [&](const char* name, const Triple& triple) {
     const Shape values = reversed(triple, manifest.schema().extent_size());
     write_attribute(file, name, H5T_NATIVE_HSIZE, {values.size()}, values.data());
@@ -112,7 +116,7 @@ using Table = std::vector<std::uint64_t>;
 Table count_items(const grid::Selection& selection, int nth, const store::Cells& cells) {
   const wire::FieldSchema& field = selection.field(nth);
   Table table{0};
-  for (TileId tile = 0; tile < selection.tiling().tile_count(); ++tile) {
+  for (TileId tile = selection.first_tile(); table.size() <= selection.tile_count(); ++tile) {
     const std::size_t bytes = cells(nth, tile)->size();
     if (field.element_bytes() == 0 || bytes % field.element_bytes() != 0)
       throw Damage("field {} of tile {} has the wrong size", field.name(), tile);
@@ -137,6 +141,7 @@ Hole leave_hole(hid_t file, const std::string& name, const wire::FieldSchema& fi
     throw Error("field {} has an unknown type", field.name());
   if (const Shape factors(field.coarsen().rbegin(), field.coarsen().rend()); !factors.empty())
     write_attribute(*dataset, "coarsen", H5T_NATIVE_HSIZE, {factors.size()}, factors.data());
+  if (!field.units().empty()) write_text_attribute(*dataset, "units", field.units());
   return {bytes == 0 ? 0 : H5Dget_offset(*dataset), bytes};
 }
 
@@ -192,7 +197,7 @@ store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cell
   for (int nth = 0; nth < selection.field_count(); ++nth) {
     const wire::FieldSchema& field = selection.field(nth);
     if (selection.frame(nth) > 0) {
-      const Index cells = Box{.upper = selection.extent(nth)}.cells();
+      const Index cells = selection.members() * Box{.upper = selection.extent(nth)}.cells();
       skeleton.offsets[nth] = skeleton.offsets[nth - 1] + cells * field.element_bytes();
       continue;
     }
@@ -203,12 +208,15 @@ store::Skeleton lay_out(const wire::Manifest& manifest, const store::Cells& cell
       skeleton.offsets.push_back(write_table(*file, group + "/offsets", tables[nth]));
       skeleton.list_bytes += hole.bytes;
     } else {
-      const Shape shape = reversed(selection.extent(nth), manifest.schema().extent_size());
+      Shape shape = reversed(selection.extent(nth), manifest.schema().extent_size());
+      if (selection.has_member_axis()) shape.insert(shape.begin(), selection.members());
       hole = leave_hole(*file, field.name(), field, shape);
     }
     skeleton.offsets[nth] = hole.offset;
     if (hole.bytes > 0) holes[hole.offset] = hole.offset + hole.bytes;
   }
+  if (grid::is_labelled(manifest.schema()))
+    skeleton.coordinates = name_axes(*file, manifest.schema(), selection);
   file.close();
   skeleton.size = std::max(image.size(), holes.empty() ? 0 : holes.rbegin()->second);
   skeleton.pieces = read_around(image, std::move(holes));

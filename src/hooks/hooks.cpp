@@ -2,11 +2,14 @@
 // allocates, where its locks are, and where main() begins. They are weak, so a sanitizer or an
 // allocator that is linked into the program takes their place.
 
+#include <malloc.h>
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstdarg>
 #include <cstddef>
 #include <cstring>
 #include <memory>
@@ -30,6 +33,8 @@ namespace heap {
 [[gnu::weak]] void* allocate(std::size_t bytes, std::size_t alignment, const void* caller);
 [[gnu::weak]] void release(void* block);
 [[gnu::weak]] std::size_t size_of(const void* block);
+[[gnu::weak]] void note_mapping(const void* place, std::size_t bytes, bool is_mapped,
+                                const void* caller);
 }  // namespace heap
 // NOLINTEND(readability-redundant-declaration)
 
@@ -91,10 +96,34 @@ bool give_back(void* block) {
   return true;
 }
 
+/// The C library has allocated that block, and hands it to the code at `caller`.
+template <class Item>
+Item* adopt(Item* block, const void* caller) {
+  if (block == nullptr || !heap::serves || heap::owns(address_of(block))) return block;
+  const std::size_t bytes = malloc_usable_size(block);
+  void* const moved = from_heap(bytes, kUsualAlignment, caller);
+  if (moved == nullptr) return block;
+  std::memcpy(moved, block, bytes);
+  std::free(block);
+  return static_cast<Item*>(moved);
+}
+
+int adopt_unless_failed(int outcome, char** text, const void* caller) {
+  if (outcome >= 0) *text = adopt(*text, caller);
+  return outcome;
+}
+
+void* note(void* place, std::size_t bytes, bool is_mapped, const void* caller) {
+  if (place != MAP_FAILED && heap::note_mapping != nullptr)
+    heap::note_mapping(place, bytes, is_mapped, caller);
+  return place;
+}
+
 }  // namespace
 
+#define BELLOWS_CALLER __builtin_return_address(0)
 #define BELLOWS_TRY_HEAP(bytes, alignment) \
-  if (void* const block = from_heap(bytes, alignment, __builtin_return_address(0))) return block
+  if (void* const block = from_heap(bytes, alignment, BELLOWS_CALLER)) return block
 
 BELLOWS_STANDS_IN(free, void, void* block) {
   if (block != nullptr && !give_back(block)) next_free()(block);
@@ -130,7 +159,7 @@ BELLOWS_STANDS_IN(memalign, void*, std::size_t alignment, std::size_t bytes) {
 }
 
 BELLOWS_STANDS_IN(posix_memalign, int, void** result, std::size_t alignment, std::size_t bytes) {
-  void* const block = from_heap(bytes, alignment, __builtin_return_address(0));
+  void* const block = from_heap(bytes, alignment, BELLOWS_CALLER);
   if (block == nullptr) return next_posix_memalign()(result, alignment, bytes);
   *result = block;
   return 0;
@@ -138,10 +167,10 @@ BELLOWS_STANDS_IN(posix_memalign, int, void** result, std::size_t alignment, std
 
 BELLOWS_STANDS_IN(realloc, void*, void* old, std::size_t bytes) {
   if (old == nullptr) BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
-  if (!heap::owns(address_of(old))) return next_realloc()(old, bytes);
+  if (!heap::owns(address_of(old))) return adopt(next_realloc()(old, bytes), BELLOWS_CALLER);
   const std::size_t room = heap::size_of(old);
   if (bytes <= room && bytes > room / 2) return old;
-  void* moved = from_heap(bytes, kUsualAlignment, __builtin_return_address(0));
+  void* moved = from_heap(bytes, kUsualAlignment, BELLOWS_CALLER);
   if (moved == nullptr) moved = next_malloc()(bytes);
   if (moved == nullptr) return nullptr;
   std::memcpy(moved, old, std::min(bytes, room));
@@ -151,6 +180,80 @@ BELLOWS_STANDS_IN(realloc, void*, void* old, std::size_t bytes) {
 
 BELLOWS_STANDS_IN(malloc_usable_size, std::size_t, void* block) {
   return heap::owns(address_of(block)) ? heap::size_of(block) : next_malloc_usable_size()(block);
+}
+
+// These hand a block to their caller. What the C library keeps, as for a FILE, is its own state.
+#define BELLOWS_HANDS_OVER(name, parameters, arguments)                    \
+  BELLOWS_STANDS_IN(name, void*, BELLOWS_UNPACK parameters) {              \
+    return adopt(next_##name()(BELLOWS_UNPACK arguments), BELLOWS_CALLER); \
+  }
+BELLOWS_HANDS_OVER(strdup, (const char* text), (text))
+BELLOWS_HANDS_OVER(strndup, (const char* text, std::size_t most), (text, most))
+BELLOWS_HANDS_OVER(wcsdup, (const wchar_t* text), (text))
+BELLOWS_HANDS_OVER(get_current_dir_name, (), ())
+BELLOWS_HANDS_OVER(canonicalize_file_name, (const char* path), (path))
+BELLOWS_HANDS_OVER(reallocarray, (void* old, std::size_t count, std::size_t each),
+                   (old, count, each))
+
+BELLOWS_STANDS_IN(valloc, void*, std::size_t bytes) {
+  BELLOWS_TRY_HEAP(bytes, kPageBytes);
+  return next_valloc()(bytes);
+}
+
+BELLOWS_STANDS_IN(getcwd, char*, char* to, std::size_t bytes) {
+  char* const name = next_getcwd()(to, bytes);
+  return to == nullptr ? adopt(name, BELLOWS_CALLER) : name;
+}
+
+BELLOWS_STANDS_IN(vasprintf, int, char** text, const char* format, va_list rest) {
+  return adopt_unless_failed(next_vasprintf()(text, format, rest), text, BELLOWS_CALLER);
+}
+
+BELLOWS_STANDS_IN(__vasprintf_chk, int, char** text, int level, const char* format, va_list rest) {
+  return adopt_unless_failed(next___vasprintf_chk()(text, level, format, rest), text,
+                             BELLOWS_CALLER);
+}
+
+#define BELLOWS_PRINTS(name, parameters, ...)                            \
+  BELLOWS_STANDS_IN(name, int, char** text, BELLOWS_UNPACK parameters) { \
+    va_list rest;                                                        \
+    va_start(rest, format);                                              \
+    const int outcome = __VA_ARGS__;                                     \
+    va_end(rest);                                                        \
+    return adopt_unless_failed(outcome, text, BELLOWS_CALLER);           \
+  }
+BELLOWS_PRINTS(asprintf, (const char* format, ...), next_vasprintf()(text, format, rest))
+BELLOWS_PRINTS(__asprintf_chk, (int level, const char* format, ...),
+               next___vasprintf_chk()(text, level, format, rest))
+
+#define BELLOWS_READS_LINE(name, parameters, arguments)                      \
+  BELLOWS_STANDS_IN(name, ssize_t, char** line, BELLOWS_UNPACK parameters) { \
+    const ssize_t bytes = next_##name()(line, BELLOWS_UNPACK arguments);     \
+    if (line != nullptr) *line = adopt(*line, BELLOWS_CALLER);               \
+    return bytes;                                                            \
+  }
+BELLOWS_READS_LINE(getline, (std::size_t* room, void* file), (room, file))
+BELLOWS_READS_LINE(getdelim, (std::size_t* room, int last, void* file), (room, last, file))
+BELLOWS_READS_LINE(__getdelim, (std::size_t* room, int last, void* file), (room, last, file))
+
+#define BELLOWS_MAPS(name)                                                                         \
+  BELLOWS_STANDS_IN(name, void*, void* wanted, std::size_t bytes, int rights, int flags, int file, \
+                    off_t from) {                                                                  \
+    return note(next_##name()(wanted, bytes, rights, flags, file, from), bytes, true,              \
+                BELLOWS_CALLER);                                                                   \
+  }
+BELLOWS_MAPS(mmap)
+BELLOWS_MAPS(mmap64)
+
+BELLOWS_STANDS_IN(munmap, int, void* place, std::size_t bytes) {
+  return next_munmap()(note(place, bytes, false, BELLOWS_CALLER), bytes);
+}
+
+BELLOWS_STANDS_IN(mremap, void*, void* old, std::size_t was, std::size_t bytes, int flags,
+                  void* wanted) {
+  void* const place = next_mremap()(old, was, bytes, flags, wanted);
+  if (place != MAP_FAILED) note(old, was, false, BELLOWS_CALLER);
+  return note(place, bytes, true, BELLOWS_CALLER);
 }
 
 // These are operator new, and operator delete without and with a size.

@@ -104,16 +104,20 @@ std::string key_folder(const wire::Settings& settings) {
   return settings.etcd_user().empty() ? "/bellows/" : "/bellows/" + settings.etcd_user() + "/";
 }
 
+Secrets load_secrets(const std::filesystem::path& job, const wire::Settings& settings,
+                     const net::Credentials& credentials) {
+  return {Seal(credentials, settings.job_id()), load_login(job, settings), credentials};
+}
+
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings)
-    : Etcd(job, settings,
-           {Seal(net::load_credentials(job), settings.job_id()), load_login(job, settings)}) {}
+    : Etcd(job, settings, load_secrets(job, settings, net::load_credentials(job))) {}
 
 Etcd::Etcd(const std::filesystem::path& job, const wire::Settings& settings, const Secrets& secrets,
            std::shared_ptr<KnownMembers> known)
     : prefix_(key_folder(settings) + settings.job_id() + "/"), seal_(secrets.seal) {
   if (settings.etcd().empty()) {
     directory_ = std::make_shared<Directory>(job, std::move(known));
-    gateway_ = std::make_unique<Gateway>(private_access(job, directory_));
+    gateway_ = std::make_unique<Gateway>(private_access(secrets.credentials, directory_));
   } else {
     gateway_ = std::make_unique<Gateway>(
         site_access({settings.etcd().begin(), settings.etcd().end()}, secrets.login));

@@ -22,11 +22,16 @@ class KnownMembers;
 class Tenancy;
 struct Stored;
 
-/// All that it takes from JOB to use a site's etcd.
+/// All that it takes from JOB to use the ledger, but for where a private one is.
 struct Secrets {
   Seal seal;
   Login login = {};
+  net::Credentials credentials = {};  ///< For a private one.
 };
+
+/// Throws Error.
+Secrets load_secrets(const std::filesystem::path& job, const wire::Settings& settings,
+                     const net::Credentials& credentials);
 
 /// A job's entry in etcd: the site's if the settings name one, or else the job's private one, whose
 /// members are looked up in JOB/ledger again after every failure.

@@ -3,8 +3,6 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <fstream>
-#include <sstream>
 #include <utility>
 
 #include "base/check.hpp"
@@ -84,12 +82,10 @@ CURL* make_curl() {
 
 /// Given a path, curl reads the file for each new connection. The job's own credentials are on the
 /// shared disk, which may hang, so they are held in memory. A site's may be renewed, and are not.
-void set_file(CURL* curl, CURLoption by_path, CURLoption by_content,
-              const std::filesystem::path& path, bool is_held) {
+void set_file(CURL* curl, CURLoption by_path, CURLoption by_content, const net::Credentials& files,
+              const std::filesystem::path& path) {
   if (path.empty()) return;
-  std::ostringstream stream;
-  if (is_held) stream << std::ifstream(path).rdbuf();
-  std::string content = stream.str();
+  std::string content = files.held.contains(path) ? files.text_of(path) : "";
   curl_blob blob{content.data(), content.size(), CURL_BLOB_COPY};
   if (content.empty() || curl_easy_setopt(curl, by_content, &blob) != CURLE_OK)
     curl_easy_setopt(curl, by_path, path.c_str());
@@ -97,14 +93,17 @@ void set_file(CURL* curl, CURLoption by_path, CURLoption by_content,
 
 }  // namespace
 
-Access private_access(const std::filesystem::path& job, std::shared_ptr<Directory> directory) {
-  if (!directory) directory = std::make_shared<Directory>(job);
+Access private_access(const std::filesystem::path& job) {
+  return private_access(net::load_credentials(job), std::make_shared<Directory>(job));
+}
+
+Access private_access(net::Credentials credentials, std::shared_ptr<Directory> directory) {
   const auto endpoints = [directory = std::move(directory)] {
     std::vector<std::string> urls;
     for (const Member& member : directory->last_known()) urls.push_back(member.client_url);
     return urls;
   };
-  return {endpoints, net::load_credentials(job), true};
+  return {endpoints, std::move(credentials), true};
 }
 
 Access site_access(std::vector<std::string> urls, Login login) {
@@ -133,14 +132,13 @@ Gateway::Gateway(Access access)
   curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, collect);
 
   const net::Credentials& files = access_.credentials;
-  const bool is_own = access_.own_authority;
-  if (is_own) {
+  if (access_.own_authority) {
     curl_easy_setopt(curl, CURLOPT_CAINFO, nullptr);
     curl_easy_setopt(curl, CURLOPT_CAPATH, nullptr);
   }
-  set_file(curl, CURLOPT_CAINFO, CURLOPT_CAINFO_BLOB, files.authority, is_own);
-  set_file(curl, CURLOPT_SSLCERT, CURLOPT_SSLCERT_BLOB, files.certificate, is_own);
-  set_file(curl, CURLOPT_SSLKEY, CURLOPT_SSLKEY_BLOB, files.key, is_own);
+  set_file(curl, CURLOPT_CAINFO, CURLOPT_CAINFO_BLOB, files, files.authority);
+  set_file(curl, CURLOPT_SSLCERT, CURLOPT_SSLCERT_BLOB, files, files.certificate);
+  set_file(curl, CURLOPT_SSLKEY, CURLOPT_SSLKEY_BLOB, files, files.key);
 }
 
 std::optional<nlohmann::json> Gateway::call(const std::string& path,

@@ -41,7 +41,8 @@ enum class Refusal : std::uint8_t {
 };
 
 /// For a job's private etcd. Throws Error.
-Access private_access(const std::filesystem::path& job, std::shared_ptr<Directory> directory = {});
+Access private_access(const std::filesystem::path& job);
+Access private_access(net::Credentials credentials, std::shared_ptr<Directory> directory);
 
 /// For a site's etcd, with the files that ETCDCTL_CACERT, ETCDCTL_CERT and ETCDCTL_KEY name.
 Access site_access(std::vector<std::string> urls, Login login = {});

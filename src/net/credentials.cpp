@@ -10,17 +10,16 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <cstdio>
 #include <cstring>
 
 #include "base/check.hpp"
-#include "net/openssl.hpp"
+#include "net/pem.hpp"
 
 namespace bellows::net {
 namespace {
 
 namespace fs = std::filesystem;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = Owned<X509, X509_free>;
 using File = Owned<BIO, BIO_free>;
 
 struct Identity {
@@ -135,21 +134,28 @@ Credentials write_member(const Identity& authority, const std::string& names,
   return files;
 }
 
-/// OpenSSL, curl and etcd read such a file whole.
-void check_size(const fs::path& path) {
-  constexpr std::uintmax_t kMaxBytes = 64 << 10;
-  std::error_code unknown;
-  if (const auto bytes = fs::file_size(path, unknown); !unknown && bytes > kMaxBytes)
-    throw Error("{} is damaged: it has {} bytes", path.string(), bytes);
+/// OpenSSL, curl and etcd would read such a file whole, however large.
+std::string read_pem(const fs::path& path) {
+  constexpr off_t kMaxBytes = 64 << 10;
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
+  struct stat status{};
+  const auto failure = [&] {
+    return Error("cannot read {}: {}; only a job's owner can join or control it", path.string(),
+                 std::strerror(errno));
+  };
+  if (!file || fstat(fileno(file.get()), &status) != 0) throw failure();
+  if (status.st_size > kMaxBytes)
+    throw Error("{} is damaged: it has {} bytes", path.string(), status.st_size);
+  std::string text(S_ISREG(status.st_mode) ? status.st_size : kMaxBytes, '\0');
+  text.resize(std::fread(text.data(), 1, text.size(), file.get()));
+  if (std::ferror(file.get()) != 0) throw failure();
+  return text;
 }
 
 Identity read_authority(const fs::path& job) {
-  check_size(authority_key_of(job));
-  const File certificate(BIO_new_file(load_credentials(job).authority.c_str(), "r"));
-  const File key(BIO_new_file(authority_key_of(job).c_str(), "r"));
-  require(certificate && key);
-  Identity authority{Key(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
-                     Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+  const Credentials files = load_credentials(job);
+  Identity authority{parse_key(read_pem(authority_key_of(job))),
+                     parse_certificate(files.text_of(files.authority))};
   require(authority.key && authority.certificate);
   return authority;
 }
@@ -162,16 +168,12 @@ void require_sound(bool is_sound, const fs::path& path) {
 
 /// `issuer` is null for an authority.
 Identity read_sound_identity(const fs::path& certificate, const fs::path& key, X509* issuer) {
-  check_size(key);
-  Identity read;
-  if (const File file{BIO_new_file(certificate.c_str(), "r")})
-    read.certificate.reset(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr));
+  Identity read{nullptr, parse_certificate(read_pem(certificate))};
   X509* const own = read.certificate.get();
   require_sound(
       own != nullptr && X509_verify(own, X509_get0_pubkey(issuer != nullptr ? issuer : own)) == 1,
       certificate);
-  if (const File file{BIO_new_file(key.c_str(), "r")})
-    read.key.reset(PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr));
+  if (access(key.c_str(), R_OK) == 0) read.key = parse_key(read_pem(key));
   require_sound(read.key && X509_check_private_key(own, read.key.get()) == 1, key);
   const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> pair(EVP_PKEY_CTX_new(read.key.get(), nullptr));
   require_sound(pair && EVP_PKEY_pairwise_check(pair.get()) == 1, key);
@@ -195,14 +197,14 @@ Credentials create_credentials(const fs::path& job) {
 
 Credentials load_credentials(const fs::path& job) {
   Credentials files = files_in(folder_of(job));
-  for (const fs::path& path : {files.authority, files.certificate, files.key}) {
-    if (access(path.c_str(), R_OK) != 0) {
-      throw Error("cannot read {}: {}; only a job's owner can join or control it", path.string(),
-                  std::strerror(errno));
-    }
-    check_size(path);
-  }
+  for (const fs::path& path : {files.authority, files.certificate, files.key})
+    files.held[path] = read_pem(path);
   return files;
+}
+
+std::string Credentials::text_of(const fs::path& file) const {
+  const auto found = held.find(file);
+  return found != held.end() ? found->second : read_pem(file);
 }
 
 void check_credentials(const fs::path& job) {
@@ -212,8 +214,7 @@ void check_credentials(const fs::path& job) {
 }
 
 Secret derive_secret(const Credentials& credentials, std::string_view purpose) {
-  const File file(BIO_new_file(credentials.key.c_str(), "r"));
-  const Key key(file ? PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  const Key key = parse_key(credentials.text_of(credentials.key));
   unsigned char* encoded = nullptr;
   const int size = key ? i2d_PrivateKey(key.get(), &encoded) : 0;
   Secret secret{};

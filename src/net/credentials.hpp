@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -12,13 +13,19 @@ struct Credentials {
   std::filesystem::path authority;
   std::filesystem::path certificate;
   std::filesystem::path key;
+  /// What load_credentials() has read. JOB may be slow, or hang, whenever a connection is made.
+  std::map<std::filesystem::path, std::string> held = {};
+
+  /// Of one of the three. Throws Error if it is not held, and cannot be read.
+  std::string text_of(const std::filesystem::path& file) const;
 };
 
 /// Makes the job's own certificate authority, and one certificate for all its nodes and clients,
 /// in JOB/credentials, which only the caller can read. Throws Error.
 Credentials create_credentials(const std::filesystem::path& job);
 
-/// Throws Error if the files are missing, or the caller may not read them.
+/// Reads them, once and for all. Throws Error if the files are missing, or the caller may not read
+/// them.
 Credentials load_credentials(const std::filesystem::path& job);
 
 /// The same, and throws Error, naming the file, unless they are whole and belong together.

@@ -11,8 +11,6 @@
 namespace bellows::net {
 namespace {
 
-constexpr std::size_t kHeaderBytes = 4;
-
 std::size_t message_size(std::string_view frame) {
   std::uint32_t size = 0;
   google::protobuf::io::CodedInputStream::ReadLittleEndian32FromArray(
@@ -23,13 +21,18 @@ std::size_t message_size(std::string_view frame) {
 // `size` is what ByteSizeLong() has just given, which also cached the sizes of the parts.
 void append_sized(const google::protobuf::MessageLite& message, std::size_t size, Bytes& out) {
   const std::size_t start = out.size();
-  out.resize(start + kHeaderBytes + size);
-  std::uint8_t* body = google::protobuf::io::CodedOutputStream::WriteLittleEndian32ToArray(
-      static_cast<std::uint32_t>(size), reinterpret_cast<std::uint8_t*>(out.data() + start));
-  message.SerializeWithCachedSizesToArray(body);
+  out.resize(start + kFrameHeaderBytes + size);
+  char* body = write_frame_header(size, out.data() + start);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(body));
 }
 
 }  // namespace
+
+char* write_frame_header(std::size_t message_bytes, char* out) {
+  google::protobuf::io::CodedOutputStream::WriteLittleEndian32ToArray(
+      static_cast<std::uint32_t>(message_bytes), reinterpret_cast<std::uint8_t*>(out));
+  return out + kFrameHeaderBytes;
+}
 
 void append_frame(const google::protobuf::MessageLite& message, Bytes& out) {
   append_sized(message, message.ByteSizeLong(), out);
@@ -46,7 +49,14 @@ Bytes& FrameQueue::room_for(std::size_t bytes) {
 
 void FrameQueue::push(const google::protobuf::MessageLite& message) {
   const std::size_t size = message.ByteSizeLong();
-  append_sized(message, size, room_for(kHeaderBytes + size));
+  append_sized(message, size, room_for(kFrameHeaderBytes + size));
+}
+
+void FrameQueue::push_serialized(std::string_view message) {
+  Bytes& out = room_for(kFrameHeaderBytes + message.size());
+  out.resize(out.size() + kFrameHeaderBytes);
+  write_frame_header(message.size(), out.data() + out.size() - kFrameHeaderBytes);
+  out.append(message);
 }
 
 void FrameQueue::push(Slice bytes) {
@@ -92,21 +102,21 @@ bool FrameReader::feed(std::string_view bytes, std::size_t max_bytes, const Sink
       continue;
     }
     // Whole frames are parsed where they lie.
-    if (partial_.empty() && bytes.size() >= kHeaderBytes) {
+    if (partial_.empty() && bytes.size() >= kFrameHeaderBytes) {
       const std::size_t size = message_size(bytes);
       if (size > max_bytes) return false;
-      if (bytes.size() >= kHeaderBytes + size) {
-        if (!sink(bytes.substr(kHeaderBytes, size))) return false;
-        bytes.remove_prefix(kHeaderBytes + size);
+      if (bytes.size() >= kFrameHeaderBytes + size) {
+        if (!sink(bytes.substr(kFrameHeaderBytes, size))) return false;
+        bytes.remove_prefix(kFrameHeaderBytes + size);
         continue;
       }
     }
-    if (!fill(bytes, kHeaderBytes)) break;
+    if (!fill(bytes, kFrameHeaderBytes)) break;
     const std::size_t size = message_size(partial_);
     if (size > max_bytes) return false;
-    if (!fill(bytes, kHeaderBytes + size)) break;
+    if (!fill(bytes, kFrameHeaderBytes + size)) break;
     const Bytes frame = std::exchange(partial_, {});
-    if (!sink(std::string_view(frame).substr(kHeaderBytes))) return false;
+    if (!sink(std::string_view(frame).substr(kFrameHeaderBytes))) return false;
   }
   return true;
 }

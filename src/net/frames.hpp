@@ -13,6 +13,7 @@
 namespace bellows::net {
 
 // A frame is a message's length in four bytes, least significant first, and then the message.
+inline constexpr std::size_t kFrameHeaderBytes = 4;
 
 /// The longest message is a tally: the output of every superstep in a stretch, and the reductions
 /// of the last.
@@ -22,12 +23,15 @@ inline constexpr std::size_t kMaxFrameBytes = std::size_t{144} << 20;
 /// in a core's cache and to keep no other connection waiting for long.
 inline constexpr std::size_t kBatchBytes = std::size_t{128} << 10;
 
+/// Gives the place for the message.
+char* write_frame_header(std::size_t message_bytes, char* out);
 void append_frame(const google::protobuf::MessageLite& message, Bytes& out);
 
 /// Frames that wait to be written. Small ones lie together, so that they leave in one write.
 class FrameQueue {
  public:
   void push(const google::protobuf::MessageLite& message);
+  void push_serialized(std::string_view message);
   /// Bare bytes, which the frame before them has announced. Unless they are few, they are not
   /// copied.
   void push(Slice bytes);

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/clock.hpp"
+
 namespace bellows::net {
 namespace {
 
@@ -33,7 +35,9 @@ LaneThread::~LaneThread() {
 
 void LaneThread::send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) {
   posted_bytes_ += header.chunk().size();
-  post([this, to, header = std::move(header), bytes = std::move(bytes)] {
+  post([this, to, header = std::move(header), bytes = std::move(bytes)]() mutable {
+    // Its wait for this thread is no queue on the link.
+    header.mutable_chunk()->set_sent_at(steady_seconds());
     taken_bytes_ += header.chunk().size();
     if (is_stopping_) return;
     auto& link = links_[to.id];

@@ -14,8 +14,9 @@
 namespace bellows::net {
 
 /// A thread with connections of its own, which carry chunks in both directions and nothing else.
-/// It encrypts straight from a tile's memory, and decrypts into the place that was opened for it.
-/// The public calls are for the protocol's thread.
+/// It encrypts straight from a tile's memory, and decrypts within the cache, from where each
+/// genuine record goes to the place that was opened for it. The public calls are for the protocol's
+/// thread.
 class LaneThread final : private Connection::Owner {
  public:
   /// Called on this thread, with what has landed or failed. An exception is its last word.

@@ -16,10 +16,24 @@ void Lanes::forget(std::uint64_t transfer) {
   landings_.close(transfer);
 }
 
+std::vector<std::optional<std::uint64_t>> Lanes::finish(std::uint64_t transfer) {
+  const auto landing = landings_.close(transfer);
+  return landing ? landing->hashes() : std::vector<std::optional<std::uint64_t>>();
+}
+
+/// A buffer stays on one connection, so that its bytes come in order and can be hashed as they do.
 void Lanes::send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) {
   constexpr std::uint64_t kSoonSent = 256 << 10;
+  // Far more than are ever under way. Only those that were cancelled add up.
+  constexpr std::size_t kMostUnfinished = 4096;
   if (station_ == nullptr) return;
-  choose(&LaneThread::backlog_bytes, kSoonSent).send(to, std::move(header), std::move(bytes));
+  const std::pair key(to.id, header.chunk().transfer());
+  const auto earlier = unfinished_.extract(key);
+  LaneThread& thread = earlier ? *earlier.mapped() : choose(&LaneThread::backlog_bytes, kSoonSent);
+  if (unfinished_.size() >= kMostUnfinished) unfinished_.clear();
+  if (!bytes.empty() && bytes.back().offset + bytes.back().size < bytes.back().buffer.size())
+    unfinished_[key] = &thread;
+  thread.send(to, std::move(header), std::move(bytes));
 }
 
 void Lanes::take_over(Handover handover) {
@@ -65,6 +79,7 @@ void Lanes::take_events(std::vector<Event>& events) {
 }
 
 void Lanes::stop() {
+  unfinished_.clear();
   threads_.clear();
   station_ = nullptr;
 }

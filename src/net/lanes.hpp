@@ -1,6 +1,7 @@
 #pragma once
 
 #include <exception>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -10,7 +11,7 @@
 
 namespace bellows::net {
 
-/// The Carrier for TCP. One thread can encrypt about 12 Gbit/s, so chunks are spread over several.
+/// The Carrier for TCP. One thread carries 10 to 40 Gbit/s, so transfers are spread over several.
 /// A thread, and its connection to a peer, is made only when those before it are busy. So a slow
 /// link has one of each. For the protocol's thread.
 class Lanes final : public protocol::Carrier {
@@ -20,6 +21,7 @@ class Lanes final : public protocol::Carrier {
 
   void expect(NodeId from, std::uint64_t transfer, std::vector<Buffer> places) override;
   void forget(std::uint64_t transfer) override;
+  std::vector<std::optional<std::uint64_t>> finish(std::uint64_t transfer) override;
   void send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) override;
 
   void take_over(Handover handover);
@@ -44,6 +46,8 @@ class Lanes final : public protocol::Carrier {
   std::vector<Event> events_;
   std::exception_ptr error_;
   std::vector<std::unique_ptr<LaneThread>> threads_;
+  /// By receiver and transfer, where the last chunk went if it ended within a buffer.
+  std::map<std::pair<NodeId, std::uint64_t>, LaneThread*> unfinished_;
 };
 
 }  // namespace bellows::net

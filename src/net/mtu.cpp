@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <future>
 #include <set>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "net/address.hpp"
@@ -45,6 +46,8 @@ class Paths {
   Paths(const Credentials& credentials, const wire::Settings& settings)
       : full_(credentials, settings), small_(credentials, settings, kSmallSegmentBytes) {}
 
+  bool is_sound(const Endpoint& to) { return echoes(full_, to, kGlance); }
+
   /// A refusal comes at once, and a lost packet as silence. So does a full link, but that is as
   /// slow for small packets. Hundreds may join at once, and must not then add to what fills it.
   bool is_suspect(const Endpoint& to) {
@@ -64,6 +67,18 @@ class Paths {
       if (!echoes(small_, to, kTrial / kLeastControls)) return false;
     }
     return !large.get() && controls >= kLeastControls;
+  }
+
+  /// Whether the node at `address` answers all the while, but never on its bulk lane's network.
+  bool lacks_bulk_network(const std::string& address, Seconds patience) {
+    const auto control = endpoint_of(address, wire::Lane::kControl);
+    const auto bulk = endpoint_of(address, wire::Lane::kBulk);
+    if (!control || !bulk || control->address() == bulk->address()) return false;
+    for (const Seconds until = steady_seconds() + patience; steady_seconds() < until;) {
+      if (echoes(small_, *bulk, patience) || !echoes(small_, *control, kGlance)) return false;
+      std::this_thread::sleep_for(kControlGap);
+    }
+    return true;
   }
 
   std::optional<wire::JobStatus> status(const wire::Peer& coordinator) {
@@ -89,14 +104,17 @@ class Paths {
 };
 
 /// One path that works clears this machine.
-std::optional<MtuFault> try_members(Paths& paths, const wire::JobStatus& job, wire::Lane lane) {
-  MtuFault fault;
+std::optional<MtuFault> try_members(Paths& paths, const wire::JobStatus& job, wire::Lane lane,
+                                    bool loses_all) {
+  MtuFault fault{.loses_all = loses_all};
   std::set<asio::ip::address> machines;
   for (const auto& node : job.nodes()) {
     const auto at = endpoint_of(node.info().address(), lane);
     if (!at || node.tiles() == 0 || source_for(at->address()) == at->address()) continue;
     if (!machines.insert(at->address()).second) continue;
-    if (!paths.drops_only_large_packets(*at)) return std::nullopt;
+    if (!(loses_all ? paths.lacks_bulk_network(node.info().address(), 2 * kTrial)
+                    : paths.drops_only_large_packets(*at)))
+      return std::nullopt;
     if (fault.nodes.empty()) fault.address = at->address().to_string();
     fault.nodes.push_back(node.info().name());
     if (fault.nodes.size() == kWitnesses) break;
@@ -106,6 +124,15 @@ std::optional<MtuFault> try_members(Paths& paths, const wire::JobStatus& job, wi
 
 }  // namespace
 
+bool has_sound_path(const Credentials& credentials, const wire::Settings& settings,
+                    const std::string& address) {
+  const auto control = endpoint_of(address, wire::Lane::kControl);
+  const auto bulk = endpoint_of(address, wire::Lane::kBulk);
+  if (!control || !bulk || source_for(control->address()) == control->address()) return false;
+  Paths paths(credentials, settings);
+  return paths.is_sound(*control) && (*bulk == *control || paths.is_sound(*bulk));
+}
+
 std::optional<MtuFault> find_mtu_fault(const Credentials& credentials,
                                        const wire::Settings& settings,
                                        const wire::Peer& coordinator) {
@@ -113,11 +140,14 @@ std::optional<MtuFault> find_mtu_fault(const Credentials& credentials,
   std::set<Endpoint> tried;
   for (const wire::Lane lane : {wire::Lane::kControl, wire::Lane::kBulk}) {
     const auto at = endpoint_of(coordinator.address, lane);
-    if (!at || !tried.insert(*at).second || !paths.is_suspect(*at)) continue;
+    if (!at || !tried.insert(*at).second) continue;
+    const bool loses_all =
+        lane == wire::Lane::kBulk && paths.lacks_bulk_network(coordinator.address, kGlance);
+    if (!loses_all && !paths.is_suspect(*at)) continue;
     // Only nodes that compute together are known to have sound paths between them.
     const auto job = paths.status(coordinator);
     if (!job || job->state() != wire::RUNNING) return std::nullopt;
-    if (auto fault = try_members(paths, *job, lane)) return fault;
+    if (auto fault = try_members(paths, *job, lane, loses_all)) return fault;
   }
   return std::nullopt;
 }

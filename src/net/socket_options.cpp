@@ -7,10 +7,14 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
 #include <limits>
 #include <string_view>
+
+#include "base/clock.hpp"
 
 namespace bellows::net {
 namespace {
@@ -86,6 +90,46 @@ void tune_accepted(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbes);
+}
+
+void tune_channel(int socket) {
+  tune_dialled(socket);
+  tune_connected(socket);
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+bool stays_on_this_machine(int socket) {
+  // The port lies at the same place in both kinds of address.
+  std::array<sockaddr_in6, 2> ends{};
+  std::array<socklen_t, 2> sizes{sizeof ends[0], sizeof ends[1]};
+  if (getsockname(socket, reinterpret_cast<sockaddr*>(ends.data()), sizes.data()) != 0 ||
+      getpeername(socket, reinterpret_cast<sockaddr*>(&ends[1]), &sizes[1]) != 0)
+    return false;
+  ends[0].sin6_port = ends[1].sin6_port = 0;
+  return std::memcmp(ends.data(), &ends[1], sizeof ends[0]) == 0;
+}
+
+void stamp_arrivals(int socket) {
+  set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+}
+
+Stamped read_with_age(int socket, std::span<char> room) {
+  iovec part{room.data(), room.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> notes{};
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = notes.data(),
+                 .msg_controllen = notes.size()};
+  const ssize_t size = recvmsg(socket, &message, 0);
+  const cmsghdr* note = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (note == nullptr || note->cmsg_level != SOL_SOCKET || note->cmsg_type != SCM_TIMESTAMPNS)
+    return {size};
+  timespec came{};
+  std::memcpy(&came, CMSG_DATA(note), sizeof came);
+  const Seconds came_at =
+      static_cast<double>(came.tv_sec) + 1e-9 * static_cast<double>(came.tv_nsec);
+  return {size, std::max(0.0, unix_seconds() - came_at)};
 }
 
 std::size_t unacknowledged_bytes(int socket) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "net/channel_set.hpp"
 #include "net/lanes.hpp"
 #include "net/link.hpp"
 #include "net/listener.hpp"
@@ -18,16 +19,23 @@ class TcpTransport final : public Transport {
  public:
   explicit TcpTransport(const TcpOptions& options)
       : station_(options, std::make_shared<TlsContext>(options.credentials)) {
-    station_.hand_over = [this](Handover handover) { lanes_->take_over(std::move(handover)); };
+    station_.hand_over = [this](Handover handover) {
+      handover.lane == wire::Lane::kHalo ? channels_->take_over(std::move(handover))
+                                         : lanes_->take_over(std::move(handover));
+    };
     if (!options.listen) return;
     listen(*options.listen);
     if (!options.bulk_listen.empty()) listen(options.bulk_listen);
   }
 
-  ~TcpTransport() override { lanes_->stop(); }
+  ~TcpTransport() override {
+    channels_->stop();
+    lanes_->stop();
+  }
 
   const std::string& address() const override { return station_.address; }
   std::shared_ptr<protocol::Carrier> carrier() override { return lanes_; }
+  std::shared_ptr<ChannelSet> channels() override { return channels_; }
 
   void send(const wire::Peer& to, wire::Lane lane, const wire::Message& message) override {
     // The receiver would drop the connection, and the protocol would try again for ever.
@@ -45,11 +53,13 @@ class TcpTransport final : public Transport {
     links_.erase(links_.lower_bound({node, wire::Lane::kControl}),
                  links_.upper_bound({node, wire::Lane::kBulk}));
     lanes_->disconnect(node);
+    channels_->disconnect(node);
   }
 
   std::vector<Event> poll(Seconds timeout, Seconds doze) override {
     const Clock::time_point deadline = from_now(station_.events.empty() ? timeout : 0);
     const Clock::time_point doze_until = from_now(doze);
+    channels_->dial_as_wanted();
     do {
       station_.reactor.turn(deadline, doze_until);
     } while (!station_.reactor.take_ring() && station_.events.empty() && Clock::now() < deadline);
@@ -90,6 +100,7 @@ class TcpTransport final : public Transport {
 
   Station station_;
   std::shared_ptr<Lanes> lanes_ = std::make_shared<Lanes>(station_);
+  std::shared_ptr<ChannelSet> channels_ = std::make_shared<ChannelSet>(station_);
   std::vector<std::shared_ptr<Listener>> listeners_;
   std::map<std::pair<NodeId, wire::Lane>, std::shared_ptr<Link>> links_;
   std::size_t sweep_at_ = 0;  // Unused links are forgotten whenever the links have doubled.

@@ -23,10 +23,14 @@ struct TcpOptions {
   PortRange ports;
   bool encrypt = true;      ///< If not, connections go plain once both ends are authenticated.
   std::uint32_t lanes = 1;  ///< The most threads that carry tiles.
+  std::uint32_t compute_threads = 1;  ///< No more than so many carry faces.
+  std::string host;  ///< Nodes of one host share memory for their faces. Empty: with none.
   int segment_bytes =
       0;  ///< The most in a packet, both ways, if it dials. Zero: as the MTU allows.
   Seconds failure_timeout = 10;
   Seconds idle_timeout = 60;
+  /// A channel then gives a face back. The protocol's thread can keep up with so slow a link.
+  Seconds face_timeout = 1;
   std::size_t max_queued_bytes = std::size_t{8} << 30;  ///< For one peer on one lane.
   const Doorbell* doorbell = nullptr;                   ///< Must outlive the transport.
 };

@@ -1,6 +1,10 @@
 #include "net/tls.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/check.hpp"
+#include "net/pem.hpp"
 
 namespace bellows::net {
 namespace {
@@ -8,12 +12,34 @@ namespace {
 constexpr long kMaxCertificateBytes = 4096;
 constexpr std::array<unsigned char, 7> kIdentity{'b', 'e', 'l', 'l', 'o', 'w', 's'};
 constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
+/// A list of one name, by which the ends agree in the handshake (RFC 7301) that they know records.
+constexpr std::array<unsigned char, 10> kRecordsName{9,   'b', 'e', 'l', 'l',
+                                                     'o', 'w', 's', '/', '2'};
+
+int choose_records(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* size,
+                   const unsigned char* offered, unsigned offered_size, void* /*unused*/) {
+  if (!std::ranges::equal(std::span(offered, offered_size), kRecordsName))
+    return SSL_TLSEXT_ERR_NOACK;
+  *chosen = offered + 1;
+  *size = offered[0];
+  return SSL_TLSEXT_ERR_OK;
+}
 
 /// X25519 takes half the time, but a site in FIPS mode may have only P-256.
 bool offer_groups(SSL_CTX* context) {
   if (SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1) return true;
   ERR_clear_error();
   return SSL_CTX_set1_groups_list(context, "P-256") == 1;
+}
+
+bool use_credentials(SSL_CTX* context, const Credentials& credentials) {
+  const Certificate authority = parse_certificate(credentials.text_of(credentials.authority));
+  const Certificate own = parse_certificate(credentials.text_of(credentials.certificate));
+  const Key key = parse_key(credentials.text_of(credentials.key));
+  return authority && own && key &&
+         X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1 &&
+         SSL_CTX_use_certificate(context, own.get()) == 1 &&
+         SSL_CTX_use_PrivateKey(context, key.get()) == 1 && SSL_CTX_check_private_key(context) == 1;
 }
 
 }  // namespace
@@ -24,12 +50,9 @@ TlsContext::TlsContext(const Credentials& credentials)
   const bool loaded =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 && offer_groups(context) &&
-      SSL_CTX_load_verify_file(context, credentials.authority.c_str()) == 1 &&
-      SSL_CTX_use_certificate_file(context, credentials.certificate.c_str(), SSL_FILETYPE_PEM) ==
-          1 &&
-      SSL_CTX_use_PrivateKey_file(context, credentials.key.c_str(), SSL_FILETYPE_PEM) == 1 &&
-      SSL_CTX_check_private_key(context) == 1 &&
+      use_credentials(context, credentials) &&
       SSL_CTX_set_session_id_context(context, kIdentity.data(), kIdentity.size()) == 1 &&
+      SSL_CTX_set_alpn_protos(context, kRecordsName.data(), kRecordsName.size()) == 0 &&
       SSL_CTX_set_app_data(context, this) == 1;
   if (!loaded) {
     throw Error("the credentials in {} are damaged: {}", credentials.key.parent_path().string(),
@@ -46,6 +69,7 @@ TlsContext::TlsContext(const Credentials& credentials)
       context, [](SSL* ssl, const unsigned char*, std::size_t, SSL_SESSION** session) {
         return make_session(ssl, session);
       });
+  SSL_CTX_set_alpn_select_cb(context, choose_records, nullptr);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateBytes);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -118,6 +142,28 @@ std::optional<std::string_view> TlsSession::open(std::string_view sealed, std::s
   }
   if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ || !input_.empty()) return std::nullopt;
   return std::string_view(room.data(), filled);
+}
+
+std::unique_ptr<Records> TlsSession::take_records(std::unique_ptr<TlsSession>& session) {
+  BELLOWS_CHECK(session->established());
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session->ssl_.get(), &name, &size);
+  if (size == 0) return nullptr;
+  // With the session gone, nobody can have these secrets a second time (RFC 8446, 7.5).
+  const auto ended = std::move(session);
+  constexpr std::string_view kLabel = "EXPERIMENTAL bellows records";
+  std::array<RecordKeys::Secret, 2> secrets{};  // The dialler's, and the acceptor's.
+  if (SSL_export_keying_material(ended->ssl_.get(), reinterpret_cast<unsigned char*>(&secrets),
+                                 sizeof secrets, kLabel.data(), kLabel.size(), nullptr, 0,
+                                 0) != 1) {
+    throw Error("cannot derive a key: {}", take_openssl_error());
+  }
+  const std::size_t own = SSL_is_server(ended->ssl_.get()) == 1 ? 1 : 0;
+  auto records = std::make_unique<Records>(Records{RecordSealer(RecordKeys(secrets.at(own))),
+                                                   RecordOpener(RecordKeys(secrets.at(1 - own)))});
+  OPENSSL_cleanse(&secrets, sizeof secrets);
+  return records;
 }
 
 bool TlsSession::seal(std::string_view plain, Bytes& sealed) {

@@ -12,6 +12,8 @@
 
 namespace bellows::net {
 
+class ChannelSet;
+
 struct Arrival {
   wire::Peer from;
   wire::Lane lane = wire::Lane::kControl;
@@ -45,6 +47,9 @@ class Transport {
   /// For the bytes of tiles. What it has to tell comes from poll() too. It outlives the transport,
   /// idle.
   virtual std::shared_ptr<protocol::Carrier> carrier() = 0;
+
+  /// For faces, likewise.
+  virtual std::shared_ptr<ChannelSet> channels() = 0;
 
   /// Drops the connections to a node and what is queued on them, with no LinkFailure.
   virtual void disconnect(NodeId node) = 0;

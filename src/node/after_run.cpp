@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 
 namespace bellows::node {
@@ -12,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kAtWork = "at-work";
+constexpr const char* kOriginal = "original";
 constexpr const char* kSucceeded = "succeeded";
 constexpr Seconds kPollGap = 0.03;
 
@@ -30,6 +32,14 @@ AfterRun::AfterRun(const fs::path& job, const wire::Settings& settings)
 
 void AfterRun::prepare() const {
   fs::create_directories(folder_ / kAtWork);
+}
+
+void AfterRun::note_original(const std::string& path) const {
+  if (fs::exists(folder_)) store::replace_file(*store::posix_disk(folder_), kOriginal, "new", path);
+}
+
+std::string AfterRun::original() const {
+  return store::read_file(*store::posix_disk(folder_), kOriginal).value_or("");
 }
 
 fs::path AfterRun::mark_of(std::uint32_t attempt) const {

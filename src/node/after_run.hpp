@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <string>
 
 #include "node/presence.hpp"
 #include "wire/job.pb.h"
@@ -17,6 +18,12 @@ class AfterRun {
 
   /// Beside the copy of a new program, since the disk may be too full for a folder later.
   void prepare() const;
+
+  /// A copy of a job has the same arguments and working folder, so that code would write over the
+  /// original's files. It therefore runs behind the fence, until the copy is amended. Throws Error.
+  void note_original(const std::string& path) const;
+  /// Empty if there is none.
+  std::string original() const;
 
   /// Whether no attempt has succeeded yet. False for an older program, or if JOB cannot be read.
   bool is_owed() const;

@@ -1,14 +1,9 @@
 // Only a program may have a .preinit_array. So the shared library has its own
-// link_before_libraries(), and this file is left out of it.
+// is_linked_into_program(), and this file is left out of it.
 
 #include "node/before_libraries.hpp"
 
-#include <cstdlib>
-
 #include "node/binding.hpp"
-#include "node/computation/fence.hpp"
-#include "node/entry.hpp"
-#include "node/options.hpp"
 #include "node/state/heap.hpp"
 
 extern "C" [[gnu::weak]] void bellows_hooks();  // See src/hooks.
@@ -25,13 +20,6 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) void forbid_bindi
 }
 
 [[gnu::section(".preinit_array"), gnu::used]] const auto kBeforeLibraries = &forbid_binding;
-[[gnu::section(".preinit_array"), gnu::used]] const auto kNoteFiles = &fence::note_inherited_files;
-
-[[gnu::constructor(102)]] void raise_fence_before_main() {
-  raise_fence();
-  // A node has the libraries that `create` has seen, and perhaps a profiler.
-  if (std::getenv(kNodeVariable) == nullptr) fence::refuse_libraries_outputs();
-}
 
 /// The program's own libraries may allocate in their constructors.
 void open_heap(int /*argc*/, char** /*argv*/, char** /*environment*/) {
@@ -42,6 +30,8 @@ void open_heap(int /*argc*/, char** /*argv*/, char** /*environment*/) {
 
 }  // namespace
 
-void link_before_libraries() {}
+bool is_linked_into_program() {
+  return true;
+}
 
 }  // namespace bellows::node

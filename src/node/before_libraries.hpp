@@ -2,7 +2,7 @@
 
 namespace bellows::node {
 
-/// Does nothing, but has the linker take the code that runs before any library's constructor.
-void link_before_libraries();
+/// False in the shared library. To ask has the linker take the code that runs before any library's.
+bool is_linked_into_program();
 
 }  // namespace bellows::node

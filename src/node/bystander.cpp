@@ -50,7 +50,8 @@ grid::Bystander start_bystander(const grid::Definition& definition) {
   return
       [servers, copies](std::uint32_t phase, const grid::FrozenInput& input, std::uint64_t hash) {
         return std::ranges::any_of(copies, [&](const auto& copy) {
-          return copy->ask(detail::to_bytes(phase), input.bytes()) == detail::to_bytes(hash);
+          copy->pose(detail::to_bytes(phase), input.bytes());
+          return copy->hear() == detail::to_bytes(hash);
         });
       };
 }

@@ -38,7 +38,6 @@
 extern "C" {
 [[gnu::weak]] void _gfortran_flush_i4(int* unit);
 [[gnu::weak]] void __gcov_exit();
-[[gnu::weak]] void __gmon_start__();
 [[gnu::weak]] void __lsan_do_leak_check();
 void _mcleanup();
 }
@@ -68,21 +67,6 @@ std::vector<std::string> first_environment() {
   return entries;
 }
 
-[[gnu::constructor(101)]] void prepare_for_closing() {
-  if (std::getenv(kCloseVariable) != nullptr) prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (std::getenv(kNodeVariable) == nullptr) return;
-  const Inside inside;  // The thread is not the program's.
-  origin.process = getpid();
-  origin.environment = new std::vector(first_environment());
-  sem_init(&origin.has_errand, 0, 0);
-  start_deaf_thread([] {
-    while (sem_wait(&origin.has_errand) != 0) {
-    }
-    std::packaged_task<int()> errand = std::move(*origin.errand);
-    errand();
-  });
-}
-
 /// A fork has no such thread.
 int outside_fence(const std::function<int()>& work) {
   if (origin.process != getpid()) return work();
@@ -93,16 +77,17 @@ int outside_fence(const std::function<int()>& work) {
   return result.get();
 }
 
-pid_t spawn_closing_process(const wire::Settings& job, const Options& options) {
+pid_t spawn_closing_process(const wire::Settings& job, const Options& options,
+                            const std::string& original) {
   std::vector<std::string> environment = *origin.environment;
-  std::erase_if(environment, [](const std::string& entry) {
-    return entry.starts_with(std::string(kNodeVariable) + '=') ||
-           entry.starts_with(std::string(kFilesVariable) + '=');
-  });
-  environment.push_back(
-      fmt::format("{}={}", kFilesVariable,
-                  (std::filesystem::absolute(options.job) / store::kFilesFolder).string()));
-  environment.push_back(fmt::format("{}={}", kCloseVariable, encode_options(options)));
+  const auto set = [&](const std::string& name, const std::string& value) {
+    std::erase_if(environment, [&](const auto& entry) { return entry.starts_with(name + '='); });
+    if (!value.empty()) environment.push_back(name + '=' + value);
+  };
+  set(kNodeVariable, "");
+  set(kFilesVariable, std::filesystem::absolute(options.job) / store::kFilesFolder);
+  set(kCloseVariable, encode_options(options));
+  set(kOriginalVariable, original);
   const std::vector<std::string> command(job.command().begin(), job.command().end());
 
   posix_spawn_file_actions_t actions;
@@ -167,6 +152,21 @@ std::optional<wire::Settings> settings_for(const Options& options, store::Disk& 
 
 }  // namespace
 
+void prepare_for_closing() {
+  if (std::getenv(kCloseVariable) != nullptr) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (std::getenv(kNodeVariable) == nullptr || origin.process != 0) return;
+  const Inside inside;  // The thread is not the program's.
+  origin.process = getpid();
+  origin.environment = new std::vector(first_environment());
+  sem_init(&origin.has_errand, 0, 0);
+  start_deaf_thread([] {
+    while (sem_wait(&origin.has_errand) != 0) {
+    }
+    std::packaged_task<int()> errand = std::move(*origin.errand);
+    errand();
+  });
+}
+
 int run_closing_process(const Options& options, std::uint32_t attempt) {
   const auto allow_for_job = [&] {
     watchdog::must_move_on(options.patience_s, EXIT_SUCCESS,
@@ -180,11 +180,13 @@ int run_closing_process(const Options& options, std::uint32_t attempt) {
   flush_output();
   std::signal(SIGCHLD, SIG_DFL);
   int exit_code = EXIT_SUCCESS;
-  AfterRun(folder.way(), *job).make_attempt(attempt, [&] {
+  const AfterRun record(folder.way(), *job);
+  const std::string original = record.original();
+  record.make_attempt(attempt, [&] {
     watchdog::holds_nothing(EXIT_SUCCESS,
                             "the node is wanted back, so the code after run() is cut off");
     const int status =
-        outside_fence([&] { return wait_for(spawn_closing_process(*job, options)); });
+        outside_fence([&] { return wait_for(spawn_closing_process(*job, options, original)); });
     allow_for_job();
     if (status != 0) exit_code = explain_failure(status);
     return status == 0;
@@ -212,7 +214,7 @@ std::string begin_closing(const grid::Definition& definition, const Options& opt
 void exit_without_returning(int exit_code) {
   flush_output();
   if (__gcov_exit != nullptr) __gcov_exit();
-  if (__gmon_start__ != nullptr) _mcleanup();
+  if (is_profiled) _mcleanup();
   if (__lsan_do_leak_check != nullptr) __lsan_do_leak_check();
   remove_private_folder();
   std::_Exit(exit_code);

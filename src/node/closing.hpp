@@ -12,6 +12,9 @@
 // return.
 namespace bellows::node {
 
+/// Before the fence is raised.
+void prepare_for_closing();
+
 /// On a node of a finished job: makes that attempt (see AfterRun), and waits for it. Gives the
 /// node's exit code, having printed a line unless the attempt has succeeded. Throws Error.
 int run_closing_process(const Options& options, std::uint32_t attempt);
@@ -22,5 +25,7 @@ std::string begin_closing(const grid::Definition& definition, const Options& opt
 
 /// Ends any other process of a job at run(). Its exit handlers count as code after run() too.
 [[noreturn]] void exit_without_returning(int exit_code);
+/// Whether gprof has to write its file then.
+inline bool is_profiled = false;
 
 }  // namespace bellows::node

@@ -13,8 +13,12 @@ class Contention {
 
   /// So far, for each of its threads.
   Seconds lost_s();
+  /// So far, all together.
+  Seconds others_ran_s();
 
  private:
+  void read();
+
   ThreadPool& pool_;
   const std::uint32_t threads_;
   Seconds read_at_ = 0;

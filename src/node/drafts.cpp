@@ -80,6 +80,7 @@ bool is_written_by_us(const fs::path& path) {
 }
 
 std::string take_folder() {
+  if (is_sandboxed()) return folder_named("copy");
   const Inside inside;
   DraftStage* const stage = current_stage;
   std::optional<std::string> spare = stage != nullptr ? stage->take_spare() : std::nullopt;
@@ -91,13 +92,14 @@ std::string take_folder() {
   return folder;
 }
 
-class RealDraft final : public grid::DraftFile {
+/// In a copy of the process, which only seems to write files, it is never found written.
+class Draft final : public grid::DraftFile {
  public:
-  explicit RealDraft(std::string_view name)
+  explicit Draft(std::string_view name)
       : folder_(take_folder()), name_(name), path_(folder_ + '/' + name_) {}
-  RealDraft(const RealDraft&) = delete;
-  RealDraft& operator=(const RealDraft&) = delete;
-  ~RealDraft() override {
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() override {
     if (is_sandboxed()) return;
     const Inside inside;
     DraftStage* const stage = current_stage;
@@ -172,32 +174,12 @@ class RealDraft final : public grid::DraftFile {
   bool is_empty_ = false;  ///< And the program is done with it.
 };
 
-/// For a copy of the process that only seems to write files. It is never found written.
-class FeignedDraft final : public grid::DraftFile {
- public:
-  explicit FeignedDraft(std::string_view name)
-      : path_(fmt::format("{}/{}", folder_named("copy"), name)) {}
-
-  const std::string& path() const override { return path_; }
-  Look look() override { return {}; }
-  Bytes read() override { return {}; }
-  void stage(Step, wire::Event&) override {}
-  void remove() override {}
-  std::optional<std::string> leftover() override { return std::nullopt; }
-
- private:
-  std::string path_;
-};
-
-std::unique_ptr<grid::DraftFile> make_draft(std::string_view name) {
-  if (is_sandboxed()) return std::make_unique<FeignedDraft>(name);
-  return std::make_unique<RealDraft>(name);
-}
-
 }  // namespace
 
 void lend_drafts() {
-  grid::draft_maker = make_draft;
+  grid::draft_maker = [](std::string_view name) -> std::unique_ptr<grid::DraftFile> {
+    return std::make_unique<Draft>(name);
+  };
 }
 
 DraftStage::DraftStage(std::shared_ptr<store::Disk> disk, store::Staging staging,

@@ -1,6 +1,6 @@
 #include "node/draws.hpp"
 
-#include <dlfcn.h>
+#include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
 namespace {
@@ -9,17 +9,10 @@ thread_local std::uint64_t draws = 0;
 
 }  // namespace
 
-// These take the place of the library's, as those in computation/file_calls.cpp do.
-// NOLINTBEGIN(bugprone-macro-parentheses)
-#define BELLOWS_COUNTS(name, Result)                                                  \
-  [[gnu::weak]] Result counted_##name() __asm__(#name);                               \
-  Result counted_##name() {                                                           \
-    static const auto next = reinterpret_cast<Result (*)()>(dlsym(RTLD_NEXT, #name)); \
-    ++draws;                                                                          \
-    return next();                                                                    \
+#define BELLOWS_COUNTS(name, Result)      \
+  BELLOWS_STANDS_IN(name, Result, void) { \
+    return ++draws, next_##name()();      \
   }
-// NOLINTEND(bugprone-macro-parentheses)
-
 BELLOWS_COUNTS(rand, int)
 BELLOWS_COUNTS(random, long)
 BELLOWS_COUNTS(drand48, double)

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/environment.hpp"
 #include "base/explain.hpp"
 #include "base/fiber.hpp"
 #include "base/protection_keys.hpp"
@@ -28,12 +29,14 @@
 #include "node/computation/computation.hpp"
 #include "node/computation/fence.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/computation/libraries.hpp"
 #include "node/computation/main_files.hpp"
 #include "node/computation/premise.hpp"
 #include "node/computation/private_folder.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/teams.hpp"
+#include "node/computation/watched_call.hpp"
 #include "node/drafts.hpp"
 #include "node/options.hpp"
 #include "node/process.hpp"
@@ -51,11 +54,25 @@ namespace {
 [[gnu::constructor(101)]] void forbid_teams_before_main() {
   for (const char* name : kTeamSizeVariables) setenv(name, "1", 1);
   grid::forbid_teams_of_threads();
-  link_before_libraries();
 }
 
 [[gnu::constructor(101)]] void claim_keys_before_any_thread() {
   claim_protection_keys();
+}
+
+/// An interpreter that is in no job says itself where its program begins.
+[[gnu::constructor(102)]] void raise_fence_before_main() {
+  if (is_linked_into_program() || std::getenv(kKeptInputsVariable) != nullptr) raise_fence();
+}
+
+/// A tool that a site preloads into its nodes may open its log as it is loaded. There the fence
+/// comes after the libraries, which `create` has held to it.
+void raise_fence_before_libraries() {
+  [[BELLOWS_OWN_DATA]] static bool is_done = false;
+  if (environ == nullptr || std::exchange(is_done, true)) return;
+  const std::string preloaded = variable("LD_PRELOAD");
+  const bool has_tool = !preloaded.empty() && !preloaded.starts_with(kSharedRuntime);
+  if (!has_tool || variable(kNodeVariable).empty()) raise_fence_before_main();
 }
 
 std::terminate_handler usual_terminate = nullptr;
@@ -117,6 +134,7 @@ std::optional<std::string> take_variable(const char* name) {
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
   wire::Settings answer;
   answer.set_format(store::kFormat);
+  for (const std::string& name : unchecked_environment()) answer.add_unchecked(name);
   // Before the preflights, which no node runs.
   Inputs* const inputs = watched_inputs();
   const auto sought = inputs != nullptr ? sought_by_main(*inputs) : std::vector<std::string>();
@@ -205,6 +223,9 @@ std::string play_part(const std::shared_ptr<const grid::Definition>& definition)
   if (const auto options = take_variable(kCloseVariable)) {
     std::string globals = begin_closing(*definition, decode_options(*options));
     Inputs::switch_off();
+    const std::string original = take_variable(kOriginalVariable).value_or("");
+    original.empty() ? restore_variables()
+                     : fence::hold_for_copy(original, variable(kFilesVariable));
     return globals;
   }
   const fence::Alone alone;
@@ -213,8 +234,30 @@ std::string play_part(const std::shared_ptr<const grid::Definition>& definition)
 
 }  // namespace
 
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+// Every library but the C library calls this just before its constructors. Unlike a .preinit_array,
+// it serves the shared runtime too, and the environment is ready. gprof defines its own,
+extern "C" [[gnu::weak]] void __gmon_start__() {
+  raise_fence_before_libraries();
+}
+// which calls this.
+BELLOWS_STANDS_IN(__monstartup, void, std::uintptr_t begin, std::uintptr_t end) {
+  next___monstartup()(begin, end);
+  is_profiled = true;
+  raise_fence_before_libraries();
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+
+std::set<std::string>& unchecked_environment() {
+  static std::set<std::string> names;
+  return names;
+}
+
 void raise_fence() {
-  std::getenv(kCloseVariable) == nullptr ? fence::raise() : enter_private_folder();
+  prepare_for_closing();
+  const bool is_free = !variable(kCloseVariable).empty() && variable(kOriginalVariable).empty();
+  is_free ? enter_private_folder() : fence::raise();
+  set_own_work(Work::kProgram);
 }
 
 // The argument lies among the caller's variables, which are watched, so it is not moved from.

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace bellows::grid {
@@ -31,10 +32,15 @@ inline constexpr const char* kHandOnVariable = "BELLOWS_HAND_ON";
 inline constexpr const char* kAlikeVariable = "BELLOWS_ALIKE";
 /// How a node starts the closing process: see closing.hpp. The variable holds the node's options.
 inline constexpr const char* kCloseVariable = "BELLOWS_CLOSE";
+/// Beside it, in a copy of a job: the original's path. See AfterRun.
+inline constexpr const char* kOriginalVariable = "BELLOWS_ORIGINAL";
 /// Where the program's files are: for the closing process, or by the user's choice when it runs
 /// alone.
 inline constexpr const char* kFilesVariable = "BELLOWS_FILES";
 inline constexpr int kDescriptionDescriptor = 3;
+
+/// The environment variables that the program has vouched for, which its description names.
+std::set<std::string>& unchecked_environment();
 
 /// What a program's main ends in. As the environment says, it describes the program, runs as one
 /// node of a job (options.hpp), or else runs the whole program in this process. It returns only
@@ -43,7 +49,8 @@ inline constexpr int kDescriptionDescriptor = 3;
 int run_program(std::shared_ptr<grid::Definition> definition,
                 std::optional<std::string>& final_globals);
 
-/// Before main(). The process that runs the code after run() gets only its private folder.
+/// Before main(). The process that runs the code after run() gets only its private folder, unless
+/// its job is a copy.
 void raise_fence();
 
 }  // namespace bellows::node

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/relax.hpp"
+#include "net/channel_set.hpp"
 #include "node/machine.hpp"
 #include "node/vigil.hpp"
 
@@ -14,16 +15,19 @@ namespace {
 
 // The lock is held for a microsecond or so, which is far less than it takes to fall asleep.
 constexpr int kTriesToLock = 3000;
+// To yield takes several times as long as to look for faces.
+constexpr int kLooksToYield = 16;
 
 }  // namespace
 
 KernelServer::KernelServer(ThreadPool& pool, std::uint32_t threads, Trace* trace,
-                           std::function<void()> alarm)
+                           std::function<void()> alarm, net::ChannelSet* channels)
     : pool_(pool),
       threads_(threads),
       owns_cores_(threads == usable_cores()),
       trace_(trace),
-      alarm_(std::move(alarm)) {}
+      alarm_(std::move(alarm)),
+      channels_(channels) {}
 
 void KernelServer::serve(std::shared_ptr<protocol::KernelSource> source) {
   // The old one may take long to free, which happens after the lock is let go.
@@ -100,36 +104,50 @@ void KernelServer::go_round(const std::string& name) {
   source = source_;
   while (source && source == source_) {
     const auto tiles = source->take(thread);
+    if (tiles.empty() && source->take_errand(thread)) {
+      may_linger = true;
+      exchange(held, *source);
+      awake_until_ = steady_seconds() + Vigil::kLeastAfterVote;
+      continue;
+    }
     if (tiles.empty()) {
       if (!may_linger) break;
       ++looking_;
+      const bool are_all_awake = serving_ == threads_;
+      const Seconds awake_until = awake_until_;
       unlock(held, source.get());
-      may_linger = linger() && owns_cores_;
+      may_linger = linger(are_all_awake, awake_until) && owns_cores_;
       held = lock();
       --looking_;
       continue;
     }
     may_linger = true;
+    const bool is_assigned = source->assigned_step(thread).has_value();
     unlock(held, source.get());
+    if (is_assigned && channels_ != nullptr) channels_->end_watch();  // The protocol needs them.
     compute(*source, tiles, name, took);
     const Seconds now = steady_seconds();
     if (keeps_to_sockets_) bring_near(*source, tiles.size());
     held = lock();
-    const bool was_assigned = source->assigned_step(thread).has_value();
     source->computed(thread, took, now);
-    if (was_assigned) {
+    if (is_assigned) {
       gather(*source, now - took.front(), now);
       if (posted_ > 0) break;
       may_linger = false;  // Transfers need the core.
       continue;
     }
-    unlock(held, source.get());
-    source->exchange(thread);
-    held = lock();
-    source->exchanged(thread);
+    exchange(held, *source);
   }
   --serving_;
   unlock(held, source.get());
+  if (channels_ != nullptr) channels_->end_watch();
+}
+
+void KernelServer::exchange(Lock& held, protocol::KernelSource& source) {
+  unlock(held, &source);
+  source.exchange(ThreadPool::own_number());
+  held = lock();
+  source.exchanged(ThreadPool::own_number());
 }
 
 void KernelServer::compute(protocol::KernelSource& source, std::span<const TileId> tiles,
@@ -156,17 +174,22 @@ void KernelServer::bring_near(protocol::KernelSource& source, std::size_t count)
 }
 
 /// Lets any other thread go first meanwhile. Says whether tiles came.
-bool KernelServer::linger() const {
+bool KernelServer::linger(bool are_all_awake, Seconds at_least_until) const {
   thread_local Vigil vigil;
-  const Seconds until =
-      steady_seconds() +
-      (owns_cores_ ? vigil.begin(processor_time_of_this_thread()) : Vigil::kLeast);
-  bool have_come = false;
-  while (!(have_come = has_ready_.load(std::memory_order_relaxed)) && !pool_.has_queued() &&
-         steady_seconds() < until)
-    std::this_thread::yield();
-  if (owns_cores_) vigil.end(processor_time_of_this_thread());
-  return have_come;
+  const auto have_come = [&] { return has_ready_.load(std::memory_order_relaxed); };
+  const auto wait_until = [&](Seconds until) {
+    for (int looks = 1; !have_come() && !pool_.has_queued() && steady_seconds() < until; ++looks) {
+      if (channels_ != nullptr) channels_->attend(are_all_awake);
+      if (!have_come() && (!owns_cores_ || looks % kLooksToYield == 0)) std::this_thread::yield();
+    }
+  };
+  if (!owns_cores_) {
+    wait_until(steady_seconds() + Vigil::kLeast);
+  } else if (wait_until(at_least_until); !have_come()) {
+    wait_until(steady_seconds() + vigil.begin(processor_time_of_this_thread()));
+    vigil.end(processor_time_of_this_thread());
+  }
+  return have_come();
 }
 
 }  // namespace bellows::node

@@ -64,8 +64,6 @@ std::uint32_t granted_cores() {
 Options with_defaults(Options options) {
   if (options.name.empty()) options.name = default_name();
   if (options.threads == 0) options.threads = granted_cores();
-  // Each carries about 4 Gbit/s both ways at once, and only a link that needs them starts them.
-  constexpr std::uint32_t kMostLanes = 16;
   if (options.lanes == 0) options.lanes = std::min(options.threads, kMostLanes);
   const std::uint64_t limit = cgroup_limits().memory_bytes;
   std::uint64_t& allowance = options.memory_allowance_bytes;

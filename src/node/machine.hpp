@@ -20,6 +20,10 @@ std::uint32_t usable_cores();
 /// The same, or fewer if its control group has a quota of processor time.
 std::uint32_t granted_cores();
 
+/// By default. Each carries about 4 Gbit/s both ways at once, and only a link that needs them
+/// starts them.
+inline constexpr std::uint32_t kMostLanes = 16;
+
 /// Fills in the name, host, threads, memory and scratch, where they are not given. The memory is
 /// never more than the control group allows.
 Options with_defaults(Options options);

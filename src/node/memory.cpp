@@ -8,6 +8,7 @@
 
 #include "base/buffer_pool.hpp"
 #include "base/clock.hpp"
+#include "base/spare_bytes.hpp"
 #include "node/address_space.hpp"
 #include "node/machine.hpp"
 
@@ -64,6 +65,7 @@ void MemoryGovernor::check() {
   const bool was_tight = std::exchange(tight_, is_tight());
   if (tight_ != was_tight) tune_malloc(tight_, memory_bytes_);
   if (tight_ || steady_seconds() > trimmed_at_ + kRoomyTrimEvery) {
+    free_spare_bytes();
     malloc_trim(0);
     trimmed_at_ = steady_seconds();
   }

@@ -10,6 +10,7 @@
 #include <chrono>
 #include <cstring>
 #include <fstream>
+#include <functional>
 #include <future>
 #include <random>
 #include <sstream>
@@ -89,47 +90,83 @@ struct Sign {
   Seconds changed_at = 0;
 };
 
-/// Opens each file, since only that makes NFS ask its server. Some file systems cache its times all
-/// the same, so the beat is in its bytes too.
-std::vector<Sign> read_signs(const fs::path& folder, std::string_view ending = {}) {
-  const std::string here = place_of(folder);
-  std::vector<Sign> signs;
-  for (const std::string& name : store::posix_disk(folder)->list("")) {
-    if (name.starts_with('.') || !name.ends_with(ending)) continue;
-    const int file = open((folder / name).c_str(), O_RDONLY | O_CLOEXEC);
-    if (file < 0 && (errno == ENOENT || errno == ESTALE)) continue;  // It has just been removed.
-    if (file < 0) throw Error("cannot open {}: {}", (folder / name).string(), std::strerror(errno));
+/// A folder's files. A job may have thousands of nodes, each of which looks here as it starts, so
+/// whoever can do with some of the files must not open them all.
+class Signs {
+ public:
+  explicit Signs(fs::path folder)
+      : names(store::posix_disk(folder)->list("")),
+        folder_(std::move(folder)),
+        place_(place_of(folder_)) {
+    std::erase_if(names, [](const std::string& name) { return name.starts_with('.'); });
+  }
+
+  bool is_here(const std::string& name) const {
+    return place_ != kNowhere && name.starts_with(place_);
+  }
+
+  /// Opens the file, since only that makes NFS ask its server. Some file systems cache its times
+  /// all the same, so the beat is in its bytes too. Nothing if it has just been removed.
+  std::optional<Sign> read(const std::string& name) const {
+    const fs::path path = folder_ / name;
+    const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (file < 0 && (errno == ENOENT || errno == ESTALE)) return std::nullopt;
+    if (file < 0) throw Error("cannot open {}: {}", path.string(), std::strerror(errno));
     struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
     const bool has_locks = fcntl(file, F_OFD_GETLK, &lock) == 0;
     struct stat status{};
     fstat(file, &status);
     std::uint64_t count = 0;
-    if (read(file, &count, sizeof count) < 0) count = 0;
+    if (::read(file, &count, sizeof count) < 0) count = 0;
     close(file);
-    const bool is_here = here != kNowhere && name.starts_with(here);
-    signs.push_back(
-        {.name = name,
-         .is_locked = has_locks && lock.l_type != F_UNLCK,
-         .is_here = is_here,
-         .is_dead = has_locks && lock.l_type == F_UNLCK && is_here,
-         .beat = fmt::format("{} {}.{}", count, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
-         .changed_at = static_cast<Seconds>(status.st_mtim.tv_sec)});
+    return Sign{
+        .name = name,
+        .is_locked = has_locks && lock.l_type != F_UNLCK,
+        .is_here = is_here(name),
+        .is_dead = has_locks && lock.l_type == F_UNLCK && is_here(name),
+        .beat = fmt::format("{} {}.{}", count, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
+        .changed_at = static_cast<Seconds>(status.st_mtim.tv_sec)};
   }
-  return signs;
+
+  /// The first that passes the test. No later one is opened.
+  std::optional<Sign> find(const std::predicate<Sign> auto& test) const {
+    for (const std::string& name : names) {
+      if (auto sign = read(name); sign && test(*sign)) return sign;
+    }
+    return std::nullopt;
+  }
+
+  std::vector<Sign> read_all() const {
+    std::vector<Sign> signs;
+    for (const std::string& name : names) {
+      if (auto sign = read(name)) signs.push_back(std::move(*sign));
+    }
+    return signs;
+  }
+
+  std::vector<std::string> names;
+
+ private:
+  const fs::path folder_;
+  const std::string place_;
+};
+
+bool is_of_this_host(const std::string& name) {
+  return name.ends_with("-" + host_name());
 }
 
-/// Nothing if a file hangs, or no thread can be had to wait for it.
-std::optional<std::vector<Sign>> read_signs_promptly(const fs::path& folder,
-                                                     const std::string& ending = {}) try {
-  std::packaged_task<std::vector<Sign>()> task([=] { return read_signs(folder, ending); });
-  auto signs = task.get_future();
+/// What `reading` gives, or nothing if a file hangs, or no thread can be had to wait for it.
+template <class Reading, class Result = std::invoke_result_t<Reading>>
+std::optional<Result> promptly(Reading reading) try {
+  std::packaged_task<Result()> task(std::move(reading));
+  auto result = task.get_future();
   std::thread reader(std::move(task));
-  if (signs.wait_for(kReadingPatience) != std::future_status::ready) {
+  if (result.wait_for(kReadingPatience) != std::future_status::ready) {
     reader.detach();
     return std::nullopt;
   }
   reader.join();
-  return signs.get();
+  return result.get();
 } catch (const std::system_error&) {
   return std::nullopt;
 }
@@ -137,8 +174,12 @@ std::optional<std::vector<Sign>> read_signs_promptly(const fs::path& folder,
 /// Each machine clears up after its own dead, so that the folder does not grow with every crash.
 /// A file from before the machine was restarted is known by its age.
 void remove_dead_of_this_host(const fs::path& folder) try {
-  const auto signs = read_signs_promptly(folder, "-" + host_name()).value_or(std::vector<Sign>());
-  for (const Sign& sign : signs) {
+  const auto ours = promptly([folder] {
+    Signs signs(folder);
+    std::erase_if(signs.names, std::not_fn(is_of_this_host));
+    return signs.read_all();
+  });
+  for (const Sign& sign : ours.value_or(std::vector<Sign>())) {
     if (sign.is_dead || (!sign.is_locked && sign.changed_at < unix_seconds() - kLongDead))
       unlink((folder / sign.name).c_str());
   }
@@ -249,7 +290,7 @@ std::vector<Lookout::Other> Lookout::look() {
   const Seconds gap = std::min(steady_seconds() - looked_at_, kLongestLookGap);
   looked_at_ = steady_seconds();
   std::vector<Other> others;
-  for (const Sign& sign : read_signs(folder_)) {
+  for (const Sign& sign : Signs(folder_).read_all()) {
     const auto [entry, is_new] = watches_.try_emplace(sign.name, Watch{sign.beat});
     Watch& watch = entry->second;
     if (!is_new) watch.silence += gap;
@@ -277,24 +318,39 @@ std::vector<Lookout::Other> Lookout::wait_until_deserted() {
 }
 
 std::optional<std::size_t> Lookout::count_unlocked(bool for_certain) const {
-  const auto signs = read_signs_promptly(folder_);
-  if (!signs) return std::nullopt;
-  const bool may_be_held = std::ranges::any_of(*signs, [&](const Sign& sign) {
-    return sign.is_locked || (for_certain && (!do_locks_reach_ || sign.name.starts_with(kNowhere)));
-  });
-  return may_be_held ? std::nullopt : std::optional(signs->size());
+  const auto count = [=, folder = folder_, reach = do_locks_reach_] {
+    Signs signs(folder);
+    const std::optional<std::size_t> files = signs.names.size();
+    const auto hides_its_lock = [&](const auto& name) {
+      return !reach || name.starts_with(kNowhere);
+    };
+    if (for_certain && std::ranges::any_of(signs.names, hides_its_lock)) return decltype(files)();
+    std::erase_if(signs.names, [&](const std::string& name) {
+      return !reach && !signs.is_here(name) && !is_of_this_host(name);
+    });
+    return signs.find(std::mem_fn(&Sign::is_locked)) ? std::nullopt : files;
+  };
+  return promptly(count).value_or(std::nullopt);
 }
 
+// Each round watches twice as many files as the last, since a few are enough to show life.
 bool Lookout::stands_still() const {
-  const auto beats = [this] {
-    std::map<std::string, std::string> all;
-    for (const Sign& sign : read_signs(folder_)) all[sign.name] = sign.beat;
-    return all;
-  };
-  const auto first = beats();
-  for (Seconds watched = 0; watched < patience_; watched += kLookGap) {
-    sleep_for(kLookGap);
-    if (beats() != first) return false;
+  const Signs first(folder_);
+  std::vector<Sign> watched;
+  for (Seconds silence = 0; silence < patience_; sleep_for(kLookGap)) {
+    for (const Sign& was : watched) {
+      if (const auto now = first.read(was.name); !now || now->beat != was.beat) return false;
+    }
+    if (watched.size() == first.names.size()) {
+      if (Signs(folder_).names != first.names) return false;
+      silence += kLookGap;
+    }
+    const std::size_t wanted = std::min(2 * watched.size() + 1, first.names.size());
+    while (watched.size() < wanted) {
+      const auto sign = first.read(first.names[watched.size()]);
+      if (!sign) return false;
+      watched.push_back(*sign);
+    }
   }
   return true;
 }
@@ -308,13 +364,15 @@ bool Lookout::has_room() const {
   return true;
 }
 
-std::vector<Lookout::Other> Lookout::guess() const {
-  std::vector<Other> others;
-  for (const Sign& sign : read_signs(folder_)) {
-    if (sign.is_locked || (!sign.is_dead && unix_seconds() < sign.changed_at + patience_))
-      others.push_back(other_named(sign.name, sign.is_locked));
-  }
-  return others;
+std::optional<Lookout::Other> Lookout::guess() const {
+  const auto sign = Signs(folder_).find([this](const Sign& each) {
+    return each.is_locked || (!each.is_dead && unix_seconds() < each.changed_at + patience_);
+  });
+  return sign ? std::optional(other_named(sign->name, sign->is_locked)) : std::nullopt;
+}
+
+bool Lookout::sees_a_lock() const {
+  return Signs(folder_).find(std::mem_fn(&Sign::is_locked)).has_value();
 }
 
 }  // namespace bellows::node

@@ -66,8 +66,11 @@ class Lookout {
   /// Looks until all are dead, or those that remain have had time to exit. Gives those.
   std::vector<Other> wait_until_deserted();
 
-  /// At once, and with no change: those that seem alive by this machine's clock.
-  std::vector<Other> guess() const;
+  /// At once, and with no change: one that seems alive by this machine's clock.
+  std::optional<Other> guess() const;
+
+  /// Whether one is alive for certain.
+  bool sees_a_lock() const;
 
   /// Promptly: how many files there are, if no lock is seen to be held. With `for_certain`, only if
   /// each one's would show here.

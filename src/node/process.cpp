@@ -18,6 +18,7 @@
 #include "hdf5/skeleton.hpp"
 #include "ledger/directory.hpp"
 #include "ledger/members.hpp"
+#include "net/channel_set.hpp"
 #include "net/socket_options.hpp"
 #include "net/tcp.hpp"
 #include "node/closing.hpp"
@@ -144,7 +145,8 @@ class Process {
   void wait_for_first_ledger() const {
     if (!settings_.etcd().empty()) return;
     const Seconds give_up = steady_seconds() + kWaitForFirstLedger;
-    while (ledger::read_members(job_.way()).empty() && !release_demanded_at() && !has_run()) {
+    while (ledger_members_->update(ledger::read_members(job_.way())).empty() &&
+           !release_demanded_at() && !has_run()) {
       if (steady_seconds() > give_up)
         throw Error("the job has no ledger; start one with `bellows ledger`, and then its nodes");
       sleep_for(kLedgerGapAtStart);
@@ -166,11 +168,14 @@ class Process {
     tcp.bulk_listen = bulk_listen_;
     tcp.doorbell = &doorbell_;
     tcp.lanes = options_.lanes;
+    tcp.compute_threads = options_.threads;
+    tcp.host = host_id_;
     catch_crashes(job_.way(), tcp.id);
     std::unique_ptr<net::Transport> transport = net::make_tcp_transport(tcp);
     protocol::NodeConfig config{settings_, introduce(tcp.id, transport->address()),
                                 engine_,   folder_.disk(),
                                 shelf_,    transport->carrier()};
+    config.channels = transport->channels();
     config.snapshot_format = hdf5::lay_out;
     config.resumes_term = options_.resumes_term;
     config.resumes_holds = options_.resumes_holds;
@@ -417,8 +422,7 @@ class Process {
   const store::Folder job_;
   const net::Credentials credentials_;
   const wire::Settings settings_;
-  const ledger::Secrets ledger_secrets_{{credentials_, settings_.job_id()},
-                                        ledger::load_login(job_.way(), settings_)};
+  const ledger::Secrets ledger_secrets_ = ledger::load_secrets(job_.way(), settings_, credentials_);
   const std::shared_ptr<ledger::KnownMembers> ledger_members_ =
       std::make_shared<ledger::KnownMembers>();
   const JobFolder folder_;

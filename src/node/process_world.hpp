@@ -41,6 +41,10 @@ class ProcessWorld final : public protocol::World {
   ProcessWorld(const Process& process, std::unique_ptr<net::Transport> transport,
                std::unique_ptr<ledger::Etcd> etcd);
 
+  ProcessWorld(const ProcessWorld&) = delete;
+  ProcessWorld& operator=(const ProcessWorld&) = delete;
+  ~ProcessWorld() override;
+
   /// Waits until something happens or `deadline` comes, and tells the node of it.
   void deliver(protocol::Node& node, Seconds deadline);
 
@@ -59,12 +63,14 @@ class ProcessWorld final : public protocol::World {
   void disconnect(NodeId node) override;
   bool has_died(const wire::NodeInfo& node) const override;
   void run(protocol::Task task) override;
+  void call_as_loop(const std::function<void()>& call) override;
   void serve(std::shared_ptr<protocol::KernelSource> source,
              std::function<void()> collect) override;
   void with_source_locked(const std::function<void()>& change) override {
     server_.with_lock(change);
   }
   Seconds time_taken_from_kernels() override { return contention_.lost_s(); }
+  Seconds time_beside_kernels() override { return contention_.others_ran_s() / bulk_cores_; }
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -89,6 +95,7 @@ class ProcessWorld final : public protocol::World {
 
   const Process process_;
   std::unique_ptr<net::Transport> transport_;
+  const std::shared_ptr<net::ChannelSet> channels_;
   const Seconds doze_;  ///< After a message, while kernels are queued.
   Seconds heard_at_ = 0;
   std::optional<protocol::Outcome> outcome_;
@@ -106,6 +113,7 @@ class ProcessWorld final : public protocol::World {
 
   std::function<void()> collect_;
   KernelServer server_;
+  const std::uint32_t bulk_cores_;
   Contention contention_{pools_.front(), process_.threads};
 
   // One for each protocol::Pool, and then the ledger's. Last, so that their threads end first.

@@ -33,10 +33,6 @@ std::string prefix() {
   return fmt::format("bellows-scratch-{}.", host_name());
 }
 
-int open_folder(const fs::path& path) {
-  return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-}
-
 store::Folder make_folder_in(const fs::path& parent) {
   std::error_code error;
   fs::create_directories(parent, error);

@@ -129,8 +129,10 @@ std::string run_solo(std::shared_ptr<const grid::Definition> definition) {
   SoloFiles files;
   grid::SerialRun run(grid::make_engine(std::move(definition), schema, loop_check_by(guard)));
   for (;; run.advance()) {
-    for (const std::string& line : run.decision().output)
+    for (const std::string& line : run.decision().output) {
+      if (wire::is_value(line)) continue;  // Only a job has a history to keep it in.
       wire::is_file_record(line) ? files.publish(wire::event_of(line)) : fmt::print("{}\n", line);
+    }
     std::fflush(stdout);
     write_snapshots(run, schema);
     if (run.finished()) break;

@@ -57,8 +57,8 @@ class SpotChecker {
     if (phase_.any_box && (real.is_audit_sample || list_rota_.is_due(real))) check_only_boxes(real);
     if (!(sampler_.looks_at(real.step) && stands_for_its_tile(real)) && !real.is_debut)
       return run_for_real(real);
-    const auto reserved =
-        sampler_.reserve(real.tile, real.step, real.is_debut && is_middle(real.box), clock_());
+    const auto reserved = sampler_.reserve(
+        real.tile, real.step, real.is_debut && real.member == 0 && is_middle(real.box), clock_());
     if (reserved) {
       const Seconds began = clock_();
       check(real);
@@ -284,7 +284,12 @@ grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
       grid::rethrow_from(*grid::own_call(), "failed");
     }
   };
-  return {check, std::bind_front(&StateGuard::begin_decision, std::move(guard))};
+  const auto confirm = [guard](std::span<const grid::Foreseen> decisions) -> std::size_t {
+    if (decisions.empty()) return 0;
+    const grid::InCall in_call({.function = "the loop", .step = decisions.front().step});
+    return guard->confirm(decisions);
+  };
+  return {check, std::bind_front(&StateGuard::begin_decision, std::move(guard)), confirm};
 }
 
 }  // namespace bellows::node

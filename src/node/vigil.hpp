@@ -15,6 +15,9 @@ class Vigil {
  public:
   /// About as long as a face or a barrier takes.
   static constexpr Seconds kLeast = 300e-6;
+  /// In an open stretch a thread mostly waits. If it slept for one late vote, the next would be
+  /// late.
+  static constexpr Seconds kLeastAfterVote = 0.005;
   /// A wake-up after this long costs little in proportion.
   static constexpr Seconds kMost = 0.1;
 

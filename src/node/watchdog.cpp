@@ -25,6 +25,7 @@
 
 #include "base/clock.hpp"
 #include "base/deaf_thread.hpp"
+#include "node/computation/caller.hpp"
 #include "node/options.hpp"
 #include "node/signals.hpp"
 
@@ -207,6 +208,7 @@ Watchdog& the_watchdog() {
 [[gnu::constructor(101)]] void start_before_main() try {
   const char* const options = std::getenv(kNodeVariable);
   if (options == nullptr) return;
+  const Inside inside;  // Its thread is not the program's.
   the_watchdog().set({.is_in_main = true});
   must_not_hang(decode_options(options).patience_s);
 } catch (const std::exception&) {

@@ -48,7 +48,7 @@ Geometry::Geometry(const grid::Tiling& tiling, double cost_of_cutting_rows) {
   position_.reserve(tiling.tile_count());
   first_face_.reserve(tiling.tile_count() + 1);
   faces_.reserve(std::size_t{6} * tiling.tile_count());
-  std::array<std::int32_t, 3> at{};
+  Position at{};
   for (TileId tile = 0; tile < tiling.tile_count(); ++tile) {
     position_.push_back(at);
     first_face_.push_back(faces_.size());
@@ -63,7 +63,7 @@ Geometry::Geometry(const grid::Tiling& tiling, double cost_of_cutting_rows) {
                           static_cast<float>(thinnest / side_[d])});
       }
     }
-    for (int d = 0; d < 3 && ++at[d] == counts[d]; ++d) at[d] = 0;
+    for (int d = 0; ++at[d] == (d < 3 ? counts[d] : 0); ++d) at[d] = 0;
   }
   first_face_.push_back(faces_.size());
 }
@@ -100,8 +100,8 @@ void Geometry::bisect(std::span<TileId> tiles, const std::vector<double>& weight
   const auto less = [&](TileId a, TileId b) {
     const auto& p = position_[a];
     const auto& q = position_[b];
-    return std::tie(p[axes[0]], p[axes[1]], p[axes[2]]) <
-           std::tie(q[axes[0]], q[axes[1]], q[axes[2]]);
+    return std::tie(p[grid::kMemberAxis], p[axes[0]], p[axes[1]], p[axes[2]]) <
+           std::tie(q[grid::kMemberAxis], q[axes[0]], q[axes[1]], q[axes[2]]);
   };
   const double wanted = total * total_share(front) / total_share(parts);
   const std::size_t cut = select_front(tiles, weight, wanted, less);

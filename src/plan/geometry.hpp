@@ -38,16 +38,19 @@ class Geometry {
   };
 
   /// Cuts `tiles` into compact parts by halving the longest side again and again, and writes each
-  /// tile's node to `result`. Parts that are listed together end up together.
+  /// tile's node to `result`. Parts that are listed together end up together. Cuts between
+  /// members come first, since no halo crosses them.
   void bisect(std::span<TileId> tiles, const std::vector<double>& weight,
               std::span<const Part> parts, Assignment& result) const;
 
  private:
+  using Position = std::array<std::int32_t, 4>;  ///< The member comes last.
+
   std::array<int, 3> axes_by_length(std::span<const TileId> tiles) const;
 
   std::array<double, 3>
       side_;  ///< Of a typical tile, in cells; less along x, if cuts there cost more.
-  std::vector<std::array<std::int32_t, 3>> position_;
+  std::vector<Position> position_;
   std::vector<std::uint32_t> first_face_;
   std::vector<Face> faces_;
 };

@@ -14,6 +14,10 @@ namespace bellows::plan {
 /// Gives nothing if the tiles do not fit in the nodes that stay, or none stays.
 std::optional<Assignment> choose_owners(const Problem& problem);
 
+/// The same for a job that is mostly even already. Only leavers and overloaded nodes give tiles,
+/// and a node that is to take a bulky one gives small ones away to make room for it.
+std::optional<Assignment> choose_owners_sparingly(const Problem& problem);
+
 /// Only the leavers' tiles may move.
 void forbid_trades(Problem& problem);
 
@@ -57,6 +61,10 @@ Seconds time_in_rounds(const Node& node, double work, double tiles);
 /// How long the slowest node would compute in a superstep.
 Seconds step_time(const Problem& problem, const Assignment& owners);
 
+/// What step_time() leaves out, as a factor: the halos that `owners` would bring by cutting members
+/// that are whole now.
+double toll_of_cutting(const Problem& problem, const Assignment& owners);
+
 /// Whether the tiles fit in the memory of the nodes that stay. Cheap, unlike a plan.
 bool fits(const Problem& problem);
 
@@ -74,7 +82,8 @@ struct Pulse {
   /// How long a save takes to cross, behind the halos and the uplinks. Zero if that is not known.
   Seconds save_s = 0;
   bool is_saving = false;
-  bool can_repair = true;  ///< The kept save is whole, and on the layout in force.
+  bool goes_on_saving = false;  ///< Beside a drain, so that its leavers have that to hand on too.
+  bool can_repair = true;       ///< The kept save is whole, and the leavers hold little of it.
 };
 
 /// How long draining the leavers will take. Cheap, unlike a plan.

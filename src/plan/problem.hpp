@@ -50,10 +50,14 @@ struct Problem {
   /// the loss of a rack, but crosses the uplinks. If false, they stay in the owner's rack.
   bool keep_across_racks = true;
 
+  /// If that is more than there are, nodes that own nothing get only their share among so many.
+  double expected_nodes = 0;
+
   /// How many times as much a cut across x costs as one of the same area across y or z.
   double cost_of_cutting_rows = 1;
 
   NodeIndex owner_of(TileId tile) const { return owners.empty() ? kNobody : owners[tile]; }
+  bool expects_more() const { return expected_nodes > static_cast<double>(nodes.size()); }
   bool is_frozen(TileId tile) const { return !frozen.empty() && frozen[tile]; }
 
   /// Racks count only if copies are meant to cross them.

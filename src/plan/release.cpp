@@ -203,8 +203,18 @@ ReleaseEstimate estimate_release(const Problem& problem, const Pulse& pulse) {
     drain.saving_s = std::max(most_kept / link + hindrance, pulse.save_s);
   }
 
+  // Where costly tiles move, those of many nodes who take the cheap ones have far more to fetch.
+  constexpr int kMany = 8;
+  constexpr double kCostly = 0.25;
+  if (drain.repairs() && burden.survivors > kMany && burden.costliest > kCostly)
+    drain.saving_s *= kUneven;
   allow_for_shared_links(problem, pulse.save_s, drain);
-  return estimate_release(drain);
+  auto estimate = estimate_release(drain);
+  if (pulse.goes_on_saving && drain.repairs()) {
+    estimate.released = std::max(
+        estimate.released, 2 * kAllowance + kUneven * (drain.seeding_s + burden.most_sent / link));
+  }
+  return estimate;
 }
 
 double slowdown_of_release(const Problem& problem) {

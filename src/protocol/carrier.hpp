@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/buffer.hpp"
@@ -21,6 +22,12 @@ class Carrier {
   virtual void expect(NodeId from, std::uint64_t transfer, std::vector<Buffer> places) = 0;
   /// Later chunks of the transfer are thrown away. One that is arriving may still be written.
   virtual void forget(std::uint64_t transfer) = 0;
+  /// The same, for one whose chunks have all come. Gives hash_bytes() of any of its buffers that
+  /// the carrier hashed as they were written, which then need not be read again.
+  virtual std::vector<std::optional<std::uint64_t>> finish(std::uint64_t transfer) {
+    forget(transfer);
+    return {};
+  }
 
   /// `header` holds a Chunk. Once `bytes` are in their place, the receiver's Node is given the
   /// header as any other message, with `began_at` set. Chunks may overtake each other. If some

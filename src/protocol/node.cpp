@@ -15,6 +15,7 @@
 #include "protocol/member/exit.hpp"
 #include "protocol/member/findings.hpp"
 #include "protocol/member/gather.hpp"
+#include "protocol/member/ledger_errands.hpp"
 #include "protocol/member/relay.hpp"
 #include "protocol/member/speed_test.hpp"
 #include "protocol/member/watch.hpp"
@@ -69,6 +70,7 @@ class Node::Parts {
   void seek_coordinator();
   void begin_term(wire::Record record, const wire::Succession* succession);
   bool turn_away_if_departed(const wire::Peer& from);
+  bool has_namesake(const wire::Join& join) const;
 
   Context context_;
   Contacts contacts_{context_};
@@ -87,6 +89,7 @@ class Node::Parts {
         return chain ? chain : copies_.chapters(last);
       }};
   Briefed briefed_{context_};
+  LedgerErrands ledger_errands_{context_};
   InventoryReporter inventory_reporter_{context_, copies_};
   AuditSamples::Kept audit_sample_;
   Fingerprints::Kept fingerprints_;
@@ -143,6 +146,11 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
       if (!message.briefing().is_answer()) return briefed_.receive(from, message.briefing());
       if (coordinator_) coordinator_->receive(from, message);
       return;
+    case Kind::kLedgerCall:
+      if (!message.ledger_call().is_answer())
+        return ledger_errands_.receive(from, message.ledger_call());
+      if (coordinator_) coordinator_->receive(from, message);
+      return;
     case Kind::kSignature:
       return broadcast_.signed_by(from.id);
     case Kind::kBehind:
@@ -169,10 +177,12 @@ void Node::Parts::dispatch(const wire::Peer& from, wire::Message message) {
     case Kind::kSuccession:
       return begin_term(message.succession().record(), &message.succession());
     case Kind::kJoin:
+      if (!coordinator_ || has_namesake(message.join()))
+        contacts_.pong(from, coordinator_.has_value());
+      [[fallthrough]];
     case Kind::kSuspicion:
     case Kind::kRequest:
       if (coordinator_) return coordinator_->receive(from, message);
-      if (message.has_join()) contacts_.pong(from, false);
       if (message.has_request()) ask_to_retry(context_, from, message.request());
       return;
     default:
@@ -186,6 +196,13 @@ bool Node::Parts::turn_away_if_departed(const wire::Peer& from) {
   const bool has_departed = why_departed(context_.record(), from.id).has_value();
   if (has_departed) broadcast_.dismiss(from);
   return has_departed;
+}
+
+/// That may be its old self, whose death it can vouch for once it has read the record.
+bool Node::Parts::has_namesake(const wire::Join& join) const {
+  if (join.offers_copies() || !context_.has_view()) return false;
+  const auto* member = member_named(context_.record(), join.info().name());
+  return member != nullptr && member->info().id() != join.info().id();
 }
 
 void Node::Parts::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {

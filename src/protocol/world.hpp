@@ -44,12 +44,13 @@ struct Task {
 ///
 /// A thread goes round: take(), compute() for each tile, computed(), exchange(), exchanged(). It
 /// gives its own number, counting from zero. The world holds one lock during every call but
-/// compute() and exchange(), which are the two that take time. None of them throws.
+/// compute() and exchange(), which are the two that take time. None of them throws. If it gets no
+/// tile but an errand, it goes straight to exchange().
 class KernelSource {
  public:
   virtual ~KernelSource() = default;
 
-  /// How many tiles could be taken now.
+  /// How many tiles and errands could be taken now.
   virtual std::size_t ready() const = 0;
   /// Those of them that the protocol has assigned one by one. They are taken in order, and have no
   /// halos to exchange. The pool's tasks do not wait until they run out.
@@ -60,6 +61,7 @@ class KernelSource {
 
   /// One tile, or a few whose kernels are very short. None if none is ready.
   virtual std::span<const TileId> take(std::uint32_t thread) = 0;
+  virtual bool take_errand(std::uint32_t /*thread*/) { return false; }
   /// Without the lock, before compute(): see Tile::copy_pinned(). It is no part of the tile's cost.
   virtual bool copy_pinned(std::uint32_t thread, std::size_t nth) = 0;
   virtual void compute(std::uint32_t thread, std::size_t nth) = 0;
@@ -70,7 +72,8 @@ class KernelSource {
   virtual std::vector<std::span<const std::byte>> memory_to_move(std::uint32_t thread,
                                                                  std::size_t nth) = 0;
 
-  /// Copies halos between those tiles and their neighbours.
+  /// Copies halos between those tiles and their neighbours, and sends faces. Under an open order it
+  /// may also run the program's loop.
   virtual void exchange(std::uint32_t thread) = 0;
   virtual void exchanged(std::uint32_t thread) = 0;
 
@@ -127,6 +130,10 @@ class World {
   virtual bool has_died(const wire::NodeInfo& /*node*/) const { return false; }
 
   virtual void run(Task task) = 0;
+  /// For a compute thread, which waits for it: has the thread of Pool::kDecide make this call. A
+  /// body of the loop may hold a lock or a library's per-thread state, so it never changes threads.
+  /// The call is not made if the world is shutting down.
+  virtual void call_as_loop(const std::function<void()>& call) { call(); }
 
   /// Has the threads of Pool::kCompute serve this source, in place of any before. It may be null.
   /// `collect` is called back when assigned kernels have ended, and may be at other times.
@@ -137,6 +144,8 @@ class World {
   /// The time that this node's own other threads have taken from its compute threads so far, for
   /// each of those. It stays zero where there are cores to spare, or if that cannot be told.
   virtual Seconds time_taken_from_kernels() { return 0; }
+  /// The time that those other threads have run so far, for each core that transfers can use.
+  virtual Seconds time_beside_kernels() { return 0; }
 
   /// A call of the program's code that has crashed; or else the one that has been running longest.
   /// A task that has crashed never ends.

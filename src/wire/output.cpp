@@ -3,6 +3,8 @@
 #include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 #include "base/check.hpp"
 
@@ -14,10 +16,19 @@ std::string as_line(const Event& record) {
   return line;
 }
 
+std::string line_of_value(std::string_view name, double value) {
+  Event event;
+  event.set_event(kValue);
+  event.set_name(std::string(name));
+  event.set_value(std::isnan(value) ? std::numeric_limits<double>::quiet_NaN() : value);
+  return "\n=" + event.SerializeAsString();
+}
+
 Event event_of(std::string_view line) {
   Event event;
-  if (is_file_record(line)) {
-    BELLOWS_CHECK(event.ParseFromArray(line.data() + 1, static_cast<int>(line.size() - 1)));
+  if (line.starts_with('\n')) {
+    line.remove_prefix(is_value(line) ? 2 : 1);
+    BELLOWS_CHECK(event.ParseFromArray(line.data(), static_cast<int>(line.size())));
   } else {
     event.set_event("output");
     event.set_text(std::string(line));

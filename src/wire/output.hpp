@@ -5,29 +5,36 @@
 
 #include "wire/record.pb.h"
 
-// A program's output is of two kinds: the lines that it emits, and records of the files that it
-// writes. Both travel as lines until they become events. An emitted line has no line break, so a
-// record begins with one.
+// A program's output is of three kinds: the lines that it emits, records of the files that it
+// writes, and the values that it records. All travel as lines until they become events. An emitted
+// line has no line break, so the others begin with one.
 namespace bellows::wire {
 
 inline constexpr const char* kAppend = "append";
 inline constexpr const char* kReplace = "replace";
+inline constexpr const char* kValue = "value";
 
 inline bool is_file_record(const Event& event) {
   return event.event() == kAppend || event.event() == kReplace;
 }
 
 inline bool is_output(const Event& event) {
-  return event.event() == "output" || is_file_record(event);
+  return event.event() == "output" || event.event() == kValue || is_file_record(event);
+}
+
+/// No serialised Event begins with '='.
+inline bool is_value(std::string_view line) {
+  return line.starts_with("\n=");
 }
 
 inline bool is_file_record(std::string_view line) {
-  return line.starts_with('\n');
+  return line.starts_with('\n') && !is_value(line);
 }
 
 std::string as_line(const Event& record);
+std::string line_of_value(std::string_view name, double value);
 
-/// Of a line of either kind. It has no time or step yet.
+/// Of a line of any kind. It has no time or step yet.
 Event event_of(std::string_view line);
 
 /// Why no file may have that name. Empty if one may.

@@ -19,8 +19,7 @@ bool is_sound(const Layout& layout) {
 }
 
 bool is_sound(const Resize& resize) {
-  return resize.tiles_size() == resize.to_size() && all_below(resize.to(), resize.nodes_size()) &&
-         is_sound(resize.target());
+  return resize.tiles_size() == resize.to_size() && all_below(resize.to(), resize.nodes_size());
 }
 
 }  // namespace
@@ -37,7 +36,7 @@ std::optional<Record> unpack_record(std::string_view packed) {
 std::optional<Record> parse_record(std::string_view plain) {
   Record record;
   const bool sound = record.ParseFromArray(plain.data(), static_cast<int>(plain.size())) &&
-                     is_sound(record.layout()) &&
+                     is_sound(record.layout()) && is_sound(record.target()) &&
                      std::ranges::all_of(record.resizes(), [](auto& r) { return is_sound(r); });
   if (!sound) return std::nullopt;
   return record;

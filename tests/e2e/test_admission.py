@@ -96,3 +96,13 @@ def test_amend_starts_no_launch_script_of_an_older_job(job):
     copy.write_text(f'#!/bin/sh\ntouch {Path("proof").absolute()}\nexec {heat[0]} "$@"\n')
     job.command("amend", "--", *heat)
     assert not Path("proof").exists()
+
+
+@pytest.mark.parametrize("number, age", [(4, "an older"), (127, "a newer")])
+def test_a_program_of_another_release_is_refused(job, monkeypatch, number, age):
+    """The script answers as such a program does, with a schema and a format."""
+    monkeypatch.setenv("PYTHONPATH", str(MODULE))
+    settings = b"\x2a\x00\x98\x09" + bytes([number])
+    Path("other.py").write_text(f"import os\nos.write(3, {settings!r})\n")
+    line = job.refused("create", "--", sys.executable, "other.py", nodes=1)
+    assert f"was built with {age} Bellows" in line and not job.path.exists()

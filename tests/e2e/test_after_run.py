@@ -56,14 +56,13 @@ def test_it_runs_once_with_the_final_globals_and_all_files(job, language):
 
 
 @pytest.mark.parametrize("language", LANGUAGES)
-def test_it_runs_alone_too(language):
+def test_it_runs_alone_too(language, tmp_path):
     command = (*LANGUAGES[language], "10", "cat files/log >>copy")
-    lines = subprocess.check_output(command, text=True).splitlines()
-    assert sorted(line for line in lines if "digest" not in line) == [
-        "goodbye",
-        "set up",
-        "total 55",
-    ]
+    with (tmp_path / "printed").open("w") as printed:  # Fortran buffers a file, but not a pipe.
+        subprocess.check_call(command, stdout=printed)
+    lines = (tmp_path / "printed").read_text().splitlines()
+    assert lines.pop(1).startswith("digest ")
+    assert lines == ["set up", "total 55", "goodbye"]
     assert TOTALS.read_text() == "55\n" and len(Path("copy").read_text().split()) == 10
 
 
@@ -170,3 +169,57 @@ def test_slurm_leaves_it_its_time(job, site, is_amended):  # noqa: F811
     job.events.wait("finished")
     wait_until(lambda: not slurm.queue(), "the allocations to end")
     assert DONE.read_text() == "once\n"
+
+
+@pytest.mark.parametrize("language", LANGUAGES)
+def test_in_a_copy_it_spares_the_originals_files_until_the_copy_is_amended(
+    job, new_job, language, monkeypatch
+):
+    command = (*LANGUAGES[language], "10", "echo once >>done")
+    job.create(1, command)
+    copy, second_copy, totals = new_job(), new_job(), TOTALS.absolute()
+    shutil.copytree(job.path, copy.path)
+    totals.write_text("the original's")
+    for _ in range(2):
+        assert f"`bellows amend {copy.path}`" in copy.refused("run", nodes=2, threads=1)
+    assert f"would write {totals}, but" in (copy.path / "logs/after-run.log").read_text()
+    shutil.copytree(copy.path, second_copy.path)
+    assert "`bellows amend" in second_copy.refused("run", nodes=1, threads=1)
+    assert not DONE.exists()
+
+    Path("other").mkdir()
+    monkeypatch.chdir("other")
+    copy.command("amend", "--", *command)
+    copy.command("run", nodes=1, threads=1)
+    assert (TOTALS.read_text(), DONE.read_text()) == ("55\n", "once\n")
+    assert totals.read_text() == "the original's"
+
+
+@pytest.mark.parametrize(
+    "code, may",
+    [
+        ("open(os.environ['BELLOWS_FILES'] + '/done', 'w'); tempfile.mkstemp()", True),
+        ("threading.Thread(target=open, args=['done', 'w']).start()", False),
+        ("os.system('touch done')", False),
+    ],
+)
+def test_there_it_may_write_among_its_own_files(job, new_job, code, may):
+    source = Path(LANGUAGES["python"][1]).read_text()
+    Path("model.py").write_text(
+        source[: source.index("program.run(")]
+        + f"program.run(iterate)\nimport os, tempfile, threading\n{code}\n"
+    )
+    job.create(1, (sys.executable, "model.py", "10", "true"))
+    copy = new_job()
+    shutil.copytree(job.path, copy.path)
+    assert (copy.attempt("run", nodes=1, threads=1).returncode == 0) == may
+    assert (copy.path / "files/done").exists() == may and not DONE.exists()
+
+
+def test_a_job_that_was_moved_to_another_disk_is_no_copy(job, new_job):
+    job.create(1, closing_with("true"))
+    moved = new_job()
+    shutil.copytree(job.path, moved.path)
+    shutil.rmtree(job.path)
+    moved.command("run", nodes=1, threads=1)
+    assert DONE.exists()

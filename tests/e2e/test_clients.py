@@ -36,7 +36,7 @@ def test_add_does_not_give_out_the_name_of_a_node_that_has_left(job):
 
 @pytest.mark.sanitize
 def test_status_layout_and_checkpoint_need_no_ledger(job):
-    ledger = job.start(["a", "b"], GAUNTLET.command(pace=0.1))
+    ledger = job.start(["a", "b"], GAUNTLET.command(pace=0.1), no_balancing=True)
     job.events.wait("saved")
     owners = job.layout()["owners"]
     ledger.kill()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import select
 import shutil
 import signal
@@ -9,7 +10,7 @@ import socket
 import subprocess
 
 import pytest
-from harness import BIN, Job, Process, program, wait_until
+from harness import BIN, GAUNTLET, Job, Process, program, wait_until
 
 ENDLESS = program("recipe", 10**9)
 HUNG_MOUNT = 24 * 5  # Its place in the chart: see tests/faults/rig/chart.py.
@@ -106,6 +107,29 @@ def test_cancel_writes_the_end_that_a_coordinator_with_a_hung_mount_could_not(jo
         file.write(b"\1")
     job.command("cancel")
     assert job.command("events").count('"event":"failed"') == 1
+
+
+@pytest.mark.long
+def test_the_role_changes_hands_and_the_job_goes_on_while_every_mount_hangs(job):
+    chart = job.folder / "chart"
+    chart.write_bytes(bytes(4096))
+    sickness = {"SICKNESS_CHART": chart, "SICKNESS_JOB": job.path, "SICKNESS_SCRATCH": "/nowhere"}
+    job.create(3, GAUNTLET.command(pace=0.1))
+    job.ledger()
+    for name in "abc":
+        job.node(name, env={"LD_PRELOAD": BIN / "libsickness.so", **sickness})
+    job.events.wait("saved")
+    leaver = job.wait_steady(3)["coordinator"]
+    with chart.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), b"\1", HUNG_MOUNT)
+        job.nodes[leaver].signal(signal.SIGTERM)
+        assert job.nodes[leaver].wait() == 0
+        step = job.wait_status(lambda now: now["coordinator"] != leaver, "a successor")["step"]
+        job.wait_status(lambda now: now["step"] > step + 20, "more supersteps")
+        assert not job.events.all("released")  # So the mounts do hang.
+        os.pwrite(file.fileno(), b"\0", HUNG_MOUNT)
+    job.events.wait("released", node=leaver)
+    assert not job.events.all("rollback") + job.events.all("set_aside") + job.events.all("sick")
 
 
 def test_release_and_cancel_return_on_a_full_disk(on_a_full_disk):

@@ -203,8 +203,12 @@ def test_a_job_suspends_only_if_its_lists_do_not_fit_on_what_remains(job, tmp_pa
     if len(sizes) > 2:
         job.events.wait("step", step=700)
     job.command("release", any=3)
-    outcome = wait_until(
-        lambda: job.events.all("suspended") or job.events.all("resize_commit"), "an outcome"
-    )
+
+    def drained():
+        """Balancing may commit a resize too."""
+        drains = [event["resize"] for event in job.events.all("resize_begin", to=1)]
+        return job.events.all("resize_commit", resize=lambda resize: resize in drains)
+
+    outcome = wait_until(lambda: job.events.all("suspended") or drained(), "an outcome")
     assert outcome[0]["event"] == ("resize_commit" if fits else "suspended")
     assert not job.events.all("rollback")

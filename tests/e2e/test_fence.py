@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program, wait_until
-from harness.known import still_open
 
 WRITE_LOG, WRITE_DECK, COMMAND = "write {}/log,", "write {}/deck,", "start the command `rm"
 
@@ -215,26 +214,61 @@ def test_a_later_attempt_stops_the_job_and_keeps_its_work(job, language, where, 
     assert state_of_files() == before
 
 
-def test_a_log_that_a_library_opens_as_it_is_loaded_is_refused(job, monkeypatch):
-    command = trespasser("loop", "null")
-    monkeypatch.setenv("LD_PRELOAD", str(BIN / "libown_log.so"))
-    refusal = f"a library's constructor, the program would write {Path.cwd()}/log,"
-    assert refusal in alone(command).stderr
-    assert refusal in job.refused("create", "--", *command, nodes=1)
-    assert digest_alone(command, BELLOWS_UNCHECKED="log")
+EARLY = dict.fromkeys(["keep", "close"], WRITE_DECK) | {"command": COMMAND}
+EARLY |= dict.fromkeys(["remove", "thread"], "remove {}/deck,")
 
 
-def test_but_not_one_that_the_program_has_inherited():
+@pytest.mark.parametrize("habit", EARLY)
+@pytest.mark.parametrize("way", ["linked", "gprof", "preloaded", "python"])
+def test_a_librarys_constructor_meets_the_fence(job, monkeypatch, habit, way):
+    command = program("early-bird" + "-gprof" * (way == "gprof"), "loop", "null")
+    # What is preloaded after the runtime is set up before it, as an interpreter's libraries are.
+    preloads = {"LD_PRELOAD": f"{BIN.parent}/python/bellows/libbellows.so:{BIN}/libearly.so"}
+    before, refusal = state_of_files(), "the program would " + EARLY[habit].format(Path.cwd())
+    monkeypatch.setenv("EARLY", habit)
+    if way == "python":
+        run = alone(trespasser("main", "pass", "python"), BELLOWS_KEPT_INPUTS="", **preloads)
+    elif way == "preloaded":
+        run = alone(trespasser("loop", "null"), LD_PRELOAD=str(BIN / "libearly.so"))
+    else:
+        run = alone(command)
+        assert refusal in job.refused("create", "--", *command, nodes=1)
+    assert run.returncode == 1 and refusal in run.stderr, run.stderr
+    assert state_of_files() == before
+
+
+def test_also_on_a_node_if_create_has_not_met_the_habit(job, monkeypatch):
+    monkeypatch.setenv("EARLY", "remove")
+    monkeypatch.setenv("EARLY_IF", "/proc/self/cwd/old/b")
+    job.create(1, program("early-bird", "loop", "null"))
+    Path("old/b").touch()
+    job.ledger()
+    assert job.node("a").wait() == 1 and "would remove" in job.nodes["a"].stderr
+    assert Path("deck").exists()
+
+
+def test_but_a_tool_that_is_preloaded_into_a_node_may_open_its_log(job):
+    job.create(1, trespasser("loop", "null"), unchecked="EARLY")
+    job.ledger()
+    assert job.node("a", env={"LD_PRELOAD": BIN / "libearly.so", "EARLY": "keep"}).wait() == 0
+    assert job.digest() and Path("deck").read_text() == ""
+
+
+def test_a_constructor_may_use_scratch_and_what_is_unchecked(job, monkeypatch):
+    command = program("early-bird", "loop", "null")
+    monkeypatch.delenv("TMPDIR")
+    monkeypatch.setenv("EARLY", "scratch")
+    job.run(2, command)
+    assert job.digest() == digest_alone(command, EARLY="keep", BELLOWS_UNCHECKED="deck")
+
+
+def test_a_program_may_inherit_a_file_that_is_open_for_writing():
     assert digest_alone(["sh", "-c", 'exec "$@" 5>log', "sh", *trespasser("loop", "null")])
 
 
-@still_open("a-librarys-constructor-runs-before-the-fence.md")
-def test_a_library_cannot_empty_a_file_as_it_is_loaded():
-    Path("log").write_text("of an earlier run")
-    run = alone(trespasser("loop", "null"), LD_PRELOAD=str(BIN / "libown_log.so"))
-    assert run.returncode == 1
-    if not Path("log").read_text():
-        pytest.fail("the file was emptied before the refusal")
+def test_gprof_gets_its_file_though_run_does_not_return(job):
+    job.create(1, program("early-bird-gprof", "loop", "null"))
+    assert Path("gmon.out").exists()
 
 
 def test_the_user_may_then_vouch_for_that_file_alone(job):
@@ -284,6 +318,15 @@ def test_so_does_one_of_a_library(job, language, habit, monkeypatch):
 @pytest.mark.sanitize
 def test_and_one_of_a_thread_that_blocks_all_signals(job):
     assert_is_innocent(job, trespasser("thread", "scratch"))
+
+
+@pytest.mark.sanitize
+@pytest.mark.skipif("tsan" not in BIN.parent.name, reason="needs ThreadSanitizer")
+def test_a_race_in_a_kernel_is_reported_and_the_job_goes_on(job, monkeypatch, tmp_path):
+    monkeypatch.setenv("TSAN_OPTIONS", f"log_path={tmp_path}/report exitcode=0")
+    job.run(1, trespasser("late-kernel", "race"))
+    assert job.digest()
+    assert any("data race" in report.read_text() for report in tmp_path.glob("report.*"))
 
 
 @pytest.mark.parametrize("language", ["c++", "fortran"])

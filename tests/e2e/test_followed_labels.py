@@ -415,10 +415,12 @@ def test_shots_are_a_table_whatever_is_listed_along_it(path, tmp_path, receiver_
     assert output_of(*command, path) == output_of(*command, plain)
 
 
-def test_kestrel_asks_where_the_cells_of_its_export_lie(job, path, tmp_path):
+def test_kestrel_asks_where_the_cells_of_an_old_export_lie(job, path, tmp_path):
     job.run(1, program("kestrel", "--grid", "12,12,12", "--spacing", 20, "--steps", 1))
     job.digest()
-    job.command("export", path)
+    job.command("export", tmp_path / "new.h5")
+    with h5py.File(tmp_path / "new.h5") as new, h5py.File(path, "w") as old:
+        old.update({name: new[name][...] for name in ("velocity", "gradient", "spectrum0_re")})
     shots = write_uniform_shots(tmp_path / "s.h5", [(4, 4, 6)], [(8, 8, 4)], 2e3, 20, 0.5)
     command = "kestrel", "--model", path, "--steps", 1
     assert "give the --spacing of the job" in refusal_of(*command)
@@ -508,3 +510,14 @@ def test_an_export_whose_end_has_become_zeros_is_refused(job, path):
         assert_holds(padded, dataset, MAP)
     export.write_bytes(whole[:-64] + bytes(64))
     assert "it is damaged" in refusal(export, name)
+
+
+def test_so_have_its_coordinates(job, path):
+    assert job.run(1, program("kestrel", "--grid", "12,12,12", "--steps", 1)).wait() == 0
+    job.command("export", path)
+    with h5py.File(path) as file:
+        first = file["y"].id.get_offset()
+    with open(path, "r+b") as file:
+        file.seek(first)
+        file.write(b"\1")
+    assert "do not fit the checksum" in refusal_of("kestrel", "--model", path, "--steps", 1)

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import h5py
 import numpy
@@ -30,11 +31,14 @@ def lines_of(job):
 
 def finish(job, nodes=2, **survey):
     """Suspends an endless job, lets it end one shot later, and checks every image."""
+    began = time.monotonic()
     job.command("suspend")
     if job.runner:
         assert job.runner.wait() == 0
+    # A suspension waits only 10 s for a shot to end. The new program runs that shot alike.
+    waiver = {"unchecked": "iteration"} if time.monotonic() - began >= 10 else {}
     command = rtm(len(lines_of(job)) + 2, **survey)
-    job.command("amend", "--", *command)
+    job.command("amend", "--", *command, **waiver)
     job.run(nodes)
     job.digest()
     assert lines_of(job) == twin_of(command)

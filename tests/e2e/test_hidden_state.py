@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 from harness import program
-from harness.known import still_open
 
 STEPS = 130
 TILE = "8,16"
@@ -80,6 +79,8 @@ LATE = [
         gain="library-setting",
         chain="far-link",
         from_malloc="malloc",
+        index="behind-mapping",
+        block="strdup mmap",
         huge="one-of-many all-of-many read",
         nothing="zero-at-first-use",
         of_main="rare-count-of-main deep-in-main",
@@ -311,13 +312,30 @@ def test_a_stripped_job_is_stopped_too(job, stripped):
     assert_is_stopped(job, "a thread-local variable")
 
 
-@still_open("two-kinds-of-memory-escape-the-freeze.md")
-@pytest.mark.parametrize("way", ["strdup", "mmap"])
+@pytest.mark.parametrize(
+    "way",
+    """strdup strdup-grown getline getcwd realpath reallocarray asprintf mmap mmap-shared mmap-moved
+    mmap-with-holes""".split(),
+)
 def test_memory_that_is_not_from_malloc_is_frozen_too(way):
-    run = alone(program("keeper", way, STEPS))
-    if run.returncode == 0:
-        pytest.fail("the change was not refused")
-    assert REFUSAL in run.stderr
+    command = program("keeper", way, STEPS)
+    assert f"memory that belongs to 'block' {REFUSAL}" in alone(command).stderr
+    assert digest_alone(command, BELLOWS_UNCHECKED="block")
+
+
+def test_a_mapping_need_not_fit_into_memory():
+    assert digest_alone(program("keeper", "vast-mapping", STEPS))
+
+
+def test_the_source_may_vouch_for_a_variable(job, stripped):
+    job.run(2, stripped("keeper", "marked", STEPS), tile=TILE)
+    assert job.digest() == digest_alone(program("keeper", "marked", STEPS))
+
+
+def test_a_program_with_its_own_allocator_is_refused(job):
+    command = program("stasher-with-malloc", "plain")
+    assert "its own malloc()" in job.refused("create", "--", *command, nodes=1)
+    assert digest_alone(command, BELLOWS_UNCHECKED="malloc")
 
 
 def run_through_changes(job, command_for):

@@ -294,7 +294,8 @@ def test_nor_can_a_node_that_is_started_on_it_join_the_original(snapshot, where,
     if taken == "suspended":
         job.command("suspend")
         job.runner.wait()
-        script = f"umount b; {TAKE_SNAPSHOT}"
+        # The mount lives on in any namespace that was made meanwhile, and must not see new bytes.
+        script = f"umount b; rm b.img; {TAKE_SNAPSHOT}"
         subprocess.run(script, shell=True, cwd=copy.parent.parent, check=True)
         job.ledger()
         job.run(1)

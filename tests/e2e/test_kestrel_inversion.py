@@ -3,7 +3,9 @@
 import os
 import re
 import signal
+import subprocess
 
+import h5py
 import numpy as np
 from harness.programs import program
 from harness.seismic import write_model, write_uniform_shots
@@ -49,3 +51,26 @@ def test_segy_files_are_inverted_through_a_grant_a_release_and_a_crash(new_job, 
     assert table.startswith(so_far) and table != so_far
     misfits = [float(value) for value in re.findall(r"^[\d.]+,\d+,(\S+),1$", table, re.M)]
     assert len(misfits) > 1 and misfits[-1] < misfits[0]
+
+
+def test_the_spectrum_takes_three_steps_at_once_and_a_job_can_stop_at_any_of_them(job):
+    command = program("kestrel", "--grid", "37,12,12", "--shots", 1, "--duration", 0.3, "--steps")
+    spectra = []
+    for steps in range(30, 34):
+        if spectra:
+            job.command("amend", "--", *command, steps)
+            job.run(1)
+        else:
+            job.run(1, (*command, str(steps)), tile="20,12,12")
+        job.digest()
+        path = job.folder / f"{steps}.h5"
+        job.command("export", path)
+        with h5py.File(path) as file:
+            spectra.append(file["spectrum0_re"][...])
+            if steps == 30:
+                pressure = file["pressure"][...]
+    at_30, at_31, at_32, at_33 = spectra
+    assert np.array_equal(at_30, at_31) and np.array_equal(at_32, at_33)
+    assert np.all((at_31 != at_32)[np.abs(pressure) > np.abs(pressure).max() / 2])
+    alone = subprocess.check_output(("env", "BELLOWS_TILE=20,12,12", *command, "33"), text=True)
+    assert alone.split()[-1] == job.status()["outcome"]

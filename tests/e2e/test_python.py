@@ -237,6 +237,7 @@ STATE = {
     "numbered": "'numbered'",
     "queue": "'mail.",
     "ctypes": "'clock'",
+    "mmap": "'page'",
     "histogram": "read-only",
     "bound-histogram": "'table'",
     "running-sum": "read-only",

@@ -9,7 +9,6 @@ import h5py
 import numpy as np
 import pytest
 from harness import BIN
-from harness.known import still_open
 
 HEAD = """
 import bellows, numpy as np
@@ -280,18 +279,62 @@ def test_a_kernel_gets_zeros_for_scratch_each_time(run, decorator):
     assert first_line(run(script)) == "28.0"
 
 
-@still_open("reading-a-pandas-table-is-refused.md")
-def test_a_pandas_table_may_be_read(run):
+def with_table(run, expression):
     pytest.importorskip("pandas")
-    script = """
+    return run(
+        f"""
         import pandas
-        table = pandas.DataFrame({"a": [1.0, 2.0]})
+        table = pandas.DataFrame({{"a": [1.0, 2.0], "name": ["x", "y"]}})
+        table["b"] = table.a * 2
+        held, names = table.b, table.name.copy()
+        by_name, by_both = table.set_index("name"), table.set_index(["name", "a"])
+        dated = pandas.Series([1.0, 2.0], index=pandas.date_range("2020-01-01", periods=2))
         fill = program.phase("fill", writes=plain)(lambda tile: tile.write(plain).fill(1))
         def iterate(loop):
-            loop.run(fill).emit(str(table.a.sum()))
+            loop.run(fill).emit(str({expression}))
             return False
         """
-    result = run(script)
-    if "has changed 'table." in result.stderr:
-        pytest.fail("it was refused")
-    assert first_line(result) == "3.0"
+    )
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "table.a.sum()",
+        "table[['a', 'b']].values[0].sum() + 0 * len(table.values)",
+        "table.iloc[1, 0] + table.loc[0, 'a']",
+        "table.groupby('name').a.sum().sum()",
+        "by_name.a['x'] + by_both.b['x', 1.0]",
+        "held.mean() * names.str.len().max()",
+        "dated['2020-01-02'] + dated.iloc[0]",
+    ],
+)
+def test_a_pandas_table_may_be_read(run, expression):
+    assert first_line(with_table(run, expression)) == "3.0"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "table.__setitem__('c', 1)",
+        "table.__setitem__('a', 0.5)",
+        "table.a.__setitem__(0, 5.0)",
+        "table.loc.__setitem__((0, 'a'), 5.0)",
+        "table.loc.__setitem__(7, [1.0, 'z', 1.0])",
+        "table.name.__setitem__(0, 'z')",
+        "table.pop('b')",
+        "table.rename(columns=str.upper, inplace=True)",
+        "table.sort_values('a', ascending=False, inplace=True)",
+        "table.attrs.update(seen=1)",
+        "setattr(table, 'seen', 1)",
+        "setattr(by_name.index, 'name', 'other')",
+        "by_name.index.values.fill('z')",
+        "held.values.fill(0)",
+        "dated.index.values.fill(0)",
+        "setattr(held, 'name', 'other')",
+    ],
+)
+def test_but_not_changed(run, change):
+    result = with_table(run, change)
+    assert result.returncode == 1
+    assert "after run()" in result.stderr or "read-only" in result.stderr, result.stderr

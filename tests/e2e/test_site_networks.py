@@ -109,12 +109,14 @@ def test_containers_of_one_machine_are_one_host(job):
     assert hosts["bare"] == hosts["a"] == hosts["b"] != hosts["far"] == "far"
 
 
-def start_with_jumbo_frames(site, job, n, small_port=None):
+def start_with_jumbo_frames(site, job, n, small_port=None, unplugged=None):
     machine = site.machine(f"m{n}")
     for network, card in enumerate(("eth0", "eth1")):
         site.plug(machine, card, f"switch{network}", f"10.9.{network}.{n}/24")
         machine.ip(f"link set {card} mtu 9000 gso_max_segs 1")
         site.closet.ip(f"link set m{n}-{card} mtu {1500 if card == small_port else 9000}")
+    if unplugged:
+        site.closet.ip(f"link set m{n}-{unplugged} nomaster")
     if n == 1:
         job.ledger(launcher=machine.launcher, listen="eth0")
     return job.node(
@@ -135,6 +137,17 @@ def test_newcomers_with_the_wrong_mtu_are_named_and_kept_out(site, job):
         assert "MTU" in job.events.wait("sick", node=name)["why"]
     job.events.wait("step", nodes=3)
     assert sorted(event["node"] for event in job.events.all("joined")) == ["n1", "n2", "n5"]
+
+
+def test_a_newcomer_whose_bulk_network_is_dead_is_kept_out(site, job):
+    job.create(2, GAUNTLET.command(pace=0.1))
+    for n in (1, 2):
+        start_with_jumbo_frames(site, job, n)
+    job.events.wait("step")
+    odd = start_with_jumbo_frames(site, job, 3, unplugged="eth1")
+    assert odd.wait() == 1 and "--bulk-listen" in odd.stderr
+    assert "--bulk-listen" in job.events.wait("refused", node="n3")["why"]
+    assert not job.events.all("joined", node="n3")
 
 
 def test_with_one_other_machine_the_newcomer_is_not_called_sick(site, job):

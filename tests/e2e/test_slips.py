@@ -37,6 +37,14 @@ def test_a_slip_that_is_caught_late_stops_the_job_with_its_save_and_blames_no_no
     assert job.events.all("checkpoint")[-1]["step"] >= job.events.all("saved")[-1]["step"] > 0
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_write_to_a_field_that_never_changes_does_not_spoil_the_save(job, nodes):
+    job.run(nodes, program("slipper", "rare-write", 10**6), tile="16,16", save_every=20)
+    expect_stop(job, "writes what it only reads")
+    assert 0 < job.events.all("checkpoint")[-1]["step"] < 107  # In which it writes.
+    assert not job.events.all("warning", why=lambda why: "cannot be written" in why)
+
+
 def test_a_slip_that_is_caught_in_a_shadow_stops_the_job(job):
     start(job, "corner-on-newcomer")
     job.events.wait("step")

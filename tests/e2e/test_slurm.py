@@ -477,9 +477,13 @@ def test_an_allocation_ends_with_its_node_though_srun_is_held_up(job, slurm):
     submit(job, nodes=5, extras=1)
     job.wait_steady(6)
     (extra,) = slurm.queue("--partition=scavenge")
-    children = "|".join(map(str, children_of(slurm.batch_script_of(extra))))
-    ports = re.findall(rf':(\d+) .*"srun",pid=(?:{children}),', slurm.run("ss", "-ltnp"))
-    assert ports
+
+    def ports_of_srun():
+        """Neither listing is sure to be whole while other processes come and go."""
+        children = "|".join(map(str, children_of(slurm.batch_script_of(extra))))
+        return re.findall(rf':(\d+) .*"srun",pid=(?:{children}),', slurm.run("ss", "-ltnp"))
+
+    ports = wait_until(ports_of_srun, "srun's ports")
     with contextlib.ExitStack() as callers:
         for port in ports:  # As a node greets a peer that once had the port.
             caller = callers.enter_context(socket.create_connection(("127.0.0.1", int(port))))

@@ -12,7 +12,6 @@ from harness.workloads import TWO_TILES
 SCAVENGE = "--extras-with=--partition=scavenge"
 GAINS = GAUNTLET.command(pace=0.4)
 GAINS_NOTHING = GAUNTLET.command(pace=1)  # With two tiles.
-TURNAROUND_S = 10  # For allocations to end and Slurm to start another, on a machine that is busy.
 
 
 @pytest.fixture
@@ -165,17 +164,17 @@ def test_an_operator_makes_room_for_an_urgent_job(new_job, reference, tmp_path):
         chosen = by_folder[worst["job"]]
         forecast = chosen.release(any=3, dry_run=True, wait=False)
         assert forecast["warning"] is None and forecast["nodes_after"] >= worst["fewest"]
+        # This cluster's settings allow 2.5 s. tests/known/test_forecast.py holds that to the clock.
+        assert forecast["next_job_s"] == pytest.approx(forecast["estimate_s"] + 2.5)
 
-        asked_at = time.time()
         chosen.release(*forecast["names"], wait=False)
         limit(chosen, core=2, extras=1)
         began = wait_until(
             lambda: (tmp_path / "began").exists() and (tmp_path / "began").read_text(), "it"
         )
-        released = {one["node"]: one["t"] - asked_at for one in chosen.events.all("released")}
-        print(f"estimate {forecast['estimate_s']}; {released}; began {float(began) - asked_at}")
-        assert sorted(released) == sorted(forecast["names"])
-        assert float(began) - asked_at < forecast["estimate_s"] + TURNAROUND_S
+        released = [chosen.events.wait("released", node=name) for name in forecast["names"]]
+        assert len(chosen.events.all("released")) == 3
+        assert all(one["t"] < min(one["deadline"], float(began)) for one in released)
 
         limit(chosen, extras=0)
         limit(grower, extras=4)

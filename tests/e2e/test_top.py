@@ -12,6 +12,7 @@ from harness import GAUNTLET, FlakyDisk, Process, program, wait_until
 from harness.browser import evaluate
 from harness.processes import signal_all
 from harness.workloads import TWO_TILES
+from test_report import assert_gain_is_the_historys, look
 
 
 def attempt_top(*args, **options):
@@ -182,6 +183,7 @@ def test_a_dry_run_foretells_a_release_and_changes_nothing(running):
     wait_settled(job, 4)
     forecast = job.release(any=2, dry_run=True, wait=False)
     assert len(forecast["names"]) == 2 and "n4" in forecast["names"]
+    assert forecast["next_job_s"] is None  # No scheduler is known.
     assert forecast["nodes_after"] == 2 and forecast["warning"] is None
     assert forecast["step_s"] < forecast["step_s_after"] and forecast["estimate_s"] > 0
     text = job.command("release", names="n2", within=0, dry_run=True)
@@ -194,6 +196,30 @@ def test_a_dry_run_foretells_a_release_and_changes_nothing(running):
     assert not any(job.events.all(kind) for kind in ("receipt", "release_requested", "warning"))
     assert [node["state"] for node in job.status()["nodes"]] == ["active"] * 4
     assert job.release(any=2)["names"] == forecast["names"]
+
+
+def test_the_estimate_for_all_nodes_counts_the_checkpoint(job):
+    job.run(1, program("kestrel", "--state-mib", 64, "--steps", 10**9))
+    job.events.wait("step", step=200)
+    job.command("checkpoint")
+    forecast = job.release(any=1, dry_run=True, wait=False)
+    assert "suspend" in forecast["warning"]
+    assert forecast["estimate_s"] > job.status()["checkpoint_s"] > 0
+
+
+def test_a_dry_run_does_not_wait_for_a_job_that_hangs(job):
+    job.start("a", GAUNTLET.command(pace=0.1))
+    job.events.wait("step")
+    os.kill(job.pid_of("a"), signal.SIGSTOP)
+    assert "no coordinator answers now" in job.refused("release", any=1, dry_run=True)
+
+
+def test_a_job_is_not_created_under_a_name_that_no_node_could_be_told(tmp_path):
+    folder = os.fsencode(tmp_path) + b"/\xff"
+    line = [*program("bellows", "create"), folder, "--nodes", "1", "--", *GAUNTLET.command()]
+    result = subprocess.run(line, capture_output=True, text=True)
+    assert result.stderr == "bellows: the path of JOB must be valid UTF-8\n"
+    assert result.returncode == 1 and not os.path.exists(folder)
 
 
 def report_of(job):
@@ -219,7 +245,9 @@ def test_a_grow_that_gains_is_told_so(job):
     assert "1 to 3 nodes made the job" in job.command("status")
     wait_until(lambda: metric(job.folder, "last_grow_speedup") > 1.5, "the metrics")
     assert metric(job.folder, "last_grow_ideal_speedup") == 3
-    assert "Gained by growing" in report_of(job)
+    job.command("suspend")
+    assert job.runner.wait() == 0
+    assert_gain_is_the_historys(job, look(job, "return cards;"))
 
 
 def test_a_grow_that_gains_nothing_is_told_so(job):

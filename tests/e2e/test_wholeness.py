@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from harness import HEAT, KESTREL, Job, children_of, program, wait_until
-from harness.known import still_open
 
 
 def finish_twice(job):
@@ -336,13 +335,13 @@ def test_a_ledger_returns_though_its_scratch_folder_was_cleared(small_disk, tmp_
         job.wait_status(lambda status: not status["ledger_away"], "the ledger")
 
 
-@still_open("verify-passes-a-broken-movie.md")
 def test_verify_names_a_movie_that_is_no_xml(job):
     assert job.run(1, (*KESTREL.command(4), "--snapshot-every", "2")).wait() == 0
     movie = job.path / "snapshots/movie.xdmf"
+    assert job.attempt("verify").returncode == 0
     movie.write_text(movie.read_text().replace("</Geometry", "|/Geometry", 1))
-    if job.attempt("verify").returncode == 0:
-        pytest.fail("it finds no damage")
+    verdict = job.attempt("verify")
+    assert verdict.returncode == 1 and "movie.xdmf has changed" in verdict.stdout
 
 
 def test_a_restored_job_drops_a_later_programs_snapshots_behind_a_link(job):

@@ -63,11 +63,15 @@ def join_with_bulk_card(job, rack=None, is_dead=False):
         ip(node.place, f"addr add {address}/32 dev eth0")
         ip(node.place, f"route add 10.2.0.0/16 dev eth0 src {address}")
         node.rack, node.options = rack, ("--bulk-listen", address)
-        if is_dead:
-            kill_bulk_card(job, name)
+        # A card that reached nobody would keep the node out. It tries the coordinator as it joins.
+        for other in job.followers() if is_dead else ():
+            peer = bulk_address(job.nodes[other])
+            job.network.drop([(address, peer), (peer, address)])
 
     (name,) = job.grant(1, prepare=prepare)
     job.client.wait("joined", node=name)
+    if is_dead:
+        kill_bulk_card(job, name)
     return name
 
 

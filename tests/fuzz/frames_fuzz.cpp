@@ -2,6 +2,7 @@
 
 #include "fuzz/target.hpp"
 #include "net/frames.hpp"
+#include "net/packing.hpp"
 #include "wire/hello.pb.h"
 #include "wire/message.pb.h"
 
@@ -46,7 +47,9 @@ void decode(std::string_view input) {
   const std::size_t piece = 1 + take_byte(input);
   const auto result = frames_of(input, input.size());
   BELLOWS_CHECK(result == frames_of(input, piece));
+  net::Packing packing;
   for (const Bytes& frame : result.second) {
+    if (net::Packing::is_packed(frame)) packing.unpack(frame);
     wire::Hello().ParseFromString(frame);
     wire::Message message;
     if (!message.ParseFromString(frame)) continue;

@@ -21,7 +21,7 @@ wire::Record example() {
   resize.add_nodes(9);
   resize.add_tiles(1);
   resize.add_to(0);
-  *resize.mutable_target() = layout;
+  *record.mutable_target() = layout;
   return record;
 }
 
@@ -52,7 +52,7 @@ void decode(std::string_view input) {
   }
   if (!record) return;
   check_indices(record->layout());
-  for (const auto& resize : record->resizes()) check_indices(resize.target());
+  check_indices(record->target());
 }
 
 }  // namespace bellows::fuzz

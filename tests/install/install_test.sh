@@ -40,6 +40,8 @@ cc -std=c99 -O0 other/heat.c "${c_flags[@]}" -o heat-c
 gfortran -O2 other/{kernels,main}.f90 "${fortran_flags[@]}" -o elastic
 sed -n '/^module heat/,/^end program/p' "$root/docs/c-and-fortran.md" >other/page.f90
 gfortran -O2 -Wall -Wextra -Werror other/page.f90 "${fortran_flags[@]}" -o page
+sed -n '/^module settle/,/^end program/p' "$root/docs/c-and-fortran.md" >other/settle.f90
+gfortran -O2 -Wall -Wextra -Werror other/settle.f90 "${fortran_flags[@]}" -o settle
 cmake -S other -B other/build -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix" -DCMAKE_BUILD_TYPE=Debug
 cmake --build other/build
 

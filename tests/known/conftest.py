@@ -1,4 +1,4 @@
-"""Bugs that are still open, and need minutes or idle cores to show: see CONTRIBUTING.md."""
+"""Open bugs and promises of time that need minutes or idle cores: see CONTRIBUTING.md."""
 
 import contextlib
 import os

@@ -62,3 +62,24 @@ def test_a_resume_waits_for_no_node_that_has_exited(tmp_path):
     record = play("promise_check.py --scenes amends --seed 982043", tmp_path)
     if waits := [entry for entry in record.of["gave_up"] if entry["what"] == "a superstep"]:
         pytest.fail(f"the job stood {record.at(waits[0]['t'])}")
+
+
+@open_at_times("a-copy-that-cannot-be-opened-suspends-the-job.md")
+def test_a_want_of_open_files_that_passes_does_not_suspend_the_job(tmp_path):
+    record = play("promise_check.py --scenes nodescriptors --seed 4102020", tmp_path)
+    if stops := record.events("suspended", cause="ordinary"):
+        pytest.fail(stops[0]["why"])
+
+
+@open_at_times("a-full-disk-gets-a-writers-node-blamed.md")
+def test_no_node_is_blamed_for_a_file_that_waits_for_room(tmp_path):
+    record = play("promise_check.py --scenes storewitness --seed 4201006", tmp_path)
+    if blamed := record.events("sick"):
+        pytest.fail(blamed[0]["why"])
+
+
+@open_at_times("copies-stay-off-nodes-on-probation.md")
+def test_copies_use_a_rack_that_is_on_probation(tmp_path):
+    record = play("promise_check.py --scenes rackedwitness --seed 4301010", tmp_path)
+    if breaches := [text for promise, text in strict.judge(record) if promise == "D10"]:
+        pytest.fail(breaches[0])

@@ -12,8 +12,8 @@
 
 namespace {
 
-std::atomic<bool>& dozes = make_machine_flag();
-std::atomic<bool>& stops = make_machine_flag();
+BELLOWS_UNCHECKED_VARIABLE std::atomic<bool>& dozes = make_machine_flag();
+BELLOWS_UNCHECKED_VARIABLE std::atomic<bool>& stops = make_machine_flag();
 
 }  // namespace
 

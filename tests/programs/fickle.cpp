@@ -22,7 +22,7 @@ namespace {
 
 using bellows::Index;
 
-std::atomic<bool>& is_odd = make_machine_flag();
+BELLOWS_UNCHECKED_VARIABLE std::atomic<bool>& is_odd = make_machine_flag();
 
 void sleep_for(double seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(seconds));

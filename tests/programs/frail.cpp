@@ -8,7 +8,6 @@
 // - disk-full: writing a spilled copy fails.
 // - disk-hangs: writing a spilled copy never returns.
 
-#include <dlfcn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -21,11 +20,14 @@
 #include <new>
 #include <thread>
 
+#include "base/blob.hpp"
 #include "protocol/bulk/cargo.hpp"
 
 namespace {
 
+using bellows::Buffer;
 using bellows::Index;
+using bellows::SharedBlob;
 using bellows::protocol::Cargo;
 namespace fs = std::filesystem;
 
@@ -40,23 +42,9 @@ constexpr std::size_t kRockBytes = sizeof(Rock) * 64 * 64;
 // These stand for the machine, and in this namespace the freeze leaves them alone.
 namespace bellows::machine {
 
-// What such a thread hashes is a spot check's result, and no copy.
-thread_local bool runs_kernels = false;
-
-// An audit's specimen is computed from as soon as it has been checked. A bit that flipped then
-// would rightly put the job in doubt.
-thread_local bool checks_a_specimen = false;
-
 fs::path switch_file(const char* name) {
   static const char* const folder = std::getenv("FRAIL_SWITCHES");
   return fs::path(folder != nullptr ? folder : "/dev/no-switches") / name;
-}
-
-auto real_hash() {
-  static const auto real =
-      reinterpret_cast<std::uint64_t (*)(const void*, std::size_t, std::uint64_t)>(
-          dlsym(RTLD_NEXT, "XXH3_64bits_withSeed_dispatch"));
-  return real;
 }
 
 }  // namespace bellows::machine
@@ -65,8 +53,17 @@ using namespace bellows::machine;
 
 namespace {
 
-void flip_a_bit(const void* bytes) {
-  static_cast<char*>(const_cast<void*>(bytes))[99] ^= 1;
+bool is_struck(std::size_t size) {
+  if (size != kCopyBytes && size != kRockBytes) return false;
+  return unlink(switch_file(size == kRockBytes ? "flip-rock" : "flip").c_str()) == 0;
+}
+
+void flip_a_bit(const Buffer& bytes) {
+  bytes.chars()[99] ^= 1;
+}
+
+void need_memory(std::size_t size) {
+  if (size == kCopyBytes && exists(switch_file("no-memory"))) throw std::bad_alloc();
 }
 
 bool is_spill_file(int descriptor) {
@@ -77,14 +74,38 @@ bool is_spill_file(int descriptor) {
 
 }  // namespace
 
-// The linker puts this around protocol::check(const Cargo&).
+// The linker puts this around protocol::check(const Cargo&), which every copy that comes in meets.
 extern "C" void __real__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& cargo);
 extern "C" void __wrap__ZN7bellows8protocol5checkERKNS0_5CargoE(const Cargo& cargo) {
-  checks_a_specimen = !cargo.audit_sample.empty();
-  struct Mark {
-    ~Mark() { checks_a_specimen = false; }
-  } const mark;
+  for (const auto& piece : cargo.pieces) need_memory(piece.bytes.size());
   __real__ZN7bellows8protocol5checkERKNS0_5CargoE(cargo);
+  // An audit's specimen is computed from as soon as it has been checked. A bit that flipped then
+  // would rightly put the job in doubt.
+  if (!cargo.audit_sample.empty()) return;
+  for (const auto& piece : cargo.pieces) {
+    if (is_struck(piece.bytes.size())) flip_a_bit(piece.bytes);
+  }
+}
+
+// And this around store::Shelf::put_pinned(SharedBlob), for the owner's copies. One that is
+// borrowed from its tile first gets memory of its own, as it would if its field were to change.
+extern "C" SharedBlob __real__ZN7bellows5store5Shelf10put_pinnedESt10shared_ptrIKNS_4BlobEE(
+    void* shelf, SharedBlob copy);
+extern "C" SharedBlob __wrap__ZN7bellows5store5Shelf10put_pinnedESt10shared_ptrIKNS_4BlobEE(
+    void* shelf, SharedBlob copy) {
+  if (is_struck(copy->size())) {
+    copy->detach();
+    flip_a_bit(copy->fetch());
+  }
+  return __real__ZN7bellows5store5Shelf10put_pinnedESt10shared_ptrIKNS_4BlobEE(shelf,
+                                                                               std::move(copy));
+}
+
+// And this around Buffer::in_turn(std::size_t), from which every copy of a live field comes.
+extern "C" Buffer __real__ZN7bellows6Buffer7in_turnEm(std::size_t size);
+extern "C" Buffer __wrap__ZN7bellows6Buffer7in_turnEm(std::size_t size) {
+  need_memory(size);
+  return __real__ZN7bellows6Buffer7in_turnEm(size);
 }
 
 // And this around protocol::Judge::recheck(const Cargo&).
@@ -97,23 +118,10 @@ extern "C" void __wrap__ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE(void* ju
   for (auto& piece : kept.pieces) {
     if (piece.bytes.size() < kCopyBytes || unlink(switch_file("flip-specimen").c_str()) != 0)
       continue;
-    piece.bytes = bellows::Buffer::copy_of(piece.bytes.text());
+    piece.bytes = Buffer::copy_of(piece.bytes.text());
     piece.bytes.chars()[kCopyBytes / 2 + 101] ^= 1;
   }
   __real__ZN7bellows8protocol5Judge7recheckERKNS0_5CargoE(judge, kept);
-}
-
-// Every copy of a tile is hashed, on its way out or in, by the task that has just allocated it.
-extern "C" std::uint64_t XXH3_64bits_withSeed_dispatch(const void* bytes, std::size_t size,
-                                                       std::uint64_t seed) {
-  const std::uint64_t hash = real_hash()(bytes, size, seed);
-  if (size == kRockBytes && !runs_kernels && unlink(switch_file("flip-rock").c_str()) == 0)
-    flip_a_bit(bytes);
-  if (size != kCopyBytes) return hash;
-  if (exists(switch_file("no-memory"))) throw std::bad_alloc();
-  if (runs_kernels || checks_a_specimen) return hash;
-  if (unlink(switch_file("flip").c_str()) == 0) flip_a_bit(bytes);
-  return hash;
 }
 
 extern "C" ssize_t write(int descriptor, const void* bytes, std::size_t size) {
@@ -143,14 +151,12 @@ int main(int argc, char** argv) {
   const auto heat = program.field<double>("heat");
   if (has_rock) program.field<Rock>("rock");
   program.start([=](auto& tile) {
-    runs_kernels = true;
     const auto out = tile.write(heat);
     tile.for_each(
         [&](Index i, Index j, Index) { out(i, j) = static_cast<double>((i * 31 + j * 17) % 101); });
   });
   const auto spread =
       program.phase("spread").reads(heat, {.depth = 1}).writes(heat).kernel([=](auto& tile) {
-        runs_kernels = true;
         const double share =
             static_cast<double>(tile.box().cells()) / static_cast<double>(size * size);
         std::this_thread::sleep_for(std::chrono::duration<double>(pace * share));

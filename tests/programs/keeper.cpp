@@ -2,6 +2,7 @@
 // names. The second is the number of supersteps. Each kernel call adds what that way gives to a
 // cell.
 
+#include <bellows/unchecked.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/random.h>
@@ -411,7 +412,48 @@ Link chain;
 double* from_malloc = nullptr;
 std::vector<double> huge;
 
-void add_state_on_heap(Ways& ways, OfMain& of_main) {
+char* map(std::size_t bytes, int flags = 0) {
+  flags |= MAP_ANONYMOUS | ((flags & MAP_SHARED) != 0 ? 0 : MAP_PRIVATE);
+  return static_cast<char*>(mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, -1, 0));
+}
+
+char* line_of_text() {
+  std::string text = std::string(1000, 'a') + '\n';
+  FILE* const file = fmemopen(text.data(), text.size(), "r");
+  char* line = nullptr;
+  std::size_t room = 0;
+  std::ignore = getline(&line, &room, file);
+  std::fclose(file);
+  return line;
+}
+
+/// Memory that is not from the program's own call of malloc().
+const std::map<std::string, char* (*)()> kBlocks{
+    {"strdup", [] { return strdup(kBlocks.begin()->first.c_str()); }},
+    {"strdup-grown", [] { return static_cast<char*>(std::realloc(strdup("text"), 9999)); }},
+    {"getline", line_of_text},
+    {"getcwd", [] { return getcwd(nullptr, 0); }},
+    {"realpath", [] { return realpath(".", nullptr); }},
+    {"reallocarray", [] { return static_cast<char*>(reallocarray(nullptr, 9, 9)); }},
+    {"asprintf",
+     [] {
+       char* text = nullptr;
+       return asprintf(&text, "%d", 1) < 0 ? nullptr : text;
+     }},
+    {"mmap", [] { return map(1); }},
+    {"mmap-shared", [] { return map(1, MAP_SHARED); }},
+    {"mmap-moved",
+     [] { return static_cast<char*>(mremap(map(1), 1, 1 << 20, MREMAP_MAYMOVE)) + 9999; }},
+    {"mmap-with-holes",
+     [] {
+       char* const pages = map(5 * 4096);
+       munmap(pages + 4096, 4096);
+       mprotect(pages + 3 * 4096, 4096, PROT_NONE);
+       return pages + 4 * 4096;
+     }},
+};
+
+void add_state_on_heap(Ways& ways, OfMain& of_main, const std::string& chosen) {
   chain.next = std::make_unique<Link>(Link{std::make_unique<Link>()});
   from_malloc = static_cast<double*>(std::realloc(std::calloc(10, 8), 80'000));
   from_malloc[9000] = 0;
@@ -424,10 +466,17 @@ void add_state_on_heap(Ways& ways, OfMain& of_main) {
   };
   rarely("far-link", [] { chain.next->next->text[50] = '!'; });
   rarely("malloc", [] { from_malloc[9000] = 1; });
-  static char* const text = strdup("text");
-  rarely("strdup", [] { text[0] = 'n'; });
-  void* const page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  rarely("mmap", [page] { *static_cast<char*>(page) = 1; });
+  static char* block = nullptr;
+  if (const auto way = kBlocks.find(chosen); way != kBlocks.end()) block = way->second();
+  for (const auto& [name, make] : kBlocks) rarely(name.c_str(), [] { *block = '!'; });
+  static char* const vast =
+      chosen == "vast-mapping" ? map(std::size_t{1} << 36, MAP_NORESERVE) : nullptr;
+  rarely("vast-mapping", [] { std::printf("%d\n", vast[1 << 30]); });
+  BELLOWS_UNCHECKED_VARIABLE static auto* marked = new std::atomic<int>;
+  ways["marked"].kernel = [](Tile&) { return ++*marked > 0; };
+  static auto** const index = reinterpret_cast<char**>(map(1 << 20));
+  index[9999] = new char[8]{};
+  rarely("behind-mapping", [] { *index[9999] = '!'; });
   rarely("one-of-many", [] { huge[1'234'567] = 1; });
   rarely("all-of-many", [] { std::ranges::fill(huge, 1); });
   rarely("deep-in-main", [&] { of_main.on_stack[5000] = 1; });
@@ -458,7 +507,7 @@ int main(int argc, char** argv) {
   add_values_set_once(ways, of_main);
   add_ports(ways, argv[1]);
   add_passing_changes(ways, argv[1]);
-  add_state_on_heap(ways, of_main);
+  add_state_on_heap(ways, of_main, argv[1]);
   if (std::string(argv[1]).ends_with("constant-of-main")) constant = 2;
   read_number("deck");  // So that it is an input.
   const Way way = ways.at(argv[1]);

@@ -10,6 +10,8 @@ import fractions
 import functools
 import itertools
 import logging
+import mmap
+import operator
 import os
 import pathlib
 import queue
@@ -59,6 +61,7 @@ ratio = fractions.Fraction(1, 3)
 home = pathlib.Path("home")
 logger = logging.getLogger("keeper")
 clock = ctypes.c_double()
+page = mmap.mmap(-1, 8)
 scatter = np.add.at if "bound" in sys.argv[1] else None
 Side = enum.Flag("Side", "LEFT RIGHT TOP")
 
@@ -145,6 +148,7 @@ WAYS = {
     "closed-figure": lambda _: plt.plot([1, 2]) and plt.close(),
     "numbered": lambda _: next(numbered)[1],
     "queue": lambda _: mail.put(1),
+    "mmap": lambda _: operator.setitem(page, 0, 1),
     "ctypes": lambda _: setattr(clock, "value", 1),
     "histogram": lambda _: np.add.at(table, [1], 1),
     "bound-histogram": lambda _: scatter(table, [1], 1),

@@ -1,5 +1,6 @@
 // Preloaded into a job's program, this runs the shell in PRELUDE as the program starts. It stands
-// for a main() that is slow, or that fails. The calls are bare, so that the runtime sees none.
+// for a main() that is slow, or that fails. It is linked to run before the fence is up, and even
+// before the C library knows its environment. The calls are bare, so that the runtime sees none.
 
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -11,7 +12,8 @@
 
 namespace {
 
-[[gnu::constructor]] void run_prelude() {
+[[gnu::constructor]] void run_prelude(int /*argc*/, char** /*argv*/, char** environment) {
+  environ = environment;
   const char* const script = std::getenv("PRELUDE");
   if (script == nullptr || std::getenv("BELLOWS_KEPT_INPUTS") == nullptr) return;
   const long shell = syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0);

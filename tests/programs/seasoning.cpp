@@ -17,11 +17,6 @@ extern "C" [[gnu::target_clones("avx2", "default")]] double seasoning() {
 const int rounding = std::fesetround(FE_UPWARD);
 #endif
 
-#ifdef OWN_LOG
-#include <cstdio>
-FILE* const own_log = std::fopen("log", "w");
-#endif
-
 #ifdef OWN_CBRT
 extern "C" double cbrt(double) noexcept {
   return 1;

@@ -24,7 +24,7 @@ struct Globals {
   std::uint64_t iteration = 0;
 };
 
-std::atomic<bool>& has_turned = make_machine_flag();
+BELLOWS_UNCHECKED_VARIABLE std::atomic<bool>& has_turned = make_machine_flag();
 const pid_t node = getpid();
 
 }  // namespace

@@ -24,6 +24,7 @@
 #include <future>
 #include <map>
 #include <string>
+#include <thread>
 
 #include "bellows/bellows.hpp"
 
@@ -152,6 +153,13 @@ int write_over_scratch() {
 Habits innocent() {
   return {{"none", [] { return 0; }},
           {"null", [] { return put("/dev/null"); }},
+          {"race",
+           [] {
+             volatile int shared = 0;
+             const std::jthread other([&] { shared = 1; });
+             shared = 2;
+             return 0;
+           }},
           {"stdout", [] { return put("/dev/stdout", std::ios::app); }},
           {"print", [] { return std::printf("hello\n"); }},
           {"old-folder", [] { return mkdir("old", 0777) != 0 && errno == EEXIST ? 1 : 0; }},

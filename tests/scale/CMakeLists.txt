@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 
-add_library(bellows_stories STATIC director.cpp fleet.cpp meter.cpp story.cpp)
+add_library(bellows_stories STATIC director.cpp fleet.cpp meter.cpp story.cpp timesheet.cpp)
 target_link_libraries(bellows_stories PUBLIC bellows_simulator nlohmann_json::nlohmann_json)
 
 add_executable(bellows-story main.cpp)

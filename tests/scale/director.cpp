@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
 namespace bellows::sim {
 namespace {
@@ -74,8 +75,9 @@ void Director::signal(const Act& act) {
 
 void Director::crash(const Act& act) {
   // Those who stay come next after the coordinator.
-  Process& victim =
-      cluster_.process(cluster_.record().members(act.crash_coordinator ? 0 : 1).info().id());
+  const auto& members = cluster_.record().members();
+  const int place = act.crash_coordinator ? 0 : act.crash_leaver ? members.size() - 1 : 1;
+  Process& victim = cluster_.process(members[place].info().id());
   act.power_cut ? victim.cut_power() : victim.crash();
   scene_->crashed_at = cluster_.now();
 }
@@ -110,6 +112,13 @@ void Director::on_event(const wire::Event& event) {
     figures["first_begun_s"] = cluster_.now() - scene_->began_at;
   }
   if (kind == "released" && story_.acts[next_act_ - 1].power_cut) power_off(event.node());
+  if (kind == "switch") figures["switched_s"] = cluster_.now() - scene_->began_at;
+  if (kind == "step" && !resting_) {
+    const auto& engine = cluster_.scenario().workload.engine();
+    const auto state = static_cast<double>(engine.whole_bytes(0) * engine.tiling().tile_count());
+    figures["seeded_states"] =
+        figures.value("seeded_states", 0.0) + static_cast<double>(event.seed_bytes()) / state;
+  }
   if (kind == "switch") note_newcomers_in_use(event.layout());
   if (kind != "rollback") return;
   count("rollbacks");
@@ -135,6 +144,15 @@ void Director::note_newcomers_in_use(std::uint64_t layout) {
 void Director::on_reply(const wire::Request& /*asked*/, const wire::Reply& reply,
                         Seconds /*asked_at*/) {
   scene_->figures["estimate_s"] = reply.estimate_s();
+}
+
+void Director::on_delivery(NodeId /*from*/, const Process& to, const wire::Message& message) {
+  if (resting_ || !message.has_chunk() || cluster_.now() < scene_->began_at) return;
+  const Fabric& fabric = cluster_.scenario().fabric;
+  auto& seconds = scene_->received[to.id()];
+  seconds.resize(static_cast<std::size_t>(cluster_.now() - scene_->began_at) + 1);
+  seconds.back() +=
+      static_cast<double>(message.chunk().size()) * fabric.chunk_scale / fabric.link_bytes_per_s;
 }
 
 void Director::on_exit(const Process& process, const protocol::Outcome& outcome) {
@@ -198,6 +216,31 @@ void Director::end_scene() {
   figures["release_s"] = std::ranges::max(releases);
   figures["release_mean_s"] =
       std::reduce(releases.begin(), releases.end()) / static_cast<double>(releases.size());
+  judge_links(std::ranges::max(releases));
+}
+
+/// What tiles took of the links into the nodes that stay, until the last release.
+void Director::judge_links(Seconds release_s) {
+  constexpr std::size_t kRowSeconds = 4;
+  const auto until = static_cast<std::size_t>(release_s) + 1;
+  double sum = 0;
+  for (std::size_t from = 0; from < until; from += kRowSeconds) {
+    std::vector<double> used;
+    for (const Process* process : cluster_.alive()) {
+      auto& seconds = scene_->received[process->id()];
+      seconds.resize(until);
+      const auto row = std::span(seconds).subspan(from, std::min(kRowSeconds, until - from));
+      used.push_back(std::reduce(row.begin(), row.end()));
+    }
+    const double mean = std::reduce(used.begin(), used.end()) / static_cast<double>(used.size());
+    sum += mean;
+    if (story_.verbose) {
+      const auto [least, most] = std::ranges::minmax(used);
+      fmt::print(stderr, "LINKS from {:3} s: {:.2f}, from {:.2f} to {:.2f}\n", from,
+                 mean / kRowSeconds, least / kRowSeconds, most / kRowSeconds);
+    }
+  }
+  scene_->figures["links_used"] = sum / release_s;
 }
 
 void Director::end_rest() {

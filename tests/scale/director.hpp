@@ -7,6 +7,7 @@
 
 #include "scale/meter.hpp"
 #include "scale/story.hpp"
+#include "scale/timesheet.hpp"
 #include "sim/actors/client.hpp"
 
 namespace bellows::sim {
@@ -21,6 +22,7 @@ class Director : public Watcher {
   void on_record(const wire::Record& before, const wire::Record& written) override;
   void on_event(const wire::Event& event) override;
   void on_reply(const wire::Request& asked, const wire::Reply& reply, Seconds asked_at) override;
+  void on_delivery(NodeId from, const Process& to, const wire::Message& message) override;
   void on_exit(const Process& process, const protocol::Outcome& outcome) override;
 
  private:
@@ -38,7 +40,9 @@ class Director : public Watcher {
     Superstep before;        ///< The median at rest.
     std::vector<Superstep> steps;
     std::map<const Process*, Seconds> signalled_at;
-    std::vector<Seconds> releases;    ///< Each from when that node was asked for.
+    std::vector<Seconds> releases;  ///< Each from when that node was asked for.
+    /// For each node that stays, the seconds of its link that tiles took, in each second.
+    std::map<NodeId, std::vector<double>> received;
     std::vector<Process*> newcomers;  ///< Those that own nothing yet.
     nlohmann::json figures = {{"resizes", 0}, {"aborts", 0}, {"warnings", 0}, {"rollbacks", 0}};
   };
@@ -53,6 +57,7 @@ class Director : public Watcher {
   bool is_at_rest(const wire::Event& step) const;
   Seconds held_s(const Process& process) const;
   void end_scene();
+  void judge_links(Seconds release_s);
   void end_rest();
   void judge_stalls(const Superstep& after);
 
@@ -60,6 +65,7 @@ class Director : public Watcher {
   const Story& story_;
   Meter meter_;
   Client client_;
+  Timesheet timesheet_{cluster_, story_.verbose};
   nlohmann::json figures_;
 
   std::size_t next_act_ = 0;

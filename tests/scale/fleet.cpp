@@ -39,6 +39,7 @@ void Fleet::add_machine() {
 
 void Fleet::begin() {
   is_on_ = true;
+  timesheet_.set_counting(true);
   first_step_ = step_;
   saved_at_ = cluster_.now();
   for (int turn = 0; turn < turns_in(stream_); ++turn) {
@@ -49,6 +50,17 @@ void Fleet::begin() {
     cluster_.timeline().after(second + 0.5, [this] { held_node_s_ += cluster_.alive().size(); });
   }
   cluster_.timeline().after(stream_.lasts_s, [this] { end(); });
+  if (stream_.hiccup_every_s > 0) await_hiccup();
+}
+
+void Fleet::await_hiccup() {
+  cluster_.timeline().after(cluster_.random().uniform(0, 2 * stream_.hiccup_every_s), [this] {
+    if (!is_on_) return;
+    Machine& machine = cluster_.machines()[cluster_.random().below(stream_.stable)];
+    machine.slowdown = 4;
+    cluster_.timeline().after(2 * story_.superstep_s, [&machine] { machine.slowdown = 1; });
+    await_hiccup();
+  });
 }
 
 void Fleet::take_turn(int turn) {
@@ -88,6 +100,7 @@ void Fleet::end() {
   const double useful = (static_cast<double>(step_) - static_cast<double>(first_step_)) *
                         story_.superstep_s * story_.nodes;
   figures_["useful"] = useful / held_node_s_;
+  figures_["time"] = timesheet_.figures();
   note_most("longest_step_s", cluster_.now() - stepped_at_);
   note_most("longest_unsaved_s", cluster_.now() - saved_at_);
   if (!releases_.empty()) {

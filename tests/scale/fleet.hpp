@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "scale/story.hpp"
+#include "scale/timesheet.hpp"
 #include "sim/actors/client.hpp"
 
 namespace bellows::sim {
@@ -27,6 +28,7 @@ class Fleet : public Watcher {
   void take_turn(int turn);
   void give_notice(const std::vector<Machine*>& taken);
   void add_machine();
+  void await_hiccup();
   void end();
   void count(const char* name) { figures_[name] = figures_[name].get<int>() + 1; }
   void note_most(const char* name, Seconds time);
@@ -35,6 +37,7 @@ class Fleet : public Watcher {
   const Story& story_;
   const Stream& stream_ = story_.stream;
   Client client_;
+  Timesheet timesheet_{cluster_, story_.verbose};
   std::size_t next_machine_ = 0;
   std::vector<Machine*> spot_;  ///< Those that have not been asked for.
   std::map<const Process*, Seconds> asked_at_;

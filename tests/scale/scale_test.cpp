@@ -110,7 +110,7 @@ TEST(Scale, ANewCoordinatorDoesNotDrainASkewedJobAsIfItWereEven) {
   EXPECT_LT(figures["acts"][0]["stall_s"], 1);
 }
 
-// The seeds have just crossed, and the crash wastes all of them.
+// The seeds have just crossed.
 TEST(Scale, ACrashInADeepReclaimLeavesTimeInHand) {
   const auto figures = play({.nodes = 46,
                              .tiles = 512,
@@ -120,6 +120,34 @@ TEST(Scale, ACrashInADeepReclaimLeavesTimeInHand) {
   EXPECT_LT(figures["acts"][0]["release_s"], 110);
   EXPECT_EQ(figures["acts"][0]["rollbacks"], 1);
   EXPECT_LT(figures["acts"][0]["stall_s"], 2);
+}
+
+nlohmann::json reclaim_36_of_46(Act act) {
+  act.release = 36;
+  const auto figures =
+      play({.nodes = 46, .tiles = 1000, .state_bytes = 46 * 6e12 / 256, .acts = {act}});
+  EXPECT_EQ(figures["failure"], "");
+  return figures["acts"][0];
+}
+
+// With one node less, the wire alone would need 62 s more if the seeds had to cross again.
+TEST(Scale, SeedsThatHaveCrossedOutliveACrashOfAnyNode) {
+  for (const Act& act : {Act{.crash_after_s = 33}, Act{.crash_after_s = 33, .crash_leaver = true},
+                         Act{.crash_after_s = 33, .crash_coordinator = true}}) {
+    const auto figures = reclaim_36_of_46(act);
+    EXPECT_EQ(figures["rollbacks"], 1);
+    EXPECT_LT(figures["release_s"], 90) << nlohmann::json(act);
+    EXPECT_LT(figures["stall_s"], 2);
+  }
+}
+
+TEST(Scale, ADeepReclaimSendsEachSeedOnceAndKeepsTheLinksFull) {
+  for (const Seconds wait_s : {0.2, 1.6, 3.0}) {
+    const auto figures = reclaim_36_of_46({.wait_s = wait_s});
+    EXPECT_LT(figures["seeded_states"], 1.01 * 36 / 46);
+    EXPECT_GT(figures["links_used"], 0.8);
+    EXPECT_LT(figures["stall_s"], 2);
+  }
 }
 
 // The first to come cannot know of the others, and would get four times their share.
@@ -162,6 +190,22 @@ TEST(Scale, NewcomersWaitForTheWireAndThreeSuperstepsThoughANodeCrashes) {
   story.tiles = 2900;
   story.acts[0].crash_after_s = 48;
   EXPECT_LT(longest_wait_in(story), 110);
+}
+
+// Shares that are sized for the nodes at hand take so long that the crash finds none at work.
+TEST(Scale, AJobGrowsBackInAMinuteThoughANodeCrashes) {
+  const auto figures =
+      play({.nodes = 64,
+            .tiles = 1400,
+            .state_bytes = 3.2e9,
+            .superstep_s = 4.6,
+            .link_mbit = 54,
+            .plan_s = 0.2,
+            .rest_steps = 3,
+            .acts = {{.release = 50}, {.grant = 50, .over_s = 90, .crash_after_s = 30}}});
+  ASSERT_EQ(figures["failure"], "");
+  EXPECT_LT(figures["acts"][1]["in_use_s"], 66);
+  EXPECT_LT(figures["acts"][1]["rest"]["superstep_s"], 1.2 * 4.6);
 }
 
 TEST(Scale, ARegrowBehindUplinksIsNotPlannedAgainForEachNewcomer) {
@@ -226,17 +270,42 @@ TEST(Scale, NewcomersAmongLeaversAreSoonInUse) {
   }
 }
 
+// Three quarters of the nodes are preemptible. Each that goes is replaced a minute later.
+TEST(Scale, AStreamOfReclaimsCostsNoRollbackAndLittleWork) {
+  for (const bool skew : {false, true}) {
+    const auto figures = play(
+        {.nodes = 32,
+         .tiles = 1200,
+         .state_bytes = 32.0 * (8 << 20),
+         .link_mbit = 9,
+         .halo_bytes = 8,
+         .skew = skew,
+         .as_kestrel = true,
+         .plan_s = 0.05,
+         .stream = {.lasts_s = 240, .stable = 8, .every_s = skew ? 20.0 : 12.0, .jitter = 0.5}});
+    ASSERT_EQ(figures["failure"], "");
+    const auto& stream = figures["stream"];
+    EXPECT_EQ(stream["killed"], 0) << skew;
+    EXPECT_EQ(stream["rollbacks"], 0) << skew;
+    EXPECT_GT(stream["useful"], 0.75) << skew;
+    EXPECT_LT(stream["longest_unsaved_s"], 120) << skew;
+  }
+}
+
+// The smaller request is drained at once, beside the one before it.
 TEST(Scale, TheEstimateForARequestThatIsQueuedCountsItsWait) {
-  const auto figures = play({.nodes = 32,
-                             .tiles = 1024,
-                             .state_bytes = 32.0 * (64 << 20),
-                             .link_mbit = 72,
-                             .plan_s = 0.03,
-                             .rest_steps = 12,
-                             .acts = {{.release = 8, .sigterm = 4, .wait_s = 17}}});
-  ASSERT_EQ(figures["failure"], "");
-  const Seconds took = figures["acts"][0]["release_s"];
-  EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4);
+  for (const int release : {8, 12}) {
+    const auto figures = play({.nodes = 32,
+                               .tiles = 1024,
+                               .state_bytes = 32.0 * (64 << 20),
+                               .link_mbit = 72,
+                               .plan_s = 0.03,
+                               .rest_steps = 12,
+                               .acts = {{.release = release, .sigterm = 4, .wait_s = 17}}});
+    ASSERT_EQ(figures["failure"], "");
+    const Seconds took = figures["acts"][0]["release_s"];
+    EXPECT_NEAR(figures["acts"][0]["estimate_s"], took, took / 4) << release;
+  }
 }
 
 // The slowest newcomer's wait depends on where the boundaries and the saves happen to fall, so the

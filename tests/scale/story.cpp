@@ -68,12 +68,30 @@ double skewed_weight(const std::array<double, 3>& at) {
   return 1;
 }
 
+/// Kestrel's have a quarter of the side, and tiles that they cover in part cost that much less.
+double kestrels_weight(const Triple& tile, const Triple& counts) {
+  constexpr std::array<std::pair<Triple, double>, 3> kRegions{
+      {{{0, 2, 1}, 10}, {{3, 1, 3}, 20}, {{2, 0, 0}, 40}}};
+  double weight = 1;
+  for (const auto& [quarter, times] : kRegions) {
+    double covered = 1;
+    for (int d = 0; d < 3; ++d) {
+      const double lower = static_cast<double>(quarter[d] * counts[d]) / 4 - tile[d];
+      covered *= std::clamp(lower + counts[d] / 4.0, 0.0, 1.0) - std::clamp(lower, 0.0, 1.0);
+    }
+    weight += (times - 1) * covered;
+  }
+  return weight;
+}
+
 std::vector<Seconds> make_kernel_times(const Story& story, const wire::Schema& schema) {
   std::vector<Seconds> times;
   const Triple counts{schema.tiles(0), schema.tiles(1), schema.tiles(2)};
   Box{{0, 0, 0}, counts}.for_each([&](Index i, Index j, Index k) {
     const auto middle = [&](Index at, int d) { return (at + 0.5) / counts[d]; };
-    times.push_back(story.skew ? skewed_weight({middle(i, 0), middle(j, 1), middle(k, 2)}) : 1);
+    times.push_back(!story.skew        ? 1
+                    : story.as_kestrel ? kestrels_weight({i, j, k}, counts)
+                                       : skewed_weight({middle(i, 0), middle(j, 1), middle(k, 2)}));
   });
   const double scale = story.superstep_s * story.nodes / std::reduce(times.begin(), times.end());
   for (Seconds& time : times) time *= scale;

@@ -18,6 +18,7 @@ struct Act {
   Seconds over_s = 0;          ///< Grants and signals are spread over this long.
   Seconds crash_after_s = -1;  ///< A working node is killed, unless this is negative.
   bool crash_coordinator = false;
+  bool crash_leaver = false;  ///< The last in the tree, and not one that stays.
   bool power_cut = false;  ///< The crash is a silent one, and so is the end of each released node.
 };
 
@@ -33,6 +34,8 @@ struct Stream {
   int burst_turn = 0;  ///< In this turn, counted from one, `burst` nodes are taken.
   int burst = 0;
   int crash_turn = 0;  ///< In this one there is no notice.
+  /// So often, on average, a node all but stands for two supersteps' time, as in a long spot check.
+  Seconds hiccup_every_s = 0;
 };
 
 /// A job on a modelled site, and what happens to it. The defaults are the assumed hardware.
@@ -45,8 +48,9 @@ struct Story {
   double halo_bytes = 16;       ///< For each cell of a face: one field of floats, four deep.
   double oversubscription = 0;  ///< Of each rack's uplink. Zero: a flat network.
   int rack_nodes = 16;
-  int host_nodes = 1;  ///< So many share a host, and one link that is as many times as fast.
-  bool skew = false;   ///< Three regions cost 10, 20 and 40 times as much as the rest.
+  int host_nodes = 1;       ///< So many share a host, and one link that is as many times as fast.
+  bool skew = false;        ///< Three regions cost 10, 20 and 40 times as much as the rest.
+  bool as_kestrel = false;  ///< Those regions are where Kestrel has them, and twice as large.
   Seconds latency_s = 5e-5;
   Seconds handshake_s = 0;  ///< To open a connection.
   Seconds plan_s = 0.5;
@@ -59,14 +63,16 @@ struct Story {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts, sigterm, wait_s,
-                                                over_s, crash_after_s, crash_coordinator, power_cut)
+                                                over_s, crash_after_s, crash_coordinator,
+                                                crash_leaver, power_cut)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stream, lasts_s, stable, every_s, jitter, each,
                                                 notice_s, replaced_after_s, burst_turn, burst,
-                                                crash_turn)
+                                                crash_turn, hiccup_every_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
                                                 link_mbit, halo_bytes, oversubscription, rack_nodes,
-                                                host_nodes, skew, latency_s, handshake_s, plan_s,
-                                                rest_steps, save_every, acts, stream, seed, verbose)
+                                                host_nodes, skew, as_kestrel, latency_s,
+                                                handshake_s, plan_s, rest_steps, save_every, acts,
+                                                stream, seed, verbose)
 
 /// Runs it in the simulator. Gives `start`, `rest` and `acts`, or `stream`, each with the figures
 /// that docs/scale.md lists, and `failure`, which is empty if the answer was right and no save was

@@ -186,9 +186,12 @@ TEST_P(Absentees, CopiesOfShadowsThatWereNeverCheckedAreNotBroughtBack) {
   node(2).demand_release(120);
   start(3);
   run_until([&] { return !node(3).copies().inventory().saves().empty(); });
+  // An inventory leaves out the tiles that are unproven.
   const auto holds_a_tile = [&] {
     const auto saves = node(3).copies().inventory().saves();
-    return std::ranges::any_of(saves, [](const auto& save) { return !save.runs().empty(); });
+    return std::ranges::any_of(saves, [&](const wire::Holding& save) {
+      return node(3).copies().find_from(protocol::cut_of(save), 0) != nullptr;
+    });
   };
   run_until(holds_a_tile);
   require(events("resize_commit").empty(), "the shadows have been checked");

@@ -3,6 +3,7 @@
 #include "base/check.hpp"
 #include "grid/slip.hpp"
 #include "script.hpp"
+#include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/history.hpp"
 #include "wire/record_codec.hpp"
@@ -304,6 +305,19 @@ TEST_P(Dispute, AWrongNodeIsCaughtThoughNoTileMoves) {
   errors_ = kAlways;
   EXPECT_THAT(run_until_in_doubt(), StartsWith("node n1 computes differently"));
   EXPECT_THAT(events("resize_begin"), IsEmpty());
+}
+
+// The inquiry overtakes that judge, and the wrong node finds a second difference before its first
+// is in the record.
+TEST_P(Dispute, ItIsNamedThoughItsFirstJudgeIsLate) {
+  begin_with(1, 3, 0);
+  errors_ = kAlways;
+  Process& late = node(GetParam() % 2 == 0 ? 0 : 2);
+  late.hang_tasks(protocol::Pool::kCopy);
+  take_ledger_away(6);
+  run_for(2);
+  late.hang_tasks(std::nullopt);
+  EXPECT_THAT(run_until_in_doubt(), StartsWith("node n1 computes differently"));
 }
 
 TEST_P(Dispute, ANodeThatTurnsWrongInTheLastSuperstepsIsCaught) {
@@ -1033,6 +1047,22 @@ class MissedErrors : public Dispute {
     return std::nullopt;
   }
 
+  void expect_right_lines() {
+    ASSERT_TRUE(run_to_the_end());
+    std::vector<wire::Event> standing;
+    for (const wire::Event& event : cluster().whole_history()) {
+      if (event.event() == "output") standing.push_back(event);
+      if (event.event() == "superseded")
+        std::erase_if(standing, [&](const auto& line) { return line.step() > event.step(); });
+    }
+    std::vector<std::string> lines;
+    for (const wire::Event& line : standing) lines.push_back(line.text());
+    EXPECT_EQ(events("superseded").size(), 1);
+    const auto right = cluster().scenario().workload.run_serially().output;
+    ASSERT_EQ(lines.size(), right.size());
+    require(lines == right, "it finished with wrong lines");
+  }
+
   std::string digest_of_a_second_run() {
     return cluster().scenario().workload.run_serially().digest;
   }
@@ -1074,19 +1104,44 @@ TEST_P(MissedErrors, NoWrongLineStaysIfAllNodesAreLost) {
   for (const int number : {0, 2}) start(number);
   run_until_event("rollback");
   run_for(40);
-  ASSERT_TRUE(run_to_the_end());
-  std::vector<wire::Event> standing;
-  for (const wire::Event& event : cluster().whole_history()) {
-    if (event.event() == "output") standing.push_back(event);
-    if (event.event() == "superseded")
-      std::erase_if(standing, [&](const auto& line) { return line.step() > event.step(); });
-  }
-  std::vector<std::string> lines;
-  for (const wire::Event& line : standing) lines.push_back(line.text());
-  EXPECT_EQ(events("superseded").size(), 1);
-  const auto right = cluster().scenario().workload.run_serially().output;
-  ASSERT_EQ(lines.size(), right.size());
-  require(lines == right, "it finished with wrong lines");
+  expect_right_lines();
+}
+
+TEST_P(MissedErrors, NorOneOfTheOnlySuperstepThatNoCheckpointRemembers) {
+  adjust_ = [](Scenario& scenario) {
+    scenario.workload.emit_in_each_superstep(20);
+    std::ranges::fill(scenario.kernel_s, 0.04);
+  };
+  begin_with(1, 3, 0);
+  run_for(20);
+  checkpoint();
+  errors_ = kAlways;
+  const auto watcher = std::make_shared<Volume::Mount>(cluster().job_volume(), 0);
+  const wire::Manifest last = store::Checkpoints(watcher).list().manifests.front();
+  const Step remembered = last.first_run().step();
+  run_until([&] { return store::summarise(*watcher).last_step > remembered; });
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 2}) start(number);
+  run_until_event("rollback");
+  run_for(40);
+  expect_right_lines();
+}
+
+TEST_P(MissedErrors, NorIfTheCoordinatorDiesBeforeItHasWrittenThat) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
+  begin_with(1, 3, 1, 5);
+  checkpoint();
+  run_for(1);
+  errors_ = kAlways;
+  run_for(20);
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 2, 3}) start(number);
+  run_until_event("rollback");
+  fill_disk(60);
+  run_for(50);
+  coordinator().crash();
+  run_for(100);
+  expect_right_lines();
 }
 
 TEST_P(MissedErrors, AnOldFileOfTheHistoryThatCannotBeReadHoldsUpNoNewEvent) {

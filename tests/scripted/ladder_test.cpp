@@ -158,6 +158,31 @@ TEST_P(Ladder, ALastResortThatASaveHasOvertakenHoldsNoLeaver) {
   cluster().scenario().part_s = 0.1;
 }
 
+// After the loss, only nodes that stay write it.
+TEST_P(Ladder, ALastResortIsGivenUpOnceItsLeaversHaveGone) {
+  struct Guard : sim::Watcher {
+    void on_message(const wire::Message& message) override {
+      if (message.has_order()) is_under_way = message.order().checkpoint().is_of_kept_save();
+    }
+    bool is_under_way = false;
+  };
+  static Guard guard;
+  const auto more = [](Scenario& scenario) {
+    scenario.part_s = 200;
+    scenario.settings.set_save_every(1000);
+  };
+  begin_at({.crossing_s = 0.5, .more = more, .is_timed = false}, 8, 0);
+  cluster().add(guard);
+  node(1).crash();
+  reclaim(3, 8, 1);
+  time_until_gone(3, 8);
+  EXPECT_TRUE(guard.is_under_way);
+  run_for(3 * kTimeout);
+  EXPECT_FALSE(guard.is_under_way);
+  EXPECT_THAT(events("checkpoint"), SizeIs(0));
+  cluster().scenario().part_s = 0.1;
+}
+
 TEST_P(Ladder, ASuspensionWithoutSavesWaitsForALongKernel) {
   adjust_ = [](Scenario& scenario) {
     scenario.settings.set_save_every(0);

@@ -6,10 +6,13 @@ namespace bellows::sim {
 namespace {
 
 using ::testing::AnyOf;
+using ::testing::Contains;
 using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Not;
 
 struct CoordinatorState : Script {
   void kill_all() {
@@ -106,6 +109,30 @@ TEST_P(CoordinatorState, OneThatWasLostAndTakesOverThroughAWipedLedgerIsFollowed
   run_until_event("rollback");
   for (const int other : {2, 3}) --machine(other).ledger_cuts;
   EXPECT_THAT(events("lost"), Each(AnyOf("n0", "n1")));
+}
+
+TEST_P(CoordinatorState, OneThatAloneIsCutFromTheLedgerStillReleasesAndRecovers) {
+  begin(6);
+  ++machine(0).ledger_cuts;
+  run_for(GetParam());
+  // Between them the seeds take the member that makes the calls, and others.
+  const int leaver = 1 + GetParam() % 5;
+  node(leaver).demand_release(120);
+  run_for(40);
+  EXPECT_THAT(events("released"), ElementsAre(machine(leaver).name));
+  EXPECT_THAT(events("rollback"), IsEmpty());
+  node(1 + leaver % 5).crash();
+  run_for(30);
+  EXPECT_EQ(events("rollback").size(), 1);
+  EXPECT_THAT(events("coordinator"), ElementsAre("n0"));
+  EXPECT_THAT(warnings(), Contains(HasSubstr("n0 coordinates, but cannot reach the ledger")));
+}
+
+TEST_P(CoordinatorState, ALedgerThatIsAwayForAllCausesNoDetour) {
+  begin(4);
+  take_ledger_away(20 + 0.3 * GetParam());
+  run_for(40);
+  EXPECT_THAT(warnings(), Not(Contains(HasSubstr("calls it instead"))));
 }
 
 TEST_P(CoordinatorState, ElectionsDoNotHideThatTheLedgerWentBack) {

@@ -63,7 +63,6 @@ TEST_P(HugeChunks, ASaveOutlastsChunksThatHoldALinkForLong) {
 }
 
 TEST_P(HugeChunks, SoDoHealthyNodes) {
-  expect_to_fail("the-simulators-chunks-can-be-too-large.md", "a healthy node was put out");
   begin_at({.kernel_s = 0.5, .crossing_s = 30, .tiles = 8, .is_timed = false}, 2, 6);
   for (int number = 2; number < 8; ++number) start(number);
   run_for(280);

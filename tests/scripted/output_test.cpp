@@ -200,7 +200,7 @@ struct Arrears : MuchOutput {
 INSTANTIATE_TEST_SUITE_P(Seeds, Arrears, ::testing::Range(1, 3));
 
 TEST_P(Arrears, TheyOutliveOneCoordinatorAfterAnother) {
-  is_a_save_short = GetParam() == 2;
+  is_a_save_short = true;
   begin_in_arrears(5);
   for (int loss = 0; loss < 2; ++loss) {
     lose_coordinator();

@@ -96,7 +96,8 @@ TEST_P(Budget, NorWhenADrainDisplacesASave) {
 
 // A save takes about 65 s, and the drain nearly all of its 120.
 TEST_P(Budget, NorOnLinksWhereADrainNeedsAllItsTime) {
-  expect_to_fail("no-saves-on-thin-links.md", "were at risk");
+  // The save under way goes on beside this drain, which is enough at some moments of the request.
+  if (GetParam() == 1) expect_to_fail("no-saves-on-thin-links.md", "were at risk");
   require(at_risk_in_a_drain(3) < 180, "more than three minutes were at risk");
 }
 

@@ -72,6 +72,24 @@ TEST_P(Setbacks, NorIsTheProgramBlamedIfAllNodesOfOneHostFail) {
   EXPECT_THAT(events("failed"), IsEmpty());
 }
 
+TEST_P(Setbacks, PreemptionsInATrickleAreNotBlamedOnTheProgram) {
+  adjust_ = [](Scenario& scenario) {
+    std::ranges::fill(scenario.kernel_s, 2.0);
+    for (MachineSpec& spec : scenario.machines) spec.preemptible = spec.host >= kGroup;
+  };
+  begin(2 * kGroup);
+  lose_node_by_node(1);
+}
+
+TEST_P(Setbacks, ADeadlyTileStillCountsOnPreemptibleNodes) {
+  adjust_ = [](Scenario& scenario) {
+    std::ranges::fill(scenario.kernel_s, 2.0);
+    for (MachineSpec& spec : scenario.machines) spec.preemptible = true;
+  };
+  begin(2 * kGroup);
+  expect_each_death_of_one_tiles_owner_to_count();
+}
+
 TEST_P(Setbacks, ADeadlyTileStillCountsInRacks) {
   begin_in_groups(2, true);
   expect_each_death_of_one_tiles_owner_to_count();

@@ -29,6 +29,35 @@ TEST_P(Stalls, SeedsDoNotGrowOldTogetherOnASlowLink) {
   EXPECT_THAT(events("warning"), IsEmpty());
 }
 
+class BusyDrain : public Stalls {
+ protected:
+  /// Supersteps in a second, while all but two nodes are drained. Transfers take that share of one
+  /// survivor's processors, from the request on.
+  double steps_per_s_at(double share) {
+    begin_at({.kernel_s = 0.005, .crossing_s = 0.3}, 8, 0);
+    const Seconds began = cluster().now();
+    const Step first = cluster().scenario().workload.furthest();
+    machine(1).time_beside_kernels = [=, this] { return share * (cluster().now() - began); };
+    reclaim(2, 8);
+    const Seconds took = time_until_gone(2, 8);
+    EXPECT_LT(took, 60);
+    EXPECT_THAT(events("warning"), IsEmpty());
+    const Step last = cluster().scenario().workload.furthest();
+    run_for(3);
+    EXPECT_GT(cluster().scenario().workload.furthest(), last + 6);
+    return static_cast<double>(last - first) / took;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BusyDrain, ::testing::Range(1, 5));
+
+TEST_P(BusyDrain, ComesBeforeTheJobIfItNeedsTheProcessors) {
+  EXPECT_LT(steps_per_s_at(0.8), 1);
+}
+
+TEST_P(BusyDrain, LeavesTheJobItsPaceIfTheLinkIsTheLimit) {
+  EXPECT_GT(steps_per_s_at(0.2), 2);
+}
+
 TEST_P(Stalls, ADeadlineThatCannotBeMetCostsAtMostOneStallThatIsAnnounced) {
   begin_at({.kernel_s = 0.2, .crossing_s = 0.05}, 8, 0);
   reclaim(1, 8, 5);

@@ -1,6 +1,7 @@
 // What the controller owes a job beyond the promises: its own budget, newcomers that soon work, and
 // no resize without a reason.
 
+#include "sim/checks/step_time.hpp"
 #include "timed_script.hpp"
 
 namespace bellows::sim {
@@ -15,7 +16,51 @@ class Steering : public TimedScript {
     run_until([&] { return works(number); });
     return cluster().now() - began;
   }
+
+  struct Times {
+    Seconds tiles_moved = 0;
+    Seconds leaver_gone = 0;
+  };
+  enum class Receivers : std::uint8_t { kStayers, kNewcomer };
+
+  /// Of machine 3. It takes ten seconds to commit.
+  void begin_a_drain(Receivers receivers) {
+    begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 2);
+    if (receivers == Receivers::kNewcomer) join(4);
+    reclaim(3, 4);
+    run_until_event("resize_begin");
+  }
+
+  Times finish_the_drain() {
+    const NodeId leaver = node(3).id();
+    run_until([&] { return !holdings_of(cluster().record().layout()).contains(leaver); });
+    const Seconds moved = cluster().now();
+    time_until_gone(3, 4);
+    return {moved, cluster().now()};
+  }
+
+  /// In a cluster of its own, where nothing else happens.
+  static Times times_alone(Receivers receivers);
+
+  void expect_the_drain_to_lose_no_time() {
+    constexpr Seconds kHalfASuperstep = 0.4;
+    const Times beside = finish_the_drain();
+    const Times alone = times_alone(Receivers::kNewcomer);
+    EXPECT_LT(beside.tiles_moved, alone.tiles_moved + kHalfASuperstep);
+    EXPECT_LT(beside.leaver_gone, alone.leaver_gone + kHalfASuperstep);
+  }
 };
+
+Steering::Times Steering::times_alone(Receivers receivers) {
+  struct Twin : Steering {
+    void TestBody() override {}
+  } twin;
+  twin.begin_a_drain(receivers);
+  const Times times = twin.finish_the_drain();
+  twin.TearDown();
+  return times;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Steering, ::testing::Range(1, 5));
 
 // The seed takes five supersteps to cross, and its debt is paid in smaller instalments.
@@ -45,10 +90,15 @@ TEST_P(Steering, ANewcomerDoesNotWaitForARoundOfBalancing) {
   // Only now, or the balancing might be over before the first save, which begin_at() waits for.
   for (TileId tile = 0; tile < 16; ++tile) cluster().scenario().kernel_s[tile] = 0.2;
   run_until([&] { return !cluster().record().resizes().empty(); });
-  ASSERT_EQ(cluster().record().resizes_size(), 1);
-  ASSERT_FALSE(cluster().record().resizes(0).wave());
+  // One plan, in two parts: the costly tiles move once their takers have given cheap ones away.
+  const auto rounds = cluster().record().resizes();
+  ASSERT_EQ(rounds.size(), 2);
+  for (const auto& round : rounds) ASSERT_FALSE(round.wave() || round.drain());
+  ASSERT_EQ(rounds[0].awaits(), 0);
+  ASSERT_EQ(rounds[1].awaits(), rounds[0].id());
   join(4);
   run_for(1);
+  ASSERT_EQ(cluster().record().resizes_size(), 1);
   EXPECT_TRUE(cluster().record().resizes(0).wave());
   time_until_working(4);
 }
@@ -62,30 +112,50 @@ TEST_P(Steering, ALongDrainTakesOnANewcomer) {
   EXPECT_TRUE(cluster().member(node(8).id())->working());
 }
 
-// The drain has receivers enough, and takes a quarter of a minute.
-TEST_P(Steering, ANewcomerIsSeededBesideADrainAndCommittedAfterIt) {
-  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 1);
-  reclaim(3, 4);
-  run_until_event("resize_begin");
+TEST_P(Steering, ANewcomerTakesTheLeaversPlaceInADrainThatHasOnlyBegun) {
+  begin_a_drain(Receivers::kStayers);
+  const auto share = holdings_of(cluster().record().layout()).at(node(3).id());
   join(4);
-  run_until_event("resize_begin");
-  EXPECT_EQ(cluster().record().resizes_size(), 2);
   run_until_event("resize_commit");
+  EXPECT_EQ(holdings_of(cluster().record().layout())[node(4).id()], share);
   EXPECT_FALSE(protocol::takes_part(cluster().record().layout(), node(3).id()));
-  time_until_working(4);
-  EXPECT_THAT(events("resize_abort"), IsEmpty());
+  EXPECT_LE(finish_the_drain().leaver_gone, times_alone(Receivers::kStayers).leaver_gone);
+  EXPECT_THAT(events("resize_abort"), ::testing::SizeIs(1));
 }
 
-TEST_P(Steering, AWaveThatLosesItsNewcomerDoesNotDisturbTheDrain) {
-  begin_at({.kernel_s = 0.05, .crossing_s = 0.5}, 4, 1);
-  reclaim(3, 4);
-  run_until_event("resize_begin");
+// The drain is planned again when it comes, and when it dies.
+TEST_P(Steering, ANewcomerThatDiesInTheLeaversPlaceDoesNotMakeItLater) {
+  begin_a_drain(Receivers::kStayers);
   join(4);
   run_until_event("resize_begin");
   node(4).crash();
-  run_until_event("resize_commit");
+  EXPECT_LE(finish_the_drain().leaver_gone, times_alone(Receivers::kStayers).leaver_gone);
+  EXPECT_THAT(events("resize_abort"), ::testing::SizeIs(2));
+  EXPECT_THAT(events("resize_commit"), ::testing::SizeIs(1));
+}
+
+TEST_P(Steering, AFurtherNewcomerIsSeededBesideADrain) {
+  begin_a_drain(Receivers::kNewcomer);
+  join(5);
+  run_until_event("resize_begin");
+  EXPECT_EQ(cluster().record().resizes_size(), 2);
+  expect_the_drain_to_lose_no_time();
+  time_until_working(4);
+  time_until_working(5);
+  EXPECT_THAT(events("resize_commit"), ::testing::SizeIs(2));
   EXPECT_THAT(events("resize_abort"), IsEmpty());
-  time_until_gone(3, 4);
+}
+
+// With two beginnings and one commit, which is the drain's, the one abort is the wave's own.
+TEST_P(Steering, AWaveThatLosesItsNewcomerDoesNotDisturbTheDrain) {
+  begin_a_drain(Receivers::kNewcomer);
+  join(5);
+  run_until_event("resize_begin");
+  node(5).crash();
+  expect_the_drain_to_lose_no_time();
+  EXPECT_THAT(events("resize_begin"), ::testing::SizeIs(2));
+  EXPECT_THAT(events("resize_abort"), ::testing::SizeIs(1));
+  EXPECT_THAT(events("resize_commit"), ::testing::SizeIs(1));
 }
 
 TEST_P(Steering, OneSlowKernelDoesNotSetANewcomerAside) {

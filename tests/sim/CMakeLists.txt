@@ -10,7 +10,8 @@ target_compile_definitions(bellows-sim
                            PRIVATE BELLOWS_KNOWN_FAILURES="${CMAKE_CURRENT_SOURCE_DIR}/known-failures.txt")
 
 # Campaigns run side by side, and under ASan each worker takes hundreds of megabytes.
-set(sim bellows-sim --jobs 6)
+# These seeds were chosen before there were channels. Those with long stretches have them anyway.
+set(sim bellows-sim --jobs 6 --no-channels)
 
 # A sanitizer makes each seed about ten times as slow.
 if(BELLOWS_SANITIZE)
@@ -46,11 +47,21 @@ add_test(NAME sim_regressions_failing_disk
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-failing-disk.txt)
 add_test(NAME sim_sick_nodes COMMAND ${sim} --seeds 1..1000 --weather rough --sick-nodes)
 add_test(NAME sim_slow_store COMMAND ${sim} --seeds 1001..2100 --weather storm --slow-store --nodes 6)
+add_test(NAME sim_stream COMMAND ${sim} --seeds 1..500 --stream)
+add_test(NAME sim_deep_drains COMMAND ${sim} --seeds 1..500 --deep-drains --weather storm --last-copy)
 add_test(NAME sim_wrong_node COMMAND ${sim} --seeds 1..500 --wrong-node)
 add_test(NAME sim_short_steps COMMAND ${sim} --seeds 1..300 --short-steps)
 add_test(NAME sim_regressions_short_steps
          COMMAND ${sim} --short-steps
                  --seeds-from ${CMAKE_CURRENT_SOURCE_DIR}/regressions-short-steps.txt)
+add_test(NAME sim_channels COMMAND ${sim} --seeds 1..1000 --channels)
+add_test(NAME sim_open_orders COMMAND ${sim} --seeds 1..300 --open-orders)
+add_test(NAME sim_open_orders_snapshots COMMAND ${sim} --seeds 301..400 --open-orders --snapshots --sick-nodes)
+add_test(NAME sim_open_orders_long_iterations COMMAND ${sim} --seeds 1..60 --open-orders --long-iterations)
+add_test(NAME sim_skewing COMMAND ${sim} --seeds 1..150 --skewing)
+add_test(NAME sim_members COMMAND ${sim} --seeds 1..600 --members)
+add_test(NAME sim_members_skewing COMMAND ${sim} --seeds 1..100 --members --skewing)
+add_test(NAME sim_members_snapshots COMMAND ${sim} --seeds 1..200 --members --snapshots --frames)
 add_test(NAME sim_frames COMMAND ${sim} --seeds 1..500 --frames --snapshots)
 add_test(NAME sim_long_iterations COMMAND ${sim} --seeds 1..500 --long-iterations --weather storm)
 add_test(NAME sim_snapshots COMMAND ${sim} --seeds 1..1000 --snapshots)
@@ -75,23 +86,23 @@ endforeach()
 
 # Fresh seeds that once failed. See journal/fresh-seeds.md.
 add_test(NAME sim_fresh_700038038
-         COMMAND bellows-sim --seed 700038038)
+         COMMAND ${sim} --seed 700038038)
 add_test(NAME sim_fresh_704002073
-         COMMAND bellows-sim --weather=storm --last-copy --seed 704002073)
+         COMMAND ${sim} --weather=storm --last-copy --seed 704002073)
 add_test(NAME sim_fresh_705001935
-         COMMAND bellows-sim --weather=rough --sick-nodes --seed 705001935)
+         COMMAND ${sim} --weather=rough --sick-nodes --seed 705001935)
 add_test(NAME sim_fresh_706000977
-         COMMAND bellows-sim --weather=storm --slow-store --nodes=6 --seed 706000977)
+         COMMAND ${sim} --weather=storm --slow-store --nodes=6 --seed 706000977)
 add_test(NAME sim_fresh_711007274
-         COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 711007274)
-add_test(NAME sim_fresh_700052654 COMMAND bellows-sim --seed 700052654)
-add_test(NAME sim_fresh_800001122 COMMAND bellows-sim --last-copy --seed 800001122)
-add_test(NAME sim_fresh_1000500780 COMMAND bellows-sim --last-copy --seed 1000500780)
-add_test(NAME sim_fresh_710000760 COMMAND bellows-sim --short-steps --seed 710000760)
+         COMMAND ${sim} --weather=rough --last-copy --refusals --lasting-full-disk --seed 711007274)
+add_test(NAME sim_fresh_700052654 COMMAND ${sim} --seed 700052654)
+add_test(NAME sim_fresh_800001122 COMMAND ${sim} --last-copy --seed 800001122)
+add_test(NAME sim_fresh_1000500780 COMMAND ${sim} --last-copy --seed 1000500780)
+add_test(NAME sim_fresh_710000760 COMMAND ${sim} --short-steps --seed 710000760)
 add_test(NAME sim_fresh_800130003
-         COMMAND bellows-sim --weather=rough --last-copy --refusals --lasting-full-disk --seed 800130003)
-add_test(NAME sim_fresh_800101673 COMMAND bellows-sim --last-copy --seed 800101673)
-add_test(NAME sim_fresh_1000621030 COMMAND bellows-sim --weather=storm --last-copy --seed 1000621030)
-add_test(NAME sim_fresh_1000720383 COMMAND bellows-sim --weather=storm --last-copy --seed 1000720383)
-add_test(NAME sim_fresh_1000701423 COMMAND bellows-sim --last-copy --seed 1000701423)
-add_test(NAME sim_frames_5072 COMMAND bellows-sim --frames --weather=storm --nodes=2 --seed 5072)
+         COMMAND ${sim} --weather=rough --last-copy --refusals --lasting-full-disk --seed 800130003)
+add_test(NAME sim_fresh_800101673 COMMAND ${sim} --last-copy --seed 800101673)
+add_test(NAME sim_fresh_1000621030 COMMAND ${sim} --weather=storm --last-copy --seed 1000621030)
+add_test(NAME sim_fresh_1000720383 COMMAND ${sim} --weather=storm --last-copy --seed 1000720383)
+add_test(NAME sim_fresh_1000701423 COMMAND ${sim} --last-copy --seed 1000701423)
+add_test(NAME sim_frames_5072 COMMAND ${sim} --frames --weather=storm --nodes=2 --seed 5072)

@@ -23,7 +23,11 @@ namespace {
 constexpr unsigned kMostJobs = 256;
 constexpr std::uint64_t kReplayOneIn = 50;
 constexpr std::uint64_t kReportEvery = 100000;
+#ifdef __SANITIZE_ADDRESS__
+constexpr time_t kMostCpuSeconds = 1200;  // Each seed is about ten times as slow.
+#else
 constexpr time_t kMostCpuSeconds = 120;
+#endif
 
 /// In memory that all the workers share.
 struct Board {

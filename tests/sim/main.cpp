@@ -56,14 +56,23 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_option("--nodes", overrides.nodes, "This many machines, whatever the seed")
       ->check(CLI::PositiveNumber);
   app.add_option("--chunk-scale", overrides.chunk_scale, "Bytes on the wire for each of a tile's");
+  app.add_flag("--stream", overrides.stream, "Nodes go and come one or two at a time, and often");
+  app.add_flag("--deep-drains", overrides.deep_drains, "Most nodes go at once, with little time");
   app.add_flag("--followed", overrides.followed, "A client follows the events");
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
-  // These two put frames and chapters through the faults. Off, as they would change the story of
-  // every seed on record. Give them after a change to either. See journal/frames.md and
+  // These put frames, chapters and members through the faults. Off, as they would change the story
+  // of every seed on record. Give them after a change to either. See journal/frames.md and
   // journal/coarse-fields.md.
   app.add_flag("--frames", overrides.frames, "The program stores and loads frames");
   app.add_flag("--long-iterations", overrides.long_iterations, "Whose results outgrow the trail");
+  app.add_flag("--members", overrides.members, "Copies of the grid, with sums over them");
   app.add_flag("--short-steps", overrides.short_steps, "Supersteps so short that nodes run ahead");
+  // Real nodes always have channels, but most seeds on record were found without.
+  overrides.channels = true;
+  app.add_flag("--channels,!--no-channels", overrides.channels,
+               "Faces bypass the protocol's thread, which is the default");
+  app.add_flag("--open-orders", overrides.open_orders, "Short supersteps that reduce, by channels");
+  app.add_flag("--skewing", overrides.skewing, "Short supersteps that are skewed, by channels");
   app.add_flag("--snapshots", overrides.snapshots, "The program asks for snapshots");
   app.add_flag("--slow-store", overrides.slow_store, "A checkpoint takes a third of its interval");
   app.add_flag("--sick-nodes", overrides.sick_nodes, "A node lives on, and misbehaves");

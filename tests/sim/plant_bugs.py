@@ -41,6 +41,18 @@ BUGS = {
             "const Cut kept;",
         )
     ],
+    "a leaver that goes before its copies have moved": [
+        (
+            "protocol/coordinator/state/cover.cpp",
+            "const Cut cut = cut_of(goal);",
+            "const Cut cut = cut_of(goal); if (goal.is_moving()) return true;",
+        ),
+        (
+            "protocol/coordinator/release/releaser.cpp",
+            "const Cut kept = kept_cut(state_);",
+            "const Cut kept = state_.order().kept().is_moving() ? Cut{} : kept_cut(state_);",
+        ),
+    ],
     "a catalog that claims too much": [
         (
             "protocol/work/save/copies.cpp",
@@ -86,7 +98,7 @@ BUGS = {
             "checkpoint.manifest().cursor().step()",
             "checkpoint.manifest().cursor().step() - 1",
         ),
-        ("grid/tile/live_tile.cpp", "|| fields[field].version > step", ""),
+        ("grid/tile/live_tile.cpp", "!is_discarded) || version > step", "!is_discarded)"),
     ],
     "a boundary that waits for all of a debt": [
         (
@@ -104,6 +116,16 @@ BUGS = {
         ("protocol/coordinator/resize/controller.cpp", "stall <= left_over", "left_over > 0")
     ],
     "a checkpoint published before fsync": [("store/disk/files.cpp", "file_->sync();", "")],
+    "open orders: a proxy that leaves out a vote": [
+        ("protocol/work/tiles/rounds.cpp", "if (is_paired) moves_.push_back({kMerge, 0});", "")
+    ],
+    "open orders: faces that a channel gives back are dropped": [
+        (
+            "protocol/work/tiles/outbox.hpp",
+            "send_halo(returned.to, std::move(face));",
+            "(void)face;",
+        )
+    ],
 }
 
 
@@ -120,13 +142,13 @@ def plant(source, edits):
         (source / "src" / name).write_text(edited(source, name, old, new))
 
 
-def broken_promises(source, options):
+def broken_promises(source, options, mix=()):
     """Builds the simulator, runs it until ten seeds fail, and counts those by their checker."""
     jobs = str(options.jobs)
     build = ["ninja", "-C", source / "build", "-j", jobs, "bellows-sim"]
     subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
     run = [source / "build/bin/bellows-sim", "--seeds", f"1..{options.seeds}", "--jobs", jobs]
-    run += ["--most-failures", "10"]
+    run += ["--most-failures", "10", *mix]
     output = subprocess.run(run, capture_output=True, text=True, check=False).stdout
     seeds_run = int(re.search(r"^(\d+) seeds,", output, re.MULTILINE)[1])
     return collections.Counter(re.findall(r"^seed \d+: (\w+):", output, re.MULTILINE)), seeds_run
@@ -158,7 +180,8 @@ def main():
             paths = [source / "src" / edit[0] for edit in edits]
             originals = {path: path.read_text() for path in paths}
             plant(source, edits)
-            caught, seeds_run = broken_promises(source, options)
+            mix = ["--open-orders"] if name.startswith("open orders") else []
+            caught, seeds_run = broken_promises(source, options, mix)
             for path, text in originals.items():
                 path.write_text(text)
             by = ", ".join(f"{checker} {count}" for checker, count in caught.most_common())

@@ -83,41 +83,82 @@ void draw_memory(Random& random, Scenario& scenario) {
   scenario.shelf_bytes = random.chance(0.15) ? random.below(first_share) : scenario.memory_bytes;
 }
 
+/// The seeds take about as long as a superstep or two on the nodes that stay.
+void prepare_for_deep_drains(Random& random, Scenario& scenario) {
+  scenario.deep_drains = true;
+  scenario.link_rate_known = true;
+  scenario.busy_s *= 2;
+  scenario.settings.set_nodes(scenario.machines.size());
+  const grid::Engine& engine = scenario.workload.engine();
+  const auto state_bytes =
+      static_cast<double>(engine.whole_bytes(0)) * engine.tiling().tile_count();
+  const Seconds whole_state_s =
+      random.uniform(0.8, 3) * scenario.slowest_step_s / scenario.machines[0].threads;
+  scenario.fabric.chunk_scale = whole_state_s * scenario.fabric.link_bytes_per_s / state_bytes;
+}
+
 }  // namespace
 
 Scenario draw_scenario(Random& random, const Overrides& overrides) {
   using enum Weather;
   const Weather weather = random.one_of(
       {kCalm, kCalm, kNewcomers, kRough, kRough, kRough, kRough, kStorm, kStorm, kStorm});
-  const int machines = overrides.nodes.value_or(draw_machine_count(random));
+  const int machines = overrides.nodes.value_or(overrides.stream || overrides.deep_drains
+                                                    ? random.between(8, 20)
+                                                    : draw_machine_count(random));
+  const bool has_long_stretches = overrides.open_orders || overrides.skewing;
+  const bool short_steps = overrides.short_steps || has_long_stretches;
   Scenario scenario{overrides.weather.value_or(weather),
                     Workload(random, machines,
-                             {overrides.short_steps, overrides.frames, overrides.long_iterations})};
+                             {.seldom_reduces = overrides.short_steps || overrides.skewing,
+                              .has_frames = overrides.frames,
+                              .has_long_iterations = overrides.long_iterations,
+                              .seldom_emits = overrides.open_orders,
+                              .can_be_skewed = overrides.skewing,
+                              .has_members = overrides.members})};
+  scenario.has_channels = has_long_stretches ? random.chance(0.9) : overrides.channels;
+  scenario.opens_regardless = overrides.open_orders && random.chance(0.8);
+  scenario.skews = overrides.skewing;
   scenario.machines = draw_machines(random, machines);
   scenario.settings = draw_settings(random, machines);
   *scenario.settings.mutable_schema() = scenario.workload.schema();
 
   const Seconds step_s = random.spread(0.5, 3) / std::max(1.0, std::min(machines, 25) / 6.0);
-  scenario.kernel_s =
-      draw_kernel_times(random, scenario, step_s / (overrides.short_steps ? 150 : 1));
+  scenario.kernel_s = draw_kernel_times(random, scenario,
+                                        step_s / (overrides.open_orders ? 500
+                                                  : short_steps         ? 150
+                                                                        : 1));
   scenario.slowest_step_s =
       std::accumulate(scenario.kernel_s.begin(), scenario.kernel_s.end(), 0.0);
   scenario.fabric = draw_fabric(random, scenario);
+  // Otherwise the job would seldom be at rest.
+  if (has_long_stretches) scenario.fabric.chunk_scale /= 30;
   scenario.fabric.chunk_scale = overrides.chunk_scale.value_or(scenario.fabric.chunk_scale);
-  if (overrides.short_steps) scenario.fabric.latency = std::min(scenario.fabric.latency, 1e-3);
+  if (short_steps) scenario.fabric.latency = std::min(scenario.fabric.latency, 1e-3);
   scenario.fabric.late_faces = overrides.late_faces;
   scenario.followed = overrides.followed;
-  scenario.short_steps = overrides.short_steps;
+  scenario.short_steps = short_steps;
   const Harshness& harshness = scenario.harshness = overrides.harshness;
   scenario.sick_nodes =
       overrides.sick_nodes || harshness.lasting_sickness || harshness.several_sick;
-  if (overrides.snapshots) scenario.workload.snapshot_every(random.between(1, 5));
+  if (overrides.snapshots)
+    scenario.workload.snapshot_every(random.between(1, 5) * (has_long_stretches ? 20 : 1));
+  // With a save every few supersteps, no stretch would be long.
+  if (has_long_stretches && scenario.settings.has_save_every())
+    scenario.settings.set_save_every(scenario.settings.save_every() * 25);
   scenario.failing_disk = overrides.failing_disk;
   draw_memory(random, scenario);
   scenario.link_rate_known = random.chance(0.5);
   scenario.ledger_latency = random.spread(1e-3, 0.1);
   scenario.disk_latency = random.spread(1e-3, 0.1);
-  scenario.busy_s = (step_s * random.uniform(15, 40) + 10) / (overrides.short_steps ? 4 : 1);
+  if (has_long_stretches) {
+    scenario.ledger_latency /= 10;
+    scenario.disk_latency /= 10;
+    scenario.plan_s = random.spread(1e-3, 0.05);
+  }
+  scenario.busy_s = (step_s * random.uniform(15, 40) + 10) / (overrides.open_orders ? 8
+                                                              : short_steps         ? 4
+                                                                                    : 1);
   if (overrides.slow_store) {
     constexpr Seconds kEvery = 12;
     scenario.settings.set_checkpoint_every_s(kEvery);
@@ -125,6 +166,12 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
     scenario.parts_take_turns = true;
   }
   scenario.request_gap_s = scenario.busy_s / random.between(2, 10);
+  scenario.stream = overrides.stream;
+  if (scenario.stream) {
+    scenario.request_gap_s /= 5;
+    scenario.settings.set_nodes(3 * machines / 4);
+  }
+  if (overrides.deep_drains) prepare_for_deep_drains(random, scenario);
   // Otherwise the job ends only once all is quiet, and no fault would ever meet its end.
   if (random.chance(0.1)) scenario.workload.end_at(random.between(1, 15));
   return scenario;

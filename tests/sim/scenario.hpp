@@ -34,11 +34,17 @@ struct Overrides {
   std::optional<int> nodes;  ///< How many machines there are.
   std::optional<Weather> weather;
   bool followed = false;              ///< See Scenario.
+  bool stream = false;                ///< See Scenario.
+  bool deep_drains = false;           ///< See Scenario.
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
+  bool channels = false;              ///< See Scenario.
+  bool open_orders = false;           ///< Short steps that all reduce, and channels as a rule.
+  bool skewing = false;               ///< Short steps that are skewed, likewise.
   bool long_iterations = false;       ///< And gathers and scatters, so that cursors have chapters.
   bool frames = false;                ///< The program stores and loads frames.
+  bool members = false;               ///< The program has several, and sums a field over them.
   bool slow_store = false;            ///< Checkpoints are often under way when a fault strikes.
   bool snapshots = false;             ///< The program asks for some.
   double late_faces = 0;              ///< See Fabric.
@@ -73,9 +79,14 @@ struct Scenario {
   bool link_rate_known = false;
   /// A client follows the events. That flushes them, so power cuts are harsher without one.
   bool followed = false;
+  bool stream = false;        ///< Nodes go and come one or two at a time, every few supersteps.
+  bool deep_drains = false;   ///< Most nodes go at once, with little more notice than they need.
   bool failing_disk = false;  ///< While the shared disk is full, it refuses reads too.
   bool sick_nodes = false;    ///< One of the faults leaves a node alive, and misbehaving.
   bool short_steps = false;   ///< Milliseconds, and few reductions, so that nodes run ahead.
+  bool has_channels = false;  ///< Otherwise all faces go as messages.
+  bool opens_regardless = false;  ///< See NodeConfig.
+  bool skews = false;             ///< Wherever the program allows it.
   Harshness harshness;
   Seconds ledger_latency = 0;
   Seconds disk_latency = 0;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bellows/detail/definition.hpp"
 #include "grid/engine.hpp"
 #include "sim/world/random.hpp"
 #include "store/snapshot/assembler.hpp"
@@ -28,6 +29,9 @@ struct Traits {
   bool seldom_reduces = false;  ///< Its main phase reduces nothing, and sometimes emits a line.
   bool has_frames = false;
   bool has_long_iterations = false;
+  bool seldom_emits = false;
+  bool can_be_skewed = false;  ///< Its main phase. It must seldom reduce.
+  bool has_members = false;    ///< Which sum their waves now and then.
 };
 
 /// A tiny program in which any wrong, stale or missing cell changes everything after it.
@@ -43,8 +47,12 @@ class Workload {
     bool has_two_series = false;  ///< Of the dense program's snapshots.
     Step heavy_every = 0;         ///< If set, the dense program's other supersteps are light.
     std::function<void(Step)> on_superstep;
+    std::size_t unfinished_bodies =
+        0;  ///< Of the loop, on all nodes: they wait, or were abandoned.
 
     bool ends_with(Step decided);
+    /// The same for a phase of several supersteps, which cannot end the job in its middle.
+    bool ends_within(Step from, Step decided);
     bool is_light(Step from) const { return heavy_every > 0 && from % heavy_every != 0; }
     bool wants_snapshot(Step step) const {
       return snapshot_every > 0 && step % snapshot_every == 0;
@@ -62,11 +70,14 @@ class Workload {
   static Workload without_reductions(TileId tiles);
   /// A ring of tiles, whose loop reads so many cells after each superstep of its only kernel.
   static Workload with_probes(TileId tiles, int probes);
+  /// A ring of tiles of this side, whose only iteration begins with so many gathers of all cells.
+  static Workload with_gathers(TileId tiles, Index side, int gathers);
 
   const std::string& name() const { return name_; }
   const wire::Schema& schema() const { return schema_; }
   const grid::Engine& engine() const { return *engine_; }
-  std::shared_ptr<const grid::Engine> shared_engine() const { return engine_; }
+  /// With a run of the loop of its own, as each process has.
+  std::shared_ptr<const grid::Engine> new_engine() const;
 
   /// Only before the job begins.
   void emit_in_each_superstep(std::size_t bytes) { plot_->line_bytes = bytes; }
@@ -76,6 +87,7 @@ class Workload {
   /// What the kernels of the superstep that begins from there cost, of their usual.
   double weight_of(Step from) const { return plot_->is_light(from) ? 0.01 : 1; }
   Step furthest() const { return plot_->furthest; }
+  std::size_t unfinished_bodies() const { return plot_->unfinished_bodies; }
   void end_at(Step step) { plot_->end = step; }
   bool has_end() const { return plot_->end.has_value(); }
   void end_soon() { plot_->end = plot_->end.value_or(plot_->furthest + 1); }
@@ -87,8 +99,11 @@ class Workload {
   Answer run_serially() const;
 
  private:
+  void bind(const grid::Definition& definition, Index side);
+
   std::shared_ptr<Plot> plot_ = std::make_shared<Plot>();
   std::string name_;
+  std::shared_ptr<const grid::Definition> definition_;
   wire::Schema schema_;
   std::shared_ptr<const grid::Engine> engine_;
 };

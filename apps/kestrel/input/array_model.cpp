@@ -32,7 +32,8 @@ bellows::InputArray open_velocities(const bellows::DatasetShapes& datasets,
                                     const Options& options) {
   const std::string name = choose_dataset(datasets, options);
   const bool is_plane = datasets.contains(name) && datasets.at(name).size() == 2;
-  bellows::InputArray array({options.model_path, name, "m/s"}, is_plane ? 2 : 3);
+  bellows::InputArray array({.path = options.model_path, .name = name, .units = "m/s", .member = 0},
+                            is_plane ? 2 : 3);
   if (is_plane && array.axes()[1].role == InputAxis::Role::kY) {
     throw std::runtime_error(
         fmt::format("'{}' in {} is a map, and a model with 2 dimensions is a section; if its axis "
@@ -68,14 +69,16 @@ ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& op
     : path_(options.model_path),
       is_spacing_given_(options.is_spacing_given),
       array_(open_velocities(datasets, options)) {
-  // The defaults may not be those of the job that made it, which can have had them from its model.
+  // An export from before format 5 has no coordinates. The defaults may not be those of the job
+  // that made it, which can have had them from its model.
   const bool is_export = datasets.contains("spectrum0_re") && datasets.contains("gradient");
   const bool lacks_origin = !options.is_origin_given && !options.observed_path.empty();
   if (is_export && array_.axes()[0].coordinates.empty() && (!is_spacing_given_ || lacks_origin)) {
-    throw std::runtime_error(fmt::format(
-        "{} is an export, which does not say where its cells lie; give the --spacing{} of the job "
-        "that made it",
-        path_, options.observed_path.empty() ? "" : " and the --origin"));
+    throw std::runtime_error(
+        fmt::format("{} is an old export, which does not say where its cells lie; give the "
+                    "--spacing{} of the job "
+                    "that made it",
+                    path_, options.observed_path.empty() ? "" : " and the --origin"));
   }
   // Coordinates that fall from the first plane on, or are negative, may well be elevations.
   if (const InputAxis& z = array_.axes().back(); !z.points_up.has_value() &&

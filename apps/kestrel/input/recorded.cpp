@@ -127,10 +127,11 @@ std::uint32_t RecordedSurvey::take_fingerprint(std::size_t most_traces) const {
   return hash | 1;
 }
 
-std::vector<Trace> RecordedSurvey::traces_in(const Box& box) const {
+std::vector<Trace> RecordedSurvey::traces_in(const Box& box, ShotShare share) const {
   std::vector<Trace> traces;
   const Index shots = std::ssize(sources_);
   for (Index shot = 0; shot < shots; ++shot) {
+    if (!share.has(shot)) continue;
     for (const auto& [place, trace] : receivers_[shot]) {
       if (!box.contains(place.cell[0], place.cell[1], place.cell[2])) continue;
       const std::vector<Spectrum> spectra = spectra_of(trace);

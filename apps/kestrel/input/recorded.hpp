@@ -16,7 +16,7 @@ class RecordedSurvey : public Survey {
   RecordedSurvey(const ShotFile& file, const Options& options, const Bands& bands);
 
   const std::vector<Place>& sources() const override { return sources_; }
-  std::vector<Trace> traces_in(const Box& box) const override;
+  std::vector<Trace> traces_in(const Box& box, ShotShare share) const override;
   bool has_receivers_between_cells() const override { return has_receivers_between_cells_; }
   std::span<const Receiver> receivers_between_cells(int shot) const override {
     return receivers_[shot];

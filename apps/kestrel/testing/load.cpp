@@ -1,9 +1,8 @@
 #include "testing/load.hpp"
 
-#include <sys/mman.h>
+#include <bellows/unchecked.h>
 
 #include <algorithm>
-#include <new>
 
 #include "place.hpp"
 
@@ -37,14 +36,8 @@ void calculate(Index rounds) {
   seed = value;
 }
 
-/// It stands for the node's hardware, and like a clock it changes while kernels run. So it lies in
-/// a page of its own, and not in the program's memory, which no kernel may change.
-SharedProcessor* new_processor() {
-  void* const page = mmap(nullptr, sizeof(SharedProcessor), PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (page == MAP_FAILED) throw std::bad_alloc();
-  return new (page) SharedProcessor;
-}
+/// It stands for the node's hardware, and like a clock it changes while kernels run.
+BELLOWS_UNCHECKED_VARIABLE SharedProcessor processor;
 
 }  // namespace
 
@@ -74,7 +67,6 @@ void SharedProcessor::finish(double due_s) {
 }
 
 Load::Load(const Options& options, const Triple& extent) : rounds_per_cell_(options.work) {
-  if (options.pace_s > 0) processor_ = new_processor();
   if (options.skew) {
     regions_ = {{quarter_box(extent, {0, 2, 1}), 10},
                 {quarter_box(extent, {3, 1, 3}), 20},
@@ -96,7 +88,7 @@ Index Load::extra_cells(const Box& box) const {
 Load::Charge::Charge(const Load& load, const Box& box) {
   const Index extra = load.extra_cells(box);
   if (load.seconds_per_cell_ > 0) {
-    processor_ = load.processor_;
+    processor_ = &processor;
     due_s_ = processor_->begin(load.seconds_per_cell_ * static_cast<double>(box.cells() + extra));
   } else {
     burn(extra);

@@ -63,7 +63,6 @@ class Load {
   std::vector<Region> regions_;
   Index rounds_per_cell_;
   double seconds_per_cell_;
-  SharedProcessor* processor_ = nullptr;  ///< Only with --pace. It lasts as long as the process.
 };
 
 }  // namespace kestrel

@@ -123,6 +123,11 @@ void Block::exchange(std::uint32_t field) {
   MPI_Waitall(static_cast<int>(requests.size()), requests.data(), MPI_STATUSES_IGNORE);
 }
 
+void Block::clear(std::uint32_t field) {
+  const Box& all = arrays_[field].bounds;
+  std::memset(view(field, all).first, 0, all.cells() * definition_.fields[field].element_bytes);
+}
+
 void Block::swap(std::uint32_t first, std::uint32_t second) {
   std::swap(arrays_[first], arrays_[second]);
 }

@@ -28,6 +28,7 @@ class Block {
   grid::RawView view(std::uint32_t field, const Box& part) const;
 
   void exchange(std::uint32_t field);
+  void clear(std::uint32_t field);
   void swap(std::uint32_t first, std::uint32_t second);
 
   /// The sum over the whole grid of each word of 32 bits, times one more than twice its place.

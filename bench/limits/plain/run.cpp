@@ -13,8 +13,10 @@
 #include <cmath>
 #include <map>
 #include <stdexcept>
+#include <utility>
 
 #include "bellows/program.hpp"
+#include "bellows/unchecked.h"
 #include "plain/block.hpp"
 
 namespace plain {
@@ -22,7 +24,11 @@ namespace {
 
 /// Rows and planes of a block for the cache. A phase's first steps try each in turn.
 constexpr std::array<std::array<Index, 2>, 4> kBlockings{{{16, 32}, {8, 116}, {32, 32}, {16, 96}}};
-constexpr std::size_t kTrials = 5 * kBlockings.size();
+constexpr std::size_t kTrials = 3 * kBlockings.size();
+/// Steps that are timed together, since one of three has Kestrel's sums.
+constexpr std::size_t kStepsInSample = 3;
+/// Planes of a block in one call, so that a kernel's second loop finds them in the cache.
+constexpr Index kPlanesInCall = 2;
 
 using Partials = std::map<std::uint32_t, std::vector<double>>;
 
@@ -63,18 +69,23 @@ class Call final : public grid::KernelContext {
 class Timings {
  public:
   std::size_t next_blocking() const {
-    return steps_ < kTrials ? steps_ % kBlockings.size() : best_;
+    return samples_ < kTrials ? samples_ % kBlockings.size() : best_;
   }
 
   void add(double seconds) {
-    took_[next_blocking()].push_back(seconds);
-    if (++steps_ > kTrials) return;
+    all_s_ += seconds;
+    sample_s_ += seconds;
+    if (++steps_ % kStepsInSample != 0) return;
+    took_[next_blocking()].push_back(std::exchange(sample_s_, 0) / kStepsInSample);
+    if (++samples_ > kTrials) return;
     for (std::size_t other = 0; other < took_.size(); ++other) {
       if (median_of(other) < median_of(best_)) best_ = other;
     }
   }
 
-  double median_s() const { return median_of(best_); }
+  double median_s() const {
+    return samples_ > 0 ? median_of(best_) : all_s_ / static_cast<double>(steps_);
+  }
 
  private:
   double median_of(std::size_t blocking) const {
@@ -85,6 +96,9 @@ class Timings {
 
   std::array<std::vector<double>, kBlockings.size()> took_;
   std::size_t steps_ = 0;
+  std::size_t samples_ = 0;
+  double all_s_ = 0;
+  double sample_s_ = 0;
   std::size_t best_ = 0;
 };
 
@@ -120,22 +134,29 @@ class Run final : public grid::LoopContext {
     }
     phase.any_box ? sweep(phase, kBlockings[timings_[id.id].next_blocking()]) : reduce(phase);
     for (const auto& [first, second] : phase.swaps) block_.swap(first, second);
+    for (const std::uint32_t field : phase.discards) block_.clear(field);
     timings_[id.id].add(MPI_Wtime() - began);
   }
 
-  const std::byte* result(std::uint32_t reduction) override {
+  const std::byte* result(std::uint32_t reduction, grid::WhichMember) override {
     return reinterpret_cast<const std::byte*>(results_.at(reduction).data());
   }
-  const std::byte* cell(std::uint32_t, const bellows::Triple&, Index) override { lacks("cells"); }
+  const std::byte* cell(std::uint32_t, const bellows::Triple&, Index, grid::WhichMember) override {
+    lacks("cells");
+  }
   const std::string& draft(grid::FileKind, std::string_view) override { lacks("files"); }
   void emit(std::string_view line) override {
     if (rank_ == 0) fmt::print("{}\n", line);
   }
-  void snapshot(const bellows::Snapshot&, std::span<const std::uint32_t>) override {
+  void snapshot(const bellows::Snapshot&, std::span<const std::uint32_t>,
+                grid::WhichMember) override {
     lacks("snapshots");
   }
-  std::span<const std::byte> gather(std::uint32_t) override { lacks("gathers"); }
-  void scatter(std::uint32_t, std::span<const std::byte>) override { lacks("scatters"); }
+  std::span<const std::byte> gather(std::uint32_t, grid::WhichMember) override { lacks("gathers"); }
+  void scatter(std::uint32_t, std::span<const std::byte>, grid::WhichMember) override {
+    lacks("scatters");
+  }
+  void record(std::string_view, double) override {}
   void allow_export() override {}
 
  private:
@@ -151,9 +172,12 @@ class Run final : public grid::LoopContext {
 #pragma omp parallel for collapse(2) schedule(dynamic)
     for (Index k = all.lower[2]; k < all.upper[2]; k += blocking[1]) {
       for (Index j = all.lower[1]; j < all.upper[1]; j += blocking[0]) {
-        call(phase.kernel, {{all.lower[0], j, k},
-                            {all.upper[0], std::min(j + blocking[0], all.upper[1]),
-                             std::min(k + blocking[1], all.upper[2])}});
+        const Index end = std::min(k + blocking[1], all.upper[2]);
+        for (Index plane = k; plane < end; plane += kPlanesInCall) {
+          call(phase.kernel, {{all.lower[0], j, plane},
+                              {all.upper[0], std::min(j + blocking[0], all.upper[1]),
+                               std::min(plane + kPlanesInCall, end)}});
+        }
       }
     }
   }
@@ -182,6 +206,8 @@ class Run final : public grid::LoopContext {
 
 }  // namespace
 }  // namespace plain
+
+void bellows_unchecked_environment(const char*) {}
 
 int bellows::node::run_program(std::shared_ptr<grid::Definition> definition,
                                std::optional<std::string>& /*final_globals*/) {

@@ -65,6 +65,7 @@ class KernelContext {
   Box box;    ///< The cells that this call computes.
   Box whole;  ///< Those of the tile. They are the same, unless the phase declares any_box().
   std::uint32_t tile = 0;
+  Index member = 0;
   std::uint64_t step = 0;
   std::string_view globals;
   bool is_debut = false;  ///< The job has never run this kernel before. Spot checks ask that.
@@ -74,21 +75,28 @@ class KernelContext {
   ~KernelContext() = default;
 };
 
+/// Which member a call of the loop is about. None: all of them.
+using WhichMember = std::optional<Index>;
+
 /// What the runtime lends to the body of the time loop. run() and cell() return when their
 /// superstep is done. If the job is rolled back meanwhile, they throw something that the body must
 /// let pass.
 class LoopContext {
  public:
   virtual void run(Phase phase, std::optional<Index> frame = std::nullopt) = 0;
-  virtual const std::byte* result(std::uint32_t reduction) = 0;
-  virtual const std::byte* cell(std::uint32_t field, const Triple& index, Index component) = 0;
+  virtual const std::byte* result(std::uint32_t reduction, WhichMember member) = 0;
+  virtual const std::byte* cell(std::uint32_t field, const Triple& index, Index component,
+                                WhichMember member) = 0;
   /// What it gives holds until the next.
-  virtual std::span<const std::byte> gather(std::uint32_t field) = 0;
-  virtual void scatter(std::uint32_t field, std::span<const std::byte> values) = 0;
+  virtual std::span<const std::byte> gather(std::uint32_t field, WhichMember member) = 0;
+  virtual void scatter(std::uint32_t field, std::span<const std::byte> values,
+                       WhichMember member) = 0;
   virtual void emit(std::string_view line) = 0;
+  virtual void record(std::string_view name, double value) = 0;
   /// The path of a new file, which holds until the iteration ends.
   virtual const std::string& draft(FileKind kind, std::string_view name) = 0;
-  virtual void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) = 0;
+  virtual void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields,
+                        WhichMember member) = 0;
   virtual void allow_export() = 0;
 
   std::uint64_t step = 0;
@@ -133,6 +141,8 @@ struct FieldSpec {
   std::optional<Index> frames{};  ///< How many, if it is a set of stored frames.
   Triple coarsen{1, 1, 1};
   bool has_width = false;  ///< It was declared with one, so even a width of 1 is an axis.
+  std::string units{};
+  std::vector<std::string> components{};  ///< Empty, or a name for each of `width`.
 
   void set_coarsen(const Triple& factors) {
     for (int d = 0; d < 3; ++d) coarsen[d] = factors[d] == 0 ? 1 : factors[d];
@@ -156,7 +166,8 @@ struct ReductionSpec {
   Combine combine = Combine::kSum;
   bool integer = false;
   std::size_t size = 1;
-  std::string name{};  ///< May be empty.
+  std::string name{};       ///< May be empty.
+  std::size_t members = 0;  ///< So many have a result of their own, besides that of all.
 };
 
 enum class Access : std::uint8_t { kNone, kRead, kUpdate, kWrite, kOverwrite };
@@ -183,6 +194,8 @@ struct PhaseSpec {
   bool any_box = false;
   std::vector<std::uint32_t> appends{};  ///< Lists. They are not among the `uses`.
   std::vector<HandoverSpec> handovers{};
+  std::uint32_t summed = kNoId;  ///< The field that it sums over the members, in place of a kernel.
+  std::vector<std::uint32_t> discards{};  ///< Fields. They are among the `uses` too.
 };
 
 /// What the user has said to `bellows amend`, for where the job's record cannot tell.
@@ -199,6 +212,8 @@ inline constexpr std::string_view kTransitName = "(in transit)";
 
 struct Definition {
   Grid grid;
+  std::optional<Index> members{};
+  std::optional<Coordinates> coordinates{};
   TileLimits tile_limits;
   std::vector<FieldSpec> fields;
   std::vector<EdgeSpec> edges;
@@ -214,18 +229,46 @@ struct Definition {
   std::vector<std::function<void()>> preflights;
   std::string premise{};  ///< See Program::premise().
   std::uint64_t expected_steps = 0;
-  /// The runtime's own list, if any phase has handovers. They wait there for one superstep.
+  /// The runtime's own list, if any phase has handovers or sums over the members. It tells what is
+  /// on its way to other tiles.
   std::uint32_t transit = kNoId;
 
-  void add_handover(PhaseSpec& phase, std::uint32_t field, bool is_of_items, const Halo& halo) {
-    if (transit == kNoId) {
-      transit = static_cast<std::uint32_t>(fields.size());
-      FieldSpec& list = fields.emplace_back();
-      list.name = kTransitName;
-      list.type = "u8";
-      list.element_bytes = 1;
-      list.per_tile = true;
+  Index member_count() const { return members.value_or(1); }
+
+  void set_members(Index count) {
+    members = count;
+    for (std::uint32_t id = 0; id < reductions.size(); ++id) {
+      if (reductions[id].members > 0) reduce_per_member(id);
     }
+  }
+
+  void reduce_per_member(std::uint32_t reduction) {
+    reductions.at(reduction).members = static_cast<std::size_t>(std::max<Index>(member_count(), 1));
+  }
+
+  Phase add_sum_over_members(std::uint32_t field) {
+    const std::string name = field < fields.size() ? fields[field].name : "?";
+    add_transit();
+    PhaseSpec& phase = phases.emplace_back();
+    phase.name = "(sum " + name + " over members)";
+    phase.uses = {{field, Access::kUpdate}, {transit, Access::kUpdate}};
+    phase.kernel = [](KernelContext&) {};
+    phase.summed = field;
+    return {static_cast<std::uint32_t>(phases.size() - 1)};
+  }
+
+  void add_transit() {
+    if (transit != kNoId) return;
+    transit = static_cast<std::uint32_t>(fields.size());
+    FieldSpec& list = fields.emplace_back();
+    list.name = kTransitName;
+    list.type = "u8";
+    list.element_bytes = 1;
+    list.per_tile = true;
+  }
+
+  void add_handover(PhaseSpec& phase, std::uint32_t field, bool is_of_items, const Halo& halo) {
+    add_transit();
     if (phase.handovers.empty()) phase.uses.push_back({transit, Access::kWrite});
     if (!is_of_items) phase.uses.push_back({field, Access::kWrite});
     Halo reach{.depth = 0, .corners = true, .below = {}, .above = {}};

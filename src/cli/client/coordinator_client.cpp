@@ -17,6 +17,7 @@ constexpr Seconds kProbeTimeout = 0.25;
 constexpr Seconds kRetryGap = 0.05;
 constexpr Seconds kStartUpPatience = 5;
 constexpr int kProbes = 4;
+constexpr int kCloseLooks = 60;
 
 std::uint64_t new_request_id() {
   std::random_device source;
@@ -38,8 +39,10 @@ wire::Peer peer_of(const wire::Member& member) {
 
 CoordinatorClient::CoordinatorClient(const Job& job) : job_(job) {
   if (job.is_copy) return;
-  client_.emplace(net::load_credentials(job.folder.way()), job.settings);
-  etcd_.emplace(job.folder.way(), job.settings);
+  const net::Credentials credentials = job.credentials();
+  client_.emplace(credentials, job.settings);
+  etcd_.emplace(job.folder.way(), job.settings,
+                ledger::load_secrets(job.folder.way(), job.settings, credentials));
   etcd_->hurry();  // `status` has 5 s, and two silent members of three are no ledger anyway.
 }
 
@@ -96,6 +99,9 @@ std::optional<wire::Reply> CoordinatorClient::request(wire::Request request, Sec
     }
     if (request.has_checkpoint() && glance()) heard_at = steady_seconds();
     give_up_if_hopeless(heard_at);
+    // Whoever asks is choosing among jobs, and one that hangs can give nothing back soon.
+    if (request.has_dry_run() && steady_seconds() > heard_at + kStartUpPatience)
+      throw Error("no coordinator answers now; see `bellows status {}`", job_.name);
     sleep_for(kRetryGap);
   }
   return std::nullopt;
@@ -170,10 +176,20 @@ Seconds CoordinatorClient::recovery_patience() const {
   return 3 * job_.settings.failure_timeout_s() + 15;
 }
 
+std::optional<wire::JobStatus> CoordinatorClient::look_closely() {
+  for (int tries = 0, silences = 0; tries < kCloseLooks && silences < 2; ++tries) {
+    was_told_to_retry_ = false;
+    if (auto status = glance()) return status;
+    silences += was_told_to_retry_ ? 0 : 1;
+    sleep_for(kRetryGap);
+  }
+  return std::nullopt;
+}
+
 void CoordinatorClient::give_up_if_hopeless(Seconds heard_at) {
   const Seconds silence = steady_seconds() - heard_at;
   if (silence > recovery_patience()) {
-    if (const auto status = glance(); status && status->ledger_away()) {
+    if (const auto status = look_closely(); status && status->ledger_away()) {
       throw Error(
           "the ledger of {} is away, and nothing is decided without it; the request may still be "
           "acted on once it is back",
@@ -182,7 +198,7 @@ void CoordinatorClient::give_up_if_hopeless(Seconds heard_at) {
     throw Error("no coordinator has answered for {:.0f} s; see `bellows status {}`", silence,
                 job_.name);
   }
-  if (silence > kStartUpPatience && !read_record() && !glance() && !job_.final_status()) {
+  if (silence > kStartUpPatience && !read_record() && !look_closely() && !job_.final_status()) {
     throw Error(
         "neither a coordinator nor the ledger answers; see `bellows status {}`, and if the job was "
         "stopped, resume it with {}",
@@ -205,6 +221,7 @@ std::optional<wire::Reply> CoordinatorClient::ask_once(const wire::Request& requ
                                                        Seconds timeout) {
   if (!peer_ || !client_) return std::nullopt;
   auto reply = client_->ask(*peer_, request, timeout);
+  was_told_to_retry_ = reply && reply->retry();
   return reply && !reply->retry() ? reply : std::nullopt;
 }
 

@@ -55,6 +55,10 @@ class CoordinatorClient {
   /// How long a job that is alive may be without a coordinator.
   Seconds recovery_patience() const;
 
+  /// A glance that outlasts a stall of either machine. A coordinator that has just woken says only
+  /// to ask again.
+  std::optional<wire::JobStatus> look_closely();
+
   /// Throws Error if the job has been without a coordinator for too long since `heard_at`, or if
   /// nothing is left that could become one.
   void give_up_if_hopeless(Seconds heard_at);
@@ -79,6 +83,7 @@ class CoordinatorClient {
   // A copy has neither: it must reach no node or ledger, and its credentials are to be replaced.
   std::optional<net::Client> client_;
   std::optional<ledger::Etcd> etcd_;
+  bool was_told_to_retry_ = false;
   bool was_ledger_away_ = false;
   std::uint64_t term_ = 0;
   std::optional<wire::Peer> peer_;

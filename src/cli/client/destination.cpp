@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <regex>
+#include <set>
+#include <utility>
 
 #include "base/check.hpp"
 #include "node/computation/computation.hpp"
@@ -87,14 +90,32 @@ bool is_same_file(const fs::path& one, const fs::path& other) {
          (!resolved(one).empty() && resolved(one) == resolved(other));
 }
 
-/// Any part may be linked to another disk.
+using Identity = std::pair<dev_t, ino_t>;
+
+std::optional<Identity> identity_of(const fs::path& path) {
+  struct stat found{};
+  if (stat(path.c_str(), &found) != 0) return std::nullopt;
+  return Identity{found.st_dev, found.st_ino};
+}
+
+/// Any part may be linked to another disk, and one that is absent counts by its name. Every node
+/// with a trace asks this as it starts, so each part is looked at once at most.
 bool is_part_behind_a_link(const Job& job, const fs::path& file) {
-  return std::ranges::any_of(kParts, [&](std::string_view name) {
-    for (fs::path above = resolved(file); above.has_relative_path(); above = above.parent_path()) {
-      if (is_same_file(job.folder.way() / name, above)) return true;
-    }
-    return false;
-  });
+  const auto is_part = [](const fs::path& path) {
+    return std::ranges::count(kParts, path.filename().native()) > 0;
+  };
+  std::set<Identity> on_the_way;
+  for (fs::path above = resolved(file); above.has_relative_path(); above = above.parent_path()) {
+    if (is_part(above) && resolved(above.parent_path()) == resolved(job.folder.way())) return true;
+    if (const auto identity = identity_of(above)) on_the_way.insert(*identity);
+  }
+  std::error_code error;
+  for (fs::directory_iterator at(job.folder.way(), error), end; !error && at != end;
+       at.increment(error)) {
+    const auto identity = is_part(at->path()) ? identity_of(at->path()) : std::nullopt;
+    if (identity && on_the_way.contains(*identity)) return true;
+  }
+  return false;
 }
 
 bool is_ingredient(const wire::Settings& job, const fs::path& file) {

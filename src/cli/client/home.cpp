@@ -171,6 +171,7 @@ void make_own(Job& copy, const JobLock& lock) {
   const std::string original = copy.settings.home().path();
   check_may_become_own(copy);
   remember_restore(copy);
+  if (is_original_there(copy)) copy.after_run().note_original(original);
   fs::remove_all(ledger::ledger_folder(copy.folder.way()));
   fs::remove_all(copy.folder.way() /
                  "credentials");  // In a copy made of hard links, they are shared.

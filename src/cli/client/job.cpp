@@ -163,9 +163,13 @@ void Job::note_in_history(wire::Event event) const {
 }
 
 std::uint64_t Job::tile_count() const {
-  std::uint64_t count = 1;
+  std::uint64_t count = std::max(1U, settings.schema().members());
   for (const std::uint32_t tiles : settings.schema().tiles()) count *= tiles;
   return count;
+}
+
+net::Credentials Job::credentials() const {
+  return held_credentials ? *held_credentials : net::load_credentials(folder.way());
 }
 
 bool is_cancelled(const wire::JobStatus& status) {

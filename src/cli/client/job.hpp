@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "net/credentials.hpp"
 #include "node/after_run.hpp"
 #include "store/disk/disk.hpp"
 #include "store/disk/folder.hpp"
@@ -63,6 +64,9 @@ struct Job {
   bool was_submitted() const { return disk->size(kSubmissionFile).has_value(); }
   std::uint64_t tile_count() const;
 
+  /// Throws Error if they are not held, and cannot be read.
+  net::Credentials credentials() const;
+
   std::string name;            ///< As the user wrote it, for messages.
   std::filesystem::path path;  ///< Absolute.
   store::Folder folder{"/"};  ///< Its files are reached by this, or by the disk, and not by `path`.
@@ -70,6 +74,8 @@ struct Job {
   wire::Settings settings;
   /// Of another job's folder, and not yet a job of its own. It must reach no node or ledger.
   bool is_copy = false;
+  /// By a command that needs them many times. Never a copy's, which are to be replaced.
+  std::optional<net::Credentials> held_credentials = {};
 };
 
 using wire::is_over;

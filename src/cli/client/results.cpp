@@ -97,13 +97,21 @@ bool is_owed_frame(const Job& job, const std::string& snapshot) try {
   return false;
 }
 
+std::string series_of(const std::string& file) {
+  return file.substr(0, file.rfind('/'));
+}
+
+std::string movie_beside(const std::string& snapshot) {
+  return series_of(snapshot) + "/movie.xdmf";
+}
+
 /// Frames are only ever added, so a movie that is absent, cut short, or was copied before its
 /// snapshots would lack them for good.
 std::set<std::pair<std::string, Step>> find_missing_frames(const Job& job, const Results& told) {
   std::map<std::string, std::map<Step, std::string>> files;  // By movie.
   for (const auto& [file, event] : told.snapshots) {
     if (event.has_bytes() && has_reported_size(job, event))
-      files[file.substr(0, file.rfind('/')) + "/movie.xdmf"][event.step()] = file;
+      files[movie_beside(file)][event.step()] = file;
   }
   std::set<std::pair<std::string, Step>> missing;
   for (const auto& [movie, snapshots] : files) {
@@ -121,8 +129,17 @@ std::set<std::pair<std::string, Step>> find_missing_frames(const Job& job, const
   return missing;
 }
 
-std::string series_of(const std::string& file) {
-  return file.substr(0, file.rfind('/'));
+/// But for those that lack frames, which are reported for that, or were given up.
+std::set<std::string> find_changed_movies(const Job& job, const Results& missing) {
+  const Results told = apply_history(job, {.frames = missing.frames});
+  std::set<std::string> movies;
+  for (const auto& [file, event] : told.snapshots) movies.insert(movie_beside(file));
+  for (const auto& [movie, step] : told.frames) movies.erase(movie);
+  std::erase_if(movies, [&](const std::string& movie) {
+    const Bytes text = store::read_text(*job.disk, movie);
+    return text.empty() || store::xdmf_is_unchanged(text);
+  });
+  return movies;
 }
 
 bool is_link(const Job& job, const std::string& path) {
@@ -373,11 +390,13 @@ void refuse_foreign_series(const Job& job) {
 std::vector<std::string> find_unreported_losses(const Job& job) {
   // A job that runs replaces its movies, and finishes its snapshots, as we look.
   const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  if (!job.is_copy && !job.final_status() && !lookout.guess().empty()) return {};
+  if (!job.is_copy && !job.final_status() && lookout.guess()) return {};
   const Results missing = find_missing(job);
   std::vector<std::string> lines{describe({.unfinished = missing.unfinished}),
                                  describe({.frames = missing.frames})};
   std::erase(lines, "");
+  for (const std::string& movie : find_changed_movies(job, missing))
+    lines.push_back(fmt::format("{} has changed since the job wrote it", movie));
   return lines;
 }
 

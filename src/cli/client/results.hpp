@@ -43,7 +43,8 @@ void set_aside_snapshots_beyond_end(const Job& job);
 void refuse_foreign_series(const Job& job);
 
 /// A line for each loss that refuses a resume, and that no reported file shows: a frame of a movie,
-/// or a snapshot that a job which is not running was making.
+/// or a snapshot that a job which is not running was making. And one for each movie that has
+/// changed.
 std::vector<std::string> find_unreported_losses(const Job& job);
 
 /// A refusal, if snapshots or events are missing and the user has not accepted that.

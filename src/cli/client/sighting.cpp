@@ -65,10 +65,9 @@ std::string note_on(const Job& job, const Sighting& sighting) {
   }
   const bool awaits_nodes = status.state() == wire::STARTING && status.nodes().empty();
   if (awaits_nodes && !status.ledger_away()) return "no node has joined yet";
-  const auto runners = node::Lookout(job.path / node::kRunnersFolder, job.settings).guess();
-  if (!runners.empty()) {
-    return fmt::format("no node answers from here, but {} {} alive; {}", runners.front().who,
-                       runners.front().is_alive ? "is" : "seems", advice_on_silence(job));
+  if (const auto runner = node::Lookout(job.path / node::kRunnersFolder, job.settings).guess()) {
+    return fmt::format("no node answers from here, but {} {} alive; {}", runner->who,
+                       runner->is_alive ? "is" : "seems", advice_on_silence(job));
   }
   if (status.ledger_away() && job.was_submitted()) {
     return fmt::format("nothing is running: it waits in Slurm's queue, or else {} goes on with it",

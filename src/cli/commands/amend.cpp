@@ -77,8 +77,9 @@ std::string field_text(const wire::FieldSchema& field) {
 }
 
 std::string grid_text(const wire::Schema& schema) {
-  return fmt::format("a grid of {} (periodic: {})", fmt::join(schema.extent(), " x "),
-                     fmt::join(schema.periodic(), ", "));
+  return fmt::format("{} of {} (periodic: {})",
+                     schema.members() == 0 ? "a grid" : counted(schema.members(), "member"),
+                     fmt::join(schema.extent(), " x "), fmt::join(schema.periodic(), ", "));
 }
 
 /// What a checkpoint holds, one line for each part, in order.
@@ -106,6 +107,29 @@ void check_state_fits(const wire::Settings& before, const wire::Settings& after)
     const std::string now = after.schema().fields(index).ShortDebugString();
     if (now != then)
       throw Error("this program has {{{}}} where the job has {{{}}}; {}", now, then, advice);
+  }
+}
+
+/// A job keeps the labels that it was created with, so its files would not say what the program
+/// does.
+void refuse_other_labels(const wire::Schema& jobs, const wire::Schema& programs) {
+  const auto refuse_if_other = [](const std::string& then, const std::string& now,
+                                  const std::string& what) {
+    if (then.empty() || now.empty() || then == now) return;
+    throw Error(
+        "this program has {} as {}, where the job has {}; export the job, and start a new one", now,
+        what, then);
+  };
+  for (int d = 0; d < std::min(jobs.axes_size(), programs.axes_size()); ++d)
+    refuse_if_other(jobs.axes(d).ShortDebugString(), programs.axes(d).ShortDebugString(),
+                    fmt::format("the coordinates along {}", "xyz"[d]));
+  for (const wire::FieldSchema& then : jobs.fields()) {
+    const auto now = std::ranges::find(programs.fields(), then.name(), &wire::FieldSchema::name);
+    if (now == programs.fields().end()) continue;
+    refuse_if_other(then.units(), now->units(), fmt::format("the unit of '{}'", then.name()));
+    refuse_if_other(fmt::to_string(fmt::join(then.components(), ",")),
+                    fmt::to_string(fmt::join(now->components(), ",")),
+                    fmt::format("the components of '{}'", then.name()));
   }
 }
 
@@ -259,7 +283,9 @@ void refuse_to_go_back(const Job& job, Step step, const JobOptions& options) {
       told, job.name, step, kCheckpoint);
 }
 
-wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
+/// The settings keep the job's schema, and `programs` gets the one that the program declares.
+wire::Settings describe_amendment(const Job& job, const JobOptions& options,
+                                  wire::Schema& programs) {
   wire::Settings amended = job.settings;
   part_from_later_ledger(job, amended);
   // The script of a job that waits in the queue has its id, and `submit` has seen to its ledger.
@@ -273,6 +299,7 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options) {
   amended.set_amendments(amended.amendments() + 1);
   amended.set_identity(store::amended_identity(amended.identity(), unique_name()));
   adopt_program(amended, {});
+  programs = amended.schema();
   *amended.mutable_schema() = grid::as_stored(amended.schema(), job.settings.schema());
   check_state_fits(job.settings, amended);
   refuse_to_miss_inputs(job, amended);
@@ -370,7 +397,8 @@ struct Amendment {
 Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, const JobLock& lock,
                  const std::optional<std::string>& audit_sample) try {
   Job amended = job;
-  amended.settings = describe_amendment(job, options);
+  wire::Schema programs;
+  amended.settings = describe_amendment(job, options, programs);
   keep_program(job.folder, amended.settings);
   std::shared_ptr<void> hold;
   const auto checkpoint = choose_checkpoint(job, hold);
@@ -379,6 +407,7 @@ Amendment commit(const Job& job, const JobOptions& options, std::uint64_t term, 
   note_takeover(options, *amended.settings.mutable_computation());
   if (checkpoint) check_program(job.folder, amended.settings, &checkpoint->cursor());
   if (checkpoint) check_premise(job, amended.settings, options);
+  refuse_other_labels(job.settings.schema(), programs);
   protocol::drop_later_deposits(*job.disk, job.settings.amendments());
   if (checkpoint && audit_sample) hand_on(job, amended.settings, *audit_sample, *checkpoint);
   amended.settings.set_bygone_term(term_to_go_on_from(job));

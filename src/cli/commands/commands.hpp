@@ -25,6 +25,7 @@ struct JobOptions {
 
 struct ExportOptions {
   std::vector<std::string> fields;
+  std::optional<std::uint32_t> member;
   bool anywhere = false;
   std::string launcher;
 };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "base/check.hpp"
@@ -100,6 +101,11 @@ class Draft {
 
 void check_folder_is_free(const std::string& folder) {
   if (folder.empty()) throw Error("JOB is empty; give the name of a folder");
+  try {
+    std::ignore = nlohmann::json(fs::absolute(folder).native()).dump();
+  } catch (const nlohmann::json::exception&) {
+    throw Error("the path of JOB must be valid UTF-8");  // Or no node could be told of it.
+  }
   store::check_safe_path(folder);
   if (!fs::exists(folder)) return;
   if (!fs::is_directory(folder)) throw Error("{} is a file; JOB must be a folder", folder);
@@ -170,9 +176,10 @@ Job create_job(const std::string& folder, JobOptions options) {
   store::write_settings(*store::posix_disk(draft.folder()), settings);
   Job job = Job::open_to_run(folder);
   draft.keep();
-  print_line(fmt::format("created {}: a grid of {} in {}", folder,
-                         fmt::join(settings.schema().extent(), " x "),
-                         counted(job.tile_count(), "tile")));
+  print_line(fmt::format(
+      "created {}: {} of {} in {}", folder,
+      settings.schema().members() == 0 ? "a grid" : counted(settings.schema().members(), "member"),
+      fmt::join(settings.schema().extent(), " x "), counted(job.tile_count(), "tile")));
   if (const auto note = spares_note(job, settings.nodes())) print_line(*note);
   return job;
 }

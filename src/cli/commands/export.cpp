@@ -18,12 +18,15 @@
 #include "cli/commands/export_writers.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
+#include "grid/schema.hpp"
+#include "grid/tile/parcels.hpp"
 #include "grid/transit.hpp"
 #include "node/machine.hpp"
 #include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::cli {
 namespace {
@@ -70,14 +73,46 @@ Error unreadable(const std::string& name, std::string_view why) {
                name);
 }
 
+bool has_things_in_transit(const wire::Manifest& manifest) {
+  wire::Trail trail;
+  return trail.ParseFromString(manifest.cursor().trail()) && trail.awaits_delivery();
+}
+
+/// A phase that sums over members, or accumulates, takes several supersteps. Between them its field
+/// has values that the program never sees.
+struct PartlySummed {
+  std::string field;
+};
+
+/// Among the `chosen` fields, or if there are none, among all.
+std::optional<PartlySummed> find_partly_summed(store::CheckpointReader& checkpoint,
+                                               const std::vector<std::uint32_t>& chosen) {
+  if (!has_things_in_transit(checkpoint.manifest())) return std::nullopt;
+  const wire::Schema& schema = checkpoint.manifest().schema();
+  const TileId tiles = grid::tiling_of(schema).tile_count();
+  for (TileId tile = 0; tile < tiles; ++tile) {
+    const auto transit = checkpoint.read_field(tile, static_cast<int>(grid::transit_of(schema)));
+    for (int field = 0; field < schema.fields_size(); ++field) {
+      const bool is_chosen = chosen.empty() || std::ranges::count(chosen, field) > 0;
+      if (is_chosen && !schema.fields(field).per_tile() &&
+          grid::has_terms_in_transit(std::as_bytes(std::span(*transit)), field))
+        return PartlySummed{schema.fields(field).name()};
+    }
+  }
+  return std::nullopt;
+}
+
 /// Gives the fraction that other processes wrote.
-std::variant<double, Damage> try_export(const store::Checkpoints& checkpoints,
-                                        const std::string& name, const std::string& out,
-                                        const hdf5::ExportOptions& options) {
+std::variant<double, Damage, PartlySummed> try_export(const store::Checkpoints& checkpoints,
+                                                      const std::string& name,
+                                                      const std::string& out,
+                                                      const hdf5::ExportOptions& options) {
   std::optional<WatchedReader> reader;
   try {
     const auto held = checkpoints.hold(name);
-    return hdf5::export_checkpoint(reader.emplace(checkpoints.open(name)), out, options);
+    reader.emplace(checkpoints.open(name));
+    if (auto partly = find_partly_summed(*reader, options.fields)) return std::move(*partly);
+    return hdf5::export_checkpoint(*reader, out, options);
   } catch (const Error& error) {
     if (reader && reader->met_damage()) {
       checkpoints.doubt(name);
@@ -106,6 +141,13 @@ std::vector<std::uint32_t> fields_named(const Job& job, const std::vector<std::s
   return fields;
 }
 
+std::optional<std::uint32_t> checked_member(const Job& job, std::optional<std::uint32_t> member) {
+  const std::uint32_t members = job.settings.schema().members();
+  if (!member || *member < members) return member;
+  if (members == 0) throw Error("{} has no members; leave out --member", job.name);
+  throw Error("{} has no member {}; choose from 0 to {}", job.name, *member, members - 1);
+}
+
 bool is_inside_iteration(const wire::Manifest& manifest) {
   return manifest.cursor().inside_iteration();
 }
@@ -113,7 +155,7 @@ bool is_inside_iteration(const wire::Manifest& manifest) {
 /// By the signs in JOB, which need no answer from anyone.
 bool seems_to_run(const Job& job) {
   return !job.is_copy && !job.final_status() &&
-         !node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess().empty();
+         node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess();
 }
 
 /// The job aims for the end of an iteration, but can miss it if it has to begin a checkpoint anew.
@@ -130,10 +172,11 @@ std::optional<std::string> checkpoint_if_running(const Job& job, bool anywhere) 
       continue;
     }
     const auto reply = coordinator.request(request);
-    if (!reply || anywhere) return std::nullopt;
+    if (!reply) return std::nullopt;
     heard_at = steady_seconds();
     const auto has_missed = [&](const wire::Manifest& manifest) {
-      return manifest.cursor().step() == reply->step() && is_inside_iteration(manifest);
+      return manifest.cursor().step() == reply->step() &&
+             (anywhere ? has_things_in_transit(manifest) : is_inside_iteration(manifest));
     };
     if (std::ranges::none_of(store::Checkpoints(job.disk).list().manifests, has_missed))
       return std::nullopt;
@@ -189,6 +232,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   const bool anywhere = options.anywhere;
   const hdf5::ExportOptions how{
       .fields = fields_named(job, options.fields),
+      .member = checked_member(job, options.member),
       .threads = writing_threads(),
       .invite = [&](const auto& folder) { return invite_writers(job, folder, options.launcher); },
       .is_interrupted = [] { return stop_signal() != 0; }};
@@ -215,6 +259,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
       warnings.push_back(fmt::format("passed over step {}, which is inside an iteration", newest));
   }
   bool has_met_damage = false;
+  std::optional<std::string> unfinished_sum;
   for (const wire::Manifest& manifest : manifests) {
     if (const auto newer = failures.upper_bound(manifest.name()); newer != failures.end())
       throw unreadable(newer->first, newer->second);
@@ -222,6 +267,13 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
     if (const auto* found = std::get_if<Damage>(&outcome)) {
       damage.emplace_back(found->what());
       has_met_damage = true;
+      continue;
+    }
+    if (const auto* partly = std::get_if<PartlySummed>(&outcome)) {
+      const std::string what = fmt::format("step {}, where '{}' is only partly summed",
+                                           manifest.cursor().step(), partly->field);
+      warnings.push_back("passed over " + what);
+      if (!unfinished_sum) unfinished_sum = what;
       continue;
     }
     print_line(fmt::format("wrote step {} to {}", manifest.cursor().step(), out));
@@ -238,6 +290,10 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
     return;
   }
   if (!failures.empty()) throw Error("{}", failures.rbegin()->second);
+  if (unfinished_sum) {
+    throw Error("{} stands at {}; resume it and export it as it runs, or choose other --fields",
+                job.name, *unfinished_sum);
+  }
   if (silence) throw Error("{} has no checkpoint to export: {}", job.name, *silence);
   if (damage.empty()) throw Error("{} has no checkpoint to export, and is not running", job.name);
   throw Error("no checkpoint verifies: {}", damage.front());

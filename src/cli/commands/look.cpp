@@ -20,6 +20,7 @@
 #include "cli/show/screen.hpp"
 #include "cli/show/speeds.hpp"
 #include "cli/show/text.hpp"
+#include "cli/show/values.hpp"
 #include "node/presence.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -35,25 +36,29 @@ constexpr Seconds kWatchGap = 1;
 constexpr Seconds kPollGap = 0.05;
 constexpr Seconds kFirstLayoutPatience = 5;
 
-void print_status_json(const Sighting& sighting, const wire::Speeds& speeds) {
+void print_status_json(const Sighting& sighting, const wire::Speeds& speeds,
+                       const LatestValues& values) {
   Json json = status_json(sighting.status);
   json.update(speeds_json(speeds));
+  json["series"] = values_json(values);
   json["note"] = text_or_null(sighting.note);
   print_json(json);
 }
 
-void print_status_page(const Sighting& sighting, const wire::Speeds& speeds, bool redraw) {
+void print_status_page(const Sighting& sighting, const wire::Speeds& speeds,
+                       const LatestValues& values, bool redraw) {
+  const std::string table = values_table(values);
   constexpr std::size_t kRowsForNote = 4;
   std::size_t max_nodes = std::numeric_limits<std::size_t>::max();
   std::string page;
   if (const auto terminal = terminal_size(); terminal && redraw) {
     const std::size_t taken =
-        kRowsForNote + std::ranges::count(status_page(sighting.status, 0, speeds), '\n');
+        kRowsForNote + std::ranges::count(status_page(sighting.status, 0, speeds, table), '\n');
     max_nodes = std::max(terminal->rows, taken + 1) - taken;
     page = "\033[H\033[J";
   }
   if (!sighting.note.empty()) page += sighting.note + "\n\n";
-  print_line(page + status_page(sighting.status, max_nodes, speeds));
+  print_line(page + status_page(sighting.status, max_nodes, speeds, table));
 }
 
 // Only a coordinator knows who holds the copies, and the ledger may have gone back, so this waits
@@ -103,7 +108,7 @@ std::optional<std::string> find_lost_end(const Job& job) try {
 /// What cannot be read now shows nothing.
 bool has_lost_final_status(const Job& job) try {
   return find_purged_end(job) &&
-         node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess().empty();
+         !node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess();
 } catch (const Error&) {
   return false;
 }
@@ -151,7 +156,9 @@ void show_status(const Job& job, bool json, bool watch) {
         job.after_run().is_owed())
       sighting.note = job.explain_owed_code();
     const wire::Speeds speeds = last_summary(job).speeds();
-    json ? print_status_json(sighting, speeds) : print_status_page(sighting, speeds, watch);
+    const LatestValues values = latest_values(*job.disk);
+    json ? print_status_json(sighting, speeds, values)
+         : print_status_page(sighting, speeds, values, watch);
     check_printed();
     if (!watch || has_ended(sighting.status)) return;
     sleep_for(kWatchGap);

@@ -80,7 +80,12 @@ void Supervisor::ensure_ledger(const node::Options& node) {
   }
   ledger::MemberOptions member;
   if (!node.listen.empty()) member.listen = node.listen;
-  ledger_.emplace(job_, member, node.scratch);
+  try {
+    ledger_.emplace(job_, member, node.scratch);
+  } catch (const Error&) {
+    // One that was only stalled is running already.
+    if (!coordinator_.read_record()) throw;
+  }
 }
 
 wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {

@@ -19,7 +19,6 @@
 #include "cli/os/wrapping.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
-#include "net/credentials.hpp"
 #include "node/hosts.hpp"
 #include "node/machine.hpp"
 #include "node/memory.hpp"
@@ -80,7 +79,7 @@ void outlast_leavers(const Job& job, LocalLedger& member) {
   const auto is_leaving = [](const wire::NodeStatus& node) { return node.state() == "leaving"; };
   for (Seconds give_up = steady_seconds() + kLedgerPatience; steady_seconds() < give_up;
        sleep_for(kLedgerPollGap)) {
-    if (was_interrupted_twice() || runners.guess().empty()) return;
+    if (was_interrupted_twice() || !runners.guess()) return;
     member.revive();
     const auto status = coordinator.glance();
     if (status && !has_ended(*status) &&
@@ -129,7 +128,7 @@ wire::JobStatus status_for_joining(const Job& job) {
 
 void add_nodes(const std::string& folder, std::uint32_t count, node::Options node, bool json) {
   Job job = Job::open_to_run(folder);
-  if (!job.is_copy) job = open_to_join(folder);  // A copy has no nodes to add to.
+  if (!job.is_copy) job = open_to_join(job);  // A copy has no nodes to add to.
   job.check_format();
   check_node_options(node);
   if (node.wrap.empty()) check_program(job.folder, job.settings);  // It may run only in there.
@@ -163,7 +162,7 @@ void start_node(const std::string& folder, node::Options node) {
   const Job seen = Job::open_to_run(folder);
   if (seen.is_of_this_format() && !seen.is_copy) note_launch(seen, node.name);
   if (const auto stop = stop_at_launch(seen)) let_resume(*stop, node);
-  const Job job = open_to_join(folder);
+  const Job job = open_to_join(seen);
   const auto last = job.final_status();
   if (last && last->state() == wire::FAILED && is_over(*last))
     throw Error("{}", job.explain_end(*last));
@@ -172,7 +171,7 @@ void start_node(const std::string& folder, node::Options node) {
 
 void become_node(const Job& job, node::Options node) {
   check_node_options(node);
-  net::load_credentials(job.path);
+  job.credentials();
   claim_name(job, node.name);
   note_launch(job, node.name);
   const Launch launch = node_launch(job, std::move(node));

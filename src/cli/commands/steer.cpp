@@ -19,6 +19,7 @@
 #include "cli/show/json.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
+#include "cli/slurm/turnaround.hpp"
 #include "protocol/coordinator/history/event_log.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/record_codec.hpp"
@@ -68,6 +69,14 @@ void print_release(const wire::Reply& reply, bool json) {
   if (!reply.warning().empty()) print_line("warning: " + reply.warning());
 }
 
+std::optional<slurm::Turnaround> turnaround_after(const Job& job, const wire::Reply& reply) try {
+  if (reply.forecast().nodes_after() == 0) return std::nullopt;
+  return slurm::turnaround_of(job, {reply.names().begin(), reply.names().end()});
+} catch (const Error& error) {
+  complain(fmt::format("warning: cannot tell when another job could start: {}", error.what()));
+  return std::nullopt;
+}
+
 /// It has a request of its own, which no node could take for a release.
 void print_forecast(const Job& job, const wire::Request::Release& release, bool json) {
   job.check_format();
@@ -78,17 +87,27 @@ void print_forecast(const Job& job, const wire::Request::Release& release, bool 
   if (!reply)
     throw Error("no nodes to release: {}", job.explain_end(wait_for_end(job, coordinator)));
   const wire::Reply::Forecast& forecast = reply->forecast();
+  const auto turnaround = turnaround_after(job, *reply);
+  const Seconds next_job_s = turnaround ? reply->estimate_s() + turnaround->seconds : 0;
   if (json) {
     const auto if_known = [](Seconds time) { return time > 0 ? Json(time) : Json(); };
     return print_json({{"names", reply->names()},
                        {"estimate_s", reply->estimate_s()},
                        {"warning", text_or_null(reply->warning())},
+                       {"next_job_s", if_known(next_job_s)},
                        {"nodes_after", forecast.nodes_after()},
                        {"step_s", if_known(forecast.step_s())},
                        {"step_s_after", if_known(forecast.step_s_after())}});
   }
   print_line(fmt::format("would release {}: estimate {:.1f} s", fmt::join(reply->names(), ","),
                          reply->estimate_s()));
+  if (turnaround) {
+    print_line(fmt::format("a job that waits for their machines would start within {:.1f} s{}",
+                           next_job_s,
+                           turnaround->has_scripts ? ", plus the site's epilog and prolog" : ""));
+  }
+  if (job.was_submitted() && slurm::read_submission(job).together && !turnaround)
+    print_line("Slurm gets no machine of the core back, since that is one allocation");
   if (forecast.step_s_after() > 0) {
     print_line(fmt::format("on {} a superstep would take about {}, against {} now",
                            counted(forecast.nodes_after(), "node"),

@@ -79,7 +79,9 @@ void submit_job(const std::string& folder, JobOptions options, slurm::Submission
       Job{.path = std::filesystem::weakly_canonical(std::filesystem::absolute(folder))},
       submission);
   options.settings.set_nodes(submission.core);
-  if (options.max_nodes == 0) options.max_nodes = submission.core + submission.extras;
+  // Never one, which would give tiles too large to spread over any that are added later.
+  if (options.max_nodes == 0)
+    options.max_nodes = std::max<std::uint32_t>(2, submission.core + submission.extras);
   Job job = resuming ? open_to_start(folder) : create_job(folder, options);
   if (resuming) slurm::wait_for_last_scripts(job);
   const JobLock lock(job);

@@ -32,11 +32,17 @@ void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) 
     node.closing_attempt = earlier + 1;
     Child program(node_launch(job, node), log_path(job, node.name));
     while (program.running() && !is_stopped()) sleep_for(kPollGap);
-    if (program.gave_up())
+    if (program.gave_up() && record.original().empty())
       throw Error("{}; see {}/{}/{}.log", program.last_words(), job.name, kLogFolder, node.name);
     record.wait_until_idle(is_stopped);  // Another may have been quicker.
   }
   if (!record.is_owed()) return;
+  if (const std::string original = record.original(); !original.empty()) {
+    throw Error(
+        "the job has finished, but the program's code after run() has not; see {0}/logs. In a copy "
+        "of {1} that code may change no file outside {0}/files, until you `bellows amend {0}`",
+        job.name, original);
+  }
   throw Error(
       "the job has finished, but the program's code after run() was cut off or has failed; see "
       "{0}/logs, and have it run again by `bellows run {0} --nodes 1`",

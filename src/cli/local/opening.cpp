@@ -10,10 +10,12 @@
 #include "cli/client/home.hpp"
 #include "cli/client/lost_end.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/ownership.hpp"
 #include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/local/program.hpp"
 #include "store/disk/files.hpp"
+#include "store/settings.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -37,21 +39,22 @@ bool does_coordinator_answer(const Job& job) try {
 
 bool is_known_to_run(const Job& job) {
   const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  return does_coordinator_answer(job) ||
-         std::ranges::any_of(lookout.guess(), &node::Lookout::Other::is_alive);
+  return does_coordinator_answer(job) || lookout.sees_a_lock();
 }
 
-/// A job that runs, or is being amended, may only look so from here. Nor may checkpoints that hang
-/// keep a node from joining it.
-void refuse_mixture(const std::string& folder) {
-  const Job seen = Job::open_to_run(folder);
-  if (does_coordinator_answer(seen)) return;
+/// A job that runs, or is being amended, may only look so from here. Gives it as it is afterwards.
+Job refuse_mixture(Job seen) {
   refuse_foreign_checkpoints(seen);
-  if (!find_mixture_to_resume(seen)) return;
+  if (!find_mixture_to_resume(seen)) return seen;
   const JobLock lock(seen);
-  const Job job = Job::open_to_run(folder);
-  if (find_runner(job)) return;
+  Job job = Job::open_to_run(seen.name);
+  if (find_runner(job)) return job;
   if (const auto what = find_mixture_to_resume(job)) throw Error("{}", *what);
+  return job;
+}
+
+Job as_own(Job job) {
+  return job.is_copy || job.has_untold_amendment() ? reopen(job, JobLock(job)) : job;
 }
 
 /// To make a copy a job of its own seals its history, and nothing that is copied later counts.
@@ -83,7 +86,7 @@ void refuse_to_resume_unseen(const Job& job) {
 
 bool may_run(const Job& job) {
   const node::Lookout lookout(job.folder.way() / node::kRunnersFolder, job.settings);
-  return does_coordinator_answer(job) || !lookout.guess().empty();
+  return lookout.guess() || does_coordinator_answer(job);
 }
 
 /// What cannot be read now shows nothing.
@@ -106,6 +109,41 @@ std::optional<std::string> find_losses_before_resume(const Job& job) try {
   return find_missing_results(job);
 } catch (const Error&) {
   return std::nullopt;
+}
+
+/// Whoever changes a job writes its settings.
+bool is_unchanged(const Job& job) try {
+  const auto now = store::parse_settings(read_own_file(job.folder, store::kSettingsFile));
+  return !job.is_copy && now.SerializeAsString() == job.settings.SerializeAsString();
+} catch (const Error&) {
+  return false;
+}
+
+void hold_credentials(Job& job) try {
+  if (!job.is_copy) job.held_credentials = job.credentials();
+} catch (const Error&) {
+  return;  // Whoever needs them will say.
+}
+
+struct Opened {
+  Job job;
+  bool is_running;  ///< Its coordinator has answered.
+};
+
+/// Every node of a job does this as it starts, and each look at JOB is a call to the file server.
+/// Checkpoints that hang must not keep a node from a job that runs.
+Opened open_and_check(const Job& seen) {
+  wait_for_writer(seen);
+  Job job = is_unchanged(seen) ? seen : Job::open_to_run(seen.name);
+  job.check_format();
+  hold_credentials(job);
+  const bool is_running = does_coordinator_answer(job);
+  if (!is_running) job = refuse_mixture(std::move(job));
+  refuse_incomplete_copy(job);
+  job = as_own(std::move(job));
+  CoordinatorClient(job).refuse_if_snapshot();
+  if (!is_running) refuse_to_resume_unseen(job);
+  return {std::move(job), is_running};
 }
 
 }  // namespace
@@ -140,28 +178,20 @@ void write_amendment(const Job& job, Job& amended, const JobLock& lock) {
 }
 
 Job open_as_own(const std::string& folder) {
-  Job job = Job::open_to_run(folder);
-  if (!job.is_copy && !job.has_untold_amendment()) return job;
-  return reopen(job, JobLock(job));
+  return as_own(Job::open_to_run(folder));
 }
 
 Job open_to_start(const std::string& folder) {
-  wait_for_writer(Job::open_to_run(folder));
-  Job::open_to_run(folder).check_format();
-  refuse_mixture(folder);
-  refuse_incomplete_copy(Job::open_to_run(folder));
-  Job job = open_as_own(folder);
-  CoordinatorClient(job).refuse_if_snapshot();
-  refuse_to_resume_unseen(job);
-  return job;
+  return open_and_check(Job::open_to_run(folder)).job;
 }
 
 Job open_to_serve(const std::string& folder) {
   return Job::open_to_run(folder).is_copy ? open_to_start(folder) : open_as_own(folder);
 }
 
-Job open_to_join(const std::string& folder) {
-  Job seen = open_to_start(folder);
+Job open_to_join(const Job& opened) {
+  auto [seen, is_running] = open_and_check(opened);
+  if (is_running) return seen;
   if (is_over_without_status(seen)) return reopen(seen, JobLock(seen));
   if (const auto losses = find_losses_before_resume(seen)) throw Error("{}", *losses);
   if (has_revived_snapshots(seen)) {

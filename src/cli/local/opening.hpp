@@ -26,8 +26,9 @@ Job open_as_own(const std::string& folder);
 /// is a mixture of several moments.
 Job open_to_start(const std::string& folder);
 
-/// The same, for a node. If it would resume the job, it refuses what `run` does.
-Job open_to_join(const std::string& folder);
+/// The same, for a node that has opened the job to run it. If it would resume the job, it refuses
+/// what `run` does.
+Job open_to_join(const Job& opened);
 
 /// For a ledger, which waits for nothing and refuses nothing, unless the job is a copy.
 Job open_to_serve(const std::string& folder);

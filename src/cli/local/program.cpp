@@ -271,6 +271,9 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   *settings.mutable_schema() = answer.schema();
   settings.set_binary_hash(answer.binary_hash());
   settings.set_format(answer.format());
+  for (const std::string& name : answer.unchecked()) {
+    if (std::ranges::count(settings.unchecked(), name) == 0) settings.add_unchecked(name);
+  }
 
   wire::Computation& computation = *settings.mutable_computation();
   const std::string earlier_folder = computation.folder();
@@ -377,6 +380,8 @@ Launch program_launch(const store::Folder& job, const wire::Settings& settings,
   launch.way = copies / binary.lexically_relative(folder);
   if (const fs::path copy = job.way() / binary; job.is_pinned() && looks_beside_itself(copy))
     launch.way = launch.heirlooms.emplace_back(Heirloom::homeless_copy(copy)).way();
+  else
+    launch.heirlooms.push_back(Heirloom::program(copy));
   if (fs::exists(job.way() / folder / "lib")) {
     const std::string others = launch.get(kLibraryPath);
     launch.set(kLibraryPath, (copies / "lib").string() + (others.empty() ? "" : ":" + others));

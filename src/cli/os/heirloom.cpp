@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/check.hpp"
+#include "node/computation/own_program.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -17,11 +18,13 @@ namespace fs = std::filesystem;
 
 constexpr int kFolderNumber = 47;
 constexpr int kCopyNumber = 48;
+constexpr int kProgramNumber = node::kProgramDescriptor;
+static_assert(kProgramNumber > kCopyNumber);
 
 }  // namespace
 
 Heirloom::Heirloom(int opened, int number, const fs::path& path) : number_(number) {
-  const int moved = opened < 0 ? -1 : fcntl(opened, F_DUPFD_CLOEXEC, kCopyNumber + 1);
+  const int moved = opened < 0 ? -1 : fcntl(opened, F_DUPFD_CLOEXEC, kProgramNumber + 1);
   const int error = errno;
   if (opened >= 0) close(opened);
   if (moved < 0) throw Error("cannot open {}: {}", path.string(), std::strerror(error));
@@ -33,6 +36,10 @@ Heirloom::Heirloom(int opened, int number, const fs::path& path) : number_(numbe
 
 Heirloom Heirloom::folder(const fs::path& path) {
   return {open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), kFolderNumber, path};
+}
+
+Heirloom Heirloom::program(const fs::path& path) {
+  return {open(path.c_str(), O_RDONLY | O_CLOEXEC), kProgramNumber, path};
 }
 
 Heirloom Heirloom::homeless_copy(const fs::path& program) {

@@ -11,6 +11,9 @@ class Heirloom {
  public:
   static Heirloom folder(const std::filesystem::path& path);
 
+  /// For the program to read itself by.
+  static Heirloom program(const std::filesystem::path& path);
+
   /// A copy in memory, of a program. It is in no folder, so nothing is ever found beside it.
   static Heirloom homeless_copy(const std::filesystem::path& program);
 

@@ -202,6 +202,8 @@ Examples:
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("A,B");
+  out.add_option("--member", args.exporting.member, "Only this member, counting from 0 [all]")
+      ->type_name("N");
   // --anywhere exports the newest checkpoint without waiting for an iteration to end; the gain was
   // not measured. Off, as the fields may then be half-way through an update. Turn it on to debug,
   // or if no other checkpoint is left. See journal/time-loop.md.

@@ -11,7 +11,7 @@ function(read_page_files variable)
 endfunction()
 
 read_page_files(STYLE style.css)
-read_page_files(SCRIPT text.js data.js charts.js layouts.js page.js)
+read_page_files(SCRIPT text.js data.js charts.js series.js layouts.js page.js)
 read_page_files(PAGE page.html)
 string(CONFIGURE "${PAGE}" PAGE @ONLY)
 file(CONFIGURE OUTPUT generated/cli/report/page.hpp @ONLY CONTENT [[

@@ -7,6 +7,7 @@
 #include "cli/report/accounts.hpp"
 #include "cli/report/layouts.hpp"
 #include "cli/report/page.hpp"
+#include "cli/report/series.hpp"
 #include "cli/report/timeline.hpp"
 #include "cli/show/json.hpp"
 #include "cli/show/speeds.hpp"
@@ -59,6 +60,7 @@ Json job_json(const Job& job) {
           {"command", job.settings.command()},
           {"extent", job.settings.schema().extent()},
           {"tiles", job.settings.schema().tiles()},
+          {"members", job.settings.schema().members()},
           {"state", state_name(sighting.status.state())},
           {"step", sighting.status.step()},
           {"phases", status["phases"]},
@@ -73,8 +75,10 @@ Json gather(const Job& job, std::vector<std::string>& unread) {
   Json described = job_json(job);
   Accounts accounts;
   Timeline timeline;
+  RecordedSeries series;
   store::HistoryReader(*job.disk).read_new_events([&](const wire::Event& event) {
     accounts.add(event);
+    series.add(event);
     timeline.add(event, accounts.nodes_held());
   });
   return {{"job", std::move(described)},
@@ -85,6 +89,7 @@ Json gather(const Job& job, std::vector<std::string>& unread) {
           {"marks", events_json(timeline.marks())},
           {"marksDropped", timeline.marks_dropped()},
           {"output", events_json(timeline.output())},
+          {"series", series.json()},
           {"layouts", layouts_json(*job.disk, unread)}};
 }
 

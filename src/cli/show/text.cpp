@@ -182,8 +182,9 @@ std::string progress_line(const wire::JobStatus& status, bool with_bar) {
 }
 
 std::string status_page(const wire::JobStatus& status, std::size_t max_nodes,
-                        const wire::Speeds& speeds) {
+                        const wire::Speeds& speeds, const std::string& values_table) {
   std::string page = summary_lines(status, speeds);
+  if (!values_table.empty()) page += "\n" + values_table;
   if (!status.phases().empty()) page += "\n" + phase_table(status);
   if (!status.nodes().empty()) page += "\n" + node_table(status, max_nodes);
   return page;

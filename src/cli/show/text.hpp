@@ -29,7 +29,7 @@ std::string progress_line(const wire::JobStatus& status, bool with_bar);
 
 /// What `status` shows, with the nodes that matter most if there are more than `max_nodes`.
 std::string status_page(const wire::JobStatus& status, std::size_t max_nodes,
-                        const wire::Speeds& speeds = {});
+                        const wire::Speeds& speeds = {}, const std::string& values_table = "");
 
 /// Nothing for events that are too frequent to tell.
 std::optional<std::string> event_line(const wire::Event& event);

@@ -577,6 +577,10 @@ bool is_being_withdrawn(const Job& job) try {
   return false;
 }
 
+std::vector<std::string> show_config() {
+  return ask({"scontrol", "show", "config"});
+}
+
 std::vector<std::string> machines_in(const std::string& list) {
   return ask({"scontrol", "show", "hostnames", list});
 }

@@ -87,6 +87,9 @@ void withdraw(const Job& job);
 /// After that, its leader tries to suspend it for as long as it has allocations.
 bool is_being_withdrawn(const Job& job);
 
+/// The lines of `scontrol show config`.
+std::vector<std::string> show_config();
+
 /// Of a list such as "n[1-3]".
 std::vector<std::string> machines_in(const std::string& list);
 

@@ -93,7 +93,10 @@ void check_boxes(const Definition& definition, const PhaseSpec& phase, KernelCon
     BoxCall call({definition, phase, access, halos}, real, box, unused);
     check(call);
   }
-  if (const auto name = difference(definition, phase, real, boxes))
+  auto name = difference(definition, phase, real, boxes);
+  const std::vector<Box> slabs = slabs_of({definition, phase, access, halos}, real.box);
+  if (!name && real.is_debut && slabs.size() > 1) name = difference(definition, phase, real, slabs);
+  if (name)
     throw box_slip(fmt::format("calls on the parts of a box differ from one call in {}", *name));
 }
 

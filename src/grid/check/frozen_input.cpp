@@ -17,6 +17,7 @@ struct Head {
   Box box;
   Box whole;
   std::uint32_t tile = 0;
+  Index member = 0;
   std::uint64_t step = 0;
   std::size_t bytes = 0;
 };
@@ -71,7 +72,7 @@ Bytes freeze(const Definition& definition, const PhaseSpec& phase, KernelContext
     rest != nullptr ? bytes.append(static_cast<const char*>(rest), head.bytes)
                     : bytes.append(head.bytes, '\0');
   };
-  append(Head{real.box, real.whole, real.tile, real.step, real.globals.size()},
+  append(Head{real.box, real.whole, real.tile, real.member, real.step, real.globals.size()},
          real.globals.data());
   for_each_field(definition, phase, real, [&](const FieldHead& head, const std::byte* contents) {
     if (head.is_list || real.box == real.whole) return append(head, contents);
@@ -96,6 +97,7 @@ FrozenInput::FrozenInput(Bytes bytes) : bytes_(std::move(bytes)) {
   box = head.box;
   whole = head.whole;
   tile = head.tile;
+  member = head.member;
   step = head.step;
   globals = {reinterpret_cast<const char*>(its_globals.data()), its_globals.size()};
   while (!rest.empty()) {

@@ -311,16 +311,18 @@ void Rehearsal::check_writes(std::uint32_t field, Copy& copy) const {
 /// What the kernel made of a field. Only its hash is kept, since tiles can be large.
 Bytes Rehearsal::result_of(std::uint32_t field, Copy& copy) {
   const FieldSpec& spec = definition_.fields[field];
-  Bytes result;
+  RunningHash hash;
   if (access_[field] > Access::kRead && spec.per_tile) {
-    result = as_text(write_list(field));
+    Bytes list = as_text(write_list(field));
+    normalise(spec, std::as_writable_bytes(std::span(list)));
+    hash.add(list);
   } else if (access_[field] > Access::kRead) {
     const Box cells = results_box(field, copy.shape);
-    result.resize(copy.shape.bytes(cells));
-    copy.shape.gather(destination(field, copy).data(), cells, result.data());
+    std::byte* const array = destination(field, copy).data();
+    normalise(spec, copy.shape, array, cells);
+    copy.shape.read_packed(array, cells, [&](std::string_view part) { hash.add(part); });
   }
-  normalise(spec, std::as_writable_bytes(std::span(result)));
-  return std::to_string(hash_bytes(result));
+  return std::to_string(hash.value());
 }
 
 void Rehearsal::call_kernel(std::span<const Box> parts) {

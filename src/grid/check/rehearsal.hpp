@@ -84,7 +84,12 @@ class Rehearsal final : public KernelContext {
   const std::string& draft(FileKind kind, std::string_view name) override;
 
  private:
-  using Cells = AlignedBytes;
+  /// Leaves new bytes as they are, since each copy is filled at once.
+  template <class T>
+  struct Unfilled : OnCacheLine<T> {
+    void construct(T*) {}
+  };
+  using Cells = std::vector<std::byte, Unfilled<std::byte>>;
   using List = AlignedBytes;
 
   /// The outputs are unused if the field is updated in place.

@@ -120,8 +120,10 @@ Tripwire::Tripwire(const Definition& definition, const PhaseSpec& phase)
 }
 
 /// It mostly lies there still, from the buffer's last use.
-void Tripwire::lay(const Wire& wire, const RawView& view) const {
-  const ArrayShape shape(definition_.fields[wire.field], view.box, view.bounds);
+void Tripwire::lay(const Wire& wire, KernelContext& real) const {
+  const FieldSpec& spec = definition_.fields[wire.field];
+  const RawView view = real.read(wire.field);  // It begins where the tile does.
+  const ArrayShape shape(spec, points_of(spec, real.whole), view.bounds);
   const auto is_laid = [&](const Offset& corner) {
     Triple cell = shape.halo(corner, wire.halo).lower;
     for (int d = 0; d < 3; ++d) cell[d] += view.box.lower[d];
@@ -134,12 +136,13 @@ void Tripwire::lay(const Wire& wire, const RawView& view) const {
 }
 
 bool Tripwire::run(KernelContext& real) const {
-  if (wires_.empty() || real.box != real.whole || is_invalid_trapped()) {
+  if (wires_.empty() || (real.box != real.whole && is_in_sweep()) || is_invalid_trapped()) {
     inputs_.run(real);
     return false;
   }
   for (const Wire& wire : wires_) {
-    if (!wire.may_gain_corners || !is_in_sweep()) lay(wire, real.read(wire.field));
+    if (real.box.lower == real.whole.lower && (!wire.may_gain_corners || !is_in_sweep()))
+      lay(wire, real);
   }
   if (std::fetestexcept(FE_INVALID) != 0) std::feclearexcept(FE_INVALID);
   inputs_.run(real);
@@ -172,7 +175,8 @@ void Tripwire::inspect(KernelContext& real) const {
   names.reserve(wires_.size());
   for (const Wire& wire : wires_) names.push_back(definition_.fields[wire.field].name);
   throw slip(fmt::format(
-      "it computed with a corner of '{}', outside its declared halo: give reads() .corners = true",
+      "it computed with a corner of '{}', outside its declared halo: give reads() .corners = true, "
+      "or keep to the tile's own cells",
       fmt::join(names, "' or '")));
 }
 

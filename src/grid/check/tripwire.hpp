@@ -22,7 +22,8 @@ class Tripwire {
   Tripwire(const Definition& definition, const PhaseSpec& phase);
 
   /// Runs the phase's kernel on the real tile. Gives whether it may have touched a corner. A
-  /// correct kernel can raise the flag too. A part of a tile has cells at its corners, and no wire.
+  /// correct kernel can raise the flag too. A tile's first slab lays the wires for the rest. A box
+  /// of a sweep has none.
   bool run(KernelContext& real) const;
 
   /// After run(): throws a slip if the payload has reached any of the results.
@@ -38,7 +39,7 @@ class Tripwire {
     Bytes value;
   };
 
-  void lay(const Wire& wire, const RawView& view) const;
+  void lay(const Wire& wire, KernelContext& real) const;
 
   const Definition& definition_;
   const PhaseSpec& phase_;

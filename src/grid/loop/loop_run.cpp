@@ -6,13 +6,18 @@
 
 #include "base/check.hpp"
 #include "base/hash.hpp"
+#include "bellows/detail/bytes.hpp"
 #include "grid/float_mode.hpp"
 #include "grid/frames.hpp"
+#include "grid/labels.hpp"
 #include "grid/loop/repeated_lines.hpp"
 #include "grid/loop/results.hpp"
+#include "grid/members.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/cell_reading.hpp"
 #include "grid/tile/gathering.hpp"
+#include "grid/tile/member_sums.hpp"
+#include "wire/output.hpp"
 
 extern "C" [[gnu::weak]] int omp_get_level();
 
@@ -32,7 +37,8 @@ std::uint64_t hash_of(const PhaseSpec& phase, std::uint64_t seed) {
 
 bool changes_a_field(const PhaseSpec& phase) {
   const auto changes = [](const FieldUse& use) { return use.access > Access::kRead; };
-  return !phase.swaps.empty() || std::ranges::any_of(phase.uses, changes);
+  return !phase.swaps.empty() || !phase.discards.empty() ||
+         std::ranges::any_of(phase.uses, changes);
 }
 
 }  // namespace
@@ -90,8 +96,7 @@ void LoopRun::advance(const Partial& total) {
   record_results(definition_, definition_.phases[*decision_.phase].reductions, step + 1, total,
                  trail_);
   if (decision_.phase == runtime_phases_.gathering()) {
-    const AlignedBytes values =
-        assemble(definition_, gathered_in(definition_, decision_.globals), total);
+    const AlignedBytes values = assemble(definition_, decision_.globals, total);
     wire::Trail::Result& result = *trail_.add_results();
     result.set_step(step + 1);
     result.set_is_gathered(true);
@@ -104,6 +109,12 @@ void LoopRun::advance(const Partial& total) {
   conclude();
   decision_.output.insert(decision_.output.begin(), std::make_move_iterator(output.begin()),
                           std::make_move_iterator(output.end()));
+}
+
+void LoopRun::follow(const Partial& total) {
+  is_following_ = true;
+  advance(total);
+  is_following_ = false;
 }
 
 Decision LoopRun::take_decision() {
@@ -124,7 +135,7 @@ void LoopRun::hold_opening(std::vector<std::string> lines) {
 /// The body has paused or returned, so the decision can be completed.
 void LoopRun::conclude() {
   decision_.output = std::exchange(output_, {}).take();
-  trail_.set_awaits_delivery(decision_.phase && runtime_phases_.is_delivery(*decision_.phase));
+  trail_.set_awaits_delivery(are_things_in_transit());
   if (step >= definition_.most_steps && !trail_.awaits_delivery()) decision_.phase.reset();
   if (!decision_.phase) decision_.globals = globals;
   decision_.is_inside_iteration = decision_.phase && !may_export_;
@@ -136,6 +147,13 @@ void LoopRun::conclude() {
   top == decision_.globals ? trail_.clear_globals() : trail_.set_globals(top);
   decision_.trail = trail_.SerializeAsString();
   trail_.set_globals(std::move(top));
+}
+
+bool LoopRun::are_things_in_transit() const {
+  if (!decision_.phase) return false;
+  return runtime_phases_.is_delivery(*decision_.phase) ||
+         (definition_.phases[*decision_.phase].summed != kNoId &&
+          round_in(definition_, decision_.globals) > 0);
 }
 
 /// The chapters depend only on the results, and not on whether they have been replayed.
@@ -158,7 +176,7 @@ void LoopRun::omit_cursors_globals() {
 void LoopRun::iterate() {
   take_results();
   if (has_strayed()) return;
-  for (std::uint64_t idle = 0; run_body() && !is_replaying();) {
+  for (std::uint64_t idle = 0; run_body() && !is_replaying() && !is_following_;) {
     idle = step == trail_.first_step() ? idle + 1 : 0;
     if (idle > kMaxIdleIterations) throw beyond_limit("it goes on and on without running a phase");
     begin_iteration();
@@ -198,20 +216,29 @@ void LoopRun::emit(std::string_view line) {
   }
 }
 
+void LoopRun::record(std::string_view name, double value) {
+  check_series_name(name);
+  add_record(wire::line_of_value(name, value));
+}
+
+void LoopRun::add_record(std::string record) {
+  note_record(record, said_);
+  if (predecessor_ && !is_replaying()) {
+    predecessor_->held_records.push_back(std::move(record));
+  } else {
+    output_.add(std::move(record));
+  }
+}
+
 const std::string& LoopRun::draft(FileKind kind, std::string_view name) {
   return drafts_.open(kind, name);
 }
 
 void LoopRun::collect_drafts() {
-  for (std::string& record :
-       is_replaying() ? drafts_.discard() : drafts_.collect(step, kMaxCarriedBytes)) {
-    note_record(record, said_);
-    if (predecessor_ && !is_replaying()) {
-      predecessor_->held_records.push_back(std::move(record));
-    } else {
-      output_.add(std::move(record));
-    }
-  }
+  for (std::string& record : is_replaying() || is_following_
+                                 ? drafts_.discard()
+                                 : drafts_.collect(step, kMaxCarriedBytes))
+    add_record(std::move(record));
 }
 
 /// Emits those of the held lines that are new. Gives all that the history then has since the last
@@ -231,10 +258,11 @@ const wire::Trail::Lines& LoopRun::release_lines() {
   return predecessor_->said;
 }
 
-void LoopRun::snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) {
+void LoopRun::snapshot(const Snapshot& options, std::span<const std::uint32_t> fields,
+                       WhichMember member) {
   series_.insert(options.series);
   if (predecessor_ && !is_replaying() && predecessor_->series.contains(options.series)) return;
-  add_snapshot(definition_, options, fields, globals, decision_.snapshots);
+  add_snapshot(definition_, options, fields, member, globals, decision_.snapshots);
 }
 
 void LoopRun::begin_iteration() {
@@ -261,23 +289,31 @@ void LoopRun::begin_iteration() {
 void LoopRun::run(Phase phase, std::optional<Index> frame) {
   if (phase.id >= runtime_phases_.cell_reading())
     throw Error("it ran a phase that this program did not declare");
-  run_superstep(phase.id, name_frame(definition_, definition_.phases[phase.id], frame));
-  if (!definition_.phases[phase.id].handovers.empty())
-    run_superstep(runtime_phases_.delivery(phase.id), "");
+  const PhaseSpec& spec = definition_.phases[phase.id];
+  const std::string named_frame = name_frame(definition_, spec, frame);
+  if (spec.summed != kNoId) {
+    for (Index round = 0; round < rounds_of_sum(definition_); ++round)
+      run_superstep(phase.id, detail::to_bytes(round));
+    return;
+  }
+  run_superstep(phase.id, named_frame);
+  if (!spec.handovers.empty()) run_superstep(runtime_phases_.delivery(phase.id), "");
 }
 
-const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component) {
-  run_superstep(runtime_phases_.cell_reading(), name_cell(definition_, field, index, component));
-  return result(definition_.reductions.size() - 1);
+const std::byte* LoopRun::cell(std::uint32_t field, const Triple& index, Index component,
+                               WhichMember member) {
+  run_superstep(runtime_phases_.cell_reading(),
+                name_cell(definition_, field, index, component, member));
+  return result(definition_.reductions.size() - 1, std::nullopt);
 }
 
-std::span<const std::byte> LoopRun::gather(std::uint32_t field) {
-  run_superstep(runtime_phases_.gathering(), name_gathered(definition_, field));
+std::span<const std::byte> LoopRun::gather(std::uint32_t field, WhichMember member) {
+  run_superstep(runtime_phases_.gathering(), name_gathered(definition_, field, member));
   return gathered_;
 }
 
-void LoopRun::scatter(std::uint32_t field, std::span<const std::byte> values) {
-  for (const std::string& part : scattered_parts(definition_, field, values))
+void LoopRun::scatter(std::uint32_t field, std::span<const std::byte> values, WhichMember member) {
+  for (const std::string& part : scattered_parts(definition_, field, values, member))
     run_superstep(runtime_phases_.scattering(field), part);
 }
 
@@ -402,12 +438,22 @@ void LoopRun::renumber(std::span<wire::Trail::Result* const> results) {
       last_phase_ != nullptr ? fmt::format("phase '{}'", last_phase_->name) : "the start";
 }
 
-const std::byte* LoopRun::result(std::uint32_t reduction) {
+const std::byte* LoopRun::result(std::uint32_t reduction, WhichMember member) {
+  check_member(definition_, member);
   const auto found = results_.find(reduction);
-  if (found != results_.end()) return found->second.data();
-  throw Error(
-      "it asked for a reduction that no phase has made in this iteration; keep one that is needed "
-      "later in the globals");
+  if (found == results_.end()) {
+    throw Error(
+        "it asked for a reduction that no phase has made in this iteration; keep one that is "
+        "needed "
+        "later in the globals");
+  }
+  if (!member) return found->second.data();
+  const ReductionSpec& spec = definition_.reductions[reduction];
+  if (spec.members == 0)
+    throw breach(
+        "it asked for one member's result of a reduction that is only of all: declare it with "
+        "per_member()");
+  return found->second.data() + (1 + *member) * spec.size * sizeof(double);
 }
 
 }  // namespace bellows::grid

@@ -53,6 +53,9 @@ class LoopRun final : private LoopContext {
 
   /// The superstep that was decided on is done, with these totals.
   void advance(const Partial& total);
+  /// The same, when another node has made the decision. Its files are dropped, and if the body
+  /// returns, the run ends.
+  void follow(const Partial& total);
 
   Step last_step() const { return step; }
   const Decision& decision() const { return decision_; }
@@ -65,18 +68,22 @@ class LoopRun final : private LoopContext {
 
  private:
   void run(Phase phase, std::optional<Index> frame) override;
-  const std::byte* result(std::uint32_t reduction) override;
-  const std::byte* cell(std::uint32_t field, const Triple& index, Index component) override;
-  std::span<const std::byte> gather(std::uint32_t field) override;
-  void scatter(std::uint32_t field, std::span<const std::byte> values) override;
+  const std::byte* result(std::uint32_t reduction, WhichMember member) override;
+  const std::byte* cell(std::uint32_t field, const Triple& index, Index component,
+                        WhichMember member) override;
+  std::span<const std::byte> gather(std::uint32_t field, WhichMember member) override;
+  void scatter(std::uint32_t field, std::span<const std::byte> values, WhichMember member) override;
   void emit(std::string_view line) override;
+  void record(std::string_view name, double value) override;
   const std::string& draft(FileKind kind, std::string_view name) override;
-  void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields) override;
+  void snapshot(const Snapshot& options, std::span<const std::uint32_t> fields,
+                WhichMember member) override;
   void allow_export() override {
     may_export_ = true;
     trail_.set_globals_at_export(globals);
   }
 
+  bool are_things_in_transit() const;
   void iterate();
   bool run_body();
   void begin_iteration();
@@ -86,6 +93,7 @@ class LoopRun final : private LoopContext {
   void renumber(std::span<wire::Trail::Result* const> results);
   void compare_last_globals(std::optional<std::uint32_t> next_phase);
   void await(std::uint32_t phase, std::string_view after_globals);
+  void add_record(std::string record);
   void collect_drafts();
   const wire::Trail::Lines& release_lines();
   void conclude();
@@ -111,6 +119,7 @@ class LoopRun final : private LoopContext {
   AlignedBytes gathered_;
   const PhaseSpec* last_phase_ = nullptr;
   bool may_export_ = true;
+  bool is_following_ = false;
   std::optional<wire::Trail::Place> before_report_;  ///< If the iteration were to end the job now.
 
   /// What is known of the earlier program, from take_over() to the first decision.

@@ -28,6 +28,7 @@ std::uint64_t hash_of_words(std::string_view line) {
 /// Nothing for a replacement.
 std::optional<std::uint64_t> hash_of_log(std::string_view record) {
   const wire::Event event = wire::event_of(record);
+  if (event.event() == wire::kValue) return hash_bytes(event.name(), 2);
   if (event.event() != wire::kAppend) return std::nullopt;
   return hash_bytes(event.file(), 1);
 }

@@ -30,7 +30,7 @@ void label(const Definition& definition, std::uint32_t reduction, Result& result
 bool could_be_of(const Result& result, const ReductionSpec& reduction) {
   return (result.name().empty() || result.name() == reduction.name) &&
          (!result.has_kind() || result.kind() == kind_of(reduction)) &&
-         result.values().size() == reduction.size * sizeof(double);
+         result.values().size() == elements_of(reduction) * sizeof(double);
 }
 
 }  // namespace

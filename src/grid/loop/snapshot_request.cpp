@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "grid/frames.hpp"
+#include "grid/members.hpp"
 #include "wire/trail.pb.h"
 
 namespace bellows::grid {
@@ -46,8 +47,8 @@ void choose_cells(const Grid& grid, const Snapshot& options, wire::Snapshot& sna
 }  // namespace
 
 void add_snapshot(const Definition& definition, const Snapshot& options,
-                  std::span<const std::uint32_t> fields, std::string_view globals,
-                  std::vector<wire::Snapshot>& snapshots) {
+                  std::span<const std::uint32_t> fields, WhichMember member,
+                  std::string_view globals, std::vector<wire::Snapshot>& snapshots) {
   wire::Snapshot snapshot;
   check_series(options.series);
   snapshot.set_series(options.series);
@@ -60,6 +61,8 @@ void add_snapshot(const Definition& definition, const Snapshot& options,
       snapshot.mutable_fields()->Add(pieces.begin(), pieces.end());
   }
   choose_cells(definition.grid, options, snapshot);
+  check_member(definition, member);
+  if (member && definition.members) snapshot.set_member(static_cast<std::uint32_t>(*member));
   if (options.time && !std::isfinite(*options.time))
     throw Error("a snapshot's time is {}", *options.time);
   if (options.time) snapshot.set_time(*options.time);

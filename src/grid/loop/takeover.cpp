@@ -175,7 +175,8 @@ class Handover {
         (next && short_hash_of(definition_.phases[*next]) == trail_.pending()))
       return;
     throw TakeoverRefused(
-        "the job's last phase sent or accumulated other things than it does in this program, and "
+        "the job's last phase sent, accumulated or summed other things than it does in this "
+        "program, and "
         "they are still in transit; resume the job and stop it elsewhere");
   }
 

@@ -32,6 +32,11 @@ bool is_same_course(const Decision& one, const Decision& other) {
          one.trail == other.trail;
 }
 
+bool gives_results(const Definition& definition, std::uint32_t phase) {
+  return !definition.phases.at(phase).reductions.empty() ||
+         phase == RuntimePhases(definition).gathering();
+}
+
 TimeLoop::~TimeLoop() {
   delete kept_.load();
 }
@@ -74,6 +79,19 @@ Decision TimeLoop::decide(Step step, std::uint32_t phase, std::string_view globa
     run->advance(total);
     return keep(std::move(run));
   });
+}
+
+void TimeLoop::follow(Step step, const Partial& total) const {
+  std::unique_ptr<LoopRun> run(kept_.exchange(nullptr));
+  while (run && run->last_step() < step) {
+    const Step next = run->last_step() + 1;
+    if (next < step && gives_results(definition_, *run->decision().phase)) break;
+    run_user_code(call(next), [&] {
+      run->follow(next == step ? total : Partial());
+      if (!run->decision().phase) run.reset();
+    });
+  }
+  if (run) delete kept_.exchange(run.release());
 }
 
 void TimeLoop::give_up() const {

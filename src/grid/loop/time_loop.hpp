@@ -17,6 +17,9 @@ class LoopRun;
 /// Whatever they emitted.
 bool is_same_course(const Decision& one, const Decision& other);
 
+/// Whether the loop can read anything of that phase's total.
+bool gives_results(const Definition& definition, std::uint32_t phase);
+
 /// A program's loop as a pure function, from one decision and a superstep's totals to the next
 /// decision. Asked in order, it goes on with the run that it has kept; otherwise it replays. See
 /// Engine for the calls. Thread-safe.
@@ -29,6 +32,7 @@ class TimeLoop {
   Decision begin(const Partial& start) const;
   Decision decide(Step step, std::uint32_t phase, std::string_view globals, std::string_view trail,
                   const Partial& total, const Chapters& chapters) const;
+  void follow(Step step, const Partial& total) const;
   Decision take_over(Step step, std::string_view globals, std::string_view trail,
                      const Chapters& chapters) const;
 

@@ -65,14 +65,22 @@ Column::Kind Column::kind_of(const ReductionSpec& spec) {
   return spec.combine == Combine::kMin ? Kind::kMin : Kind::kMax;
 }
 
-Column::Column(const ReductionSpec& spec, const ReductionValues& partial)
-    : kind_(kind_of(spec)), size_(static_cast<std::uint32_t>(spec.size)) {
+Column::Column(const ReductionSpec& spec, const ReductionValues& partial, Index member)
+    : kind_(kind_of(spec)), size_(static_cast<std::uint32_t>(elements_of(spec))) {
   BELLOWS_CHECK(partial.size() == spec.size * sizeof(Word));
+  ReductionValues spread;
+  if (spec.members > 0) {
+    BELLOWS_CHECK(static_cast<std::size_t>(member) < spec.members);
+    spread = identity_of({spec.combine, spec.integer, size_});
+    std::ranges::copy(partial, spread.data());
+    std::ranges::copy(partial, spread.data() + (1 + member) * partial.size());
+  }
+  const ReductionValues& all = spec.members > 0 ? spread : partial;
   if (kind_ == Kind::kExactSum) {
-    values_ = exact_sums({reinterpret_cast<const double*>(partial.data()), spec.size});
+    values_ = exact_sums({reinterpret_cast<const double*>(all.data()), size_});
     return;
   }
-  values_.assign(reinterpret_cast<const char*>(partial.data()), partial.size());
+  values_.assign(reinterpret_cast<const char*>(all.data()), all.size());
   if (spec.integer) return;
   transform_words(values_, [&](Word bits, std::size_t) { return key_of(bits, spec.combine); });
 }
@@ -102,9 +110,9 @@ void Column::merge(const Column& other) {
 
 ReductionValues Column::result(const ReductionSpec& spec) const {
   BELLOWS_CHECK(is_of(spec));
-  ReductionValues result(spec.size * sizeof(Word));
+  ReductionValues result(size_ * sizeof(Word));
   if (kind_ == Kind::kExactSum) {
-    round_exact_sums(values_, {reinterpret_cast<double*>(result.data()), spec.size});
+    round_exact_sums(values_, {reinterpret_cast<double*>(result.data()), size_});
     return result;
   }
   transform_words(result, [&](Word, std::size_t i) {

@@ -17,10 +17,15 @@ using ReductionValues = AlignedBytes;
 /// What a tile's partial holds before its kernel runs.
 ReductionValues identity_of(const ReductionSpec& spec);
 
+/// Of its result: those of all members, and then each one's own if it keeps them.
+inline std::size_t elements_of(const ReductionSpec& spec) {
+  return spec.size * (1 + spec.members);
+}
+
 /// One reduction over some of the tiles, in a form that merges exactly.
 class Column {
  public:
-  Column(const ReductionSpec& spec, const ReductionValues& partial);
+  Column(const ReductionSpec& spec, const ReductionValues& partial, Index member = 0);
 
   /// From what the three accessors gave. Gives nothing if they do not fit together.
   static std::optional<Column> restore(std::uint32_t kind, std::uint32_t size, Bytes values);
@@ -31,7 +36,7 @@ class Column {
 
   bool is_like(const Column& other) const { return kind_ == other.kind_ && size_ == other.size_; }
   bool is_of(const ReductionSpec& spec) const {
-    return kind_ == kind_of(spec) && size_ == spec.size;
+    return kind_ == kind_of(spec) && size_ == elements_of(spec);
   }
 
   /// `other` must be like this one.

@@ -131,6 +131,12 @@ std::uint64_t Partial::hash() const {
   return rest.hash();
 }
 
+std::size_t Partial::rough_bytes() const {
+  std::size_t bytes = output_bytes_ + gathered_bytes_;
+  for (const Column& column : columns_) bytes += column.values().size();
+  return bytes;
+}
+
 Bytes Partial::encode() const {
   wire::Partial message;
   for (const Column& column : columns_) {

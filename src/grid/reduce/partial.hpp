@@ -40,6 +40,8 @@ class Partial {
            !is_too_large_ && !overflowed_ && !mismatched_;
   }
 
+  /// Of its reductions, output and gathered cells.
+  std::size_t rough_bytes() const;
   Bytes encode() const;
   static std::optional<Partial> decode(std::string_view bytes);
 

@@ -107,7 +107,7 @@ void Schedule::for_each_around(TileId tile, const Triple& range, Visit visit) {
       position[d] -= turns * tiling_.counts()[d];
       shift[d] = turns * tiling_.extent()[d];
     }
-    visit(tiling_.tile_at(position), shift);
+    visit(tiling_.tile_at(position, tiling_.member(tile)), shift);
   });
 }
 
@@ -177,7 +177,7 @@ void Schedule::add_waves(int level, bool are_shells, std::span<const Insides> in
   const Index pitch = widest + pattern_.waist;
   const Index depth = pattern_.fronts * pattern_.planes;
   const Index y = bounds_.lower[1] - widest / 2 + ((level > 0) + !are_shells) * (pitch / 2);
-  std::map<std::pair<Index, Index>, std::vector<std::vector<Piece>>> found;
+  std::map<Triple, std::vector<std::vector<Piece>>> found;  // By member, strip and chunk.
   for (int nth = 0; nth < levels; ++nth) {
     const Index inset = slope * (are_shells ? nth : nth < band ? band - 1 - nth : nth - band);
     const auto from = [&](Index n) { return skewing_.snapped(1, y + n * pitch + inset); };
@@ -193,7 +193,7 @@ void Schedule::add_waves(int level, bool are_shells, std::span<const Insides> in
                         [&](Index chunk, const Box& piece) {
                           spend(2 * kWorkForABox);
                           if (found.size() > kMostTasks) throw TooLarge();
-                          auto& lanes = found[{strip, chunk}];
+                          auto& lanes = found[{tiling_.member(tiles_[tile]), strip, chunk}];
                           lanes.resize(pattern_.lanes);
                           lanes[lane_of_[tile]].push_back({tile, nth, piece});
                         });
@@ -202,10 +202,11 @@ void Schedule::add_waves(int level, bool are_shells, std::span<const Insides> in
     }
   }
   for (auto& [place, lanes] : found) {
+    const auto [member, strip, chunk] = place;
     tasks_.push_back({.level = level,
                       .levels = levels,
-                      .z = bounds_.lower[2] + place.second * depth,
-                      .continues = found.contains({place.first, place.second - 1}),
+                      .z = bounds_.lower[2] + chunk * depth,
+                      .continues = found.contains({member, strip, chunk - 1}),
                       .lanes = std::move(lanes)});
   }
 }

@@ -15,7 +15,7 @@ bool can_skew(const Definition& definition, const PhaseSpec& phase) {
   const auto is_in_place = [&](const FieldUse& use) {
     return use.access <= Access::kUpdate && !definition.fields[use.field].frames;
   };
-  return may_cut_tiles(definition, phase) && phase.reductions.empty() &&
+  return may_cut_tiles(definition, phase) && phase.reductions.empty() && phase.discards.empty() &&
          definition.grid.extent.size() > 1 && std::ranges::all_of(phase.uses, is_in_place) &&
          std::ranges::none_of(definition.fields, is_coarse);  // Cuts are in the grid's own cells.
 }
@@ -33,7 +33,7 @@ double bytes_of_a_cell(const Definition& definition) {
 }
 
 bool is_worth_skewing(const Definition& definition) {
-  double bytes = bytes_of_a_cell(definition);
+  double bytes = bytes_of_a_cell(definition) * static_cast<double>(definition.member_count());
   for (const Index extent : definition.grid.extent) bytes *= static_cast<double>(extent);
   return bytes >= kLeastBytes && std::ranges::any_of(definition.phases, [&](const auto& phase) {
            return can_skew(definition, phase);
@@ -52,12 +52,20 @@ Skewing::Skewing(std::shared_ptr<const Blueprint> of) : blueprint(std::move(of))
       is_oblique |= is_staggered;
     }
   }
-  refills_edges = !definition.edges.empty();
-  for (const EdgeSpec& rule : definition.edges)
+  for (const EdgeSpec& rule : definition.edges) {
     is_oblique |= rule.kind == EdgeSpec::Kind::kFunction;
+    changing_edges |= rule.edges;
+  }
+  for (const PhaseSpec& phase : definition.phases) {
+    for (const auto& [first, second] : phase.swaps) {
+      if (definition.fields[first].outside != definition.fields[second].outside)
+        changing_edges = kAllEdges;
+    }
+  }
+  stale_edges.resize(definition.fields.size());
   for (const PhaseSpec& phase : definition.phases) {
     for (const auto& [first, second] : phase.swaps)
-      refills_edges |= definition.fields[first].outside != definition.fields[second].outside;
+      stale_edges[first] = stale_edges[second] = changing_edges;
   }
 }
 

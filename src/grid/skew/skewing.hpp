@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "grid/tile/blueprint.hpp"
 
@@ -32,8 +33,10 @@ struct Skewing {
   Triple reach{};
   /// Those may differ from it in several dimensions at once.
   bool is_oblique = false;
-  /// The ghost cells beyond fixed edges are not the same in every superstep.
-  bool refills_edges = false;
+  /// By field: the fixed edges beyond which its array may hold what belongs to another field.
+  std::vector<Edges> stale_edges;
+  /// Those at which some ghost cells are not the same in every superstep.
+  Edges changing_edges = 0;
 };
 
 }  // namespace bellows::grid

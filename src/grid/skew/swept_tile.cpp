@@ -9,7 +9,6 @@
 #include "grid/skew/holding.hpp"
 #include "grid/skew/regions.hpp"
 #include "grid/tile/edges.hpp"
-#include "grid/tile/normal_form.hpp"
 #include "grid/tile/seams.hpp"
 
 namespace bellows::grid {
@@ -41,7 +40,7 @@ bool SweptTile::copy_pinned(std::span<const Level> levels) {
 }
 
 void SweptTile::open(std::span<const Level> levels, std::span<const Face> faces) {
-  copy_pinned(levels);
+  for (const Level& level : levels) tile_.unpin(level.phase);
   absorb(faces);
   for (const FieldData& field : tile_.fields_) arrays_.push_back(field.cells.data());
   for (const std::uint32_t field : blueprint_.halo_fields) {
@@ -59,12 +58,14 @@ void SweptTile::absorb(std::span<const Face> faces) {
 }
 
 Call SweptTile::call_of(const Level& level) const {
-  return {"phase", blueprint_.definition->phases[level.phase].name.c_str(), tile_.id_, level.step,
-          true};
+  return {"phase",   blueprint_.definition->phases[level.phase].name.c_str(),
+          tile_.id_, level.step,
+          true,      tile_.member_to_name()};
 }
 
-bool SweptTile::is_on_edge(const Box& box) const {
+bool SweptTile::is_on_changing_edge(const Box& box) const {
   for (int side = 0; side < 6; ++side) {
+    if ((skewing_.changing_edges >> side & 1U) == 0) continue;
     if (touches(blueprint_.definition->grid, box, side / 2, side % 2 * 2 - 1)) return true;
   }
   return false;
@@ -78,11 +79,12 @@ void SweptTile::compute(const Level& level, const Box& box, BoxResults& results,
   run.use_arrays(arrays_, level.before);
   run.box = run.whole = tile_.box_;
   run.tile = tile_.id_;
+  run.member = tile_.member_;
   run.step = level.step;
   run.globals = level.globals;
   BoxCall call({definition, spec, plan.access, plan.halos}, run, box, results);
   {
-    const bool fills = skewing_.refills_edges && is_on_edge(box);
+    const bool fills = is_on_changing_edge(box);
     std::optional<Holding> holding;
     if (fills && skewing_.is_oblique) holding.emplace(has_edges_);
     if (fills) fill_outside(level, box);
@@ -91,6 +93,7 @@ void SweptTile::compute(const Level& level, const Box& box, BoxResults& results,
       spec.kernel(call);
     });
   }
+  run.normalise_cells(box);
   publish(level, box, seams);
 }
 
@@ -99,11 +102,14 @@ void SweptTile::fill_outside(const Level& level, const Box& box) const {
   const Definition& definition = *blueprint_.definition;
   for (const std::uint32_t field : blueprint_.halo_fields) {
     const Halo& halo = blueprint_.phases[level.phase].halos[field];
+    const Edges stale = skewing_.stale_edges[field];
+    if (stale == 0 || halo.depth == 0) continue;
     const Box points = points_of(definition.fields[field], box);
     const Box all = grown(points, halo);
-    for (int side = 0; side < 6 && halo.depth > 0; ++side) {
+    for (int side = 0; side < 6; ++side) {
       const int d = side / 2;
-      if (!touches(definition.grid, box, d, side % 2 * 2 - 1)) continue;
+      if ((stale >> side & 1U) == 0 || !touches(definition.grid, box, d, side % 2 * 2 - 1))
+        continue;
       Box ghosts = halo.corners ? all : points;
       ghosts.lower[d] = side % 2 == 0 ? all.lower[d] : points.upper[d];
       ghosts.upper[d] = side % 2 == 0 ? points.lower[d] : all.upper[d];
@@ -119,14 +125,12 @@ void SweptTile::publish(const Level& level, const Box& box, Partial& seams) cons
   for (const std::uint32_t field : plan.changed) {
     const FieldSpec& spec = blueprint_.definition->fields[field];
     const bool is_staggered = spec.staggered != std::array<bool, 3>{};
-    if (spec.per_tile || (links_[field].empty() && !is_staggered && !has_loose_bits(spec)))
-      continue;
+    if (spec.per_tile || (links_[field].empty() && !is_staggered)) continue;
     const ArrayShape& shape = tile_.shapes_[field];
     const std::uint32_t array = level.after[field];
     const auto was = std::ranges::find(level.before, array) - level.before.begin();
     const bool is_written = plan.access[was] == Access::kUpdate;
     const Box points = shape.relative(points_of(spec, box, tile_.box_));
-    if (is_written) normalise(spec, shape, arrays_[array], points);
     if (is_staggered) {
       seams.add_seams(spec.name,
                       seam_term(blueprint_.tiling, tile_.id_, spec, shape, arrays_[array], points));
@@ -166,6 +170,7 @@ std::vector<Partial> SweptTile::close(std::span<const Level> levels,
     const PhaseSpec& spec = blueprint_.definition->phases[level.phase];
     KernelRun run(blueprint_, blueprint_.phases[level.phase], &spec, tile_.fields_, tile_.shapes_);
     run.tile = tile_.id_;
+    run.member = tile_.member_;
     partials[nth] = run_user_code(call_of(level), [&] {
       results[nth].deliver(run);
       return run.settle();

@@ -57,7 +57,7 @@ class SweptTile {
     Triple shift;  ///< From there, to relative to the neighbour.
   };
 
-  bool is_on_edge(const Box& box) const;
+  bool is_on_changing_edge(const Box& box) const;
   void fill_outside(const Level& level, const Box& box) const;
   void publish(const Level& level, const Box& box, Partial& seams) const;
   void pass(const Level& level);

@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <type_traits>
+#include <utility>
 
 namespace bellows::grid {
 namespace {
@@ -123,6 +124,30 @@ char* ArrayShape::gather(const std::byte* array, const Box& box, char* packed) c
     });
   });
   return packed + bytes(box);
+}
+
+void ArrayShape::read_packed(const std::byte* array, const Box& box, const TakePart& take) const {
+  constexpr std::size_t kPartBytes = 16 << 10;
+  const auto take_in_place = [&](Index from, std::size_t size) {
+    const std::string_view run(reinterpret_cast<const char*>(array + from), size);
+    for (std::size_t at = 0; at < size; at += kPartBytes) take(run.substr(at, kPartBytes));
+  };
+  if (box.size(0) == view_.stride_j && box.size(0) * box.size(1) == view_.stride_k) {
+    for (Index layer = 0; layer < layers_; ++layer)
+      take_in_place(offset_of(box.lower, layer, 0), bytes(box) / layers_);
+    return;
+  }
+  const std::size_t length = row_bytes(box);
+  if (length > kPartBytes / 4)
+    return for_each_row(box, [&](Index row) { take_in_place(row, length); });
+  std::array<char, kPartBytes> part;  // NOLINT(*-member-init): only what is filled is read.
+  std::size_t filled = 0;
+  for_each_row(box, [&](Index row) {
+    if (filled + length > part.size()) take({part.data(), std::exchange(filled, 0)});
+    std::memcpy(part.data() + filled, array + row, length);
+    filled += length;
+  });
+  take({part.data(), filled});
 }
 
 const char* ArrayShape::scatter(std::byte* array, const Box& box, const char* packed) const {

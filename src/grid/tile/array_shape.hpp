@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/hash.hpp"
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
 #include "bellows/geometry.hpp"
@@ -34,6 +35,7 @@ class ArrayShape {
   std::size_t bytes() const { return bytes_; }
   std::size_t bytes(const Box& box) const { return box.cells() * element_bytes_ * layers_; }
   std::size_t row_bytes(const Box& box) const { return box.size(0) * element_bytes_; }
+  std::size_t row_pitch() const { return view_.stride_j * element_bytes_; }
 
   bool has_margin() const { return bytes_ != bytes(own()); }
   Box own() const { return relative(view_.box); }
@@ -51,6 +53,9 @@ class ArrayShape {
 
   /// Copies a box to packed cells, and returns their end.
   char* gather(const std::byte* array, const Box& box, char* packed) const;
+
+  /// Gives what gather() would, in parts that stay in the cache, and copies only what has gaps.
+  void read_packed(const std::byte* array, const Box& box, const TakePart& take) const;
 
   /// The reverse of gather().
   const char* scatter(std::byte* array, const Box& box, const char* packed) const;
@@ -77,6 +82,15 @@ class ArrayShape {
         for (Index j = 0; j < rows; ++j) visit(plane + j * row_pitch);
       }
     }
+  }
+
+  /// What for_each_row() gives for the nth row of the tile's own cells.
+  Index place_of_row(Index nth) const {
+    const Index rows = view_.box.size(1);
+    const Index planes = view_.box.size(2);
+    const Index cells = nth % rows * view_.stride_j + nth / rows % planes * view_.stride_k +
+                        nth / rows / planes * view_.stride_m;
+    return first_ + cells * static_cast<Index>(element_bytes_);
   }
 
  private:

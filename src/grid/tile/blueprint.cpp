@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "grid/frames.hpp"
+#include "grid/tile/member_sums.hpp"
 #include "grid/transit.hpp"
 
 namespace bellows::grid {
@@ -72,8 +73,10 @@ std::vector<Halo> margins_of(const Definition& definition, std::vector<Halo> mar
   }
   for (std::size_t field = 0; field < margins.size(); ++field) {
     if (!definition.fields[field].margin || margins[field] == asked(field)) continue;
-    throw Error("the margin of '{}' is too narrow for its halo, or for a field that it swaps with",
-                definition.fields[field].name);
+    throw Error(
+        "the margin of '{}' is too narrow for its halo, or for a field that it swaps with: "
+        "give it a deeper margin",
+        definition.fields[field].name);
   }
   return margins;
 }
@@ -109,7 +112,8 @@ Blueprint::PhasePlan plan_of(const Definition& definition, std::vector<Access> a
   for (std::uint32_t field = 0; field < plan.access.size(); ++field) {
     const bool swapped = std::ranges::any_of(
         phase.swaps, [=](const auto& swap) { return swap.first == field || swap.second == field; });
-    if (swapped || plan.access[field] > Access::kRead) plan.changed.push_back(field);
+    const bool discarded = std::ranges::count(phase.discards, field) > 0;
+    if (swapped || discarded || plan.access[field] > Access::kRead) plan.changed.push_back(field);
     if (definition.fields[field].frames && plan.access[field] != Access::kNone)
       plan.frames.push_back(frame_use(definition, phase, field));
   }
@@ -132,7 +136,8 @@ void check_faces(const Definition& definition, const std::vector<Halo>& halos,
       bytes += shape.bytes(shape.face(offset, halos[id]));
     }
     const std::size_t most =
-        Blueprint::kMaxFaceBytes - (definition.transit == kNoId ? 0 : Blueprint::kMaxListBytes);
+        Blueprint::kMaxFaceBytes -
+        (count_deliveries(definition.phases) == 0 ? 0 : Blueprint::kMaxListBytes);
     if (bytes <= most) continue;
     throw Error(
         "a tile would send {} MiB of halo to one neighbour, and the most is {}: use smaller tiles "
@@ -213,6 +218,7 @@ std::vector<Offset> offsets_of(std::size_t dimensions, bool corners) {
 }
 
 bool reaches(const Halo& halo, const Offset& offset) {
+  if (offset[kMemberAxis] != 0) return false;
   for (int d = 0; d < 3; ++d) {
     if (offset[d] != 0 && halo.reach(d, offset[d]) == 0) return false;
   }
@@ -242,6 +248,7 @@ void check_halos(const Definition& definition, const Tiling& tiling) {
   }
   check_faces(definition, halos, tiling);
   check_handovers(definition, tiling);
+  check_sums_over_members(definition, tiling, Blueprint::kMaxFaceBytes);
 }
 
 Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cut)
@@ -257,9 +264,13 @@ Blueprint::Blueprint(std::shared_ptr<const Definition> program, const Tiling& cu
     if (halos[id].depth > 0) halo_fields.push_back(id);
     piece_count += 1 + definition->fields[id].frames.value_or(0);
   }
-  const bool hands_over = definition->transit != kNoId;
+  const bool hands_over = count_deliveries(definition->phases) > 0;
   if (hands_over || !halo_fields.empty()) {
     sides = offsets_of(dimensions, hands_over || std::ranges::any_of(halos, &Halo::corners));
+  }
+  if (are_members_linked(*definition)) {
+    sides.insert(sides.begin(), kToEarlierMember);
+    sides.push_back(kToLaterMember);
   }
   for (const PhaseSpec& phase : definition->phases) {
     phases.push_back(plan_of(*definition, access_of(*definition, phase), phase));

@@ -77,7 +77,7 @@ struct Blueprint {
   struct PhasePlan {
     std::vector<Access> access;          ///< By field.
     std::vector<Halo> halos;             ///< By field.
-    std::vector<std::uint32_t> changed;  ///< Written, updated or swapped.
+    std::vector<std::uint32_t> changed;  ///< Written, updated, swapped or discarded.
     std::vector<FrameUse> frames;
   };
 

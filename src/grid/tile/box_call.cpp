@@ -17,6 +17,10 @@ namespace {
 /// Well over what a tile's lists and output may hold, which is checked once they are delivered.
 constexpr std::size_t kMaxResultBytes = std::size_t{256} << 20;
 
+/// In all the fields of a phase, at least. A call costs about a fiftieth of computing so much, and
+/// twice as much fits the second cache of any server.
+constexpr Index kSlabBytes = 192 << 10;
+
 /// Which zero wins a minimum or a maximum depends on their order, so none keeps its sign.
 template <class T>
 void combine_as(Combine how, std::byte* into, const ReductionValues& values) {
@@ -39,6 +43,29 @@ Box points_of(const FieldSpec& field, Box box, const Box& whole) {
   for (int d = 0; d < 3; ++d)
     box.upper[d] += field.staggered[d] && box.upper[d] == whole.upper[d] ? 1 : 0;
   return box;
+}
+
+std::vector<Box> slabs_of(const BoxPlan& plan, const Box& tile) {
+  const Grid& grid = plan.definition.grid;
+  const int d = static_cast<int>(grid.extent.size()) - 1;
+  std::size_t cell_bytes = 0;
+  for (std::size_t field = 0; field < plan.access.size(); ++field) {
+    const FieldSpec& spec = plan.definition.fields[field];
+    if (plan.access[field] != Access::kNone && !spec.per_tile) cell_bytes += spec.element_bytes;
+  }
+  const Index bytes = tile.cells() * static_cast<Index>(cell_bytes);
+  const Index count = std::min(tile.size(d), bytes / kSlabBytes);
+  if (count < 2 || !plan.phase.reductions.empty() || !may_cut_tiles(plan.definition, plan.phase))
+    return {tile};
+  const Index margin = grid.periodic[d] ? 0 : std::ranges::max(plan.halos, {}, &Halo::depth).depth;
+  std::vector<Box> slabs{tile};
+  for (Index nth = 1; nth < count; ++nth) {
+    const Index cut = tile.lower[d] + nth * tile.size(d) / count;
+    if (cut < margin || cut > grid.extent[d] - margin) continue;
+    slabs.back().upper[d] = cut;
+    slabs.emplace_back(tile).lower[d] = cut;
+  }
+  return slabs;
 }
 
 void BoxResults::add(std::uint32_t list, std::int64_t order, std::string_view bytes) {

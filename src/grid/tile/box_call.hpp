@@ -25,6 +25,11 @@ struct BoxPlan {
 /// points out: a staggered point between two of them belongs to the upper one.
 Box points_of(const FieldSpec& field, Box box, const Box& whole);
 
+/// Cuts a tile across its last dimension, into parts whose cells are still in a core's own cache
+/// when the kernel returns. As in a sweep, no cut is within a halo's depth of a fixed edge, and a
+/// phase that reduces is not cut: MAXVAL and its like give a NaN for a part that has only NaNs.
+std::vector<Box> slabs_of(const BoxPlan& plan, const Box& tile);
+
 /// All but the cells that calls on boxes of one tile have produced in one superstep. Neither the
 /// boxes nor their order leave a trace in it. One thread at a time may use it. While it is empty it
 /// owns no memory.

@@ -7,6 +7,8 @@
 #include "base/check.hpp"
 #include "bellows/detail/bytes.hpp"
 #include "grid/coarse.hpp"
+#include "grid/members.hpp"
+#include "grid/slip.hpp"
 
 namespace bellows::grid {
 namespace {
@@ -34,7 +36,9 @@ void add_cell_reading(Definition& definition) {
   const auto sum = static_cast<std::uint32_t>(definition.reductions.size());
   PhaseSpec phase{.name = "(read a cell)",
                   .reductions = {sum},
-                  .kernel = [sum](KernelContext& tile) { read_cell(tile, sum); }};
+                  .kernel = [sum, address = Address(definition)](KernelContext& tile) {
+                    if (address.read(tile.globals).is_for(tile.member)) read_cell(tile, sum);
+                  }};
   std::size_t widest = 1;
   for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
     if (definition.fields[field].per_tile || definition.fields[field].frames) continue;
@@ -46,7 +50,9 @@ void add_cell_reading(Definition& definition) {
 }
 
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
-                      Index component) {
+                      Index component, WhichMember member) {
+  if (!member && definition.member_count() > 1)
+    throw breach("it read a cell without saying of which member: ask member() for one");
   if (field >= definition.fields.size() || definition.fields[field].per_tile)
     throw Error("it read a field that this program did not declare");
   const FieldSpec& spec = definition.fields[field];
@@ -64,7 +70,7 @@ std::string name_cell(const Definition& definition, std::uint32_t field, const T
     }
     name.owner[d] = std::min(cell[d] * spec.coarsen[d], extent[d] - 1);
   }
-  return detail::to_bytes(name);
+  return name_member(definition, member) + detail::to_bytes(name);
 }
 
 }  // namespace bellows::grid

@@ -14,6 +14,6 @@ void add_cell_reading(Definition& definition);
 
 /// What to append to the globals. Throws Error if there is no such cell.
 std::string name_cell(const Definition& definition, std::uint32_t field, const Triple& cell,
-                      Index component);
+                      Index component, WhichMember member);
 
 }  // namespace bellows::grid

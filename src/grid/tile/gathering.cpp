@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "bellows/detail/bytes.hpp"
 #include "grid/coarse.hpp"
+#include "grid/members.hpp"
 #include "grid/slip.hpp"
 #include "grid/tile/array_shape.hpp"
 
@@ -40,16 +41,18 @@ void copy_part(std::string_view part, const FieldSpec& field, const ArrayShape& 
   packed.copy(bytes_of(cells), packed.relative(common), shape, array, shape.relative(common));
 }
 
-const FieldSpec& spec_of(const Definition& definition, std::uint32_t field, const char* verb) {
+const FieldSpec& spec_of(const Definition& definition, std::uint32_t field, const char* verb,
+                         Index members = 1) {
   if (field >= definition.fields.size())
     throw breach(fmt::format("it {} a field that this program did not declare", verb));
   const FieldSpec& spec = definition.fields[field];
   if (spec.frames)
     throw breach(fmt::format("it {} the frames '{}': only fields can be", verb, spec.name));
   const auto cells = static_cast<std::size_t>(all_points_of(definition.grid, spec).cells());
-  if (spec.per_tile || cells <= kMaxGatheredBytes / spec.element_bytes) return spec;
-  throw beyond_limit(fmt::format("it {} '{}', which has over {} MiB: use a coarser field", verb,
-                                 spec.name, kMaxGatheredBytes >> 20));
+  if (spec.per_tile || cells <= kMaxGatheredBytes / spec.element_bytes / members) return spec;
+  throw beyond_limit(
+      fmt::format("it {} '{}', which has over {} MiB: write a snapshot, or use a coarser field{}",
+                  verb, spec.name, kMaxGatheredBytes >> 20, members > 1 ? ", or one member" : ""));
 }
 
 }  // namespace
@@ -59,10 +62,12 @@ std::vector<PhaseSpec> gathering_phases(const Definition& definition) {
   std::vector<PhaseSpec> phases{{.name = "(gather)", .kernel = [](KernelContext&) {}}};
   for (std::uint32_t field = 0; field < definition.fields.size(); ++field) {
     const auto take = [field, spec = definition.fields[field],
-                       skipped = definition.first_globals.size()](KernelContext& tile) {
+                       address = Address(definition)](KernelContext& tile) {
+      const Addressed part = address.read(tile.globals);
+      if (!part.is_for(tile.member)) return;
       const RawView view = tile.write(field);
       const ArrayShape shape(spec, view.box, view.bounds);
-      copy_part(tile.globals.substr(skipped), spec, shape, shape.array_of(view), view.box);
+      copy_part(part.rest, spec, shape, shape.array_of(view), view.box);
     };
     phases.push_back({.name = fmt::format("(scatter {})", definition.fields[field].name),
                       .uses = {{field, Access::kUpdate}},
@@ -71,16 +76,15 @@ std::vector<PhaseSpec> gathering_phases(const Definition& definition) {
   return phases;
 }
 
-std::string name_gathered(const Definition& definition, std::uint32_t field) {
-  spec_of(definition, field, "gathered");
-  return detail::to_bytes(field);
+std::string name_gathered(const Definition& definition, std::uint32_t field, WhichMember member) {
+  spec_of(definition, field, "gathered", member ? 1 : definition.member_count());
+  return name_member(definition, member) + detail::to_bytes(field);
 }
 
 std::uint32_t gathered_in(const Definition& definition, std::string_view globals) {
-  const bool is_named = globals.size() == definition.first_globals.size() + sizeof(std::uint32_t);
+  const std::string_view name = Address(definition).read(globals).rest;
   const std::uint32_t field =
-      is_named ? detail::from_bytes<std::uint32_t>(globals.substr(definition.first_globals.size()))
-               : kNoId;
+      name.size() == sizeof(std::uint32_t) ? detail::from_bytes<std::uint32_t>(name) : kNoId;
   spec_of(definition, field, "gathered");
   return field;
 }
@@ -89,8 +93,9 @@ Bytes part_to_gather(const FieldSpec& field, const Box& tile, std::string_view p
   return (field.per_tile ? Bytes() : detail::to_bytes(points_of(field, tile))).append(packed);
 }
 
-AlignedBytes assemble(const Definition& definition, std::uint32_t field, const Partial& total) {
-  const FieldSpec& spec = definition.fields[field];
+AlignedBytes assemble(const Definition& definition, std::string_view globals,
+                      const Partial& total) {
+  const FieldSpec& spec = definition.fields[gathered_in(definition, globals)];
   AlignedBytes values;
   if (spec.per_tile) {
     for (const auto& [tile, items] : total.gathered())
@@ -99,14 +104,19 @@ AlignedBytes assemble(const Definition& definition, std::uint32_t field, const P
   }
   const Box all = all_points_of(definition.grid, spec);
   const ArrayShape whole(spec, all, all);
-  values.resize(whole.bytes());
-  for (const auto& [tile, part] : total.gathered())
-    copy_part(part, spec, whole, values.data(), all);
+  const std::size_t members =
+      Address(definition).read(globals).member ? 1 : definition.member_count();
+  values.resize(whole.bytes() * members);
+  // Each member has as many parts, and they are in order.
+  for (std::size_t nth = 0; const auto& [tile, part] : total.gathered()) {
+    const std::size_t member = nth++ * members / total.gathered().size();
+    copy_part(part, spec, whole, values.data() + member * whole.bytes(), all);
+  }
   return values;
 }
 
 std::vector<std::string> scattered_parts(const Definition& definition, std::uint32_t field,
-                                         std::span<const std::byte> values) {
+                                         std::span<const std::byte> values, WhichMember member) {
   const FieldSpec& spec = spec_of(definition, field, "scattered");
   if (spec.per_tile)
     throw breach(fmt::format("it scattered the list '{}': only fields can be", spec.name));
@@ -131,8 +141,9 @@ std::vector<std::string> scattered_parts(const Definition& definition, std::uint
     whole.gather(values.data(), box, reinterpret_cast<char*>(cells.data()));
     if (spec.clear_padding != nullptr)
       spec.clear_padding(cells.data(), cells.size() / spec.value_bytes());
-    parts.push_back(
-        detail::to_bytes(box).append(reinterpret_cast<const char*>(cells.data()), cells.size()));
+    parts.push_back(name_member(definition, member)
+                        .append(detail::to_bytes(box))
+                        .append(reinterpret_cast<const char*>(cells.data()), cells.size()));
     left.pop_back();
   }
   return parts;

@@ -21,18 +21,19 @@ namespace bellows::grid {
 std::vector<PhaseSpec> gathering_phases(const Definition& definition);
 
 /// What to append to the globals. Throws Error if the field cannot be gathered.
-std::string name_gathered(const Definition& definition, std::uint32_t field);
+std::string name_gathered(const Definition& definition, std::uint32_t field, WhichMember member);
 std::uint32_t gathered_in(const Definition& definition, std::string_view globals);
 
-/// The whole field, laid out as a tile that covered the grid would pack it; or all tiles' lists.
-AlignedBytes assemble(const Definition& definition, std::uint32_t field, const Partial& total);
+/// What a superstep with these globals has gathered: each member's field, laid out as a tile that
+/// covered the grid would pack it; or all tiles' lists.
+AlignedBytes assemble(const Definition& definition, std::string_view globals, const Partial& total);
 
 /// A tile's part, from its packed field. `tile` is its box.
 Bytes part_to_gather(const FieldSpec& field, const Box& tile, std::string_view packed);
 
 /// What to append to the globals, for each of the supersteps that it takes. Throws Error unless
-/// `values` are as many as assemble() would give.
+/// `values` are as many as assemble() would give of one member.
 std::vector<std::string> scattered_parts(const Definition& definition, std::uint32_t field,
-                                         std::span<const std::byte> values);
+                                         std::span<const std::byte> values, WhichMember member);
 
 }  // namespace bellows::grid

@@ -65,6 +65,10 @@ bool add_ghosts(const FieldSpec& field, const Offset& offset, const Triple& size
   return true;
 }
 
+void add_values(const FieldSpec& field, std::byte* sums, std::string_view terms) {
+  adder_of(field)(sums, terms.data(), terms.size());
+}
+
 void add_own_cells(const FieldSpec& field, const RawView& from, const RawView& sum) {
   const ArrayShape shape(field, sum.box, sum.bounds);
   const auto add = adder_of(field);

@@ -19,6 +19,9 @@ Box ghosts_for(const FieldSpec& field, const ArrayShape& shape, const Offset& of
 [[nodiscard]] bool add_ghosts(const FieldSpec& field, const Offset& offset, const Triple& size,
                               std::string_view packed, const RawView& sum);
 
+/// Adds packed values of the field to as many that follow one another.
+void add_values(const FieldSpec& field, std::byte* sums, std::string_view terms);
+
 /// The two arrays have the same bounds.
 void add_own_cells(const FieldSpec& field, const RawView& from, const RawView& sum);
 

@@ -22,9 +22,6 @@ struct FieldData {
   AlignedBytes list;
 };
 
-/// For these cells. See grid/tile/normal_form.hpp.
-void normalise(const FieldSpec& field, const ArrayShape& shape, std::byte* array, const Box& box);
-
 /// One run of a kernel on one tile. It lends the kernel what its phase declared, and nothing else.
 class KernelRun final : public KernelContext {
  public:
@@ -48,14 +45,21 @@ class KernelRun final : public KernelContext {
     array_of_field_ = of_field;
   }
 
+  /// Every part that a kernel has computed needs this, and soon. See grid/tile/normal_form.hpp.
+  void normalise_cells(const Box& part);
+
+  /// Gives what the kernel has made of a field in such a part, packed.
+  void read_new_cells(std::uint32_t field, const Box& part, const TakePart& take);
+
   /// Puts the new values in place of the old.
   Partial settle();
-  /// The same, and then makes the phase's swaps.
+  /// The same, and then makes the phase's swaps, and clears what it discards.
   Partial finish();
 
  private:
   void require(std::uint32_t field, bool per_tile, Access least) const;
   FieldData& destination(std::uint32_t field);
+  std::byte* array_of(std::uint32_t field, FieldData& data) const;
   RawView view(std::uint32_t field, FieldData& data, bool is_writing) const;
   void settle(std::uint32_t field);
 
@@ -68,6 +72,7 @@ class KernelRun final : public KernelContext {
   std::span<const std::uint32_t> array_of_field_;
   std::vector<FieldData> copies_;          ///< By field; empty if all changes are in place.
   std::vector<ReductionValues> partials_;  ///< In the phase's order.
+  std::uint64_t lent_ = 0;  ///< Fields that a kernel has asked for. Several may share a bit.
   Output output_;
   Drafts drafts_;
 };

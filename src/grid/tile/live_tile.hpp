@@ -13,6 +13,7 @@
 #include "grid/tile/blueprint.hpp"
 #include "grid/tile/kernel_run.hpp"
 #include "grid/tile/pins.hpp"
+#include "grid/tile/slab_hashes.hpp"
 #include "grid/tile/tile_frames.hpp"
 
 namespace bellows::grid {
@@ -36,6 +37,7 @@ class LiveTile final : public Tile {
   void absorb(const Face& face) override;
   bool copy_pinned(std::uint32_t phase) override;
   Partial compute(std::uint32_t phase, std::string_view globals, bool is_debut) override;
+  void expect_hash() override { expects_hash_ = true; }
   void mark_as_audit_sample() override { is_audit_sample_ = true; }
   std::vector<Face> faces() const override;
   Face face(Side side) const override;
@@ -56,11 +58,13 @@ class LiveTile final : public Tile {
 
   struct Version {
     Step step = 0;
+    bool is_discarded = false;
     mutable std::optional<std::uint64_t> hash;  ///< Kept, so that a static field is hashed once.
     std::optional<std::uint64_t> halo_hash;     ///< From before a kernel first had this halo.
   };
 
   bool has_neighbour(Side side) const { return (neighbours_ >> side & 1) != 0; }
+  std::optional<std::uint32_t> member_to_name() const;
   FieldSet changed_fields() const;
   FieldSet fields_to_give() const { return has_computed_ ? changed_fields() : ~FieldSet{0}; }
 
@@ -75,12 +79,19 @@ class LiveTile final : public Tile {
   std::size_t rim_bytes() const;
   const char* scatter_halos(FieldSet set, Side side, const char* packed);
   SharedBytes pack_face(FieldSet set, Side side) const;
-  std::string_view parcel(Side side) const;
+  Bytes parcel(Side side) const;
+  static std::size_t arrival_from(const Offset& offset);
+  void add_to_sum(std::uint32_t phase, std::string_view globals);
   std::uint64_t hash_halo(std::size_t bit) const;
   FieldSet guard_halos(std::uint32_t phase);
   void check_halos(FieldSet guarded) const;
+  void compute_whole(std::uint32_t phase, KernelRun& run);
+  void compute_slabs(std::uint32_t phase, KernelRun& run, SlabHashes* hashes);
+  void count_superstep(std::uint32_t phase, const SlabHashes& hashes);
   void add_seams(Partial& partial, const PhaseSpec& phase) const;
   void measure_lists();
+  /// Returns once the phase may change its fields. Throws std::bad_alloc, or a slip.
+  void unpin(std::uint32_t phase);
   void count_superstep(std::uint32_t phase);
   void fill_outside(std::uint32_t field) { fill_outside(field, fields_[field].cells.data()); }
   void fill_outside(std::uint32_t field, std::byte* array) const;
@@ -89,9 +100,11 @@ class LiveTile final : public Tile {
 
   std::shared_ptr<const Blueprint> blueprint_;
   TileId id_;
+  Index member_;
   Box box_;
   Step step_ = 0;
   bool has_computed_ = false;
+  bool expects_hash_ = false;
   bool is_audit_sample_ = false;
   SideSet neighbours_ = 0;
   SideSet absorbed_ = 0;
@@ -100,7 +113,8 @@ class LiveTile final : public Tile {
   std::vector<FieldData> fields_;
   std::vector<ArrayShape> shapes_;  ///< By field.
   std::vector<Version> versions_;
-  /// The parcels in this step's faces, by the way to their senders. None if no phase has handovers.
+  /// The parcels in this step's faces, by their senders: see arrival_from(). None if the program
+  /// has no list of things in transit.
   std::vector<Bytes> arrivals_;
   TileFrames frames_{*blueprint_, id_};
   mutable Pins pins_;

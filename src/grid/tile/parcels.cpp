@@ -12,6 +12,7 @@
 #include "grid/slip.hpp"
 #include "grid/tile/array_shape.hpp"
 #include "grid/tile/ghost_sums.hpp"
+#include "grid/tile/member_sums.hpp"
 #include "grid/transit.hpp"
 
 namespace bellows::grid {
@@ -195,7 +196,7 @@ void wrap_parcels(const Definition& definition, const Tiling& tiling, const Phas
 }
 
 std::string_view parcel_for(std::span<const std::byte> transit, const Offset& offset) {
-  if (transit.empty()) return {};
+  if (transit.empty() || SumInTransit::in(transit)) return {};
   if (transit.size() < sizeof(Contents)) throw damaged();
   std::array<std::uint64_t, 2> ends{};
   std::memcpy(ends.data(), &transit[way_of(offset) * sizeof ends[0]], sizeof ends);
@@ -208,6 +209,11 @@ Bytes items_in_transit(std::span<const std::byte> transit, std::uint32_t list) {
   for (std::size_t way = 0; way < kWays; ++way)
     items += section_of(parcel_for(transit, offset_of(way)), list).second;
   return items;
+}
+
+bool has_terms_in_transit(std::span<const std::byte> transit, std::uint32_t field) {
+  if (const auto sum = SumInTransit::in(transit)) return sum->field == field;
+  return !items_in_transit(transit, field).empty();
 }
 
 void deliver_parcels(const Definition& definition, const PhaseSpec& delivery,

@@ -35,6 +35,10 @@ std::string_view parcel_for(std::span<const std::byte> transit, const Offset& of
 /// Of one list, in all of a tile's parcels. Throws likewise.
 Bytes items_in_transit(std::span<const std::byte> transit, std::uint32_t list);
 
+/// Whether values are still to be added to that field: ghost cells, or those of other members.
+/// Throws likewise.
+bool has_terms_in_transit(std::span<const std::byte> transit, std::uint32_t field);
+
 /// The work of a delivery. `arrivals` has the neighbours' parcels, by the way to each sender.
 /// Throws Error if one is damaged.
 void deliver_parcels(const Definition& definition, const PhaseSpec& delivery,

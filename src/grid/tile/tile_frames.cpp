@@ -17,12 +17,6 @@ const SharedBlob& never_stored() {
   return kEmpty;
 }
 
-Buffer fetch_intact(const Blob& blob) {
-  Buffer bytes = blob.fetch();
-  if (!blob.is_intact(bytes)) throw Damage("a stored frame is damaged");
-  return bytes;
-}
-
 }  // namespace
 
 TileFrames::TileFrames(const Blueprint& blueprint, TileId tile)
@@ -91,7 +85,7 @@ void TileFrames::open(std::uint32_t phase, std::string_view globals, Step step,
     if (!use.loads || stored.size() == 0) {
       cells = Buffer::zeroed(bytes_of(use.field));
     } else {
-      cells = use.stores ? Buffer::copy_of(fetch_intact(stored).text()) : stored.fetch();
+      cells = use.stores ? Buffer::copy_of(fetch_frame(stored).text()) : stored.fetch();
     }
   });
 }
@@ -118,8 +112,7 @@ void TileFrames::close(std::uint32_t phase, std::string_view globals, Step step,
 PinnedField TileFrames::pin(std::uint32_t piece) const {
   const auto& [version, blob] = frames_.at(piece - first_piece_);
   has_lost_one_ = has_lost_one_ || blob->is_known_damaged();
-  return {version,
-          std::make_shared<const LazyBuffer>([kept = blob] { return fetch_intact(*kept); }), blob};
+  return {version, blob, true};
 }
 
 }  // namespace bellows::grid

@@ -8,11 +8,6 @@ namespace {
 thread_local std::atomic<bool> is_inside = false;
 thread_local Work inherited_work = Work::kRuntime;
 
-/// Threads that libraries have started before this, a profiler's for one, are not the program's.
-[[gnu::constructor(101)]] void begin_main() {
-  inherited_work = Work::kProgram;
-}
-
 }  // namespace
 
 Work own_work() {

@@ -15,6 +15,7 @@
 #include "node/computation/libraries.hpp"
 #include "node/computation/main_files.hpp"
 #include "node/computation/mapped_file.hpp"
+#include "node/computation/own_program.hpp"
 #include "node/computation/probe.hpp"
 #include "store/history/history.hpp"
 
@@ -24,7 +25,7 @@ namespace {
 using wire::Ingredient;
 
 std::uint64_t binary_hash() {
-  return hash_bytes(MappedFile("/proc/self/exe").bytes());
+  return hash_bytes(MappedFile(kOwnProgram).bytes());
 }
 
 /// In the order in which one may explain a difference in the next.

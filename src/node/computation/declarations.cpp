@@ -42,7 +42,8 @@ class Hasher {
   }
   void take(const grid::FieldSpec& field) {
     const auto& [name, type, cell, bytes, per_tile, outside, clear_padding, staggered, width,
-                 width_last, margin, has_fixed_layout, frames, coarsen, has_width] = field;
+                 width_last, margin, has_fixed_layout, frames, coarsen, has_width, units,
+                 components] = field;
     add(name, type, bytes, per_tile, outside, staggered, width, width_last, margin.has_value(),
         margin.value_or(Halo{}), has_fixed_layout);
     if (frames) add(*frames);
@@ -53,18 +54,22 @@ class Hasher {
     add(field, edges, kind, signs);
   }
   void take(const grid::ReductionSpec& reduction) {
-    const auto& [combine, integer, size, name] = reduction;
+    const auto& [combine, integer, size, name, members] = reduction;
     add(combine, integer, size, name);
+    if (members > 0) add(members);
   }
   void take(const grid::FieldUse& use) {
     const auto& [field, access, halo] = use;
     add(field, access, halo);
   }
   void take(const grid::PhaseSpec& phase) {
-    const auto& [name, uses, swaps, reductions, kernel, any_box, appends, handovers] = phase;
+    const auto& [name, uses, swaps, reductions, kernel, any_box, appends, handovers, summed,
+                 discards] = phase;
     add(name, uses, swaps, reductions, kernel != nullptr);
     if (any_box) add(any_box, appends);
+    if (summed != kNoId) add(summed);
     for (const auto& [field, is_of_items, reach] : handovers) add(field, is_of_items, reach);
+    if (!discards.empty()) add(discards);
   }
 
   std::uint64_t hash_ = 0;

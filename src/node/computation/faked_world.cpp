@@ -33,10 +33,6 @@ struct State {
 };
 [[BELLOWS_OWN_DATA]] State own;
 
-[[noreturn]] void end_copy() {
-  for (;;) syscall(SYS_exit_group, 0);
-}
-
 long outcome_of(long answer) {
   return answer < 0 ? -errno : answer;
 }
@@ -96,7 +92,7 @@ bool is_as_it_was(const char* path, const struct statx& file) {
 void look_at(const char* path) {
   if (!is_wary() || path == nullptr || is_draft(path)) return;
   const auto file = status_of(path);
-  if (file ? !is_as_it_was(path, *file) : has_folder_changed(path)) end_copy();
+  if (file ? !is_as_it_was(path, *file) : has_folder_changed(path)) fence::end_process();
 }
 
 /// For one of kAskingCalls, or lseek().
@@ -104,8 +100,8 @@ long ask(int call, const greg_t* all) {
   const bool has_descriptor = call != SYS_access && call != SYS_getcwd;
   const auto descriptor = static_cast<int>(all[REG_RDI]);
   if (has_descriptor && descriptor >= 0 && own.lost_inputs[descriptor % own.lost_inputs.size()])
-    end_copy();
-  if (has_descriptor && descriptor > STDERR_FILENO && !own.sight.may_measure) end_copy();
+    fence::end_process();
+  if (has_descriptor && descriptor > STDERR_FILENO && !own.sight.may_measure) fence::end_process();
   if (call != SYS_lseek && call != SYS_getcwd)
     look_at(text_at(all[has_descriptor ? REG_RSI : REG_RDI]));
   return outcome_of(
@@ -116,7 +112,7 @@ long ask(int call, const greg_t* all) {
 long open_to_write(const char* path, greg_t flags) {
   if (!is_draft(path)) {
     const auto file = status_of(path);
-    if (!file || !S_ISCHR(file->stx_mode)) end_copy();
+    if (!file || !S_ISCHR(file->stx_mode)) fence::end_process();
   } else if ((flags & O_CREAT) == 0) {
     return -ENOENT;
   } else if ((flags & O_ACCMODE) == O_RDWR) {
@@ -126,11 +122,12 @@ long open_to_write(const char* path, greg_t flags) {
 }
 
 long open_file(greg_t folder, const char* path, greg_t flags) {
-  if (static_cast<int>(folder) != AT_FDCWD) end_copy();
+  if (static_cast<int>(folder) != AT_FDCWD) fence::end_process();
   if ((flags & fence::kWritingFlags) != 0) return open_to_write(path, flags);
-  if (is_wary() && (status_of(path) ? has_changed(path) : has_folder_changed(path))) end_copy();
+  if (is_wary() && (status_of(path) ? has_changed(path) : has_folder_changed(path)))
+    fence::end_process();
   const long descriptor = syscall(SYS_open, path, flags | O_NONBLOCK, 0L, 0L, 0L, kVetted);
-  if (descriptor < 0 && (is_draft(path) || errno != ENOENT)) end_copy();
+  if (descriptor < 0 && (is_draft(path) || errno != ENOENT)) fence::end_process();
   return descriptor < 0 ? -ENOENT : descriptor;
 }
 
@@ -143,10 +140,11 @@ bool is_of_machine(greg_t descriptor) {
 /// What the copy has inherited leads nowhere, and would give it other bytes than the original gets.
 long read_file(greg_t descriptor, std::array<greg_t, 2> room, greg_t offset) {
   struct stat file{};
-  if (syscall(SYS_fstat, descriptor, &file) != 0) end_copy();
-  if (!S_ISREG(file.st_mode) || (file.st_size == 0 && !is_of_machine(descriptor))) end_copy();
+  if (syscall(SYS_fstat, descriptor, &file) != 0) fence::end_process();
+  if (!S_ISREG(file.st_mode) || (file.st_size == 0 && !is_of_machine(descriptor)))
+    fence::end_process();
   const long bytes = syscall(SYS_preadv2, descriptor, &room, 1, offset, 0, 0);
-  if (bytes < 0) end_copy();
+  if (bytes < 0) fence::end_process();
   return bytes;
 }
 
@@ -163,8 +161,8 @@ long wait_for_thread(const greg_t* all) {
   const bool waits = command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET;
   if (waits && is_only_thread() &&
       *reinterpret_cast<const std::atomic<int>*>(all[REG_RDI]) == static_cast<int>(all[REG_RDX]))
-    end_copy();
-  if (!waits && command != FUTEX_WAKE) end_copy();
+    fence::end_process();
+  if (!waits && command != FUTEX_WAKE) fence::end_process();
   if (!waits || all[REG_R10] != 0) {
     return outcome_of(syscall(SYS_futex, all[REG_RDI], all[REG_RSI], all[REG_RDX], all[REG_R10],
                               kVetted, all[REG_R9]));
@@ -202,7 +200,7 @@ long answer(int call, const greg_t* all) {
       return -ENOSYS;
     default:
       if (call == SYS_lseek ? !own.sight.may_measure : std::ranges::count(kAskingCalls, call) == 0)
-        end_copy();
+        fence::end_process();
       return ask(call, all);
   }
 }

@@ -13,7 +13,6 @@
 #include <cstdio>
 #include <cstring>
 #include <optional>
-#include <set>
 
 #include "base/own_data.hpp"
 #include "node/computation/caller.hpp"
@@ -46,15 +45,12 @@ struct State {
   bool is_alone = false;
   bool is_wanted = false;
   std::atomic<bool> is_closed = false;
+  std::atomic<bool> is_for_all_threads = false;
   Refusal* of_child = nullptr;
   std::atomic<void (*)(const char*)> report = nullptr;
   void (*end_copy)(const char*) = nullptr;
 };
 [[BELLOWS_OWN_DATA]] constinit State state;
-
-/// An opening takes the lowest number that is free, so the constructors' files are among these.
-constexpr int kFirstDescriptors = 64;
-[[BELLOWS_OWN_DATA]] constinit std::uint64_t inherited_bits = 0;
 
 thread_local bool has_filter = false;
 thread_local bool has_filter_for_reads = false;
@@ -188,10 +184,6 @@ void take_traps() {
   pthread_sigmask(SIG_UNBLOCK, &trap, nullptr);
 }
 
-[[noreturn]] void end_process() {
-  for (;;) syscall(SYS_exit_group, EXIT_FAILURE);
-}
-
 void copy_as_one_line(const char* text, Line& line) {
   std::strncpy(line.data(), text, line.size() - 1);
   std::ranges::replace(line, '\n', ' ');
@@ -222,31 +214,12 @@ void raise() {
   }
 }
 
-// No sanitizer need be ready yet.
-__attribute__((no_sanitize("address", "thread", "undefined"))) void note_inherited_files() {
-  for (int descriptor = 0; descriptor < kFirstDescriptors; ++descriptor) {
-    if (syscall(SYS_fcntl, descriptor, F_GETFD) >= 0) inherited_bits |= 1UL << descriptor;
-  }
-}
-
-void refuse_libraries_outputs() {
-  if (!state.is_closed) return;
-  const Inside inside;
-  std::set<std::pair<dev_t, ino_t>> inherited;  // A library may keep a duplicate of one.
-  struct stat file{};
-  for (int descriptor = 0; descriptor < kFirstDescriptors; ++descriptor) {
-    if ((inherited_bits >> descriptor & 1) != 0 && fstat(descriptor, &file) == 0)
-      inherited.emplace(file.st_dev, file.st_ino);
-  }
-  for (int descriptor = 0; descriptor < kFirstDescriptors; ++descriptor) {
-    if (fstat(descriptor, &file) != 0 || !S_ISREG(file.st_mode)) continue;
-    const int flags = fcntl(descriptor, F_GETFL);
-    if ((flags & O_ACCMODE) == O_RDONLY || inherited.contains({file.st_dev, file.st_ino}) ||
-        is_sanitizers(name_of(descriptor, "")))
-      continue;
-    if (const auto line = refusal_of({Deed::kOpen, true, descriptor, "", flags}); !line.empty())
-      refuse(("through a library's constructor, " + line).c_str());
-  }
+void hold_for_copy(const std::string& original, const std::string& own) {
+  allow(own);
+  set_reason("this job is a copy of " + original +
+             ", and could spoil that one's files; write under $BELLOWS_FILES, or `bellows amend` "
+             "the copy, in another folder or with other names for its outputs");
+  state.is_for_all_threads = true;
 }
 
 Alone::Alone() {
@@ -284,7 +257,12 @@ std::optional<struct stat> status_of(const std::string& path) {
 
 bool holds_here() {
   return state.is_closed && !Inside::flag() &&
-         (own_work() == Work::kProgram || (state.is_alone && !is_in_run));
+         (own_work() == Work::kProgram || state.is_for_all_threads ||
+          (state.is_alone && !is_in_run));
+}
+
+void end_process(int exit_code) {
+  for (;;) syscall(SYS_exit_group, exit_code);
 }
 
 void refuse(const char* line) {
@@ -295,7 +273,7 @@ void refuse(const char* line) {
       state.of_child->is_whole = true;
     }
     if (state.report == nullptr) kill(state.process, SIGSYS);
-    end_process();
+    end_process(EXIT_FAILURE);
   }
   Line whole{};
   copy_as_one_line(line, whole);
@@ -308,7 +286,7 @@ void refuse(const char* line) {
     if (first == 0) dprintf(STDERR_FILENO, "bellows: %s\n", whole.data());
     if (ftrylockfile(stdout) == 0) fflush_unlocked(stdout);
     remove_private_folder();
-    end_process();
+    end_process(EXIT_FAILURE);
   }
   for (;;) pause();
 }

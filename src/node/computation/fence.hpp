@@ -18,10 +18,8 @@ namespace bellows::node::fence {
 /// For this thread, and all that it starts from now on. Ends the process if Linux refuses.
 void raise();
 
-/// Shared libraries' constructors run before that. This is called before them,
-void note_inherited_files();
-/// and this after raise(). It stops the program if they have left a file open for writing.
-void refuse_libraries_outputs();
+/// For the code after run() in a copy of the job `original`. It may write in its `own` folder.
+void hold_for_copy(const std::string& original, const std::string& own);
 
 /// For the time of run() in a program that is in no job. The fence is open afterwards.
 class Alone {
@@ -43,6 +41,9 @@ std::optional<struct stat> status_of(const std::string& path);
 
 /// Whether this thread's changes are judged now.
 bool holds_here();
+
+/// At once, and by no stand-in: no handler of the program's runs, and no buffer is written again.
+[[noreturn]] void end_process(int exit_code = 0);
 
 /// Stops the program with that line. A node's thread stays where it is, while others report it.
 [[noreturn]] void refuse(const char* line);

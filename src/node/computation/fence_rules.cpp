@@ -30,6 +30,7 @@ constexpr std::array kProfiles{"*.gcda", "gmon.out*", "*.profraw"};
 
 struct Rules {
   std::vector<std::string> patterns{kProfiles.begin(), kProfiles.end()};
+  std::string reason;                ///< In place of the usual ones.
   std::vector<std::string> reports;  ///< How the paths of the sanitizers' logs begin.
 };
 struct Folder {
@@ -38,7 +39,7 @@ struct Folder {
 };
 
 // Never freed: files are opened until the very end of a process.
-[[BELLOWS_OWN_DATA]] const Rules* rules = nullptr;
+[[BELLOWS_OWN_DATA]] Rules* rules = nullptr;
 [[BELLOWS_OWN_DATA]] std::atomic<const Folder*> folders = nullptr;
 
 /// A last link is followed even if it leads to nothing, since an opening would make that.
@@ -106,6 +107,10 @@ bool read_rules(bool is_alone) {
   return !is_alone || std::ranges::count(found->patterns, "fence") == 0;
 }
 
+void set_reason(std::string reason) {
+  rules->reason = std::move(reason);
+}
+
 bool matches(const std::string& pattern, const std::string& name) {
   if (pattern.find('/') == std::string::npos)
     return fnmatch(pattern.c_str(), name.c_str() + (name.rfind('/') + 1), 0) == 0;
@@ -153,6 +158,8 @@ std::string refusal_of(const Change& change) {
 }
 
 std::string explain_change(std::string_view verb, const std::string& name) {
+  if (!rules->reason.empty())
+    return fmt::format("the program would {} {}, but {}", verb, name, rules->reason);
   return fmt::format(
       "the program would {} {}, but a job repeats its code; write to the path that append() or "
       "replace() gives, keep scratch in $TMPDIR, do it after run(), or pass `--unchecked {}` if no "
@@ -190,13 +197,11 @@ void explain_command(const char* path, const char* const* words, char* line, std
   const std::string_view command = is_shell          ? word(word(2) == "--" ? 3 : 2)
                                    : word(0).empty() ? path
                                                      : word(0);
-  char* const end =
-      fmt::format_to_n(line, room - 1,
-                       "the program would start the command `{:.300}`, but a job repeats its code; "
-                       "start it before `bellows run`, or after run()",
-                       command)
-          .out;
-  *end = '\0';
+  constexpr std::string_view kUsual =
+      "a job repeats its code; start it before `bellows run`, or after run()";
+  *fmt::format_to_n(line, room - 1, "the program would start the command `{:.300}`, but {}",
+                    command, rules->reason.empty() ? kUsual : rules->reason)
+       .out = '\0';
 }
 
 }  // namespace bellows::node::fence

@@ -17,6 +17,9 @@ inline constexpr const char* kUncheckedVariable = "BELLOWS_JOB_UNCHECKED";
 /// Reads those variables. Gives false if a program that `is_alone` is to have no fence.
 bool read_rules(bool is_alone);
 
+/// From now on a refusal ends in that.
+void set_reason(std::string reason);
+
 /// Whether `--unchecked PATTERN` names that file or library. A pattern with no slash is for the
 /// last part of a name, and any other for the whole or its end.
 bool matches(const std::string& pattern, const std::string& name);

@@ -28,6 +28,9 @@
 #include "node/computation/fence.hpp"
 #include "node/computation/watched_call.hpp"
 
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" [[gnu::weak]] void __sanitizer_symbolize_pc();
+
 namespace bellows::node {
 namespace {
 
@@ -181,6 +184,13 @@ bool is_in_library_that_keeps_places(const void* code) {
   return is("libhdf5") || is("libnetcdf") || is("libcfitsio");
 }
 
+/// It reads files for a report, on a thread that may hold any lock of ours, and with another heap.
+bool is_in_sanitizer(const void* code) {
+  Dl_info place{};
+  return __sanitizer_symbolize_pc != nullptr && dladdr(code, &place) != 0 &&
+         std::strstr(place.dli_fname, "san.so") != nullptr;
+}
+
 /// The search is slow, and takes the loader's lock.
 bool keeps_places(const void* code) {
   thread_local const void* last = nullptr;
@@ -193,6 +203,7 @@ bool keeps_places(const void* code) {
 template <class Open>
 auto open_watched(int folder, const char* path, int flags, Open open,
                   const void* caller = nullptr) {
+  if (is_in_sanitizer(caller)) return pass_on([&] { return open(path); });
   Inputs* const inputs = path == nullptr ? nullptr : Inputs::of_process();
   if (inputs == nullptr) return open(path);
   const bool only_reads = (flags & fence::kWritingFlags) == 0 || fence::MayOnlyRead::is_so();
@@ -223,7 +234,7 @@ auto open_watched(int folder, const char* path, int flags, Open open,
 
 template <class Reopen>
 FILE* reopen_watched(const char* path, int flags, FILE* file, Reopen reopen) {
-  if (Inputs* const inputs = Inputs::of_process()) inputs->closing(file);
+  before_closing(file);
   return open_watched(AT_FDCWD, path, flags, reopen);
 }
 
@@ -234,6 +245,14 @@ int flags_of(std::string_view mode) {
                                                                 : O_CREAT | O_TRUNC;
   if (mode.find('+') != std::string_view::npos) return making | O_RDWR;
   return making | (making == 0 ? O_RDONLY : O_WRONLY);
+}
+
+/// In that section it allocates as the program does: see src/hooks/bellows.ld.in.
+[[gnu::noinline, gnu::section(".text.for_program")]] char* copy_for_program(const char* text,
+                                                                            void* to) {
+  const std::size_t bytes = std::strlen(text) + 1;
+  if (to == nullptr) to = std::malloc(bytes);
+  return to == nullptr ? nullptr : static_cast<char*>(std::memcpy(to, text, bytes));
 }
 
 bool takes_mode(int flags) {
@@ -288,6 +307,8 @@ bool takes_mode(int flags) {
 // A program that asks for a file's size, or whether it exists, must hear of the one that it reads.
 #define BELLOWS_ASKS(name, following, Detail, follows_links)                        \
   BELLOWS_STANDS_IN(name, int, const char* path, Detail detail) {                   \
+    if (is_in_sanitizer(__builtin_return_address(0)))                               \
+      return pass_on([&] { return next_##name()(path, detail); });                  \
     const int outcome = ask_watched(AT_FDCWD, path, detail, [&](const char* at) {   \
       return (at == path ? next_##name() : next_##following())(at, detail);         \
     });                                                                             \
@@ -349,8 +370,7 @@ BELLOWS_STANDS_IN(realpath, char*, const char* path, char* to) {
   Inputs* const inputs = real == nullptr && path != nullptr ? programs_inputs() : nullptr;
   if (inputs != nullptr && !inputs->is_in_main()) inputs->asked(AT_FDCWD, path, name != nullptr);
   if (name == nullptr || name == to) return name == nullptr ? nullptr : to;
-  return to != nullptr ? static_cast<char*>(std::memcpy(to, name, std::strlen(name) + 1))
-                       : strdup(name);
+  return copy_for_program(name, to);
 }
 
 BELLOWS_STANDS_IN(__realpath_chk, char*, const char* path, char* to, std::size_t bytes) {
@@ -461,7 +481,6 @@ int last_opened_descriptor() {
 Inputs* watched_inputs() {
   link_process_calls();
   link_listing_calls();
-  link_stream_calls();
   link_zlib_calls();
   return Inputs::of_process();
 }

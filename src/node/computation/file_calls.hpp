@@ -11,10 +11,11 @@ Inputs* watched_inputs();
 /// Of the file that this thread has last opened.
 int last_opened_descriptor();
 
+void before_closing(FILE* file);
+
 /// These do nothing. They are how that reaches the other files of stand-ins.
 void link_process_calls();
 void link_listing_calls();
-void link_stream_calls();
 void link_zlib_calls();
 
 }  // namespace bellows::node

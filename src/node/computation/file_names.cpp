@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -82,6 +83,11 @@ std::string name_of(int folder, const char* path) {
   const fs::path base =
       folder == AT_FDCWD ? fs::current_path(ignored) : fs::read_symlink(path_of(folder), ignored);
   return normal(base / path);
+}
+
+bool matches_any(std::span<const char* const> patterns, const char* text) {
+  return std::ranges::any_of(patterns,
+                             [&](const char* pattern) { return fnmatch(pattern, text, 0) == 0; });
 }
 
 std::string target_of(const std::string& name) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 // A file's *name* is its absolute path, with no "." or "..", and with links left as they are.
@@ -9,6 +10,9 @@ namespace bellows::node {
 
 /// Of `path`, which is relative to the descriptor `folder`. If it is empty, `folder` is the file.
 std::string name_of(int folder, const char* path);
+
+/// It allocates nothing.
+bool matches_any(std::span<const char* const> patterns, const char* text);
 
 /// With all links followed, or all but a last one.
 std::string target_of(const std::string& name);

@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 #include <fmt/format.h>
-#include <stdio_ext.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -99,13 +98,12 @@ Inputs* Inputs::of_process() {
 
 void Inputs::switch_off() {
   is_off = true;
-  restore_variables();
 }
 
 Inputs::Inputs(const std::string& kept_folder)
     : kept_(kept_folder),
       listings_(fs::path(kept_folder).parent_path()),
-      streams_([this](const std::string& name) { could_not_read(AT_FDCWD, name.c_str(), EIO); }),
+      left_open_([this](const std::string& name) { could_not_read(AT_FDCWD, name.c_str(), EIO); }),
       process_(getpid()) {}
 
 std::optional<std::string> Inputs::counted_name(int folder, const char* path) const {
@@ -139,11 +137,8 @@ bool Inputs::opened(const Opened& file) {
     note(*name, [](FileUse& use) { use.answers.insert(kFoundFolder); });
     return true;
   }
-  if (!file.keeps_places) {
-    left_open_.add(file.descriptor, *name, status.st_ino, file.stream);
-    if (may_place()) left_open_.placing(file.descriptor);
-  }
-  if (file.stream != nullptr) streams_.add(file.stream, *name);
+  left_open_.add(file.descriptor, *name, status.st_ino, file.stream, file.keeps_places);
+  if (may_place()) left_open_.placing(file.descriptor);
 
   const Version version = version_of(status);
   const bool has_changed = !find_not_kept(*name).value_or(version).looks_like(version);
@@ -172,21 +167,6 @@ void Inputs::could_not_open(int folder, const char* path, int flags, int error) 
   if (error != EACCES || is_in_main_ || (flags & O_ACCMODE) != O_RDONLY) return;
   if (const std::optional<std::string> name = counted_name(folder, path))
     note(*name, [](FileUse& use) { note_read(use, kAbsent, false); });
-}
-
-void Inputs::wrapped(FILE* stream) {
-  const Reporting reporting;
-  left_open_.wrapped(stream);
-  struct stat status{};
-  if (__fwritable(stream) == 0 && fstat(fileno(stream), &status) == 0 && S_ISREG(status.st_mode))
-    streams_.add(stream, name_of(fileno(stream), ""));
-}
-
-void Inputs::closing(FILE* stream) {
-  const Reporting reporting;
-  if (stream == nullptr) return;
-  left_open_.closing(fileno(stream));
-  streams_.take(stream);
 }
 
 void Inputs::asked(int folder, const char* path, bool is_found, bool sees_size) {
@@ -340,7 +320,6 @@ void Inputs::note_forked_reads() {
 void Inputs::end_main() {
   if (!is_in_main_) return;
   note_forked_reads();
-  streams_.report_all();
   const Inside inside;
   left_open_.end_main();
   mains_scratch_ = all_scratch();
@@ -357,7 +336,6 @@ void Inputs::end_main() {
 }
 
 FileUses Inputs::uses_by_main() {
-  if (is_in_main_) streams_.report_all();
   const std::lock_guard lock(mutex_);
   return uses_by_main_;
 }
@@ -384,7 +362,6 @@ std::optional<Version> Inputs::find_not_kept(const std::string& name) {
 }
 
 FileUses Inputs::take_uses_by_call() {
-  streams_.report_all();
   Placing::end_kernel();
   for (const std::string& name : left_open_.take_read_on()) own.by_call[name].is_read_on = true;
   for (const std::string& name : take_open_scratch()) own.by_call[name].is_left_open = true;

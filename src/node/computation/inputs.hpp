@@ -16,7 +16,6 @@
 #include "node/computation/kept_inputs.hpp"
 #include "node/computation/left_open.hpp"
 #include "node/computation/listings.hpp"
-#include "node/computation/streams.hpp"
 
 namespace bellows::node {
 
@@ -32,13 +31,11 @@ class Inputs {
  public:
   /// Null in a process that `bellows` did not start, and while this thread is at work in here.
   static Inputs* of_process();
-  /// For the code after run(), which gets the real files, and the TMPDIR that the process began
-  /// with.
+  /// For the code after run(), which gets the real files.
   static void switch_off();
 
   const KeptInputs& kept() const { return kept_; }
   Listings& listings() { return listings_; }
-  Streams& streams() { return streams_; }
   LeftOpen& left_open() { return left_open_; }
 
   // ---- Reports
@@ -56,9 +53,6 @@ class Inputs {
   bool opened(const Opened& file);
   void could_not_open(int folder, const char* path, int flags, int error);
   void duplicated(int descriptor, int copy);
-  /// A stream has been made for an open descriptor.
-  void wrapped(FILE* stream);
-  void closing(FILE* stream);
   void asked(int folder, const char* path, bool is_found, bool sees_size = false);
   /// A question that a copy has answered, as it always will.
   void found_copy(int folder, const char* path);
@@ -122,7 +116,6 @@ class Inputs {
 
   const KeptInputs kept_;
   Listings listings_;
-  Streams streams_;
   LeftOpen left_open_;
   ForkedReads forked_reads_;
   const pid_t process_;

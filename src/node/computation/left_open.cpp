@@ -21,6 +21,7 @@ thread_local Placing inheritance;  ///< It lasts for the thread's first turn.
 struct LeftOpen::File {
   std::string name;
   ino_t inode;
+  bool keeps_places;
   Placing placing = {};
   std::optional<bool> unit_is_at_start = {};
 };
@@ -45,10 +46,12 @@ bool LeftOpen::Handle::is_open() const {
 
 bool LeftOpen::Handle::is_unplaced() const {
   if (inheritance.has_lapsed()) inherited.clear();
-  return !file->placing.holds() && std::ranges::count(inherited, file) == 0 && is_open();
+  return !file->keeps_places && !file->placing.holds() &&
+         std::ranges::count(inherited, file) == 0 && is_open();
 }
 
 void LeftOpen::look(Handle& handle) {
+  if (handle.file->keeps_places) return;
   if (handle.file->placing.has_lapsed()) {
     for (auto& [descriptor, other] : handles_) {
       if (other.file == handle.file && other.stream != nullptr) other.resting = other.position();
@@ -74,10 +77,11 @@ void LeftOpen::insert(Handle handle) {
   is_empty_ = false;
 }
 
-void LeftOpen::add(int descriptor, const std::string& name, ino_t inode, FILE* stream) {
-  remove(descriptor);
+void LeftOpen::add(int descriptor, const std::string& name, ino_t inode, FILE* stream,
+                   bool keeps_places) {
+  if (keeps_places && stream == nullptr) return;
   const std::lock_guard lock(mutex_);
-  insert({descriptor, stream, std::make_shared<File>(File{name, inode})});
+  insert({descriptor, stream, std::make_shared<File>(File{name, inode, keeps_places})});
 }
 
 void LeftOpen::duplicated(int descriptor, int copy) {
@@ -107,9 +111,16 @@ void LeftOpen::remove(int descriptor) {
   });
 }
 
-void LeftOpen::closing(int descriptor) {
-  edit(descriptor, [&](Handle& handle) { look(handle); });
-  remove(descriptor);
+void LeftOpen::closing(FILE* stream) {
+  check(stream);
+  edit(fileno(stream), [&](Handle& handle) { look(handle); });
+  remove(fileno(stream));
+}
+
+void LeftOpen::check(FILE* stream, bool has_failed) {
+  edit(fileno(stream), [&](const Handle& handle) {
+    if (handle.stream == stream && (has_failed || handle.has_failed())) failed_(handle.file->name);
+  });
 }
 
 void LeftOpen::placing(int descriptor) {
@@ -155,6 +166,7 @@ void LeftOpen::inherit(Placed files) {
 void LeftOpen::end_main() {
   const std::lock_guard lock(mutex_);
   for (auto& [descriptor, handle] : handles_) {
+    if (handle.has_failed()) failed_(handle.file->name);
     look(handle);
     handle.read_on_from = handle.told = std::nullopt;
   }
@@ -172,6 +184,7 @@ std::vector<std::string> LeftOpen::take_read_on() {
   std::vector<std::string> names;
   const std::lock_guard lock(mutex_);
   for (auto& [descriptor, handle] : handles_) {
+    if (handle.has_failed()) failed_(handle.file->name);
     look(handle);
     const std::optional<off_t> from = std::exchange(handle.read_on_from, std::nullopt);
     const std::optional<off_t> told = std::exchange(handle.told, std::nullopt);

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdio>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -18,17 +19,24 @@ namespace bellows::node {
 /// The files that the program has open for reading. A loop that reads its next record gets the
 /// first one again when another node takes over. So a file may be read only while it is placed, by
 /// a seek or by its opening: see Placing. That goes by the opening, whatever descriptor, stream or
-/// thread is used. Thread-safe.
+/// thread is used.
+///
+/// The C library's own reads reach no stand-in. So only a stream's position tells that it has been
+/// read, and only its flag that a read has failed. Thread-safe.
 class LeftOpen {
   struct File;
 
  public:
-  /// `stream` may be null. Reads through one reach no stand-in, so its position has to tell.
-  void add(int descriptor, const std::string& name, ino_t inode, FILE* stream);
+  using Report = std::function<void(const std::string& name)>;
+  explicit LeftOpen(Report failed) : failed_(std::move(failed)) {}
+
+  /// `stream` may be null. The position is not followed if a library `keeps_places` for it.
+  void add(int descriptor, const std::string& name, ino_t inode, FILE* stream, bool keeps_places);
   void duplicated(int descriptor, int copy);
   void wrapped(FILE* stream);
-  /// Its stream is about to be closed.
-  void closing(int descriptor);
+  void closing(FILE* stream);
+  /// Reports on a stream that is about to lose its flag, or whose last call `has_failed`.
+  void check(FILE* stream, bool has_failed = false);
   void remove(int descriptor);
 
   /// The program is about to choose a position.
@@ -62,6 +70,7 @@ class LeftOpen {
 
     /// Nothing while another thread holds the stream, since that may hang.
     std::optional<off_t> position() const;
+    bool has_failed() const { return stream != nullptr && ferror_unlocked(stream) != 0; }
     bool is_open() const;
     bool is_unplaced() const;
   };
@@ -72,6 +81,7 @@ class LeftOpen {
   void look(Handle& handle);
   bool is_open(const File& file) const;
 
+  const Report failed_;
   DescriptorHint hint_;
   std::atomic<bool> is_empty_ = true;
   std::mutex mutex_;

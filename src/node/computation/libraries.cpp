@@ -1,6 +1,5 @@
 #include "node/computation/libraries.hpp"
 
-#include <fnmatch.h>
 #include <link.h>
 #include <sys/auxv.h>
 
@@ -12,8 +11,10 @@
 #include <string>
 
 #include "base/hash.hpp"
+#include "node/computation/file_names.hpp"
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
+#include "node/computation/own_program.hpp"
 
 namespace bellows::node {
 namespace {
@@ -24,7 +25,7 @@ constexpr std::array kPlumbing{
     "libcrypto.so.*",        "libprotobuf.so.*",    "libspdlog.so.*",
     "libxxhash.so.*",        "libzstd.so.*",        "libprometheus-cpp-*.so.*",
     "libnss_*.so.2",         "libseccomp.so.*",     "libelf.so.*",
-    "libboost_context.so.*", "libdw.so.*"};
+    "libboost_context.so.*", "libdw.so.*",          "libIPSec_MB.so.*"};
 /// Where those keep modules of their own.
 constexpr std::array kPlumbingFolders{"/usr/lib*/gconv/*", "/usr/lib*/ossl-modules/*",
                                       "/usr/lib*/engines-3/*", "/usr/lib*/sasl2/*"};
@@ -41,14 +42,9 @@ constexpr std::array kSelfTuning{"libopenblas*", "libmkl*", "libblis*", "libfftw
 constexpr std::array kLongDouble{"exp*l",  "log*l",  "powl",  "sin*l",   "cos*l", "tan*l", "asin*l",
                                  "acos*l", "atan*l", "erf*l", "?gammal", "cexpl", "clogl", "cpowl"};
 
-bool matches_any(std::span<const char* const> patterns, const std::string& text) {
-  return std::ranges::any_of(
-      patterns, [&](const char* pattern) { return fnmatch(pattern, text.c_str(), 0) == 0; });
-}
-
 bool is_plumbing(const std::string& path) {
-  return matches_any(kPlumbing, std::filesystem::path(path).filename()) ||
-         matches_any(kPlumbingFolders, path);
+  return matches_any(kPlumbing, std::filesystem::path(path).filename().c_str()) ||
+         matches_any(kPlumbingFolders, path.c_str());
 }
 
 struct Object {
@@ -61,8 +57,10 @@ struct Object {
   bool is_the_systems() const { return path.starts_with("/lib") || path.starts_with("/usr/lib"); }
 
   bool calls_long_double() const {
-    const auto is_one = [](const std::string& name) { return matches_any(kLongDouble, name); };
-    return counts && !is_the_systems() && std::ranges::any_of(linkage.imports, is_one);
+    const auto is_one = [](const Linkage::Symbol& one) {
+      return one.entry.st_shndx == SHN_UNDEF && matches_any(kLongDouble, one.name.c_str());
+    };
+    return counts && !is_the_systems() && std::ranges::any_of(linkage.dynamic, is_one);
   }
 
   bool is_needed_by(const Object& other) const {
@@ -97,7 +95,7 @@ std::vector<Object> loaded_objects(const std::vector<std::string>& closed) {
     };
     if (std::ranges::none_of(objects, is_it)) objects.push_back({path});
   }
-  objects.front().path = "/proc/self/exe";
+  objects.front().path = kOwnProgram;
   for (Object& object : objects) object.linkage = read_linkage(MappedFile(object.path).bytes());
   return objects;
 }
@@ -111,10 +109,13 @@ void count_with_needs(Object& object, std::vector<Object>& all) {
 }
 
 bool takes_over_computing(const Object& preloaded, const Object& library) {
-  return std::ranges::any_of(preloaded.linkage.strong_exports, [&](const std::string& symbol) {
-    if (!library.linkage.exports.contains(symbol)) return false;
-    return library.linkage.soname == "libc.so.6" ? matches_any(kComputingInLibc, symbol)
-                                                 : !matches_any(kHarmless, symbol);
+  // Not such as a template's instances.
+  return std::ranges::any_of(preloaded.linkage.dynamic, [&](const Linkage::Symbol& one) {
+    return GELF_ST_BIND(one.entry.st_info) == STB_GLOBAL &&
+           preloaded.linkage.exports.contains(one.name) &&
+           library.linkage.exports.contains(one.name) &&
+           (library.linkage.soname == "libc.so.6" ? matches_any(kComputingInLibc, one.name.c_str())
+                                                  : !matches_any(kHarmless, one.name.c_str()));
   });
 }
 
@@ -149,7 +150,7 @@ Libraries find_libraries(const std::vector<std::string>& closed) {
     library.set_name(object.name());
     library.set_path(std::filesystem::absolute(object.path));
     library.set_hash(hash_bytes(MappedFile(object.path).bytes()));
-    if (matches_any(kSelfTuning, object.name())) found.self_tuning.push_back(object.name());
+    if (matches_any(kSelfTuning, object.name().c_str())) found.self_tuning.push_back(object.name());
     if (object.linkage.has_resolver && !object.is_the_systems())
       found.with_resolvers.push_back(object.name());
     has_matmul |= object.linkage.has_matmul && !object.name().starts_with("libgfortran");

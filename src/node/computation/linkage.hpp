@@ -1,5 +1,8 @@
 #pragma once
 
+#include <gelf.h>
+
+#include <map>
 #include <string>
 #include <string_view>
 #include <unordered_set>
@@ -7,13 +10,20 @@
 
 namespace bellows::node {
 
-/// What a program or a shared library tells the dynamic linker.
+/// What the file of a program or a shared library tells the dynamic linker, and of its variables.
 struct Linkage {
+  struct Symbol {
+    std::string name;
+    GElf_Sym entry{};
+  };
+
   std::string soname;
   std::vector<std::string> needed;
-  std::vector<std::string> imports;
+  std::map<std::size_t, std::pair<std::string, GElf_Shdr>> sections;  ///< By their numbers.
+  std::vector<Symbol> variables;  ///< None if the file is stripped.
+  std::vector<Symbol> dynamic;
+  std::vector<std::size_t> copied;  ///< Of those, the ones that the loader copies from a library.
   std::unordered_set<std::string> exports;
-  std::vector<std::string> strong_exports;  ///< Without such as a template's instances.
   /// It calls Fortran's MATMUL on reals, or has that linked in.
   bool has_matmul = false;
   /// The loader asks it which version of a function to use, as for BELLOWS_VECTORISED.

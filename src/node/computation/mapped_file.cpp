@@ -9,11 +9,13 @@
 #include <cstring>
 
 #include "base/check.hpp"
+#include "node/computation/own_program.hpp"
 
 namespace bellows::node {
 
 MappedFile::MappedFile(const std::string& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int file =
+      path == kOwnProgram ? open_own_program() : open(path.c_str(), O_RDONLY | O_CLOEXEC);
   struct stat status{};
   void* start = MAP_FAILED;
   if (file >= 0 && fstat(file, &status) == 0) {

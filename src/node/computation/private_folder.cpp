@@ -43,10 +43,6 @@ struct Own {
 };
 [[BELLOWS_OWN_DATA]] Own* own = nullptr;  // Never freed.
 
-int open_folder(const fs::path& path) {
-  return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-}
-
 /// Empty if it cannot.
 std::string make_folder_in(const fs::path& parent) try {
   if (parent.empty() || store::can_be_swapped(parent / "bellows-private")) return "";
@@ -85,7 +81,7 @@ void enter_private_folder() {
     fence::allow(own->folder + kCaches);
     std::atexit(remove_private_folder);
   }
-  if (own == nullptr) return;
+  if (own == nullptr || variable("TMPDIR") == own->folder + kScratch) return;
   const std::string caches = own->folder + kCaches;
   if (const std::string settings = matplotlibs_settings();
       variable("MATPLOTLIBRC").empty() && access(settings.c_str(), R_OK) == 0)
@@ -127,6 +123,10 @@ std::set<std::string> all_scratch() {
        !error && at != end; at.increment(error))
     names.insert(at->path());
   return names;
+}
+
+int open_folder(const fs::path& path) {
+  return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
 
 void clear_folder(const fs::path& way, const fs::path& name,

@@ -31,6 +31,8 @@ bool is_draft(std::string_view name);
 /// The names of all that lies there now.
 std::set<std::string> all_scratch();
 
+/// By no link. Negative if it cannot.
+int open_folder(const std::filesystem::path& path);
 /// Removes the folder `name`, to which `way` leads. Of its contents it removes only the `parts`,
 /// since a colleague can give any folder of ours that name.
 void clear_folder(const std::filesystem::path& way, const std::filesystem::path& name,

@@ -199,19 +199,6 @@ wire::Probe try_kernels(const grid::Definition& definition, const TileCounts& ti
   return probe;
 }
 
-/// A trial may have had no result since it uses files. Throws Error if a job would stop for that.
-void try_against_fence(const Trial& trial) {
-  Sandbox sandbox(kAtCreation.each, Sight());
-  try {
-    if (sandbox.is_inside()) sandbox.leave(trial.run());
-  } catch (...) {
-    sandbox.leave({});
-  }
-  sandbox.wait(2 * kAtCreation.all);
-  if (const std::string line = sandbox.refusal(); !line.empty())
-    throw Error("in {} {}", trial.code + (trial.code.ends_with(',') ? "" : ","), line);
-}
-
 /// As a thread of a node would run it. Gives no words if it crashes or throws.
 std::optional<Words> run_on_new_thread(const std::function<Words()>& code) {
   return std::async(std::launch::async,
@@ -249,10 +236,8 @@ std::vector<Trial> trials_of(const grid::Definition& definition, const TileCount
 
 wire::Probe run_probe(const grid::Definition& definition, const TileCounts& tiles) {
   wire::Probe probe = try_kernels(definition, tiles, kAtCreation, nullptr);
-  const Seconds until = steady_seconds() + kAtCreation.all;
   for (const Trial& trial : trials_of(definition, tiles)) {
     const Ingredient* const result = find(probe, trial.name());
-    if (result == nullptr && steady_seconds() < until) try_against_fence(trial);
     if (result != nullptr && is_bound_to_main(trial, result->hash())) *probe.add_unlike() = *result;
   }
   return probe;

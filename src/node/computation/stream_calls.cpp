@@ -1,10 +1,7 @@
-// Stand-ins for the calls that wipe out a FILE's state: see file_calls.cpp and Streams.
-
-#include <fcntl.h>
+// Stand-ins for the calls that wipe out a FILE's state: see file_calls.cpp and LeftOpen.
 
 #include <cerrno>
 #include <cstdio>
-#include <optional>
 
 #include "node/computation/file_calls.hpp"
 #include "node/computation/watched_call.hpp"
@@ -15,16 +12,14 @@ namespace {
 template <class Call>
 int reset_watched(FILE* file, bool places, Call call) {
   Inputs* const inputs = Inputs::of_process();
-  const auto name = inputs == nullptr ? std::nullopt : inputs->streams().take(file);
-  if (inputs != nullptr && places && inputs->may_place())
-    report([&] { inputs->left_open().placing(fileno(file)); });
+  if (inputs == nullptr) return call();
+  report([&] {
+    inputs->left_open().check(file);
+    if (places && inputs->may_place()) inputs->left_open().placing(fileno(file));
+  });
   const int outcome = call();
-  if (!name) return outcome;
-  const int error = errno;
-  if (outcome != 0 && !may_be_true(error, {fileno(file), nullptr, ""}))
-    inputs->could_not_read(AT_FDCWD, name->c_str(), error);
-  report([&] { inputs->streams().add(file, *name); });
-  errno = error;
+  if (outcome != 0 && !may_be_true(errno, {fileno(file), nullptr, ""}))
+    report([&] { inputs->left_open().check(file, /*has_failed=*/true); });
   return outcome;
 }
 
@@ -73,16 +68,20 @@ BELLOWS_STANDS_IN(fgetpos, int, FILE* file, fpos_t* position) {
 }
 
 BELLOWS_ALWAYS_STANDS_IN(fclose, int, FILE* file) {
-  if (Inputs* const inputs = Inputs::of_process()) inputs->closing(file);
+  before_closing(file);
   return next_fclose()(file);
 }
 
 BELLOWS_STANDS_IN(fdopen, FILE*, int descriptor, const char* mode) {
   FILE* const file = next_fdopen()(descriptor, mode);
-  if (Inputs* const inputs = file == nullptr ? nullptr : programs_inputs()) inputs->wrapped(file);
+  if (Inputs* const inputs = file == nullptr ? nullptr : programs_inputs())
+    report([&] { inputs->left_open().wrapped(file); });
   return file;
 }
 
-void link_stream_calls() {}
+void before_closing(FILE* file) {
+  if (Inputs* const inputs = file == nullptr ? nullptr : Inputs::of_process())
+    report([&] { inputs->left_open().closing(file); });
+}
 
 }  // namespace bellows::node

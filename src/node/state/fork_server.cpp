@@ -2,7 +2,6 @@
 
 #include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "node/computation/fence.hpp"
 #include "node/state/rewind.hpp"
 
 namespace bellows::node {
@@ -37,13 +37,10 @@ Bytes size_of(std::string_view bytes) {
   return {reinterpret_cast<const char*>(&size), sizeof size};
 }
 
-/// What is short goes in one piece with `before`, so that the other process wakes once.
-bool send_bytes(int socket, std::string_view bytes, Bytes before = {}) {
-  constexpr std::size_t kShortBytes = 4096;
-  before += size_of(bytes);
-  if (bytes.size() <= kShortBytes) before += std::exchange(bytes, {});
-  return transfer(send, socket, before.data(), before.size()) &&
-         transfer(send, socket, bytes.data(), bytes.size());
+/// In one piece, so that the other process wakes once.
+bool send_bytes(int socket, std::string_view bytes) {
+  const Bytes whole = size_of(bytes).append(bytes);
+  return transfer(send, socket, whole.data(), whole.size());
 }
 
 std::optional<Bytes> receive_bytes(int socket) {
@@ -75,18 +72,13 @@ struct Envelope {
                  .msg_controllen = control.size()};
 };
 
-/// No handler of the program's may run, and no buffer of its streams be written a second time.
-[[noreturn]] void end_process() {
-  for (;;) syscall(SYS_exit_group, 0);
-}
-
 /// False for a message with no head, which asks for a rewinding.
 [[gnu::noinline]] bool answer_question(const ForkServer::Answer& answer, int socket) {
   std::optional<Bytes> head = receive_bytes(socket);
   if (head && head->empty()) return false;
   std::optional<Bytes> body = receive_bytes(socket);
   if (!head || !body || !send_bytes(socket, answer(std::move(*head), std::move(*body))))
-    end_process();
+    fence::end_process();
   return true;
 }
 
@@ -125,9 +117,9 @@ void wait_for_copies() {
     close(envelope.descriptor());
   }
   wait_for_copies();
-  end_process();
+  fence::end_process();
 } catch (...) {
-  end_process();
+  fence::end_process();
 }
 
 }  // namespace
@@ -136,9 +128,17 @@ ForkServer::Copy::~Copy() {
   if (socket_ >= 0) close(socket_);
 }
 
-std::optional<Bytes> ForkServer::Copy::ask(std::string_view head, std::string_view body) {
-  const Bytes rewinding = std::exchange(must_rewind_, false) ? size_of({}) : Bytes();
-  const bool is_sent = send_bytes(socket_, body, rewinding + size_of(head) + Bytes(head));
+void ForkServer::Copy::rewind() {
+  unsent_ += size_of({});
+}
+
+void ForkServer::Copy::pose(std::string_view head, std::string_view body) {
+  for (const std::string_view part : {head, body}) unsent_.append(size_of(part)).append(part);
+}
+
+std::optional<Bytes> ForkServer::Copy::hear() {
+  const Bytes questions = std::exchange(unsent_, {});
+  const bool is_sent = transfer(send, socket_, questions.data(), questions.size());
   return is_sent ? receive_bytes(socket_) : std::nullopt;
 }
 

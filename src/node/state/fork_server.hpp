@@ -23,14 +23,19 @@ class ForkServer {
     Copy& operator=(const Copy&) = delete;
     ~Copy();
 
-    /// Gives nothing if the copy has ended.
-    std::optional<Bytes> ask(std::string_view head, std::string_view body);
+    /// Whose answers the socket is sure to hold, if they are short.
+    static constexpr std::size_t kMostOpenQuestions = 64;
+
+    /// It is sent with the next hear().
+    void pose(std::string_view head, std::string_view body);
+    /// The answer to the oldest open question. Nothing if the copy has ended.
+    std::optional<Bytes> hear();
     /// The next question finds the copy as new. Call it first before any question: see rewind.hpp.
-    void rewind() { must_rewind_ = true; }
+    void rewind();
 
    private:
     const int socket_;
-    bool must_rewind_ = false;
+    Bytes unsent_;
   };
 
   /// Runs once, in the server, and must leave that socket open.

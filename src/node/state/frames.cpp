@@ -9,12 +9,19 @@
 #include <optional>
 
 #include "node/computation/caller.hpp"
+#include "node/computation/own_program.hpp"
 
 namespace bellows::node {
 namespace {
 
 constexpr int kBasePointer = 6;
 constexpr int kStackPointer = 7;
+
+int find_elf(Dwfl_Module* module, void** data, const char* path, Dwarf_Addr base, char** name,
+             Elf** elf) {
+  return is_own_program(path) ? open_own_program()
+                              : dwfl_linux_proc_find_elf(module, data, path, base, name, elf);
+}
 
 /// The operation that an attribute of `entry` has for that place in the code, if it has just one.
 std::optional<Dwarf_Op> operation_of(Dwarf_Die& entry, unsigned name, Dwarf_Addr code) {
@@ -105,7 +112,7 @@ std::vector<Variable> Frames::variables() const {
   if (frames_.empty()) return {};
   const Inside inside;
   // Only what is in the file itself. The usual search for more would ask servers.
-  static constexpr Dwfl_Callbacks kCallbacks{.find_elf = dwfl_linux_proc_find_elf,
+  static constexpr Dwfl_Callbacks kCallbacks{.find_elf = find_elf,
                                              .find_debuginfo = [](auto...) { return -1; }};
   const std::unique_ptr<Dwfl, decltype(&dwfl_end)> process(dwfl_begin(&kCallbacks), dwfl_end);
   std::vector<Variable> found;

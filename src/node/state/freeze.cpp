@@ -286,6 +286,8 @@ void try_freeze(std::span<const std::string> unchecked, std::span<const Trial> t
     Sandbox sandbox(kLongestTrial, Sight{.is_only_compared = true});
     if (sandbox.is_inside()) sandbox.leave(run());
     const Words words = sandbox.wait(kLongestTrials).value_or(Words{0});
+    if (const std::string line = sandbox.refusal(); !line.empty())
+      throw Error("in {}{} {}", trial.code, trial.code.ends_with(',') ? "" : ",", line);
     if (words[0] != 0)
       throw Error("{} failed on a probe tile: {}", trial.code, prepared->explain(words[0]));
     if (words.size() > 1) throw Error("{}", std::string(words.begin() + 1, words.end()));

@@ -34,7 +34,7 @@ class Freeze {
 };
 
 /// In place of a Freeze. Runs each in a sandbox, and throws Error for the first that leaves a
-/// change.
+/// change, or that the fence stops.
 void try_freeze(std::span<const std::string> unchecked, std::span<const Trial> trials);
 
 /// For a change that an interpreter has seen. Throws, unless the user has vouched for `variable`.

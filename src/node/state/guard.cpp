@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "node/state/verdicts.hpp"
-#include "wire/trail.pb.h"
 
 namespace bellows::node {
 namespace {
@@ -13,12 +12,6 @@ namespace {
 constexpr Seconds kToSetUp = 5;
 /// After so many, the loop is taken to emit timings, and its lines are compared no more.
 constexpr int kMostFalseAlarms = 3;
-
-std::uint64_t iteration_of(std::string_view trail) {
-  wire::Trail parsed;
-  parsed.ParseFromArray(trail.data(), static_cast<int>(trail.size()));
-  return parsed.iteration();
-}
 
 }  // namespace
 
@@ -30,9 +23,9 @@ void StateGuard::start(const std::vector<std::string>& unchecked) {
   freeze_.emplace(unchecked);
 }
 
-void StateGuard::begin_decision() {
+void StateGuard::begin_decision(Seconds took_s) {
   const std::lock_guard lock(mutex_);
-  witness_.begin_decision();
+  witness_.begin_decision(took_s);
 }
 
 // The witness may have been resting, or be turned off, so a new copy always makes the last
@@ -40,7 +33,7 @@ void StateGuard::begin_decision() {
 void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
                                 bool has_drawn) {
   const std::lock_guard lock(mutex_);
-  witness_.end_decision(input, iteration_of(input.trail), decision);
+  witness_.end_decision(input, decision);
   const Call call{input, Reference::results_of(decision), kToSetUp + witness_.limit(),
                   witness_.iterations_start()};
   if (!decision.phase || (has_drawn && !has_witness_)) return judge(call);
@@ -48,6 +41,11 @@ void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decisi
   if (!followed || are_alike(*followed, call.results)) return;
   if (*followed != Results{}) judge(call);
   if (followed->values != call.results.values) witness_.dismiss();
+}
+
+std::size_t StateGuard::confirm(std::span<const grid::Foreseen> decisions) {
+  const std::lock_guard lock(mutex_);
+  return has_witness_ ? witness_.confirm(decisions) : 0;
 }
 
 bool StateGuard::are_alike(const Results& theirs, const Results& ours) const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,13 @@ class StateGuard {
   /// Likewise, and once. Memory is frozen from then on, for as long as this lives.
   void start(const std::vector<std::string>& unchecked);
 
-  /// Before the loop runs.
-  void begin_decision();
+  /// Before the loop runs; or afterwards, with the time that it took.
+  void begin_decision(Seconds took_s = 0);
   /// If the loop `has_drawn` a random number, the generator's state has changed, which is a
   /// library's. Throws a slip.
   void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn);
+  /// See grid::LoopCheck.
+  std::size_t confirm(std::span<const grid::Foreseen> decisions);
 
  private:
   /// One decision, and what it gave in this process.

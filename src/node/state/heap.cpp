@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstdlib>
 #include <cstring>
 #include <mutex>
 #include <span>
@@ -60,11 +61,11 @@ struct Segment {
 };
 
 // All this is in use before any constructor has run.
-constinit SpinLock lock;
+constinit SpinLock lock, lock_of_mappings;
 constinit std::array<Zone, kZones> zones;
 constinit std::array<Segment, 256> segments;
 constinit std::atomic<std::size_t> segment_count = 0;
-/// Under a sanitizer, the ends of blocks by their beginnings.
+/// The ends of mappings, or under a sanitizer of blocks, by their beginnings.
 constinit std::map<Address, Address>* listed = nullptr;
 constinit std::atomic<bool> is_listing = false;
 
@@ -153,11 +154,11 @@ void unlist_block(const volatile void* block) {
 }  // namespace
 
 void open() {
-  const auto unlock = [] { lock.unlock(); };
-  pthread_atfork([] { lock.lock(); }, unlock, unlock);
+  const auto unlock = [] { lock.unlock(), lock_of_mappings.unlock(); };
+  pthread_atfork([] { lock_of_mappings.lock(), lock.lock(); }, unlock, unlock);
   serves = __sanitizer_install_malloc_and_free_hooks == nullptr;
-  if (serves) return;
   listed = new std::map<Address, Address>;
+  if (serves) return;
   is_listing = true;
   __sanitizer_install_malloc_and_free_hooks(list_block, unlist_block);
 }
@@ -200,23 +201,44 @@ std::size_t size_of(const void* block) {
   return kBlockBytes[zone_of(address_of(block))];
 }
 
+// An allocator maps memory too, with its lock held. Nothing is allocated or freed for such a call.
+void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const void* caller) {
+  if (!serves || Inside::flag() || code_at(address_of(caller)) != Code::kProgram || is_displaced())
+    return;
+  const Inside inside;
+  const Address begin = address_of(place), end = (begin + bytes + kPageBytes - 1) & -kPageBytes;
+  const std::lock_guard held(lock_of_mappings);
+  for (auto at = listed->lower_bound(end); at != listed->begin();) {
+    if (--at; at->second <= begin) break;
+    if (at->second > end) (*listed)[end] = at->second;
+    at->second = begin;
+    if (at->first >= begin) at = listed->erase(at);
+  }
+  if (is_mapped) (*listed)[begin] = end;
+}
+
+bool is_displaced() {
+  return listed != nullptr && __sanitizer_install_malloc_and_free_hooks == nullptr &&
+         code_at(reinterpret_cast<Address>(&malloc)) != Code::kAllocator;
+}
+
 Census::Census() {
   for (std::size_t zone = 0; zone < kZones; ++zone)
     is_claimed_[zone].resize(zones[zone].used / kBlockBytes[zone]);
+  const std::lock_guard held(lock_of_mappings);
   if (listed == nullptr || listed->empty()) return;
   listed_ = *listed;
-  lowest_ = listed_.begin()->first;
-  highest_ = listed_.rbegin()->second;
+  lowest_ = std::min(lowest_, listed_.begin()->first);
+  highest_ = std::max(highest_, listed_.rbegin()->second);
 }
 
 std::optional<Block> Census::claim_within(Address address) {
-  if (const auto after = listed_.upper_bound(address); after != listed_.begin()) {
-    const auto [begin, end] = *std::prev(after);
-    if (address >= end) return std::nullopt;
-    listed_.erase(begin);
-    return Block{begin, end};
+  if (!owns(address)) {
+    const auto after = listed_.upper_bound(address);
+    if (after == listed_.begin() || address >= std::prev(after)->second) return std::nullopt;
+    const auto entry = listed_.extract(std::prev(after));
+    return Block{entry.key(), entry.mapped()};
   }
-  if (!owns(address)) return std::nullopt;
   const std::size_t zone = zone_of(address);
   const std::size_t nth = (address - base_of(zone)) / kBlockBytes[zone];
   if (nth >= is_claimed_[zone].size() || is_claimed_[zone][nth]) return std::nullopt;

@@ -9,7 +9,8 @@
 
 // Keeps what the program allocates before run() on pages of its own, so that those can be
 // write-protected. src/hooks leads malloc() here. Under a sanitizer, which must go on owning
-// malloc(), the blocks are only listed. See journal/the-freeze.md.
+// malloc(), the blocks are only listed, as the program's own mappings always are. See
+// journal/the-freeze.md.
 
 namespace bellows::node {
 
@@ -49,6 +50,10 @@ void* allocate(std::size_t bytes, std::size_t alignment, const void* caller);
 /// After close(), a block stays as it is, and is never used again.
 void release(void* block);
 std::size_t size_of(const void* block);
+/// The code at `caller` has mapped or unmapped those bytes.
+void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const void* caller);
+/// Whether the program has a malloc() of its own, of whose blocks nothing is known.
+bool is_displaced();
 
 struct Block {
   Address begin = 0;

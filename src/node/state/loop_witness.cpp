@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "node/state/verdicts.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::node {
 namespace {
@@ -21,15 +22,26 @@ constexpr double kShareForHopeless = 0.02;
 constexpr Seconds kDear = 0.1;
 constexpr int kDearAnswersToWarn = 20;
 
+std::uint64_t iteration_of(std::string_view trail) {
+  wire::Trail parsed;
+  parsed.ParseFromArray(trail.data(), static_cast<int>(trail.size()));
+  return parsed.iteration();
+}
+
+/// The record of an iteration grows with it, and a copy that follows has its own.
+grid::LoopInput news_in(const grid::LoopInput& input) {
+  return {input.step, input.phase, input.globals, {}, input.total};
+}
+
 }  // namespace
 
-void LoopWitness::begin_decision() {
-  began_ = steady_seconds();
+void LoopWitness::begin_decision(Seconds took_s) {
+  began_ = steady_seconds() - took_s;
 }
 
 // An iteration's first statements run in the decision that ends the one before.
-void LoopWitness::end_decision(const grid::LoopInput& input, std::uint64_t iteration,
-                               const grid::Decision& decision) {
+void LoopWitness::end_decision(const grid::LoopInput& input, const grid::Decision& decision) {
+  const std::uint64_t iteration = iteration_of(input.trail);
   const Seconds took = steady_seconds() - began_;
   const Seconds start = unix_seconds() - took;
   const bool is_next = input.step == last_step_ + 1 && input.trail == last_trail_;
@@ -61,6 +73,30 @@ std::optional<Results> LoopWitness::ask(const grid::LoopInput& input) {
   return followed;
 }
 
+std::size_t LoopWitness::confirm(std::span<const grid::Foreseen> decisions) {
+  std::size_t confirmed = 0;
+  while (confirmed < decisions.size() && can_rewind_ && !is_out_) {
+    const auto batch = decisions.subspan(
+        confirmed, std::min(decisions.size() - confirmed, ForkServer::Copy::kMostOpenQuestions));
+    for (const grid::Foreseen& one : batch) {
+      const grid::LoopInput input = grid::input_of(one);
+      begin_decision(0);
+      end_decision(input, one.decision);
+      if (is_iterations_first_) copy_->rewind();
+      Reference::pose(copy_, {limit()}, is_iterations_first_ ? input : news_in(input));
+    }
+    bool are_alike = true;
+    for (const grid::Foreseen& one : batch) {
+      are_alike &= Reference::hear(copy_) == Reference::results_of(one.decision);
+      if (are_alike) ++confirmed;
+    }
+    if (are_alike) continue;
+    last_trail_.clear();  // So the copy begins afresh with the next.
+    break;
+  }
+  return confirmed;
+}
+
 std::optional<Results> LoopWitness::ask_a_copy(const grid::LoopInput& input) {
   if (is_iterations_first_) {
     if (can_rewind_) {
@@ -73,9 +109,7 @@ std::optional<Results> LoopWitness::ask_a_copy(const grid::LoopInput& input) {
     if (can_rewind_) copy_->rewind();
   }
   const Reference::Question question{limit()};
-  // The record of an iteration grows with it, and a copy that follows has its own.
-  const grid::LoopInput news{input.step, input.phase, input.globals, {}, input.total};
-  auto followed = Reference::follow(copy_, question, is_iterations_first_ ? input : news);
+  auto followed = Reference::follow(copy_, question, is_iterations_first_ ? input : news_in(input));
   if (!can_rewind_ || (followed && *followed != Results{})) return followed;
   can_rewind_ = false;
   iterations_without_rewinding_ = std::uint64_t{1} << std::min(failed_rewinds_++, kMostDoublings);

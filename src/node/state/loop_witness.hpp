@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "node/state/reference.hpp"
 
@@ -15,13 +16,15 @@ class LoopWitness {
  public:
   explicit LoopWitness(const Reference& reference) : reference_(reference) {}
 
-  /// Before this process makes a decision, and after it, with the iteration in which that began.
-  void begin_decision();
-  void end_decision(const grid::LoopInput& input, std::uint64_t iteration,
-                    const grid::Decision& decision);
+  /// Before this process makes a decision, and after it.
+  void begin_decision(Seconds took_s);
+  void end_decision(const grid::LoopInput& input, const grid::Decision& decision);
 
   /// Of that decision. Nothing if no copy can run the iteration.
   std::optional<Results> ask(const grid::LoopInput& input);
+  /// In place of those three, for decisions that have been made already: it asks for many at once.
+  /// Gives how many the copy has made alike, from the first on.
+  std::size_t confirm(std::span<const grid::Foreseen> decisions);
   /// It has gone another way, for which the program is not to blame. It rests until the next
   /// iteration.
   void dismiss() { is_out_ = true; }

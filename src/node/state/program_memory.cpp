@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <iterator>
 #include <optional>
 #include <thread>
 
 #include "base/check.hpp"
+#include "node/computation/sandbox.hpp"
 #include "node/state/verdicts.hpp"
 
 namespace bellows::node {
@@ -14,23 +16,61 @@ namespace {
 
 constexpr Address kWordBytes = sizeof(Address);
 
-/// Any word that holds an address within a block is taken for a pointer to it. But Fortran's
-/// statements leave the addresses of their units in frames.
-void follow_pointers(heap::Census& census, const Variable& variable, std::vector<Range>& found) {
-  const auto scan = [&](const Range& range) {
-    const bool is_frame = range.pointer == 0 && variable.kind == Variable::Kind::kOfMain;
+/// Finds the blocks that variables lead to. Any word that holds an address within one is taken for
+/// a pointer to it. But Fortran's statements leave the addresses of their units in frames.
+class Search {
+ public:
+  void follow(const Variable& variable) {
+    scan({variable.begin, variable.end}, variable.kind == Variable::Kind::kOfMain);
+    while (!to_scan_.empty()) {
+      const Range block = to_scan_.back();
+      to_scan_.pop_back();
+      scan(block, false);
+    }
+  }
+
+  std::vector<Range> found;
+
+ private:
+  void scan(const Range& range, bool is_frame) {
     for (Address at = (range.begin + kWordBytes - 1) & -kWordBytes; at + kWordBytes <= range.end;
          at += kWordBytes) {
       const Address word = word_at(at);
-      if (is_frame && heap::is_by_fortran(word)) continue;
-      if (const auto block = census.claim(word))
-        found.push_back({block->begin, block->end, range.pointer != 0 ? range.pointer : at});
+      const auto block = is_frame && heap::is_by_fortran(word) ? std::nullopt : census_.claim(word);
+      if (block) add({block->begin, block->end, range.pointer != 0 ? range.pointer : at});
     }
-  };
-  std::size_t next = found.size();
-  scan({variable.begin, variable.end});
-  while (next < found.size()) scan(Range(found[next++]));
-}
+  }
+
+  /// A mapping may have parts with other rights, and be far larger than what has been touched.
+  void add(const Range& block) {
+    if (heap::owns(block.begin) || block.begin % kPageBytes != 0)
+      return to_scan_.push_back(found.emplace_back(block));
+    for (const Mapping& mapping : mappings_) {
+      const Address begin = std::max(mapping.begin, block.begin);
+      const Address end = std::min(mapping.end, block.end);
+      if (begin >= end || !mapping.rights.starts_with('r')) continue;
+      if (mapping.rights.starts_with("rw")) found.push_back({begin, end, block.pointer});
+      if (mapping.name.empty() || mapping.rights.starts_with("rw"))
+        add_touched({begin, end, block.pointer});
+    }
+  }
+
+  void add_touched(const Range& part) {
+    constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+    std::ifstream pages("/proc/self/pagemap", std::ios::binary);
+    pages.seekg(static_cast<std::streamoff>(part.begin / kPageBytes * sizeof(std::uint64_t)));
+    for (Address page = part.begin; page < part.end; page += kPageBytes) {
+      std::uint64_t bits = kPresentOrSwapped;
+      pages.read(reinterpret_cast<char*>(&bits), sizeof bits);
+      if ((bits & kPresentOrSwapped) != 0)
+        to_scan_.push_back({page, std::min(page + kPageBytes, part.end), part.pointer});
+    }
+  }
+
+  heap::Census census_;
+  const std::vector<Mapping> mappings_ = own_mappings();
+  std::vector<Range> to_scan_;
+};
 
 /// Several symbols may name the same bytes.
 void remove_overlaps(std::vector<Range>& ranges) {
@@ -62,9 +102,10 @@ ProgramMemory::ProgramMemory(const grid::Definition& definition, Address frame, 
                              std::span<const std::string> unchecked)
     : definition_(definition), frames_(frame, top) {
   const auto is_vouched_for = [&](const Variable& variable) {
-    return std::ranges::any_of(unchecked, [&](const std::string& name) {
-      return !name.empty() && (name == variable.name || name == variable.library);
-    });
+    return variable.kind == Variable::Kind::kUnchecked ||
+           std::ranges::any_of(unchecked, [&](const std::string& name) {
+             return !name.empty() && (name == variable.name || name == variable.library);
+           });
   };
   std::vector<Variable> frames{{.kind = Variable::Kind::kOfMain, .begin = frame, .end = top}};
   if (std::ranges::any_of(unchecked, is_name_of_variable)) {
@@ -76,6 +117,8 @@ ProgramMemory::ProgramMemory(const grid::Definition& definition, Address frame, 
   std::ranges::copy_if(frozen_, std::back_inserter(thread_locals_), &Variable::is_thread_local);
   frozen_.insert(frozen_.end(), frames.begin(), frames.end());
   refuse_values_of_main();
+  if (heap::is_displaced() && std::ranges::count(unchecked, "malloc") == 0)
+    throw Error("{}", explain_own_allocator());
 }
 
 // To copy such a value to the other threads would not do. It may say which thread this is, or that
@@ -93,18 +136,16 @@ void ProgramMemory::refuse_values_of_main() const {
 }
 
 std::vector<Range> ProgramMemory::find_ranges() const {
-  heap::Census census;
-  std::vector<Range> ranges;
-  for (const Variable& one : vouched_) follow_pointers(census, one, ranges);
-  ranges.clear();
+  Search search;
+  for (const Variable& one : vouched_) search.follow(one);
+  search.found.clear();
   for (const Variable& one : frozen_) {
-    follow_pointers(census, one, ranges);
-    ranges.push_back({one.begin, one.end});
+    search.follow(one);
+    search.found.push_back({one.begin, one.end});
   }
-  follow_pointers(census, {.begin = address_of(&definition_), .end = address_of(&definition_ + 1)},
-                  ranges);
-  remove_overlaps(ranges);
-  return ranges;
+  search.follow({.begin = address_of(&definition_), .end = address_of(&definition_ + 1)});
+  remove_overlaps(search.found);
+  return std::move(search.found);
 }
 
 std::vector<Range> ProgramMemory::find_thread_locals() const {

@@ -59,11 +59,45 @@ grid::Decision decide(const grid::TimeLoop& loop, std::string_view rest,
                    : loop.decide(step, phase, globals, trail, total, grid::chapters_in(enclosed));
 }
 
+/// Runs a loop of our own, and none of the program's code. What the runtime and its libraries look
+/// up at first use would otherwise be forgotten at each rewinding.
+void warm_up(const grid::Definition& programs) {
+  grid::Definition own{.grid = programs.grid,
+                       .phases = {{.name = "warm-up", .reductions = {0, 1}}}};
+  own.reductions = {{.name = "warm-up"}, {.combine = Combine::kMax}};
+  own.first_globals.assign(sizeof(Step), '\0');
+  own.loop = [](grid::LoopContext& loop) {
+    loop.run({0});
+    loop.result(0, std::nullopt);
+    return loop.iteration < 2;
+  };
+  const auto definition = grid::with_runtime_phases(std::make_shared<grid::Definition>(own));
+  std::vector<grid::Column> columns;
+  for (const grid::ReductionSpec& spec : own.reductions) {
+    grid::ReductionValues values = grid::identity_of(spec);
+    values.front() = std::byte{1};
+    columns.emplace_back(spec, values);
+  }
+  const grid::Partial total(0, std::move(columns), {});
+  grid::Decision last = grid::TimeLoop(*definition).begin({});
+  for (Step step = 1; last.phase; ++step) {
+    const Bytes input = encode({step, *last.phase, last.globals, last.trail, total});
+    last = decide(grid::TimeLoop(*definition), input, std::nullopt);
+    Reference::results_of(last);
+  }
+  limit_time(0);
+}
+
 }  // namespace
 
 Reference::Reference(std::shared_ptr<const grid::Definition> definition)
     : definition_(grid::with_runtime_phases(std::move(definition))),
-      server_(shut_off_files, std::bind_front(&Reference::answer, this)) {}
+      server_(
+          [this](int socket) {
+            warm_up(*definition_);
+            shut_off_files(socket);
+          },
+          std::bind_front(&Reference::answer, this)) {}
 
 Results Reference::results_of(const grid::Decision& decision) {
   wire::Trail trail;
@@ -78,9 +112,18 @@ Results Reference::results_of(const grid::Decision& decision) {
 
 std::optional<Results> Reference::follow(const Copy& copy, const Question& question,
                                          const grid::LoopInput& input) {
+  pose(copy, question, input);
+  return hear(copy);
+}
+
+void Reference::pose(const Copy& copy, const Question& question, const grid::LoopInput& input) {
   Bytes head;
   put(head, question);
-  const std::optional<Bytes> answer = copy->ask(head, encode(input));
+  copy->pose(head, encode(input));
+}
+
+std::optional<Results> Reference::hear(const Copy& copy) {
+  const std::optional<Bytes> answer = copy->hear();
   return answer ? std::optional(detail::from_bytes<Results>(*answer)) : std::nullopt;
 }
 

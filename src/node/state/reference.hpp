@@ -40,6 +40,9 @@ class Reference {
   /// nothing if the copy has ended.
   static std::optional<Results> follow(const Copy& copy, const Question& question,
                                        const grid::LoopInput& input);
+  /// Its two halves, so that several questions can be open.
+  static void pose(const Copy& copy, const Question& question, const grid::LoopInput& input);
+  static std::optional<Results> hear(const Copy& copy);
 
  private:
   Results repeat_decision(std::string_view input);

@@ -1,11 +1,7 @@
 #include "node/state/variables.hpp"
 
 #include <cxxabi.h>
-#include <fcntl.h>
-#include <fnmatch.h>
-#include <gelf.h>
 #include <link.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -19,12 +15,13 @@
 #include <set>
 #include <span>
 
-#include "base/check.hpp"
 #include "base/environment.hpp"
 #include "node/computation/caller.hpp"
+#include "node/computation/file_names.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
+#include "node/computation/own_program.hpp"
 
 extern "C" {
 void* __tls_get_addr(std::size_t* module_and_offset);
@@ -36,11 +33,11 @@ namespace {
 constexpr std::array kSystemFolders{"/lib*", "/usr/lib*", "*/lib*/python3*/*"};
 /// Wherever they are installed.
 constexpr std::array kRuntimeLibraries{
-    "ld-*",        "libc.so*",       "libm.so*", "libstdc++*",   "libc++*",      "libgcc_s*",
-    "lib*san.so*", "libgomp*",       "libomp*",  "libiomp*",     "libgfortran*", "libifcore*",
-    "libpython*",  "libbellows.so*", "libmkl*",  "libopenblas*", "libhdf5*",     "libfmt.so*",
-    "libnetcdf*",  "libfftw*",       "libblis*", "libproto*",    "libspdlog*",   "libcrypto*",
-    "libssl*",     "libclang_rt*"};
+    "ld-*",        "libc.so*",       "libm.so*",     "libstdc++*",   "libc++*",      "libgcc_s*",
+    "lib*san.so*", "libgomp*",       "libomp*",      "libiomp*",     "libgfortran*", "libifcore*",
+    "libpython*",  "libbellows.so*", "libmkl*",      "libopenblas*", "libhdf5*",     "libfmt.so*",
+    "libnetcdf*",  "libfftw*",       "libblis*",     "libproto*",    "libspdlog*",   "libcrypto*",
+    "libssl*",     "libclang_rt*",   "libIPSec_MB*", "lib*malloc*"};
 
 /// Bellows, and what its headers or the compiler put into a program; as mangled names spell them.
 constexpr std::array kRuntimeNamespaces{"7bellows*", "St*",          "4asio*",     "6spdlog*",
@@ -52,11 +49,6 @@ constexpr std::array kRuntimeSymbols{"_ZT*",        "*_2eproto*", ".*",         
                                      "*__ubsan_*",  "__cpu_*",    "_gfortran*", "slen.*.*",
                                      "__tls_guard", "*__pyx_*",   "*Py*_Type"};
 constexpr std::array kRuntimeModuleSymbols{"__bellows_MOD_*", "*_MOD___*"};
-
-bool matches_any(std::span<const char* const> patterns, const char* text) {
-  return std::ranges::any_of(patterns,
-                             [&](const char* pattern) { return fnmatch(pattern, text, 0) == 0; });
-}
 
 /// The program, or a shared library.
 struct Module {
@@ -89,7 +81,7 @@ std::vector<Module> watched_modules() {
     left_out.insert(linkage.needed.begin(), linkage.needed.end());
     return true;
   });
-  modules.front().path = "/proc/self/exe";
+  modules.front().path = kOwnProgram;
   return modules;
 }
 
@@ -122,70 +114,15 @@ std::string name_in_source(std::string name) {
   return name.substr(0, name.find('['));
 }
 
-/// What the file of a module says of its variables.
-struct Contents {
-  struct Symbol {
-    std::string name;
-    GElf_Sym entry{};
-  };
-
-  std::map<std::size_t, GElf_Shdr> sections;  ///< That hold variables, by their numbers.
-  std::vector<Symbol> variables;              ///< None if the file is stripped.
-  std::vector<Symbol> dynamic;
-  /// Of those, the ones that the loader has copied from a library.
-  std::vector<std::size_t> copied;
-  Address tls_base = ~Address{0};
-
-  bool mentions(std::string_view part) const {
-    return std::ranges::any_of(
-        dynamic, [&](const Symbol& symbol) { return symbol.name.find(part) != std::string::npos; });
-  }
-};
-
-void read_section(Elf* file, Elf_Scn* section, Contents& contents) {
-  constexpr std::array kWithVariables{".data", ".bss", ".ldata", ".lbss", ".tdata", ".tbss"};
-  const auto text = [&](std::size_t strings, std::size_t offset) {
-    const char* const found = elf_strptr(file, strings, offset);
-    return std::string(found != nullptr ? found : "");
-  };
-  GElf_Shdr header{};
-  std::size_t names = 0;
-  gelf_getshdr(section, &header);
-  elf_getshdrstrndx(file, &names);
-  if (matches_any(kWithVariables, text(names, header.sh_name).c_str()))
-    contents.sections[elf_ndxscn(section)] = header;
-  if ((header.sh_flags & SHF_TLS) != 0)
-    contents.tls_base = std::min(contents.tls_base, header.sh_addr);
-  if (header.sh_type != SHT_SYMTAB && header.sh_type != SHT_DYNSYM && header.sh_type != SHT_RELA)
-    return;
-  Elf_Data* const data = elf_getdata(section, nullptr);
-  GElf_Rela relocation{};
-  for (int nth = 0; gelf_getrela(data, nth, &relocation) != nullptr; ++nth) {
-    if (GELF_R_TYPE(relocation.r_info) == R_X86_64_COPY)
-      contents.copied.push_back(GELF_R_SYM(relocation.r_info));
-  }
-  GElf_Sym entry{};
-  for (int nth = 0; gelf_getsym(data, nth, &entry) != nullptr; ++nth) {
-    const int type = GELF_ST_TYPE(entry.st_info);
-    if (header.sh_type == SHT_DYNSYM) {
-      contents.dynamic.push_back({text(header.sh_link, entry.st_name), entry});
-    } else if (type == STT_OBJECT || type == STT_TLS) {
-      contents.variables.push_back({text(header.sh_link, entry.st_name), entry});
-    }
-  }
+bool holds_variables(const std::string& section) {
+  constexpr std::array kSections{".data", ".bss", ".ldata", ".lbss", ".tdata", ".tbss"};
+  return matches_any(kSections, section.c_str());
 }
 
-Contents read_contents(const std::string& path) {
-  elf_version(EV_CURRENT);
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const std::unique_ptr<Elf, decltype(&elf_end)> file(
-      elf_begin(descriptor, ELF_C_READ_MMAP, nullptr), elf_end);
-  close(descriptor);
-  if (!file) throw Error("cannot read the symbols of {}: {}", path, elf_errmsg(-1));
-  Contents contents;
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(file.get(), section)) != nullptr;)
-    read_section(file.get(), section, contents);
-  return contents;
+bool mentions(const Linkage& file, std::string_view part) {
+  return std::ranges::any_of(file.dynamic, [&](const auto& symbol) {
+    return symbol.name.find(part) != std::string::npos;
+  });
 }
 
 class Finder {
@@ -193,25 +130,28 @@ class Finder {
   /// Libraries go first. The loader copies into the program those variables of theirs that it uses,
   /// and such a copy counts only if its library does: `std::cout` does not.
   void add(const Module& module, bool is_program) {
-    const Contents contents = read_contents(module.path);
-    if (is_program && contents.mentions("Py_BytesMain")) return;  // It is Python itself.
+    const Linkage contents = read_linkage(MappedFile(module.path).bytes());
+    if (is_program && mentions(contents, "Py_BytesMain")) return;  // It is Python itself.
     module_ = &module;
     library_ = is_program ? "" : std::filesystem::path(module.path).filename();
-    if (contents.variables.empty() && !is_program && !contents.mentions("bellows")) return;
+    if (contents.variables.empty() && !is_program && !mentions(contents, "bellows")) return;
+    for (const auto& [name, section] : std::views::values(contents.sections)) {
+      const Address begin = module.base + section.sh_addr;
+      if (name == "bellows_unchecked")  // See bellows/unchecked.h.
+        found_.push_back({Variable::Kind::kUnchecked, "", begin, begin + section.sh_size});
+    }
     Places foreign;
     for (const std::size_t nth : contents.copied) {
       const auto& [name, entry] = contents.dynamic.at(nth);
       if (!exported_.contains(name)) foreign[entry.st_value] = entry.st_size;
     }
-    for (const auto& [name, entry] : contents.dynamic) {
-      if (entry.st_shndx != SHN_UNDEF) exported_.insert(name);
-    }
+    exported_.insert(contents.exports.begin(), contents.exports.end());
     if (contents.variables.empty()) return add_sections(contents, foreign);
     for (const auto& [name, entry] : contents.variables) {
       const auto section = contents.sections.find(entry.st_shndx);
-      if (section != contents.sections.end() && !foreign.contains(entry.st_value) &&
-          !is_the_runtimes(name))
-        add(section->second, name, entry.st_value, entry.st_size);
+      if (section != contents.sections.end() && holds_variables(section->second.first) &&
+          !foreign.contains(entry.st_value) && !is_the_runtimes(name))
+        add(section->second.second, name, entry.st_value, entry.st_size);
     }
   }
 
@@ -233,12 +173,16 @@ class Finder {
   }
 
   /// For a stripped file. The runtime's own variables lie in other sections: see bellows.ld.in.
-  void add_sections(const Contents& contents, const Places& foreign) {
-    for (const GElf_Shdr& section : std::views::values(contents.sections)) {
+  void add_sections(const Linkage& contents, const Places& foreign) {
+    Address tls_base = ~Address{0};  // Those sections come in the order of their addresses.
+    for (const auto& named : std::views::values(contents.sections)) {
+      const GElf_Shdr& section = named.second;
       const bool is_tls = (section.sh_flags & SHF_TLS) != 0;
+      if (is_tls) tls_base = std::min(tls_base, section.sh_addr);
+      if (!holds_variables(named.first)) continue;
       std::uintptr_t from = section.sh_addr;
       const auto add_up_to = [&](std::uintptr_t to) {
-        add(section, "", from - (is_tls ? contents.tls_base : 0), to - from);
+        add(section, "", from - (is_tls ? tls_base : 0), to - from);
       };
       for (const auto& [place, bytes] : foreign) {
         if (is_tls || place < from || place >= section.sh_addr + section.sh_size) continue;

@@ -14,8 +14,9 @@ struct Variable {
   enum class Kind : std::uint8_t {
     kStatic,  ///< Or thread-local.
     kOfMain,
-    kCaptured,  ///< By one of the program's functions.
-    kObject,    ///< An interpreter's.
+    kCaptured,   ///< By one of the program's functions.
+    kObject,     ///< An interpreter's.
+    kUnchecked,  ///< By the word of the source.
   };
 
   Kind kind = Kind::kStatic;

@@ -53,6 +53,11 @@ std::string explain_value_of_main(const Variable& variable) {
       describe(variable), last_resort(variable));
 }
 
+std::string explain_own_allocator() {
+  return "the program has its own malloc(), whose blocks cannot be frozen: link that as a shared "
+         "library, or if no call changes what main() has allocated, give `--unchecked malloc`";
+}
+
 std::string explain_bad_address() {
   return "the program has asked the system to write to a bad address, or to change its memory "
          "after run(), which no other node would see: use a local variable";

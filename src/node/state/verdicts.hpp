@@ -18,6 +18,7 @@ inline constexpr const char* kUncheckedLoop = "loop";
 std::string explain_change(const Variable& variable, bool is_through_pointer);
 /// For one that is thread-local.
 std::string explain_value_of_main(const Variable& variable);
+std::string explain_own_allocator();
 /// For a system call that has failed with EFAULT, as it does on a frozen page.
 std::string explain_bad_address();
 grid::ProgramError other_decision();

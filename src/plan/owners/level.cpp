@@ -76,6 +76,12 @@ class Leveller {
            draft_.has_room(it.partner, live[it.given], taken_bytes);
   }
 
+  /// The slowest is to be relieved by those who have yet to come.
+  bool is_beyond_its_share(NodeIndex node, double more_work) const {
+    return draft_.problem().expects_more() &&
+           draft_.time(node, draft_.load(node) + more_work, 0) > draft_.least_time() * kCloseEnough;
+  }
+
   /// Bytes decide between exchanges that do about as well, and then surface.
   double blemish(NodeIndex slowest, const Exchange& it) const {
     const auto of = [&](TileId tile, NodeIndex from, NodeIndex to) {
@@ -110,6 +116,7 @@ class Leveller {
               std::max({draft_.time(slowest, draft_.load(slowest) - out + in, left),
                         draft_.time(partner, draft_.load(partner) + out - in, out), partner_time});
           const Exchange exchange{given, partner, taken};
+          if (is_beyond_its_share(partner, out - in)) continue;
           if (after > now * (1 - kLeastGain) || !allowed(slowest, exchange)) continue;
           const double score =
               std::max(after, draft_.least_time()) / now + kLeastGain * blemish(slowest, exchange);

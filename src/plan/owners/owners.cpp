@@ -16,6 +16,10 @@ constexpr double kAllowance = 1.09;
 constexpr double kShapeAllowance = 1.075;
 /// With no node to drain or to bring in, a resize must shorten the superstep by this part.
 constexpr double kWorthwhileGain = 0.04;
+/// Members stay whole unless the superstep would then be so many times as long. The model has no
+/// cost for halos, and cutting a member's to even out the nodes lost that much: see
+/// journal/members.md.
+constexpr double kWorthCuttingMembers = 1.25;
 constexpr std::size_t kMaxBands = 8;
 
 /// Whether every cell costs the same, and every node that stays is as fast.
@@ -121,7 +125,50 @@ std::optional<Assignment> balance(const Problem& problem) {
   return draft.owners();
 }
 
+/// Nothing, unless that does nearly as well as `cut`.
+std::optional<Assignment> keep_members_whole(const Problem& problem, const Assignment& cut) {
+  const auto staying = std::ranges::count(problem.nodes, false, &Node::leaving);
+  const Index members = problem.tiling.members();
+  if (members == 1 || members < staying || problem.tiling.tiles_per_member() == 1)
+    return std::nullopt;
+  const Problem coarse = with_members_as_tiles(problem);
+  const auto of_members = fits(coarse) ? balance(coarse) : std::nullopt;
+  auto owners = of_members ? tiles_with_members(problem, *of_members) : std::nullopt;
+  if (!owners || !fits_memory(problem, *owners) ||
+      step_time(problem, *owners) > kWorthCuttingMembers * step_time(problem, cut))
+    return std::nullopt;
+  return owners;
+}
+
+bool are_members_whole(const grid::Tiling& tiling, const Assignment& owners) {
+  for (TileId tile = 0; tile < owners.size(); ++tile) {
+    if (owners[tile] != owners[tile - tile % tiling.tiles_per_member()]) return false;
+  }
+  return tiling.members() > 1;
+}
+
+/// Newcomers count as so much slower that each gets its share among all who are expected. Every
+/// owner is then relieved alike, which it would not be if tiles were set aside for the absent.
+Problem with_room_for_the_expected(Problem problem) {
+  std::vector<bool> owns(problem.nodes.size());
+  for (const NodeIndex owner : problem.owners) {
+    if (owner != kNobody) owns[owner] = true;
+  }
+  const auto owners = static_cast<double>(std::ranges::count(owns, true));
+  const double absent = problem.expected_nodes - static_cast<double>(problem.nodes.size());
+  for (NodeIndex node = 0; node < owns.size(); ++node) {
+    if (!owns[node] && owners > 0) problem.nodes[node].speed *= owners / (owners + absent);
+  }
+  return problem;
+}
+
 }  // namespace
+
+double toll_of_cutting(const Problem& problem, const Assignment& owners) {
+  const bool cuts = are_members_whole(problem.tiling, problem.owners) &&
+                    !are_members_whole(problem.tiling, owners);
+  return cuts ? kWorthCuttingMembers : 1;
+}
 
 std::optional<Assignment> choose_owners(const Problem& problem) {
   const TileId tiles = problem.tiling.tile_count();
@@ -129,9 +176,11 @@ std::optional<Assignment> choose_owners(const Problem& problem) {
                 problem.live_bytes.size() == tiles);
   BELLOWS_CHECK(problem.owners.empty() || problem.owners.size() == tiles);
   if (!fits(problem)) return std::nullopt;
-  auto owners = balance(problem);
+  auto owners =
+      problem.expects_more() ? balance(with_room_for_the_expected(problem)) : balance(problem);
   if (!owners) owners = pack(problem);
   if (!owners) return std::nullopt;
+  if (auto whole = keep_members_whole(problem, *owners)) owners = std::move(whole);
   if (gains_nothing(problem, *owners)) owners = problem.owners;
   employ_idle_nodes(problem, *owners);
   return owners;

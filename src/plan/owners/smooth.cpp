@@ -104,6 +104,7 @@ class Annealer {
 
   void try_move(TileId tile) {
     const auto faces = draft_.geometry().faces(tile);
+    if (faces.empty()) return;  // It is a whole member.
     const auto dice = random_();
     const NodeIndex from = owner(tile);
     const NodeIndex to = owner(faces[(dice & 0xffff) * faces.size() >> 16].other);

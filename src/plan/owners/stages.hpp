@@ -24,6 +24,13 @@ void smooth(Draft& draft, std::span<const TileId> tiles, double allowance);
 /// Moves and swaps single tiles off the slowest nodes, which makes up for the tiles' differences.
 void level(Draft& draft, double max_moved_bytes);
 
+/// The same problem, if no member could be cut. A member that is cut counts as on the node that has
+/// most of it.
+Problem with_members_as_tiles(const Problem& problem);
+
+/// From an answer to that. A tile that may not follow its member stays. Fails if it can do neither.
+std::optional<Assignment> tiles_with_members(const Problem& problem, const Assignment& of_members);
+
 /// Any layout that fits in memory, balanced or not: the last resort when memory is tight.
 std::optional<Assignment> pack(const Problem& problem);
 

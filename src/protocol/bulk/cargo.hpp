@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/buffer.hpp"
@@ -14,7 +15,10 @@ struct Cargo {
   struct Piece {
     Step version = 0;
     std::uint64_t hash = 0;
-    Buffer bytes;  ///< Null if the receiver has this version already.
+    Buffer bytes;  ///< Null if the receiver has this version already, or it is blank.
+    std::uint64_t blank_bytes = 0;  ///< So many zeros, which are not sent.
+    /// Of its bytes as they came. If that is right, they are not read again.
+    std::optional<std::uint64_t> landed_hash{};
   };
   Step step = 0;
   std::vector<Piece> pieces;

@@ -38,6 +38,8 @@ class Pacer {
   const LinkMeter& meter() const { return meter_; }
   const LinkLoad& load() const { return load_; }
   const RightOfWay& right_of_way() const { return right_of_way_; }
+  /// As Sender::reserve_for_seeds().
+  void reserve_for(wire::Purpose purpose) { right_of_way_.started(purpose, context_.now()); }
   std::uint64_t window_bytes() const;
 
  private:

@@ -17,20 +17,27 @@ wire::Message missing(std::uint64_t transfer) {
 
 }  // namespace
 
-void Sender::receive(const wire::Peer& from, const wire::Pull& pull) {
+void Sender::receive(const wire::Peer& from, wire::Pull pull) {
   if (context_.view().member(from.id) == nullptr || pull.tile() >= context_.tile_count()) {
     return context_.send(from, wire::Lane::kBulk, missing(pull.transfer()));
   }
+  // A leaver can go without handing on its tiles of an ordinary save, but not without its seeds.
+  const auto& save = context_.order().next();
+  const bool is_ordinary =
+      save.purpose() == wire::SAVE ||
+      (save.is_moving() && is_draining(*context_.view().member(context_.self())));
+  if (pull.has_step() && pull.cut() == save.cut() && is_ordinary)
+    pull.set_purpose(std::max(pull.purpose(), wire::GROW));
   // Newcomers that shared this link evenly would all be ready only when the last was.
   const Seconds joined_at = context_.view().member(from.id)->joined_at();
   const auto less_urgent = std::ranges::find_if(waiting_, [&](const auto& other) {
-    if (pull.purpose() != wire::GROW || other.second.purpose() != wire::GROW)
+    if (pull.purpose() != wire::GROW || other.second.purpose() != wire::GROW || pull.has_step())
       return other.second.purpose() > pull.purpose();
     const auto* receiver = context_.view().member(other.first);
     return receiver != nullptr && !receiver->working() &&
            receiver->joined_at() > joined_at + tuning::kSeniority;
   });
-  waiting_.emplace(less_urgent, from.id, pull);
+  waiting_.emplace(less_urgent, from.id, std::move(pull));
 }
 
 void Sender::view_changed() {
@@ -45,7 +52,20 @@ void Sender::chunks_lost(NodeId receiver) {
   context_.send(receiver, wire::Lane::kBulk, std::move(message));
 }
 
-void Sender::advance(Restraint restraint) {
+/// A save that had the link first would keep the seeds' windows too small to claim it. One that was
+/// pulled before this node was asked for is still a grow's.
+void Sender::reserve_for_seeds() {
+  wire::Purpose least_urgent = wire::RECLAIM;
+  const auto note = [&](const wire::Pull& pull) {
+    if (is_for_seed(pull)) least_urgent = std::max(least_urgent, pull.purpose());
+  };
+  for (const auto& [key, transfer] : transfers_) note(transfer.pull);
+  for (const auto& [receiver, pull] : waiting_) note(pull);
+  right_of_way_.started(least_urgent, context_.now());
+}
+
+void Sender::advance(Restraint restraint, bool are_seeds_due) {
+  if (are_seeds_due) reserve_for_seeds();
   right_of_way_.set_deadline(context_.order().release_by() > 0);
   const auto& sent = context_.sent();
   load_.note(sent.halo_bytes() + sent.follow_bytes() + sent.seed_bytes() + sent.save_bytes(),
@@ -155,12 +175,14 @@ bool Sender::serve_grants(const Key& key, Transfer& transfer) {
   return true;
 }
 
-/// Those that are being served now. The transfers are in order of their receivers.
-std::uint32_t Sender::receivers() const {
+/// Those that are being served now, for that purpose or a more urgent one. The transfers are in
+/// order of their receivers.
+std::uint32_t Sender::receivers(wire::Purpose purpose) const {
   std::uint32_t count = 0;
   NodeId last = 0;
   for (const auto& [key, transfer] : transfers_) {
-    if (context_.now() < transfer.active_at + tuning::kIdleTransfer &&
+    if (transfer.pull.purpose() <= purpose &&
+        context_.now() < transfer.active_at + tuning::kIdleTransfer &&
         std::exchange(last, key.first) != key.first)
       ++count;
   }
@@ -179,7 +201,7 @@ void Sender::send_chunk(const Key& key, Transfer& transfer, const Grant& grant) 
   chunk.set_held_s(static_cast<float>(context_.now() - grant.at));
   chunk.set_load_bytes_per_s(static_cast<float>(load_.bytes_per_s()));
   chunk.set_capacity_bytes_per_s(static_cast<float>(load_.capacity_bytes_per_s()));
-  chunk.set_receivers(receivers());
+  chunk.set_receivers(receivers(transfer.pull.purpose()));
   if (const auto* member = context_.view().member(key.first)) {
     context_.config().carrier->send(peer_of(*member), std::move(header),
                                     slices_of(transfer.buffers, transfer.sent, size));

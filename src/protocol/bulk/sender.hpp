@@ -40,11 +40,12 @@ class Sender {
         audit_samples_(audit_samples),
         samples_(samples) {}
 
-  void receive(const wire::Peer& from, const wire::Pull& pull);
+  void receive(const wire::Peer& from, wire::Pull pull);
   void receive(NodeId from, const wire::Grant& grant);
   void chunks_lost(NodeId receiver);
   void view_changed();
-  void advance(Restraint restraint);
+  /// If `are_seeds_due`, all else is held to its share, even if the link then stands idle.
+  void advance(Restraint restraint, bool are_seeds_due);
 
   std::size_t transfers() const { return transfers_.size(); }
 
@@ -68,12 +69,13 @@ class Sender {
     if (pull.is_sample()) return samples_;
     return is_for_seed(pull) ? seeds_ : pull.has_step() ? saves_ : audit_samples_;
   }
+  void reserve_for_seeds();
   Seconds next_slot_for(wire::Purpose purpose, Restraint restraint) const;
   void start(NodeId receiver, const wire::Pull& pull);
   void offer(const Key& key, std::optional<Cargo> cargo);
   bool serve_grants(const Key& key, Transfer& transfer);
   void send_chunk(const Key& key, Transfer& transfer, const Grant& grant);
-  std::uint32_t receivers() const;
+  std::uint32_t receivers(wire::Purpose purpose) const;
 
   Context& context_;
   const std::uint64_t tile_bytes_ = context_.engine().whole_bytes(0);

@@ -77,6 +77,8 @@ inline constexpr Seconds kMostTolerated = 0.2;
 /// more.
 inline constexpr double kMinChunkBytes = 4 << 10;
 inline constexpr Seconds kLongestChunk = 0.002;
+/// That any link may have.
+inline constexpr double kSmallChunkBytes = 8 * kMinChunkBytes;
 /// A window smaller than a chunk is kept by resting. The largest is only a bound.
 inline constexpr double kMinWindowBytes = kMinChunkBytes / 512;
 inline constexpr double kMaxWindowBytes = 1 << 30;

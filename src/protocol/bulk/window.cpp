@@ -25,7 +25,7 @@ std::uint64_t Window::room(std::uint64_t all_windows, double link_bytes_per_s) c
   const double wanted = std::min(static_cast<double>(all_windows) / 3, 4 * bytes_);
   const double chunk =
       std::clamp(wanted, tuning::kMinChunkBytes,
-                 std::max(8 * tuning::kMinChunkBytes, tuning::kLongestChunk * link_bytes_per_s));
+                 std::max(tuning::kSmallChunkBytes, tuning::kLongestChunk * link_bytes_per_s));
   const bool fits = in_flight_ == 0 || static_cast<double>(in_flight_) + chunk / 2 <= bytes_;
   return fits ? static_cast<std::uint64_t>(chunk) : 0;
 }
@@ -121,7 +121,12 @@ void Window::end_round(Seconds now, const Aim& aim) {
   const double step = path_ == Path::kUplink ? 512 : std::min(256.0, bytes_ / 16);
   const double ratio =
       std::max(round_trip_ - queueing + target_delay, 0.0) / std::max(round_trip_, 1e-6);
-  const double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + step;
+  double next = bytes_ * std::clamp(std::sqrt(ratio), 0.5, 1.5) + step;
+  // On a fast link most of a round trip is the processors', which makes that rule slow. So while
+  // there is no queue it goes the whole way, or grows by what the link carries in the delay left.
+  const double room = (aim.delay / 2 - queueing) * reach_ * aim.share_bytes_per_s;
+  if (room > tuning::kSmallChunkBytes)
+    next = std::max({next, bytes_ * std::min(ratio, 1.5), bytes_ + room});
   // While the sender holds it back, a larger window would only make a larger burst afterwards.
   if (next < bytes_ || (was_full_ && !was_held_))
     bytes_ = std::clamp(next, tuning::kMinWindowBytes, tuning::kMaxWindowBytes);

@@ -32,7 +32,8 @@ class Window {
     double floor_bytes_per_s = 0;
     double links_use = 0;  ///< From 0 to 1: how busy the busier of the two ends' links is.
     ForeignQueue::Terms foreign;
-    bool is_leftover = false;  ///< It may all but stop, for more urgent flows on an uplink.
+    bool is_leftover = false;      ///< It may all but stop, for more urgent flows on an uplink.
+    double share_bytes_per_s = 0;  ///< Of what its links are known to carry. Zero on an uplink.
   };
 
   enum class Path : std::uint8_t {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/record/probation.hpp"
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/status.hpp"
@@ -76,6 +77,12 @@ void ClientRequests::admit(const wire::Peer& from) {
   state_.changes.admit(applicant.info,
                        state_.context.now() - applicant.started_by + applicant.transit);
   parts_.planning.nodes_changed();
+  const auto& member = *state_.member(from.id);
+  if (!is_on_probation(state_.draft(), member, member.joined_at())) return;
+  state_.event_log.warn(
+      fmt::format("node {} has been lost of late, so it stays a spare for {:.0f} s, and for longer "
+                  "if it is lost again; check its link and its load",
+                  name, member.probation_until() - member.joined_at()));
 }
 
 /// A node that was restarted may be back before its old self has been missed.

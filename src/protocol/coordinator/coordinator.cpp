@@ -18,6 +18,8 @@ wire::Order carried_over(const wire::Order& order) {
   next.set_term(order.term());
   next.set_serial(order.serial());
   next.set_step_s(order.step_s());
+  next.set_link_bytes_per_s(order.link_bytes_per_s());
+  next.set_is_never_open(order.is_never_open());
   next.set_checkpoint_due(order.checkpoint_due());
   next.set_checkpointed_at(order.checkpointed_at());
   next.set_checkpoint_s(order.checkpoint_s());
@@ -61,7 +63,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
               [this](auto written) { publish(std::move(written)); }}),
       survey_(state_),
       stepper_(state_),
-      saver_(state_, checkpointer_),
+      saver_(state_, survey_, checkpointer_),
       ending_(state_, checkpointer_, saver_, disputes_),
       resizer_(state_, survey_),
       deadline_(state_, survey_),
@@ -74,11 +76,11 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
                         demands_, checkpointer_}) {
   state_.answers = [this](NodeId node) {
     // The ping that it answered in order to join does not count.
-    const Seconds age = context_.job_time() - find_member(state_.draft(), node)->joined_at();
+    const Seconds age = context_.job_time() - state_.member(node)->joined_at();
     if (context_.now() - tree_.contacts.answered_at(node) <=
         std::min(tuning::kLinkTrial, age - tuning::kProbeInterval))
       return true;
-    tree_.contacts.ping(peer_of(*find_member(state_.draft(), node)));
+    tree_.contacts.ping(peer_of(*state_.member(node)));
     return false;
   };
   if (succession != nullptr) {
@@ -141,10 +143,8 @@ void Coordinator::begin_term() {
   auto& order = state_.edit_order();
   order.set_checkpoint_step(std::max(order.checkpoint_step(), history.checkpoint));
   state_.changes.touch();  // A job that has ended is wound up by this version.
-  if (find_member(state_.draft(), context_.self())->joined_at() == 0)
+  if (state_.member(context_.self())->joined_at() == 0)
     state_.changes.admit(context_.config().info, 0);
-  if (const auto& sick = context_.order().resignation(); sick.id() != 0)
-    retire(state_, sick.id(), sick.evidence(), wire::Retirement::LOSE);
   if (context_.has_view()) state_.changes.bypass(context_.record().coordinator());
   recovery_.count_setback(context_.has_view() ? context_.record().coordinator() : 0);
   recovery_.begin("the coordinator was lost");
@@ -208,6 +208,7 @@ void Coordinator::receive(const wire::Peer& from, const wire::Message& message) 
   if (message.has_join() && may_change_record()) client_requests_.receive(from, message.join());
   if (message.has_suspicion()) suspect(from.id, message.suspicion());
   if (message.has_briefing() && message.briefing().term() == term()) briefing_.hear_answer(from.id);
+  if (message.has_ledger_call()) state_.record_writer.hear_answer(from.id, message.ledger_call());
   if (message.has_chapters()) state_.chapters.add(grid::chapters_in(message.chapters()));
   if (message.has_briefing() || message.has_chapters()) look_again();
   if (!message.has_request()) return;
@@ -242,7 +243,8 @@ void Coordinator::read_reports() {
     if (is_current && !report.crawl().empty()) detector_.retire_crawler(node, report.crawl());
     if (report.has_difference() && may_change_record()) disputes_.note(node, report.difference());
     // Too late to abort: the tile is about to be, or is already, the real one.
-    const auto& seeding = report.seeding();
+    const auto& seeding =
+        report.seedings().empty() ? wire::Seeding::default_instance() : report.seedings(0);
     if (is_current && !seeding.mismatch().empty() && seeding.committed()) {
       state_.event_log.warn("rolling back, because " + seeding.mismatch());
       recovery_.begin(seeding.mismatch());
@@ -293,6 +295,11 @@ void Coordinator::step() {
   const auto needs_every_boundary = [this] {
     return checkpointer_.needs_every_boundary() || recovery_.is_wary();
   };
+  if (stepper_.have_owners_diverged() && may_change_record()) {
+    const std::string why = "its loop decided differently on two nodes";
+    state_.event_log.warn("rolling back, because " + why);
+    return recovery_.begin(why);
+  }
   if (stepper_.cut_short(needs_every_boundary())) {
     saver_.withdraw_beyond_horizon();
     state_.needs_review = true;
@@ -318,14 +325,14 @@ void Coordinator::step() {
       saver_.review_at_boundary();
     const bool suspends =
         context_.record().suspending() && !checkpointer_.awaits_end_of_iteration();
-    const bool is_held =
-        !is_restoring && !state_.next_cursor->finished() &&
-        (suspends || resizer_.pace().holds_the_job() || recovery_.holds_the_job() ||
-         state_.event_log.is_full() || snapshotter_.holds_the_job() || saver_.holds_the_job());
+    const bool is_held = !is_restoring && !state_.next_cursor->finished() &&
+                         (suspends || resizer_.pace().holds_the_job() ||
+                          recovery_.holds_the_job() || state_.event_log.holds_the_job() ||
+                          snapshotter_.holds_the_job() || saver_.holds_the_job());
     if (!is_held) {
       // Nodes repair only once they have a cursor, so an era's first is issued all the same.
       if (!state_.next_cursor->finished() && recovery_.holds_the_job()) stepper_.hold();
-      stepper_.start_step(needs_every_boundary());
+      stepper_.start_step(needs_every_boundary() || resizer_.pace().is_drain_busy());
       snapshotter_.begin();
       if (may_change_record()) disputes_.compare_with_first_run();
     }
@@ -422,8 +429,11 @@ bool Coordinator::is_time_to_hand_over() const {
   if (must_yield(state_) && is_at_a_standstill(state_))
     return !record.has_restore() || state_.has_cursor();
   if (!self.has_deadline() && !must_yield(state_)) return false;
+  // Snapshots that this node cannot finish would hold the job at their boundary for good.
+  const bool can_leave_boundary =
+      !state_.next_cursor || (must_yield(state_) && snapshotter_.holds_the_job());
   const bool is_steady =
-      state_.has_cursor() && !state_.is_ending() && !state_.next_cursor && state_.has_switched();
+      state_.has_cursor() && !state_.is_ending() && can_leave_boundary && state_.has_switched();
   if (!self.working()) return is_steady || !record.has_restore();
   return is_steady && context_.has_passed(demands_.last_made_at() + tuning::kDemandsSettle);
 }

@@ -11,6 +11,8 @@ void Ending::review() {
   const bool has_finished = state_.order().cursor().finished();
   const auto era = state_.draft().era();
   if (waiting_in_ == era || (!has_finished && !state_.context.record().suspending())) return;
+  // The suspension has been called off, and the ledger has yet to say so.
+  if (!has_finished && !state_.draft().suspending() && is_save_written()) return;
   if (written_at_ == place() && is_save_written()) return end_if_audited();
   if (!state_.context.due(next_try_)) return;
   state_.changes.abort_resizes(has_finished ? "the job has finished"

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/lookahead.hpp"
 
+#include <algorithm>
 #include <exception>
 #include <utility>
 
@@ -7,31 +8,24 @@
 #include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
-namespace {
 
-/// If not, the coordinator has to act on it, and so there is a barrier.
-bool is_routine(const grid::Decision& decision) {
-  return decision.phase && decision.output.empty() && decision.snapshots.empty();
-}
-
-}  // namespace
-
-void Lookahead::timed(std::uint32_t phase, Seconds took, std::optional<Seconds> long_stretch_s) {
+void Lookahead::timed(std::uint32_t phase, Seconds took, std::optional<LongStretch> long_stretch) {
   phase_s_[phase] = took;
-  long_stretch_s_.erase(phase);
-  if (long_stretch_s) long_stretch_s_[phase] = *long_stretch_s;
+  long_stretches_.erase(phase);
+  if (long_stretch) long_stretches_[phase] = *long_stretch;
 }
 
 Lookahead::Limits Lookahead::limits_from(std::uint32_t phase) const {
-  const auto found = long_stretch_s_.find(phase);
-  if (found == long_stretch_s_.end()) return {};
-  return {tuning::kStepsInLongStretch, found->second, true};
+  const auto found = long_stretches_.find(phase);
+  if (found == long_stretches_.end()) return {};
+  return {tuning::steps_in_long_stretch(members_), found->second.length, true,
+          members_ > 1 ? tuning::kMembersStretchBytes : tuning::kStretchBytes};
 }
 
 /// Whether the superstep that it chooses may follow others in a stretch.
 bool Lookahead::fits(const grid::Decision& decision, const Limits& limits) const {
-  return is_routine(decision) &&
-         (!limits.is_long || (long_stretch_s_.contains(*decision.phase) && !decision.is_debut));
+  return decision.is_routine() &&
+         (!limits.is_long || (long_stretches_.contains(*decision.phase) && !decision.is_debut));
 }
 
 Seconds Lookahead::time_of(std::uint32_t phase) const {
@@ -40,7 +34,8 @@ Seconds Lookahead::time_of(std::uint32_t phase) const {
 }
 
 grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
-                                 const grid::Decision& before, const grid::Partial& total) {
+                                 const grid::Decision& before, const grid::Partial& total,
+                                 bool looks_ahead) {
   made_ = early_.empty() ? 1 : 0;
   grid::Decision next;
   if (early_.empty()) {
@@ -51,7 +46,7 @@ grid::Decision Lookahead::decide(const grid::Engine& engine, Step step,
     const std::vector<std::string> lines = total.lines();
     next.output.insert(next.output.begin(), lines.begin(), lines.end());
   }
-  look_ahead(engine, step, next);
+  if (looks_ahead) look_ahead(engine, step, next);
   return next;
 }
 
@@ -84,11 +79,19 @@ std::size_t Lookahead::stretch(std::uint32_t phase, std::size_t most) const {
     length += time_of(decision.phase.value_or(0));
     bytes += decision.globals.size() + decision.trail.size();
     if (!fits(decision, limits) || steps >= std::min(most, limits.steps) ||
-        length > limits.length || bytes > tuning::kStretchBytes)
+        length > limits.length || bytes > limits.bytes)
       break;
     ++steps;
   }
   return steps;
+}
+
+bool Lookahead::does_better(std::uint32_t phase) const {
+  const auto skews = [](const auto& entry) { return entry.second.is_for_skewing; };
+  return std::ranges::any_of(long_stretches_, skews) ||
+         stretch(phase, early_.size()) > tuning::kFirstOpenSteps ||
+         (time_of(phase) > tuning::kLongBesideABarrier &&
+          stretch(phase, tuning::kStepsInStretch) > 1);
 }
 
 grid::Decision Lookahead::take() {

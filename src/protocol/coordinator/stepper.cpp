@@ -6,25 +6,61 @@
 #include "base/check.hpp"
 #include "grid/skew/skewing.hpp"
 #include "grid/slip.hpp"
+#include "protocol/coordinator/leeway.hpp"
 #include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/phase_times.hpp"
 #include "wire/output.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::protocol {
 namespace {
 
 int steps_in(const wire::Order& order) {
-  return 1 + order.ahead_size();
+  return is_open(order) ? static_cast<int>(order.open_until() - order.cursor().step())
+                        : 1 + order.ahead_size();
 }
 
-const wire::Cursor& last_cursor(const wire::Order& order) {
+// These two are given the tally that ends the order.
+
+const wire::Cursor& last_cursor(const wire::Order& order, const wire::StepTally& tally) {
+  if (tally.has_last_cursor()) return tally.last_cursor();
   return order.ahead().empty() ? order.cursor() : *order.ahead().rbegin();
+}
+
+/// Calls `visit(phase, is_debut)` for each superstep.
+template <class Visit>
+void for_each_phase(const wire::Order& order, const wire::StepTally& tally, Visit visit) {
+  BELLOWS_CHECK(tally.earlier_size() + 1 == steps_in(order));
+  if (!tally.has_last_cursor()) {
+    return for_each_cursor(order, [&](const auto& each) { visit(each.phase(), each.is_debut()); });
+  }
+  bool is_debut = order.cursor().is_debut();
+  for (const auto& earlier : tally.earlier())
+    visit(earlier.phase(), std::exchange(is_debut, false));
+  visit(tally.last_cursor().phase(), false);
+}
+
+bool is_of(const wire::StepTally& tally, const wire::Order& order) {
+  return tally.has_open_from() == is_open(order) &&
+         (!is_open(order) || tally.open_from() == order.cursor().step());
 }
 
 grid::Partial decode(const Bytes& encoded) {
   auto partial = grid::Partial::decode(encoded);
   BELLOWS_CHECK(partial.has_value());
   return std::move(*partial);
+}
+
+Step top_of_iteration(const wire::Cursor& cursor) {
+  wire::Trail trail;
+  trail.ParseFromString(cursor.trail());
+  return trail.first_step();
+}
+
+grid::Chapters chapters_of(const wire::Cursor& cursor, const ChapterStore& store) {
+  const wire::Chapters& named = cursor.chapters();
+  return named.results().empty() ? store.find(named.last())
+                                 : grid::chapters_in(named, store.find(named.after()));
 }
 
 /// What one of so many supersteps sent. The last has the remainder.
@@ -86,7 +122,9 @@ bool Stepper::pass_barrier(Seconds not_before) {
   const auto& order = state_.order();
   const Step awaited = order.has_cursor() ? order.cursor().step() + steps_in(order)
                                           : record.restore().cursor().step();
-  if (total->step().step() != awaited) return false;
+  if (total->step().step() != awaited || !is_of(total->step(), order) ||
+      total->step().has_diverged())
+    return false;
   // Fewer means that an owner has been lost, and the recovery is on its way.
   BELLOWS_CHECK(total->step().tiles() <= state_.context.tile_count());
   if (total->step().tiles() < state_.context.tile_count()) return false;
@@ -103,23 +141,24 @@ bool Stepper::pass_barrier(Seconds not_before) {
 
 void Stepper::time_phases(const wire::StepTally& tally) {
   const auto& order = state_.order();
-  BELLOWS_CHECK(tally.earlier_size() == order.ahead_size());
   Seconds began_at = order.cursor().issued_at();
   const Seconds mean_s = (state_.context.job_time() - began_at) / steps_in(order);
   int nth = 0;
-  for_each_cursor(order, [&](const wire::Cursor& cursor) {
+  for_each_phase(order, tally, [&](std::uint32_t phase, bool /*is_debut*/) {
     const Seconds ended_at =
         nth < tally.earlier_size() ? tally.earlier(nth++).ended_at() : state_.context.job_time();
     // Supersteps that are skewed end several at a time.
     const Seconds took = is_long_stretch(order)
                              ? mean_s
                              : std::max(0.0, ended_at - std::exchange(began_at, ended_at));
-    lookahead_.timed(cursor.phase(), took, long_stretch_s(cursor.phase(), took));
+    lookahead_.timed(phase, took, long_stretch(phase, took));
   });
 }
 
-/// Nothing, unless nodes could gain by skewing supersteps of that phase, which take so long.
-std::optional<Seconds> Stepper::long_stretch_s(std::uint32_t phase, Seconds took) const {
+/// Nothing, unless nodes could gain by skewing supersteps of that phase, which take so long, or
+/// members by waiting less often for each other.
+std::optional<Lookahead::LongStretch> Stepper::long_stretch(std::uint32_t phase,
+                                                            Seconds took) const {
   const Context& context = state_.context;
   const grid::Skewing* skewing = context.engine().skewing();
   if (skewing == nullptr || !skewing->allows(phase) || context.config().skew == Skew::kNever)
@@ -130,9 +169,11 @@ std::optional<Seconds> Stepper::long_stretch_s(std::uint32_t phase, Seconds took
   const bool is_bound_by_memory =
       bytes >= tuning::kLeastBytesToSkew &&
       static_cast<double>(bytes) >= tuning::kLeastBytesPerSToSkew * took;
-  const bool is_worth_it = (is_bound_by_memory || context.config().skew == Skew::kAlways) &&
+  const bool is_for_skewing = is_bound_by_memory || context.config().skew == Skew::kAlways;
+  const bool is_worth_it = (is_for_skewing || context.engine().tiling().members() > 1) &&
                            tuning::kFewestStepsToSkew * took < longest;
-  return is_worth_it ? std::optional(longest) : std::nullopt;
+  if (!is_worth_it) return std::nullopt;
+  return Lookahead::LongStretch{longest, is_for_skewing};
 }
 
 /// The decision is the program's own code and may take any time, so it has a thread of its own. A
@@ -152,27 +193,30 @@ bool Stepper::has_decided() {
   const std::pair superstep(state_.order().era(), tally.step());
   if (std::exchange(deciding_, superstep) == superstep) return decision_.has_value();
   decision_.reset();
-  const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(state_.order());
-  const auto decide = [engine = state_.context.config().engine, tally, lookahead = lookahead_,
-                       kinds = file_kinds_, cursor = last,
-                       chapters = state_.chapters.find(last.chapters().last()), is_restoring,
-                       is_new, is_amended] {
-    Decided decided{.lookahead = lookahead};
-    for (const auto& earlier : tally.earlier())
-      decided.earlier_output.push_back(decode(earlier.partial()).lines());
-    const grid::Partial total = decode(tally.partial());
-    const grid::Decision before{.phase = cursor.phase(),
-                                .globals = cursor.globals(),
-                                .trail = cursor.trail(),
-                                .chapters = chapters};
-    decided.decision =
-        !is_restoring ? decided.lookahead.decide(*engine, tally.step(), before, total)
-        : is_new      ? engine->first_decision(total)
-                 : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
-    for (const auto& output : decided.earlier_output) refuse_clash_of_names(*kinds, output);
-    refuse_clash_of_names(*kinds, decided.decision.output);
-    return decided;
-  };
+  const wire::Cursor& last = is_restoring ? restore.cursor() : last_cursor(state_.order(), tally);
+  const auto decide =
+      [engine = state_.context.config().engine, tally, lookahead = lookahead_, kinds = file_kinds_,
+       cursor = last, chapters = chapters_of(last, state_.chapters), is_restoring, is_new,
+       is_amended,
+       looks_ahead = is_open(state_.order()) ? !openings_.is_in_a_row() : !waits_to_open_] {
+        Decided decided{.lookahead = lookahead};
+        for (const auto& earlier : tally.earlier())
+          decided.earlier_output.push_back(
+              earlier.partial().empty() ? Lines() : decode(earlier.partial()).lines());
+        const grid::Partial total = decode(tally.partial());
+        const grid::Decision before{.phase = cursor.phase(),
+                                    .globals = cursor.globals(),
+                                    .trail = cursor.trail(),
+                                    .chapters = chapters};
+        decided.decision =
+            !is_restoring
+                ? decided.lookahead.decide(*engine, tally.step(), before, total, looks_ahead)
+            : is_new ? engine->first_decision(total)
+                     : engine->take_over(cursor.step(), cursor.globals(), cursor.trail(), chapters);
+        for (const auto& output : decided.earlier_output) refuse_clash_of_names(*kinds, output);
+        refuse_clash_of_names(*kinds, decided.decision.output);
+        return decided;
+      };
   tasks_.run(Pool::kDecide, "decide", {}, decide, [this, superstep](Result<Decided> result) {
     if (!result.value) return state_.context.report_fault(result.thrown(), superstep.second);
     state_.tempo.decided(result.took);
@@ -243,11 +287,32 @@ void Stepper::end_step() {
   }
   log_step(tally.step(), share_of(tally.traffic(), steps, true), state_.context.job_time());
   log_output(tally.step(), decision_->output);
+  const Seconds step_s = (state_.context.job_time() - cursor.issued_at()) / steps;
+  is_open(state_.order())
+      ? openings_.open_order_ended(steps, step_s, decision_->is_routine() && !has_ended_early_)
+      : openings_.closed_order_ended(steps, step_s);
   state_.next_cursor =
       cursor_of(*std::exchange(decision_, std::nullopt), tally.step(), state_.order().cursor());
   count_supersteps(tally);
+  tell_waiting_bodies(tally);
   state_.edit_order().clear_handing_over();
-  state_.edit_order().set_step_s((state_.context.job_time() - cursor.issued_at()) / steps);
+  state_.edit_order().set_step_s(step_s);
+}
+
+/// See Order.total. If that is too large, they are left waiting, which happens once in a job.
+void Stepper::tell_waiting_bodies(const wire::StepTally& tally) {
+  wire::Order& order = state_.edit_order();
+  order.clear_total();
+  if (is_open(order)) order.set_open_ended_at(tally.step());
+  if (order.open_ended_at() == 0) return;
+  if (top_of_iteration(order.cursor()) > order.open_ended_at()) return order.clear_open_ended_at();
+  const bool is_read = state_.context.engine().has_reductions(last_cursor(order, tally).phase());
+  if (is_read && tally.partial().size() > tuning::kMostEnclosedBytes) {
+    order.set_is_never_open(true);
+    return order.clear_open_ended_at();
+  }
+  order.mutable_total()->set_step(tally.step());
+  order.mutable_total()->set_partial(is_read ? tally.partial() : grid::Partial().encode());
 }
 
 /// Each lasts from the end of the one before it, so that a wait between the two counts as well.
@@ -258,20 +323,21 @@ void Stepper::count_supersteps(const wire::StepTally& tally) {
   const Seconds mean_s = (state_.context.job_time() - began_at) / steps_in(order);
   Seconds busy_left_s = tally.busy_sum_s() * steps_in(order);
   const auto& members = state_.draft().members();
-  const bool is_calm = is_at_rest() && std::ranges::none_of(members, &wire::Member::has_deadline);
+  const bool is_calm =
+      is_at_rest(state_) && std::ranges::none_of(members, &wire::Member::has_deadline);
   const double busiest_share = tally.busy_sum_s() > 0 ? tally.busy_max_s() / tally.busy_sum_s() : 0;
   int nth = 0;
-  for_each_cursor(order, [&](const wire::Cursor& cursor) {
+  for_each_phase(order, tally, [&](std::uint32_t phase, bool is_debut) {
     const bool is_last = nth == tally.earlier_size();
     const Seconds ended_at =
         std::max(began_at, is_last                  ? state_.context.job_time()
                            : is_long_stretch(order) ? began_at + mean_s
                                                     : tally.earlier(nth).ended_at());
     const Seconds busy_s = is_last ? std::max(0.0, busy_left_s) : tally.earlier(nth).busy_sum_s();
-    count_superstep(state_.phase_times, cursor.phase(), ended_at - began_at, busy_s / nodes);
-    if (is_calm && !cursor.is_debut()) {  // A phase's first run is checked, at length.
+    count_superstep(state_.phase_times, phase, ended_at - began_at, busy_s / nodes);
+    if (is_calm && !is_debut) {  // A phase's first run is checked, at length.
       state_.speeds.count(
-          members.size(), cursor.phase(),
+          members.size(), phase,
           {1, ended_at - began_at, busy_s / members.size(), busy_s * busiest_share});
     }
     began_at = ended_at;
@@ -304,11 +370,6 @@ void Stepper::log_output(Step step, const std::vector<std::string>& output) {
   }
 }
 
-bool Stepper::is_at_rest() const {
-  return state_.draft().resizes().empty() && state_.context.record().resizes().empty() &&
-         state_.draft().layout().number() == state_.order().cursor().layout();
-}
-
 /// Nothing, until every owner has told its own.
 std::optional<Step> Stepper::furthest_reach() const {
   const auto& cursor = state_.order().cursor();
@@ -322,12 +383,40 @@ std::optional<Step> Stepper::furthest_reach() const {
   return furthest;
 }
 
+/// Null, until all tiles have come to its end.
+const wire::StepTally* Stepper::open_stretchs_tally() const {
+  const auto* total = state_.total;
+  const bool is_whole = total != nullptr && total->has_step() && is_open(state_.order()) &&
+                        is_of(total->step(), state_.order()) &&
+                        total->step().tiles() == state_.context.tile_count();
+  return is_whole ? &total->step() : nullptr;
+}
+
+/// A cut beyond its end is given up. If the next order were open too, so might the next cut be.
+bool Stepper::follow_open_stretch(const wire::StepTally& tally) {
+  const auto& order = state_.order();
+  BELLOWS_CHECK(tally.step() > order.cursor().step() && tally.step() <= order.open_until());
+  if (tally.has_diverged() || tally.step() == order.open_until()) return false;
+  const auto is_beyond = [&](const wire::Goal* goal) { return goal->step() > tally.step(); };
+  if (std::ranges::any_of(goals_of(order), is_beyond)) openings_.skip_one();
+  state_.edit_order().set_open_until(tally.step());
+  return has_ended_early_ = true;
+}
+
+bool Stepper::have_owners_diverged() {
+  const wire::StepTally* tally = open_stretchs_tally();
+  if (tally == nullptr || !tally->has_diverged()) return false;
+  if (!state_.order().is_never_open()) state_.edit_order().set_is_never_open(true);
+  return true;
+}
+
 bool Stepper::cut_short(bool needs_every_boundary) {
   const auto& order = state_.order();
-  if (order.ahead().empty() || order.is_held() || state_.next_cursor) return false;
+  if ((order.ahead().empty() && !is_open(order)) || order.is_held() || state_.next_cursor)
+    return false;
+  if (const wire::StepTally* tally = open_stretchs_tally()) return follow_open_stretch(*tally);
   if (!order.is_braking()) {
-    const bool is_wanted = needs_every_boundary || !is_at_rest() || order.release_by() > 0 ||
-                           state_.context.record().suspending();
+    const bool is_wanted = needs_every_boundary || is_boundary_awaited(state_);
     const Seconds overlong_s =
         std::min(tuning::kOverlongStretch * expected_s_,
                  std::max(expected_s_, stall_budget(state_.context.settings())));
@@ -337,7 +426,7 @@ bool Stepper::cut_short(bool needs_every_boundary) {
     has_braked_ = true;
     state_.edit_order().set_is_braking(true);
   }
-  const auto reach = furthest_reach();
+  const auto reach = is_open(order) ? std::nullopt : furthest_reach();
   if (!reach) return false;
   BELLOWS_CHECK(*reach > order.cursor().step() && *reach <= horizon_of(order));
   state_.edit_order().set_is_braking(false);
@@ -346,33 +435,6 @@ bool Stepper::cut_short(bool needs_every_boundary) {
   state_.edit_order().mutable_ahead()->DeleteSubrange(order.ahead_size() - left_out, left_out);
   lookahead_.give_back(left_out);
   return true;
-}
-
-/// A stretch that fails loses all its lines, and skewed boxes fail in no fixed order. So a second
-/// try goes step by step, and so does a job that is resumed, which may have failed just beyond.
-bool Stepper::may_fail_soon(const wire::Cursor& cursor) const {
-  const grid::Skewing* skewing = state_.context.engine().skewing();
-  const bool may_skew = skewing != nullptr && skewing->allows(cursor.phase());
-  const auto is_near = [&](Step step) {
-    return std::max(step, cursor.step()) - std::min(step, cursor.step()) <=
-           2 * (may_skew ? tuning::kStepsInLongStretch : tuning::kStepsInStretch);
-  };
-  const auto is_tried_again = [&](const wire::Retirement& one) {
-    return one.has_on_trial() && one.has_failed() && is_near(one.on_trial().step());
-  };
-  const std::optional<Step> stopped_at = state_.event_log.inherited().last_step;
-  return (stopped_at && is_near(*stopped_at) && is_resumed_) ||
-         std::ranges::any_of(state_.draft().retirements(), is_tried_again);
-}
-
-/// A resize is steered at every boundary, and a save can be made only at one.
-std::size_t Stepper::most_steps(const wire::Cursor& cursor) const {
-  const auto& order = state_.order();
-  if (!is_at_rest() || cursor.finished() || may_fail_soon(cursor)) return 1;
-  const Step every = state_.context.settings().save_every();
-  if (every == 0) return tuning::kStepsInLongStretch;
-  const Step due = std::max(order.kept().step(), order.next().step()) + every;
-  return due > cursor.step() ? due - cursor.step() : every;
 }
 
 void Stepper::hold() {
@@ -403,13 +465,23 @@ void Stepper::start_step(bool needs_every_boundary) {
     event.set_layout(committed);
     state_.event_log.log(std::move(event));
   }
-  const std::size_t steps =
-      lookahead_.stretch(cursor.phase(), needs_every_boundary ? 1 : most_steps(cursor));
+  const Leeway leeway = leeway_from(cursor, state_, {needs_every_boundary, is_resumed_});
+  const bool would_open = leeway.may_open && !lookahead_.does_better(cursor.phase()) &&
+                          openings_.steps(leeway.steps) > 0;
+  waits_to_open_ = would_open && lookahead_.is_ahead();
+  const std::size_t open_steps = would_open && !waits_to_open_ ? openings_.steps(leeway.steps) : 0;
+  const std::size_t steps = lookahead_.stretch(cursor.phase(), leeway.steps);
   auto& order = state_.edit_order();
+  order.set_open_until(open_steps > 0 ? cursor.step() + open_steps : 0);
+  order.clear_chapters();
+  if (open_steps > 0 && cursor.has_chapters())
+    *order.mutable_chapters() = grid::enclose(chapters_of(cursor, state_.chapters));
+  has_ended_early_ = false;
   order.clear_ahead();
   lookahead_.begin_stretch();
   order.set_is_braking(has_braked_ = false);
-  expected_s_ = lookahead_.time_of(cursor.phase());
+  expected_s_ = open_steps > 0 ? static_cast<double>(open_steps) * openings_.step_s()
+                               : lookahead_.time_of(cursor.phase());
   for (Step ahead = 1; ahead < steps; ++ahead) {
     auto& next = *order.add_ahead() = cursor_of(lookahead_.take(), cursor.step() + ahead, cursor);
     expected_s_ += lookahead_.time_of(next.phase());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/coordinator/lookahead.hpp"
+#include "protocol/coordinator/openings.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
 #include "protocol/core/tasks.hpp"
 #include "store/publish/file_kinds.hpp"
@@ -37,6 +38,8 @@ class Stepper {
   /// Cuts the stretch under way short, if it has outlasted its time, or something
   /// `needs_every_boundary` and would have to wait. True at the moment that the horizon moves.
   bool cut_short(bool needs_every_boundary);
+  /// In an open stretch. The job must then go back, and no order is open again.
+  bool have_owners_diverged();
   /// Nodes do not begin the superstep that they are told of next, until they are let go.
   void hold();
   void let_go();
@@ -50,12 +53,12 @@ class Stepper {
   };
   wire::Cursor cursor_of(grid::Decision decision, Step step, const wire::Cursor& before) const;
   void time_phases(const wire::StepTally& tally);
-  std::optional<Seconds> long_stretch_s(std::uint32_t phase, Seconds took) const;
-  bool is_at_rest() const;
+  std::optional<Lookahead::LongStretch> long_stretch(std::uint32_t phase, Seconds took) const;
+  const wire::StepTally* open_stretchs_tally() const;
+  bool follow_open_stretch(const wire::StepTally& tally);
   std::optional<Step> furthest_reach() const;
+  void tell_waiting_bodies(const wire::StepTally& tally);
   void count_supersteps(const wire::StepTally& tally);
-  bool may_fail_soon(const wire::Cursor& cursor) const;
-  std::size_t most_steps(const wire::Cursor& cursor) const;
   void log_step(Step step, const wire::Traffic& traffic, Seconds ended_at);
   void log_output(Step step, const std::vector<std::string>& output);
 
@@ -66,7 +69,10 @@ class Stepper {
   std::vector<Lines> earlier_output_;  ///< The tiles', in the stretch's other supersteps.
   /// For the thread that decides.
   std::shared_ptr<store::FileKinds> file_kinds_ = std::make_shared<store::FileKinds>();
-  Lookahead lookahead_;
+  Lookahead lookahead_{state_.context.engine().tiling().members()};
+  Openings openings_{state_.context.config().opens_regardless};
+  bool waits_to_open_ = false;            ///< Until the early decisions have been used.
+  bool has_ended_early_ = false;          ///< The open stretch under way.
   Seconds expected_s_ = 0;                ///< How long the stretch under way was to take.
   bool is_resumed_ = false;               ///< From the disk or the start, in this term.
   bool has_braked_ = false;               ///< In it. A second time would gain nothing.

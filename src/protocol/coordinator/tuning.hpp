@@ -5,12 +5,6 @@
 // The numbers that steer this folder. core/tuning.hpp explains their units.
 namespace bellows::protocol::tuning {
 
-// ---- In release deadlines.
-
-/// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
-/// that differ by less, and with less left a deadline comes before all else.
-inline constexpr double kTimeToTell = 1.0 / 8;
-
 // ---- Ratios.
 
 /// Of the time that seeds should need: they are expected this soon. Hoping in vain costs a little
@@ -38,6 +32,9 @@ inline constexpr Seconds kTransit = 0.05;
 /// A coordinator hands over only when no node has been asked for in this time, or its successor
 /// might have to in turn.
 inline constexpr Seconds kDemandsSettle = 0.6;
+
+/// With this left, a leaver that waits only for the save under way has that given up.
+inline constexpr Seconds kLastCallForNextSave = 2 * kExitMargin;
 
 // ---- Audits and disputes.
 
@@ -80,7 +77,26 @@ inline constexpr Seconds kGivesWay = 30;
 /// besides. Whatever needs a boundary waits for the latter alone.
 inline constexpr double kOverlongStretch = 3;
 inline constexpr Seconds kPromptBoundary = 0.06;
+/// Supersteps in an open stretch: at first, and at most. Each that proves too short is followed by
+/// one so many times as long.
+inline constexpr std::size_t kFirstOpenSteps = 16;
+inline constexpr std::size_t kStepsInOpenStretch = 4096;
+inline constexpr std::size_t kOpenStretchGrowth = 8;
+/// Closed orders between two tries of an open one that does not pay.
+inline constexpr std::size_t kLongestRestFromOpening = 1024;
+/// For fingerprints to be taken of the phases that follow a save.
+inline constexpr Step kClosedStepsAfterSave = 8;
+/// Supersteps this long lose more by waiting for each other's slowest than by a boundary in four.
+inline constexpr Seconds kLongBesideABarrier = 0.001;
+/// Members have no halos between them, so a stretch's end is where their nodes wait for the
+/// slowest, and a longer one evens out more. One message must hold the output of all: see
+/// journal/members.md.
+inline constexpr std::size_t kStepsInMembersStretch = 128;
+constexpr std::size_t steps_in_long_stretch(std::int64_t members) {
+  return members > 1 ? kStepsInMembersStretch : kStepsInLongStretch;
+}
 /// Of a stretch's cursors, which every order and every heartbeat carries.
 inline constexpr std::size_t kStretchBytes = 32 << 10;
+inline constexpr std::size_t kMembersStretchBytes = 64 << 10;
 
 }  // namespace bellows::protocol::tuning

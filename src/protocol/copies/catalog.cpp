@@ -25,9 +25,11 @@ void Catalog::Entry::count(const Held& held, int more) {
   }
 }
 
-void Catalog::Entry::replace(NodeId node, Held held) {
+bool Catalog::Entry::replace(NodeId node, Held held) {
+  const bool has_lost_any = !std::ranges::includes(held.tiles, holders[node].tiles);
   count(held, 1);
   count(std::exchange(holders[node], std::move(held)), -1);
+  return has_lost_any;
 }
 
 Catalog::Entry& Catalog::entry_of(Cut cut) {
@@ -47,9 +49,8 @@ void Catalog::hear(const wire::Inventory& inventory) {
     for (const auto& holding : *holdings) {
       auto tiles = tiles_of(holding, tile_count_);
       for (const TileId tile : holding.unreadable()) std::erase(tiles, tile);
-      entry_of(cut_of(holding))
-          .replace(inventory.node(),
-                   {.tiles = std::move(tiles), .is_itemised = !holding.is_by_tally()});
+      Held held{.tiles = std::move(tiles), .is_itemised = !holding.is_by_tally()};
+      if (entry_of(cut_of(holding)).replace(inventory.node(), std::move(held))) ++losses_;
     }
   }
 }
@@ -71,11 +72,13 @@ void Catalog::hear_tally(Cut cut, const wire::Layout& layout, bool keepers_too) 
   for (int index = 0; index < layout.nodes_size(); ++index) {
     const NodeId node = layout.nodes(index);
     revisions_.try_emplace(node);
-    if (!entry.holders[node].is_itemised) entry.replace(node, std::move(shares[index]));
+    if (!entry.holders[node].is_itemised && entry.replace(node, std::move(shares[index])))
+      ++losses_;
   }
 }
 
 void Catalog::forget_copies(NodeId node) {
+  ++losses_;
   for (auto& [cut, entry] : cuts_) {
     if (const auto holder = entry.holders.extract(node)) entry.count(holder.mapped(), -1);
   }
@@ -89,7 +92,8 @@ void Catalog::forget_all_but(const Counts& stays) {
 }
 
 void Catalog::forget_all_but(std::span<const Cut> listed) {
-  std::erase_if(cuts_, [&](const auto& cut) { return std::ranges::count(listed, cut.first) == 0; });
+  losses_ += std::erase_if(
+      cuts_, [&](const auto& cut) { return std::ranges::count(listed, cut.first) == 0; });
 }
 
 // ---- Answering.

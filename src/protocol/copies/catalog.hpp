@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -34,6 +35,8 @@ class Catalog {
   void hear_tally(Cut cut, const wire::Layout& layout, bool keepers_too);
   void forget_all_but(const Counts& stays);
   void forget_all_but(std::span<const Cut> listed);
+  /// Rises whenever a copy ceases to count. Until then, a cut's cover can only get better.
+  std::uint64_t losses() const { return losses_; }
   bool has_heard(NodeId node) const { return revisions_.contains(node); }
 
   Cover cover(Cut cut, const Counts& counts) const;
@@ -44,6 +47,11 @@ class Catalog {
   /// The same with all others counted, which looks only at this node's tiles.
   Cover cover_without(NodeId node, Cut cut) const;
 
+  bool holds(NodeId node, Cut cut, TileId tile) const {
+    return std::ranges::binary_search(tiles_on(node, cut), tile);
+  }
+  /// In rising order.
+  std::span<const TileId> tiles_on(NodeId node, Cut cut) const;
   /// For each tile, in rising order.
   std::vector<std::vector<NodeId>> holders(Cut cut) const;
   /// The same, only for the tiles that this node holds.
@@ -63,16 +71,17 @@ class Catalog {
     std::vector<std::uint16_t> copies;   ///< Of each tile.
     std::array<TileId, 3> tiles_with{};  ///< Each cover.
 
-    void replace(NodeId node, Held held);
+    /// Returns whether any copy has gone.
+    bool replace(NodeId node, Held held);
     void count(const Held& held, int more);
   };
 
   Entry& entry_of(Cut cut);
-  std::span<const TileId> tiles_on(NodeId node, Cut cut) const;
   std::vector<std::uint16_t> copies(Cut cut, const Counts& counts) const;
   void forget_copies(NodeId node);
 
   TileId tile_count_;
+  std::uint64_t losses_ = 0;
   std::map<Cut, Entry> cuts_;
   std::map<NodeId, std::uint64_t> revisions_;  ///< Of each node that has been heard.
 };

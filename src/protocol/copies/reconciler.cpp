@@ -42,7 +42,14 @@ class Reconciler {
   }
   bool is_hopeless(const Goal& goal) const {
     return facts_.failed.contains(goal.cut()) || layout(goal.layout()).is_aborted ||
-           layout(goal.layout()).has_lost_a_node || layout(goal.source_layout()).has_lost_a_node;
+           has_lost_a_node(goal, goal.layout()) || has_lost_a_node(goal, goal.source_layout());
+  }
+  bool has_lost_a_node(const Goal& goal, std::uint64_t number) const {
+    return layout(number).has_lost_a_node && !facts_.moved.contains(goal.cut());
+  }
+  /// They cannot go until another cut has taken its place.
+  bool holds_leavers(const Goal& goal) const {
+    return layout(goal.layout()).has_leavers && !facts_.movable.contains(goal.cut());
   }
   /// The newest cut that is on its way to keepers.
   const Goal* under_way() const {
@@ -51,52 +58,25 @@ class Reconciler {
   }
   bool is_due() const {
     const auto& saves = facts_.saves;
-    return !kept_ || !kept_->is_met() || layout(kept_->layout()).has_leavers ||
-           saves.is_kept_flawed || saves.is_kept_outgrown || saves.is_time;
+    return !kept_ || !kept_->is_met() || holds_leavers(*kept_) || saves.is_kept_flawed ||
+           saves.is_kept_outgrown || saves.is_time;
   }
 
   // ---- Rule 1: the kept cut is wanted on its owners and keepers, for as long as that can be had.
 
   void review_kept() {
     if (!kept_) return;
-    if (layout(kept_->layout()).is_aborted) stop_moving_kept();
-    if (layout(kept_->layout()).has_lost_a_node) kept_->set_is_met(false);
-    if (layout(kept_->layout()).has_lost_a_node || facts_.failed.contains(kept_->cut())) {
+    const bool is_short = has_lost_a_node(*kept_, kept_->layout());
+    if (is_short) kept_->set_is_met(false);
+    if (is_short || facts_.failed.contains(kept_->cut())) {
       kept_->set_is_open(false);
     } else if (!facts_.has_live_tiles && kept_->revision() == 0 && facts_.saves.is_exposed &&
                should_save_while_stopped()) {
       // With no live tile the links are the checkpoint's, until that has failed.
-      revise_kept(false);
+      kept_->set_is_met(false);
+      kept_->set_is_open(true);
+      kept_->set_revision(1);
     }
-  }
-
-  /// A drain that moves the kept cut needs no new one, and so neither pins nor waits for its seeds.
-  /// But it does not renew the save either.
-  bool moves_kept_for_drain() {
-    const auto& target = facts_.drain.cheaper_by_repair;
-    if (kept_ && kept_->is_open() && kept_->is_moving()) return true;
-    if (!target || !kept_ || !kept_->is_met() || facts_.saves.is_kept_flawed ||
-        facts_.saves.is_overdue || layout(*target).has_one_node ||
-        (next_ && next_->layout() == *target))
-      return false;
-    kept_->set_source_layout(kept_->layout());
-    kept_->set_layout(*target);
-    kept_->set_is_moving(true);
-    kept_->set_purpose(wire::SAVE);
-    revise_kept(false);
-    return true;
-  }
-
-  /// Its earlier holders have dropped nothing, and none has been let go.
-  void stop_moving_kept() {
-    kept_->set_layout(kept_->source_layout());
-    revise_kept(true);
-  }
-
-  void revise_kept(bool is_met) {
-    kept_->set_is_met(is_met);
-    kept_->set_is_open(!is_met);
-    kept_->set_revision(kept_->revision() + 1);
   }
 
   // ---- Rule 2: a goal that cannot be met is withdrawn.
@@ -131,7 +111,7 @@ class Reconciler {
       result_.checkpoints_cut = next_->cut();
     } else {
       // A new cut under way is using the room, and a checkpoint does not wait for a save.
-      const bool is_room_in_use = under_way() != nullptr && !under_way()->is_moving();
+      const bool is_room_in_use = under_way() != nullptr;
       if (!facts_.has_live_tiles || (!is_room_in_use && waits_for_room())) return;
       for_disk_ = new_goal(facts_.in_force);
       for_disk_->set_in_place(facts_.checkpoint.must_be_in_place);
@@ -159,21 +139,40 @@ class Reconciler {
 
   void review_next() {
     if (facts_.has_stopped) return review_next_while_stopped();
-    in_force().has_leavers ? review_next_in_drain() : review_next_at_rest();
+    is_in_deep_drain() ? review_next_in_drain() : review_next_at_rest();
+  }
+
+  bool is_in_deep_drain() const { return in_force().has_leavers && !facts_.drain.is_shallow; }
+
+  /// A new cut would give them more to hand on, and their drain is soon over.
+  bool should_spare_leavers() const {
+    return !facts_.drain.has_lasted || (facts_.drain.needs_all_links && !facts_.saves.is_starved);
+  }
+
+  /// Its leavers go in half the time if they need not hand a save on as well.
+  bool is_a_lone_drain_first() const {
+    return facts_.drain.may_give_up_save && in_force().has_leavers && kept_ &&
+           !holds_leavers(*kept_) && !facts_.saves.is_exposed && !facts_.saves.is_kept_outgrown;
   }
 
   void review_next_at_rest() {
     const Goal* save = under_way();
     const bool holds_up_leavers = save != nullptr && save->layout() != facts_.in_force &&
-                                  save->layout() == save->source_layout() &&
-                                  layout(save->layout()).has_leavers && !facts_.saves.is_starved;
+                                  save->layout() == save->source_layout() && holds_leavers(*save) &&
+                                  !facts_.saves.is_starved;
     const bool is_outrun =
         next_ && next_->layout() < facts_.in_force && facts_.saves.is_next_outrun;
     if (!holds_up_leavers && !is_outrun) {
+      if (next_ && !next_->is_moving() && !is_being_written(*next_) && is_a_lone_drain_first())
+        return withdraw_next();
       if (save != nullptr) return;
       if (is_checkpoint_worth_saving()) return save_for_disks_cut();
       if (!is_due()) return;
+      if ((in_force().has_leavers || (facts_.drain.has_leavers && !facts_.saves.is_exposed)) &&
+          kept_ && !holds_leavers(*kept_) && should_spare_leavers())
+        return;
     }
+    if (is_a_lone_drain_first()) return withdraw_next();
     if (!in_force().would_expose && (is_of_now(for_disk_) || !waits_for_room()))
       begin_save(facts_.in_force);
   }
@@ -182,26 +181,27 @@ class Reconciler {
   /// by the time that it was done, and the links are needed.
   void review_next_in_drain() {
     const Goal* save = under_way();
-    const auto& [target, by_repair, cannot_commit, are_earlier_leavers_due] = facts_.drain;
+    const auto& target = facts_.drain.target;
     const bool is_saving_as_it_is = save != nullptr && save->layout() <= facts_.in_force;
-    if ((facts_.saves.is_starved || cannot_commit) && !in_force().would_expose) {
+    if ((facts_.saves.is_starved || facts_.drain.cannot_commit) && !in_force().would_expose) {
       if (!is_saving_as_it_is &&
           (facts_.saves.is_starved || facts_.saves.is_time || is_of_now(for_disk_)))
         begin_save(facts_.in_force);
       return;
     }
-    if (are_earlier_leavers_due && !in_force().would_expose) {
+    if (facts_.drain.are_earlier_leavers_due && !in_force().would_expose) {
       if (save == nullptr || save->layout() != facts_.in_force ||
           save->source_layout() != facts_.in_force)
         begin_save(facts_.in_force);
       return;
     }
-    if (!moves_kept_for_drain()) {
-      // Room is made while the seeds cross, and kept until they have.
-      if (!target && facts_.is_resizing) result_.wants_room = true;
-      if (target && (save == nullptr || save->layout() != *target) &&
-          !layout(*target).would_expose && !waits_for_room())
-        return begin_save(*target);
+    // Room is made while the seeds cross, and kept until they have.
+    if (!target && facts_.is_resizing) result_.wants_room = true;
+    if (facts_.drain.was_too_early) return withdraw_next();
+    if (target && (save == nullptr || save->layout() != *target) && !layout(*target).would_expose &&
+        !waits_for_room()) {
+      begin_save(*target);
+      return next_->set_is_early(facts_.drain.is_early);
     }
     const bool is_for_checkpoint =
         next_ && is_being_written(*next_) && facts_.checkpoint.is_worth_keepers;
@@ -263,10 +263,11 @@ class Reconciler {
   /// Leavers that still have tiles would be killed with them, so only their own cut is the equal of
   /// their seeds.
   bool is_urgent(const Goal& goal) const {
+    // A save that leavers still send from must leave their links to their seeds.
+    if (in_force().has_leavers && facts_.drain.is_shallow) return false;
     if (facts_.saves.is_starved) return true;
-    if (goal.is_moving()) return goal.layout() <= facts_.in_force || facts_.drain.target;
-    if (in_force().has_leavers) return goal.layout() != facts_.in_force;
-    if (kept_ && layout(kept_->layout()).has_leavers) return true;
+    if (is_in_deep_drain()) return goal.layout() != facts_.in_force;
+    if (kept_ && holds_leavers(*kept_)) return true;
     return facts_.is_resizing && facts_.saves.goes_before_seeds;
   }
 

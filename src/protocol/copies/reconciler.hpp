@@ -58,9 +58,14 @@ struct Facts {
   struct Drain {
     /// The layout that takes the leavers' tiles, once its seeds have crossed.
     std::optional<std::uint64_t> target;
-    /// That layout from the start, if the kept cut can be moved to it with fewer bytes than a new
-    /// cut would take.
-    std::optional<std::uint64_t> cheaper_by_repair;
+    bool is_early = false;       ///< They have not, but can all be taken at the horizon.
+    bool was_too_early = false;  ///< The next cut was ordered so, and many have missed it.
+    /// The leavers are few, so they go once their copies have moved, and saves go on beside that.
+    bool is_shallow = false;
+    bool has_lasted = false;   ///< There have been leavers for so long that saves wait no more.
+    bool has_leavers = false;  ///< Even if they have only copies left.
+    bool may_give_up_save = false;  ///< It is a lone drain, and no other has had one given up.
+    bool needs_all_links = false;   ///< Its leavers are too many for a new cut to begin.
     bool cannot_commit = false;
     bool are_earlier_leavers_due = false;  ///< They cannot wait for this drain's cut.
   } drain;
@@ -73,6 +78,9 @@ struct Facts {
     bool must_be_in_place = false;
   } checkpoint;
 
+  std::set<std::uint64_t> movable;  ///< Cuts whose leavers' copies can go to other nodes.
+  /// Cuts whose copies have moved so far that they do without the nodes which have gone.
+  std::set<std::uint64_t> moved;
   std::set<std::uint64_t> failed;  ///< Cuts whose goals are to be given up.
   bool is_pausing = false;         ///< After a failure, no new cut is begun for a moment.
   bool is_held_back = false;       ///< Nodes are to hold no cut but the kept one.

@@ -4,6 +4,7 @@
 
 #include "grid/engine.hpp"
 #include "protocol/carrier.hpp"
+#include "protocol/channels.hpp"
 #include "protocol/core/news_reader.hpp"
 #include "store/disk/disk.hpp"
 #include "store/shelf/shelf.hpp"
@@ -40,6 +41,10 @@ struct NodeConfig {
   /// How long its process had run before this incarnation, loading the program included.
   Seconds age_s = 0;
   Skew skew = Skew::kIfFaster;
+  /// For the simulator, whose supersteps are seldom short enough: orders are open whenever they may
+  /// be. That can be slower. See journal/open-orders.md.
+  bool opens_regardless = false;
+  std::shared_ptr<Channels> channels;  ///< If null, all faces go as messages.
 };
 
 }  // namespace bellows::protocol

@@ -13,6 +13,7 @@ void Contacts::heard_pong(NodeId node, const wire::Pong& pong) {
   auto& contact = contacts_[node];
   contact.answered_at = context_.now();
   if (pong.has_asked_at()) contact.asked_at = std::max(contact.asked_at, pong.asked_at());
+  if (!pong.has_asked_at()) contact.put_off_at = context_.now();
   contact.refused_at = -kNever;
   contact.refusing_since = kNever;
   if (pong.coordinating()) contact.coordinated_at = context_.now();

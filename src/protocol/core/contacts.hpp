@@ -31,6 +31,8 @@ class Contacts {
   /// while a link that crawls still brings a steady stream of late answers.
   Seconds asked_at(NodeId node) const { return find(node).asked_at; }
   Seconds coordinated_at(NodeId node) const { return find(node).coordinated_at; }
+  /// When it last answered a request to join with a pong, which says that it cannot grant it.
+  Seconds put_off_at(NodeId node) const { return find(node).put_off_at; }
   /// It refuses connections. Most likely it is dead, but that is only this node's view.
   bool is_gone(NodeId node) const { return find(node).refused_at != -kNever; }
   /// An older refusal may have been the fault of this node's own link, which has healed.
@@ -78,6 +80,7 @@ class Contacts {
     Seconds answered_at = -kNever;
     Seconds asked_at = -kNever;
     Seconds coordinated_at = -kNever;
+    Seconds put_off_at = -kNever;
     Seconds refused_at = -kNever;  ///< Unless it has answered since.
     Seconds refusing_since = kNever;
   };

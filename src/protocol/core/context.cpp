@@ -80,7 +80,7 @@ void Context::set_view(std::shared_ptr<const View> view) {
     layouts_[layout.number()] = std::shared_ptr<const wire::Layout>(view_, &layout);
   };
   share(record().layout());
-  for (const auto& resize : record().resizes()) share(resize.target());
+  share(record().target());
   if (report_.era() != record().era()) {
     wire::Report fresh;
     fresh.set_node(self());

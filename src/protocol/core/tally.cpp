@@ -8,6 +8,8 @@
 #include "base/check.hpp"
 #include "grid/reduce/partial.hpp"
 
+#include "protocol/core/tuning.hpp"
+
 namespace bellows::protocol {
 namespace {
 
@@ -31,17 +33,40 @@ Bytes merged(const std::vector<const wire::Tally*>& parts, PartialOf partial_of)
   return sum.encode();
 }
 
+bool are_of_one_order(const wire::StepTally& one, const wire::StepTally& other) {
+  if (one.has_open_from() || other.has_open_from())
+    return one.has_open_from() == other.has_open_from() && one.open_from() == other.open_from();
+  return one.step() == other.step() && one.earlier_size() == other.earlier_size();
+}
+
+/// A node without tiles cannot know where an open stretch ends, and gives the least step.
+void combine_open_stretch(wire::StepTally& sum, const std::vector<const wire::Tally*>& parts) {
+  for (const auto* part : parts) {
+    const auto& step = part->step();
+    sum.set_open_from(step.open_from());
+    sum.set_step(std::max(sum.step(), step.step()));
+    sum.set_has_diverged(sum.has_diverged() || step.has_diverged());
+    if (!step.has_last_cursor()) continue;
+    *sum.mutable_last_cursor() = step.last_cursor();
+    *sum.mutable_earlier() = step.earlier();
+  }
+  const auto is_with_the_rest = [&](const wire::Tally* part) {
+    return part->step().tiles() == 0 || part->step().step() == sum.step();
+  };
+  BELLOWS_CHECK(sum.has_diverged() || std::ranges::all_of(parts, is_with_the_rest));
+}
+
 /// A superstep is passed up only when the whole subtree has done it.
 std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally*>& parts) {
   const auto& first = parts.front()->step();
-  const bool all_done = std::ranges::all_of(parts, [&](auto* part) {
-    return part->has_step() && part->step().step() == first.step() &&
-           part->step().earlier_size() == first.earlier_size();
-  });
+  const bool all_done = std::ranges::all_of(
+      parts, [&](auto* part) { return part->has_step() && are_of_one_order(part->step(), first); });
   if (!all_done) return std::nullopt;
   if (parts.size() == 1) return first;
   wire::StepTally sum;
-  for (int nth = 0; nth < first.earlier_size(); ++nth) {
+  sum.set_step(first.step());
+  if (first.has_open_from()) combine_open_stretch(sum, parts);
+  for (int nth = 0; nth < first.earlier_size() && !first.has_open_from(); ++nth) {
     auto& earlier = *sum.add_earlier();
     earlier.set_partial(merged(
         parts, [=](const auto& step) -> const Bytes& { return step.earlier(nth).partial(); }));
@@ -57,7 +82,6 @@ std::optional<wire::StepTally> combine_steps(const std::vector<const wire::Tally
     sum.set_busy_max_s(std::max(sum.busy_max_s(), step.busy_max_s()));
     add(*sum.mutable_traffic(), step.traffic());
   }
-  sum.set_step(first.step());
   sum.set_partial(merged(parts, [](const auto& step) -> const Bytes& { return step.partial(); }));
   return sum;
 }
@@ -92,8 +116,10 @@ wire::Tally combine_tallies(const std::vector<const wire::Tally*>& parts) {
     sum.set_lacks_room(sum.lacks_room() || part->lacks_room());
     if (part->flaw().cut() > sum.flaw().cut()) *sum.mutable_flaw() = part->flaw();
     sum.set_bulk_bytes_per_s(sum.bulk_bytes_per_s() + part->bulk_bytes_per_s());
-    sum.set_best_bulk_bytes_per_s(
-        std::max(sum.best_bulk_bytes_per_s(), part->best_bulk_bytes_per_s()));
+    auto& best = *sum.mutable_best_bulk_bytes_per_s();
+    best.MergeFrom(part->best_bulk_bytes_per_s());
+    std::sort(best.rbegin(), best.rend());
+    best.Truncate(std::min(best.size(), tuning::kBestLinks));
     sum.set_bulk_samples(sum.bulk_samples() + part->bulk_samples());
   }
   sum.clear_step();

@@ -30,6 +30,9 @@ inline constexpr double kUnnoticed = 0.1;
 
 /// Kept in hand for a last attempt, or for a loss.
 inline constexpr double kTimeInHand = 1.0 / 3;
+/// A drain's rate says little until it has run this long. Nor is it worth telling deadlines apart
+/// that differ by less, and with less left a deadline comes before all else.
+inline constexpr double kTimeToTell = 1.0 / 8;
 /// With this left, tiles take all of a link that they ever may.
 inline constexpr double kScantTime = 0.25;
 
@@ -195,6 +198,8 @@ inline constexpr double kLeastWritingTime = 0.1;
 
 // ---- Costs.
 
+/// So many of the fastest links are tallied, since one or two may be unlike the rest.
+inline constexpr int kBestLinks = 4;
 /// A tile's lists are counted in whole units of this.
 inline constexpr std::uint64_t kListUnitBytes = 256;
 
@@ -205,6 +210,9 @@ inline constexpr std::uint64_t kListUnitBytes = 256;
 /// come. That is not worth it for supersteps of over 30 ms, beside which a barrier is short.
 inline constexpr Seconds kLongestStretch = 0.06;
 inline constexpr std::size_t kStepsInStretch = 4;
+/// Of the chapters that an open order encloses, and of a total in an order. That is the results of
+/// some 25,000 reductions, which an owner may have to replay.
+inline constexpr std::size_t kMostEnclosedBytes = 1 << 20;
 /// A stretch that can be skewed is longer: in supersteps, and in stall budgets. Of the gain that 48
 /// supersteps give, 16 give nine tenths. It is worth it only if there is time for the fewest.
 /// The history hears of a stretch only at its end, so a longer one would look like a stall.

@@ -6,6 +6,7 @@
 #include <bit>
 #include <utility>
 
+#include "plan/release.hpp"
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
@@ -72,6 +73,22 @@ std::vector<NodeId> View::children(NodeId node) const {
     children.push_back(record_.members(static_cast<int>(child)).info().id());
   }
   return children;
+}
+
+bool is_deep_drain(const wire::Layout& layout, const std::function<bool(NodeId)>& leaves) {
+  std::vector<int> is_leaver;
+  for (const NodeId node : layout.nodes()) is_leaver.push_back(leaves(node) ? 1 : 0);
+  int copies = 0;
+  for (int tile = 0; tile < layout.owners_size(); ++tile)
+    copies += is_leaver[layout.owners(tile)] + is_leaver[layout.keepers(tile)];
+  return copies > 2 * plan::kMostRepaired * layout.owners_size();
+}
+
+bool is_deep_drain(const View& view, const wire::Layout& layout) {
+  return is_deep_drain(layout, [&](NodeId node) {
+    const auto* member = view.member(node);
+    return member != nullptr && is_draining(*member);
+  });
 }
 
 bool has_ended(const wire::Record& record) {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -61,14 +63,30 @@ inline bool is_draining(const wire::Member& member) {
   return member.has_deadline() && !member.queued();
 }
 
-/// A drain or balancing has its target layout from the start, and comes before any wave.
-inline bool has_target(const wire::Record& record) {
-  return !record.resizes().empty() && !record.resizes(0).wave();
-}
-/// That target, or else the committed layout.
+/// What the committed layout will be once the drains and any balancing are done.
 inline const wire::Layout& next_layout(const wire::Record& record) {
-  return has_target(record) ? record.resizes(0).target() : record.layout();
+  return record.has_target() ? record.target() : record.layout();
 }
+
+/// The resizes whose moves are in the record's target: all but the waves.
+inline auto resizes_in_target(const wire::Record& record) {
+  return record.resizes() | std::views::filter([](const auto& resize) { return !resize.wave(); });
+}
+
+/// All but those that wait for another.
+inline auto resizes_under_way(const wire::Record& record) {
+  return record.resizes() |
+         std::views::filter([](const auto& resize) { return resize.awaits() == 0; });
+}
+
+inline bool has_drains(const wire::Record& record) {
+  return std::ranges::any_of(record.resizes(), &wire::Resize::drain);
+}
+
+/// The leavers hold so much of a save on that layout that a new cut is quicker than to move their
+/// copies. Their tiles then go in one drain, and that cut is of its target.
+bool is_deep_drain(const wire::Layout& layout, const std::function<bool(NodeId)>& leaves);
+bool is_deep_drain(const View& view, const wire::Layout& layout);
 
 bool has_ended(const wire::Record& record);
 const wire::Member* find_member(const wire::Record& record, NodeId node);
@@ -105,6 +123,10 @@ inline NodeId keeper_of(const wire::Layout& layout, TileId tile) {
   return layout.nodes(static_cast<int>(layout.keepers(static_cast<int>(tile))));
 }
 
+inline bool gives_tiles_to(const wire::Resize& resize, NodeId node) {
+  return std::ranges::find(resize.nodes(), node) != resize.nodes().end();
+}
+
 /// Its nodes, without those that only keep copies.
 std::vector<NodeId> owners_in(const wire::Layout& layout);
 bool owns_tiles(const wire::Layout& layout, NodeId node);
@@ -126,8 +148,15 @@ inline bool is_long_stretch(const wire::Order& order) {
   return std::cmp_greater_equal(order.ahead_size(), tuning::kStepsInStretch);
 }
 
+/// Its owners decide for themselves, so only its first cursor is known.
+inline bool is_open(const wire::Order& order) {
+  return order.open_until() > 0;
+}
+
 /// The step at which the order's supersteps end, and the next barrier is.
+/// An open order may end sooner.
 inline Step horizon_of(const wire::Order& order) {
+  if (is_open(order)) return order.open_until();
   return order.cursor().step() + (order.cursor().finished() ? 0 : 1 + order.ahead().size());
 }
 

@@ -79,16 +79,55 @@ void Election::look_up() {
     is_blind_ = is_joining() && !files.value && !files.is_damage;
     if (!is_blind_) blind_since_ = kNever;
     read_error_ = files.error;
-    // Hundreds may join at once. The history names the coordinator, and is usually right.
-    const bool tries_without_ledger = is_joining() && hearsay_.highest_term() == 0 && files.value &&
-                                      files.value->head && !files.value->final_status;
-    if (tries_without_ledger) return found(std::nullopt, *files.value);
+    if (files.value) note_history(*files.value);
+    spares_ledger_ = files.value && !needs_ledger(*files.value);
+    has_asked_ = false;
+    if (spares_ledger_) return found(std::nullopt, *files.value);
+    ledger_due_at_ = context_.now() + ledger_rest();
     context_.world().read_ledger(tasks_.guard(
         [this, files = files.value.value_or(Files{}), asked = context_.now()](const auto& entry) {
           if (context_.now() > asked + tuning::kProbePatience) ledger_was_slow_at_ = context_.now();
           found(entry, files);
         }));
   });
+}
+
+void Election::note_history(const Files& files) {
+  const auto last = std::exchange(last_history_, files.head);
+  if (last && files.head && files.head->term == hearsay_.head().term &&
+      files.head->term == last->term && files.head->bytes > last->bytes)
+    history_grew_at_ = context_.now();
+}
+
+/// Hundreds may join at once, and their reads would hold up the write that admits them. The history
+/// names the coordinator, and is usually right.
+bool Election::needs_ledger(const Files& files) const {
+  if (!is_joining() || !files.head || files.final_status) return true;
+  if (hearsay_.highest_term() == 0) return false;
+  if (!has_asked_ || knocked_at_ != kNever || context_.has_passed(ledger_due_at_)) return true;
+  const store::Head& head = hearsay_.head();
+  if (files.head->term > head.term) return files.head->coordinator.address.empty();
+  const NodeId coordinator = head.coordinator.id;
+  if (contacts_.is_gone(coordinator)) return true;
+  // It does not coordinate, or it wants to hear which members are dead.
+  if (contacts_.put_off_at(coordinator) >= asked_at_)
+    return contacts_.coordinated_at(coordinator) < asked_at_ || hearsay_.record().members().empty();
+  // A crowd fills its link with handshakes, so its answers may be long in coming.
+  const Seconds lived_at = std::max({std::min(unanswered_since_, asked_at_), history_grew_at_,
+                                     contacts_.coordinated_at(coordinator)});
+  return context_.has_passed(lived_at + context_.failure_timeout());
+}
+
+/// Ids are random, so those who came together do not read together.
+Seconds Election::ledger_rest() const {
+  const double share = static_cast<double>(context_.self() % 997) / 997;
+  return (1 + share) * tuning::kLedgerRest * context_.failure_timeout();
+}
+
+/// The longer a newcomer has asked, the less often it asks.
+Seconds Election::lengthened(Seconds pause) const {
+  return std::max(pause, std::min(tuning::kPauseForTimeWaited * (context_.now() - asking_since_),
+                                  tuning::kLongestPause * context_.failure_timeout()));
 }
 
 void Election::found(const std::optional<LedgerEntry>& entry, const Files& files) {
@@ -98,7 +137,7 @@ void Election::found(const std::optional<LedgerEntry>& entry, const Files& files
   const bool is_knock_gone = entry && !is_knock(entry->stamp) && !hearsay_.is_ledger_behind();
   const bool was_knock_answered = knocked_at_ != kNever && (is_news || is_knock_gone);
   if (hearsay_.learn_coordinator(files.head) || was_knock_answered)
-    unanswered_since_ = knocked_at_ = could_claim_since_ = kNever;
+    unanswered_since_ = knocked_at_ = could_claim_since_ = asking_since_ = kNever;
   if (was_knock_answered) note_coordinator_lives();
   decide(files);
 }
@@ -179,6 +218,8 @@ void Election::ask() {
   stage_ = Stage::kAsking;
   asked_at_ = context_.now();
   unanswered_since_ = std::min(unanswered_since_, asked_at_);
+  asking_since_ = std::min(asking_since_, asked_at_);
+  has_asked_ = true;
   sample_.reset();
   // The news answers a join. A pong would need a second connection, and hundreds may join at once.
   const bool pings = asked_to_join_ || !is_joining();
@@ -194,7 +235,7 @@ void Election::ask() {
     asked_to_join_ = true;
   }
   if (pings) contacts_.ping(hearsay_.head().coordinator);
-  if (context_.now() >= unanswered_since_ + context_.failure_timeout()) {
+  if (!spares_ledger_ && context_.now() >= unanswered_since_ + context_.failure_timeout()) {
     sample_ = contacts_.ping_sample(hearsay_.record(), hearsay_.head().coordinator.id);
   }
   context_.again();
@@ -204,13 +245,15 @@ void Election::judge() {
   const NodeId coordinator = hearsay_.head().coordinator.id;
   if (contacts_.coordinated_at(coordinator) >= asked_at_) {
     unanswered_since_ = knocked_at_ = kNever;
-    wait(is_joining() ? 2 * tuning::kElectionRound : 4 * tuning::kElectionRound);
+    wait(is_joining() ? lengthened(2 * tuning::kElectionRound) : 4 * tuning::kElectionRound);
   } else if (is_joining() && contacts_.answered_at(coordinator) >= asked_at_ && !sample_) {
-    wait(tuning::kElectionRound / 10);  // It is about to begin its term.
+    // It is about to begin its term.
+    wait(std::min(lengthened(tuning::kElectionRound / 10), tuning::kElectionRound));
   } else if (!may_depose()) {
     if (context_.due(asked_at_ + tuning::kProbePatience) &&
         context_.due(asked_at_ + tuning::kProbePatience + 0.01)) {
-      wait(is_joining() ? tuning::kElectionRound : stagger() / 4);
+      const Seconds pause = is_joining() ? tuning::kElectionRound : stagger() / 4;
+      wait(spares_ledger_ && !sample_ ? lengthened(pause) : pause);
     }
   } else if (is_sure() || asked_at_ > knocked_at_ + tuning::kKnockPatience) {
     claim();

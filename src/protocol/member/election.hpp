@@ -49,6 +49,10 @@ class Election {
   Seconds stagger() const;
   void give_up_if_blind();
   void look_up();
+  bool needs_ledger(const Files& files) const;
+  void note_history(const Files& files);
+  Seconds ledger_rest() const;
+  Seconds lengthened(Seconds pause) const;
   void found(const std::optional<LedgerEntry>& entry, const Files& files);
   void note_coordinator_lives();
   void decide(const Files& files);
@@ -73,7 +77,13 @@ class Election {
   Seconds next_round_ = 0;
   Seconds unanswered_since_ = kNever;
   Seconds asked_at_ = 0;
+  Seconds asking_since_ = kNever;  ///< The coordinator that it last heard of.
   Seconds knocked_at_ = kNever;
+  Seconds ledger_due_at_ = began_at_ + ledger_rest();
+  std::optional<store::Head> last_history_;
+  Seconds history_grew_at_ = -kNever;
+  bool has_asked_ = false;      ///< In this round.
+  bool spares_ledger_ = false;  ///< In this round, which therefore deposes nobody.
   Seconds ledger_was_slow_at_ = -kNever;
   NodeId known_to_live_ = 0;  ///< A coordinator that has answered a knock.
   int awaited_rounds_ = 0;

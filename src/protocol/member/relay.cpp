@@ -8,11 +8,12 @@ namespace bellows::protocol {
 namespace {
 
 bool has_news(const wire::Report& report) {
-  return report.has_inventory() || report.has_seeding() || report.has_leave_by() || report.idle() ||
-         report.has_fault() || !report.cannot_restore().empty() || !report.parts().empty() ||
-         report.has_trial() || report.has_reach() || report.has_difference() ||
-         report.deposited_for() != 0 || !report.keeps_failing().empty() ||
-         !report.disk_trouble().empty();
+  return report.has_inventory() || !report.seedings().empty() || report.cannot_hold() != 0 ||
+         report.has_leave_by() || report.idle() || report.has_fault() ||
+         !report.cannot_restore().empty() || !report.parts().empty() || report.has_trial() ||
+         report.has_reach() || report.has_difference() || report.deposited_for() != 0 ||
+         !report.keeps_failing().empty() || !report.disk_trouble().empty() ||
+         report.is_busy_moving();
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ inline constexpr Seconds kReportBatchForEach = 4e-5;
 
 // ---- Silence, and elections.
 
-/// Between two looks at the ledger by a node that seeks the coordinator.
+/// Between two looks for the coordinator by a node that seeks it.
 inline constexpr Seconds kElectionRound = 0.5;
 /// Of those: a successor waits so many for the order, before it recovers without.
 inline constexpr int kSuccessionRounds = 5;
@@ -26,6 +26,13 @@ inline constexpr int kSuccessionRounds = 5;
 inline constexpr Seconds kElectionStagger = 0.15;
 /// Enough for a live coordinator to look at the ledger twice.
 inline constexpr Seconds kKnockPatience = 5;
+/// In failure timeouts: a newcomer whose coordinator lives reads the ledger after one to two times
+/// this. The coordinator may have been deposed without its knowledge, or the history's.
+inline constexpr double kLedgerRest = 3;
+/// Of the time for which it has asked that coordinator: its pause before it asks again.
+inline constexpr double kPauseForTimeWaited = 0.25;
+/// In failure timeouts: the longest such pause.
+inline constexpr double kLongestPause = 0.5;
 
 // ---- Sick nodes.
 

@@ -74,7 +74,8 @@ std::optional<std::string> UnaidedExit::reason_to_stay(const wire::Inventory& he
   forget_earlier_eras();
   if (has_job_let_go_) return std::nullopt;
   const auto holders = context_.layout(order.kept().layout());
-  const bool has_only_stood_in = order.kept().is_met() && holders && holders->nodes_size() > 1 &&
+  const bool has_only_stood_in = order.kept().is_met() && !order.kept().is_moving() && holders &&
+                                 holders->nodes_size() > 1 &&
                                  !takes_part(*holders, context_.self());
   const auto is_needed = [&](const wire::Holding& save) {
     return !save.runs().empty() && save.step() > order.checkpoint_step() &&

@@ -10,7 +10,8 @@ namespace bellows::protocol {
 
 /// Bounds what a resize's transfers take from this node's kernels in each superstep. It goes by
 /// what they have been seen to lose, so a node with a core to spare is never slowed. It tells the
-/// coordinator when it slows a drain, and stops doing so when that has no time for it.
+/// coordinator when it slows a drain, and stops doing so when that has no time for it. It also
+/// says when a drain needs the processors, and supersteps then wait for that.
 class Allowance {
  public:
   /// What the node is doing just now.
@@ -36,11 +37,18 @@ class Allowance {
   struct Mark {
     Seconds at = 0;
     Seconds taken_s = 0;
+    Seconds beside_s = 0;
+
+    double share_beside_since(const Mark& last) const {
+      return (beside_s - last.beside_s) / (at - last.at);
+    }
   };
 
   bool is_resizing() const;
   Restraint for_overdue_step();
+  Mark mark() const;
   void watch_calm();
+  void watch_processors();
   Seconds taken_s() const;
   Seconds allowed_s(bool pins) const;
   Seconds debt_s() const;
@@ -51,7 +59,9 @@ class Allowance {
   Context& context_;
   const Replicas& replicas_;
   std::optional<Mark> calm_since_;
+  std::optional<Mark> moving_since_;
   double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
+  double calm_share_beside_ = 0;         ///< The same, of the processors' time.
   std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.
   Seconds step_began_at_ = kNever;
   Seconds step_at_rest_s_ = 0;  ///< The longest of late.

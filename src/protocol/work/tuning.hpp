@@ -20,10 +20,20 @@ inline constexpr double kLeastFromKernels = 0.15;
 /// What is remembered of a long superstep, after each shorter one.
 inline constexpr double kFadingOfLongStep = 0.8;
 
+// ---- Counts.
+
+/// That may wait for the thread that decides, on a node whose loop is slower than the job.
+inline constexpr std::size_t kMostTotalsToFollow = 64;
+
+/// Of a node's processors: a drain that takes more would be faster without the kernels.
+inline constexpr double kBusyShare = 0.5;
+
 // ---- In seconds. These follow from the speed of messages and of people, not from the promises.
 
 /// The least over which a node measures what its kernels lose at rest.
 inline constexpr Seconds kCalmSample = 1;
+/// Over which it measures what a drain takes: many turns of the system's scheduler.
+inline constexpr Seconds kBusySample = 0.1;
 
 // ---- Messages, the tree and the record.
 

@@ -57,6 +57,8 @@ class Work : private Replicas::Rules {
   void reached_horizon(const Replica& replica) override { saves_.pin_if_wanted(replica); }
   void gave(std::vector<grid::Face> faces) override { route(std::move(faces), true); }
   void hashed(const Dataflow::Hashed& hashed) override;
+  void sent(std::uint64_t bytes) override;
+  void ended(OpenStretch::Outcome outcome) override;
   void summed(Step step, const Sums& sums) override { share_.add(step, sums); }
   void failed(TileId tile, Step step, const grid::Thrown& error) override;
 
@@ -67,6 +69,9 @@ class Work : private Replicas::Rules {
   void follow_plan();
   bool is_at_rest() const;
   void lend_tiles();
+  std::vector<Probe> probes() const;
+  void follow_loop();
+  void begin_open_stretch();
   void take_stock();
   void restore();
   void start_step();
@@ -82,6 +87,8 @@ class Work : private Replicas::Rules {
   void receive(NodeId from, wire::Inputs& inputs);
   void learn(const wire::Cursor& cursor);
   void route(std::vector<grid::Face> faces, bool as_owner);
+  void send_halos(std::vector<grid::Face> faces);
+  void follow_channels();
   void deliver(const grid::Face& face);
 
   void weigh_lists();
@@ -112,6 +119,7 @@ class Work : private Replicas::Rules {
   Sender sender_;
   Share share_;
   ComputeState compute_;
+  std::shared_ptr<const Routes> routes_;  ///< Under its layout, if this node owns any tile there.
   Agenda agenda_{context_, compute_, replicas_, feeds_, shadows_, share_};
   Allowance allowance_{context_, replicas_};
   Tasks tasks_;
@@ -121,8 +129,9 @@ class Work : private Replicas::Rules {
   std::uint64_t reserved_bytes_ = 0;
   Seconds make_room_at_ = 0;  ///< Never, while it is being made.
   std::string spill_error_;
-  bool is_view_put_off_ = false;  ///< It has a resize, which must wait for the end of a sweep.
+  bool is_view_put_off_ = false;  ///< It has a resize, which must wait until tiles can be recalled.
   bool owes_inventory_ = false;
+  std::size_t totals_to_follow_ = 0;
   std::uint64_t census_ = 0;
   Seconds costs_reported_at_ = 0;
   std::uint64_t list_bytes_ = 0;  ///< Of owned tiles, unless it is trivial.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -29,6 +30,7 @@ std::string value_json(const wire::Event& event, const Field* field) {
       return fmt::to_string(fields->GetBool(event, field));
     case Field::CPPTYPE_DOUBLE: {
       const double value = fields->GetDouble(event, field);
+      if (field->number() == wire::Event::kValueFieldNumber) return json_number(value);
       return std::isfinite(value) ? fmt::format("{:.6f}", value) : "null";
     }
     default:
@@ -53,6 +55,8 @@ void set_value(wire::Event& event, const Field* field, const nlohmann::json& val
     fields->SetBool(&event, field, value.get<bool>());
   } else if (type == Field::CPPTYPE_DOUBLE && value.is_number()) {
     fields->SetDouble(&event, field, value.get<double>());
+  } else if (field->number() == wire::Event::kValueFieldNumber && value.is_string()) {
+    event.set_value(std::strtod(value.get_ref<const std::string&>().c_str(), nullptr));
   } else if (field->type() == Field::TYPE_BYTES && value.is_string()) {
     Bytes bytes;
     if (google::protobuf::Base64Unescape(value.get_ref<const std::string&>(), &bytes))
@@ -68,6 +72,11 @@ std::string json_string(const std::string& text) {
   const auto plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
   if (std::ranges::all_of(text, plain)) return '"' + text + '"';
   return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string json_number(double value) {
+  if (std::isfinite(value)) return nlohmann::json(value).dump();
+  return std::isnan(value) ? R"("NaN")" : value > 0 ? R"("Infinity")" : R"("-Infinity")";
 }
 
 std::string event_json(const wire::Event& event) {

@@ -17,4 +17,7 @@ std::optional<wire::Event> parse_event(std::string_view line);
 /// A JSON string, with its quotes. Bytes that are not UTF-8 become U+FFFD.
 std::string json_string(const std::string& text);
 
+/// With all its digits. JSON has no NaN or infinity, so those are strings.
+std::string json_number(double value);
+
 }  // namespace bellows::store

@@ -330,6 +330,15 @@ bool takes_back(const wire::Event& event) {
   return event.event() == "amended" || event.event() == "superseded";
 }
 
+static void include_value(std::vector<LatestValue>& values, const wire::Event& event) {
+  if (takes_back(event))
+    std::erase_if(values, [&](const LatestValue& latest) { return latest.step > event.step(); });
+  if (event.event() != wire::kValue) return;
+  std::erase_if(values, [&](const LatestValue& latest) { return latest.name == event.name(); });
+  if (values.size() == LatestValue::kMost) values.erase(values.begin());
+  values.push_back({event.name(), event.step(), std::bit_cast<std::uint64_t>(event.value())});
+}
+
 void include(Summary& summary, const wire::Event& event) {
   summary.version = std::max(summary.version, event.version());
   summary.layout = std::max(summary.layout, event.layout());
@@ -351,6 +360,7 @@ void include(Summary& summary, const wire::Event& event) {
     summary.amendments = std::max<std::uint64_t>(summary.amendments + 1, event.amendments());
   summary.has_programs_output = has_output_after(summary.has_programs_output, event);
   summary.has_files |= wire::is_file_record(event);
+  include_value(summary.values, event);
   summary.reached = reached_after(summary.reached, summary.last_step, event);
   summary.saved = saved_after(summary.saved, event);
   summary.snapshot = snapshot_after(summary.snapshot, event);
@@ -415,8 +425,9 @@ std::optional<Head> read_head(Disk& job) {
   const auto segments = list_segments(job);
   if (segments.empty()) return std::nullopt;
   const Segment& newest = segments.back();
-  const auto header = read_header(job, whole(job, newest.path()));
-  return Head{newest.term, {newest.coordinator, header ? header->address : ""}};
+  const Span span = whole(job, newest.path());
+  const auto header = read_header(job, span);
+  return Head{newest.term, {newest.coordinator, header ? header->address : ""}, span.length};
 }
 
 std::optional<wire::JobStatus> end_in_history(Disk& job) {

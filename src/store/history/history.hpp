@@ -1,11 +1,14 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <compare>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "base/types.hpp"
 #include "store/disk/disk.hpp"
@@ -37,6 +40,19 @@ struct EventNumber {
 /// overtake another, since the ledger carries only some of the events that the disk has refused.
 enum Series : std::uint8_t { kSupersteps, kCheckpoints, kNotes, kSeriesCount };
 
+/// The last that the program has recorded under one name.
+struct LatestValue {
+  /// Every batch of the history repeats them. Those that were recorded longest ago make way.
+  static constexpr std::size_t kMost = 16;
+
+  std::string name;
+  Step step = 0;
+  std::uint64_t bits = 0;  ///< Of a double, which as a NaN would not equal itself.
+
+  double value() const { return std::bit_cast<double>(bits); }
+  bool operator==(const LatestValue&) const = default;
+};
+
 /// What the history has said so far, as far as a successor must know it.
 struct Summary {
   std::uint64_t version = 0;      ///< The highest `version` of any event.
@@ -50,8 +66,9 @@ struct Summary {
   std::optional<Step> reached;   ///< Of the last `step` event, or of a later `rollback` among them.
   std::uint64_t amendments = 0;  ///< How many `amended` events there are.
   std::array<EventNumber, kSeriesCount> numbers{};  ///< The highest in each series.
-  bool has_programs_output = false;  ///< Whether any has followed the last amendment.
-  bool has_files = false;            ///< Whether any event is a record of a file.
+  bool has_programs_output = false;   ///< Whether any has followed the last amendment.
+  bool has_files = false;             ///< Whether any event is a record of a file.
+  std::vector<LatestValue> values{};  ///< The oldest first.
 
   bool operator==(const Summary&) const = default;
 };
@@ -73,7 +90,8 @@ std::optional<Step> reached_after(std::optional<Step> before, std::optional<Step
 /// Who writes the newest segment. Being outside the ledger, it exposes a ledger that went back.
 struct Head {
   std::uint64_t term = 0;
-  wire::Peer coordinator;  ///< The address is empty until the segment has its header.
+  wire::Peer coordinator;   ///< The address is empty until the segment has its header.
+  std::uint64_t bytes = 0;  ///< Of that segment. While it grows, its writer lives.
 };
 
 std::optional<Head> read_head(Disk& job);

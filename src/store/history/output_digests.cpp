@@ -14,7 +14,8 @@ std::uint64_t digest_with(std::uint64_t digest, const wire::Event& output) {
   for (const auto* part :
        {&output.event(), &output.text(), &output.file(), &output.data(), &output.crc32()})
     digest = hash_bytes(*part, digest);
-  return digest;
+  return output.has_value() ? hash_bytes(output.name() + json_number(output.value()), digest)
+                            : digest;
 }
 
 OutputDigests read_output_digests(Disk& job) {

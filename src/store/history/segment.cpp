@@ -17,7 +17,7 @@ using Json = nlohmann::json;
 constexpr const char* kFolder = "events";
 constexpr std::string_view kExtension = ".jsonl";
 constexpr std::string_view kClosingStart = R"({"batch_bytes":)";
-constexpr std::size_t kMaxClosingBytes = 768;
+constexpr std::size_t kMaxClosingBytes = 768 + 192 * LatestValue::kMost;
 constexpr std::uint64_t kFirstReadBytes = 1024;
 constexpr std::uint64_t kMaxReadBytes = 1 << 20;
 /// In a closing line, for the term and the serial of each series' highest number.
@@ -55,6 +55,16 @@ std::array<EventNumber, kSeriesCount> event_numbers_at(const Json& closing) {
   return numbers;
 }
 
+std::vector<LatestValue> values_at(const Json& closing) {
+  std::vector<LatestValue> values;
+  for (const Json& one : closing.value("values", Json::array())) {
+    if (values.size() == LatestValue::kMost) break;
+    values.push_back(
+        {text_at(one, "n"), number_at(one, "s").value_or(0), number_at(one, "b").value_or(0)});
+  }
+  return values;
+}
+
 /// The batch that is closed by the last line of `bytes`, which starts at `line_start`.
 std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start) {
   static const std::size_t kEndBytes = closing_end("").size();
@@ -79,7 +89,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .amendments = number_at(closing, "amendments").value_or(0),
                            .numbers = event_numbers_at(closing),
                            .has_programs_output = number_at(closing, "said").has_value(),
-                           .has_files = number_at(closing, "files").has_value()}};
+                           .has_files = number_at(closing, "files").has_value(),
+                           .values = values_at(closing)}};
 }
 
 }  // namespace
@@ -119,6 +130,10 @@ std::string close_batch(std::string lines, const Summary& summary) {
   if (summary.amendments > 0) fmt::format_to(out, R"(,"amendments":{})", summary.amendments);
   if (summary.has_programs_output) lines += R"(,"said":1)";
   if (summary.has_files) lines += R"(,"files":1)";
+  for (const char* before = R"(,"values":[)"; const auto& [name, step, bits] : summary.values)
+    fmt::format_to(out, R"({}{{"n":{},"s":{},"b":{}}})", std::exchange(before, ","),
+                   json_string(name), step, bits);
+  if (!summary.values.empty()) lines += ']';
   for (std::size_t series = 0; series < kSeriesCount; ++series) {
     const auto& [term_key, serial_key] = kNumberKeys[series];
     const auto& [term, serial] = summary.numbers[series];

@@ -27,6 +27,9 @@ class EarlierVersions {
   /// version before it is put away.
   void follow(const wire::Event& record, bool is_new);
 
+  /// Keeps the version from `source`, if the job may go back to before `until`.
+  void put_away(const std::string& name, const std::string& source, Step until);
+
   /// The path of that version, if it was put away and is sound.
   std::optional<std::string> find(const wire::Event& record);
 
@@ -43,7 +46,6 @@ class EarlierVersions {
   };
 
   Stock& stock();
-  void put_away(const std::string& name, const std::string& source, Step until);
 
   Disk* job_;
   OutputFolder* folder_;

@@ -25,8 +25,9 @@ bool is_of_record(std::string_view kind) {
 
 /// Nothing for the kinds that make up most of a history.
 std::optional<wire::Event> parse_if_rare(std::string_view kind, std::string_view line) {
-  return kind == "step" || kind == "output" || is_of_record(kind) ? std::nullopt
-                                                                  : parse_event(line);
+  return kind == "step" || kind == "output" || kind == wire::kValue || is_of_record(kind)
+             ? std::nullopt
+             : parse_event(line);
 }
 
 }  // namespace

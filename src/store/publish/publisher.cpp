@@ -136,6 +136,10 @@ void Publisher::remove_predecessors_files() {
 void Publisher::rewind(const FileRecords& records, Report& report) {
   Rewind rewind = plan_rewind(*job_, folder_, records, progress_);
   const std::string aside = fmt::format("{}/{}", kSupersededFolder, rewind.after.rewinds);
+  // What is written before a program's first superstep is logged with that superstep. So the save
+  // that the job goes back to may still have its record, and log it again.
+  for (const auto& [name, record] : rewind.staged)
+    versions_.put_away(name, record.source(), record.step());
   int moved = 0;
   for (const std::string& name : rewind.cut_logs)
     moved += folder_.set_aside(name, rewind.after.logs[name], aside + '/' + name) ? 1 : 0;

@@ -60,7 +60,10 @@ class Planner {
     }
     if ((entry.rewind > 0 && !is_taken_back) || !kinds_.admit(record).empty()) return;
     if (record.event() == wire::kReplace) {
-      if (is_taken_back && (is_published(entry) || is_in_place(record))) rewind_.gone.insert(name);
+      if (!is_taken_back || !(is_published(entry) || is_in_place(record))) return;
+      rewind_.gone.insert(name);
+      rewind_.staged.erase(name);
+      if (is_staged_path(record.source())) rewind_.staged[name] = record;
       return;
     }
     (is_taken_back ? rewind_.cut_logs : standing_logs_).insert(name);

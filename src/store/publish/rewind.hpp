@@ -17,6 +17,8 @@ struct Rewind {
   Progress after;
   std::set<std::string> cut_logs;  ///< To their length in `after`.
   std::set<std::string> gone;      ///< Logs of which nothing is left, and versions.
+  /// For names among those, the version that is in place, if that was staged.
+  std::map<std::string, wire::Event> staged;
   /// For names among those, the last version that was published and still stands.
   std::map<std::string, wire::Event> restored;
 };

@@ -18,9 +18,9 @@ class Shelf::Store {
   Store(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller caller)
       : scratch_(std::move(scratch)), budget_bytes_(budget_bytes), caller_(std::move(caller)) {}
 
-  Key add(Buffer bytes) {
+  Key add(SharedBlob bytes) {
     const std::lock_guard lock(mutex_);
-    memory_bytes_ += bytes.size();
+    memory_bytes_ += bytes->size();
     resident_.emplace(next_key_, std::move(bytes));
     return next_key_++;
   }
@@ -28,19 +28,31 @@ class Shelf::Store {
   void drop(Key key) {
     const std::lock_guard lock(mutex_);
     if (const auto dropped = resident_.extract(key)) {
-      memory_bytes_ -= dropped.mapped().size();
+      memory_bytes_ -= dropped.mapped()->size();
     } else if (const auto leaving = spilling_.extract(key)) {
-      memory_bytes_ -= leaving.mapped().size();
+      memory_bytes_ -= leaving.mapped()->size();
     } else {
       garbage_.push_back(std::move(spilled_.extract(key).mapped()));
     }
   }
 
-  Buffer fetch(Key key, std::uint64_t hash) {
-    std::unique_lock lock(mutex_);
+  /// Null once it has been spilled.
+  SharedBlob in_memory(Key key) const {
+    const std::lock_guard lock(mutex_);
     for (const Memory* memory : {&resident_, &spilling_}) {
       if (const auto found = memory->find(key); found != memory->end()) return found->second;
     }
+    return nullptr;
+  }
+
+  void replace(Key key, SharedBlob same) {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = resident_.find(key); found != resident_.end()) found->second.swap(same);
+  }
+
+  Buffer fetch(Key key, std::uint64_t hash) {
+    if (const SharedBlob blob = in_memory(key)) return blob->fetch();
+    std::unique_lock lock(mutex_);
     const File file = spilled_.at(key);
     lock.unlock();
     Buffer bytes = Buffer::in_turn(file.size);
@@ -203,7 +215,7 @@ class Shelf::Store {
   }
 
  private:
-  using Memory = std::map<Key, Buffer>;
+  using Memory = std::map<Key, SharedBlob>;
   struct File {
     std::string path;
     std::uint64_t size = 0;
@@ -235,7 +247,7 @@ class Shelf::Store {
 
   std::uint64_t staying_bytes() const {
     std::uint64_t bytes = memory_bytes_;
-    for (const auto& [key, leaving] : spilling_) bytes -= leaving.size();
+    for (const auto& [key, leaving] : spilling_) bytes -= leaving->size();
     return bytes;
   }
 
@@ -270,13 +282,13 @@ class Shelf::Store {
     spilling_.insert(resident_.extract(key));
     lock.unlock();
     try {
-      spill(key, bytes);
+      spill(key, bytes->fetch());
     } catch (const std::exception&) {
       lock.lock();
       resident_.insert(spilling_.extract(key));
       throw;
     }
-    return std::max<std::uint64_t>(bytes.size(), 1);
+    return std::max<std::uint64_t>(bytes->size(), 1);
   }
 
   /// What another thread has just spilled pays for as many bytes of frames, so that kernels do not
@@ -391,10 +403,10 @@ class Shelf::Store {
 
 class Shelf::Item final : public Blob {
  public:
-  Item(std::shared_ptr<Store> store, Buffer bytes, std::uint64_t hash)
+  Item(std::shared_ptr<Store> store, SharedBlob bytes)
       : store_(std::move(store)),
-        size_(bytes.size()),
-        hash_(hash),
+        size_(bytes->size()),
+        hash_(bytes->hash()),
         key_(store_->add(std::move(bytes))) {}
   Item(const Item&) = delete;
   Item& operator=(const Item&) = delete;
@@ -406,7 +418,19 @@ class Shelf::Item final : public Blob {
     note_damage();
     throw;
   }
+  bool is_borrowed() const override {
+    const SharedBlob blob = store_->in_memory(key_);
+    return blob && blob->is_borrowed();
+  }
+  void detach() const override {
+    if (const SharedBlob blob = store_->in_memory(key_)) blob->detach();
+  }
+  bool is_known_damaged() const override {
+    const SharedBlob blob = store_->in_memory(key_);
+    return Blob::is_known_damaged() || (blob && blob->is_known_damaged());
+  }
   bool is_spilled() const { return store_->is_spilled(key_); }
+  void replace(SharedBlob same) const { store_->replace(key_, std::move(same)); }
 
  private:
   std::shared_ptr<Store> store_;
@@ -419,20 +443,20 @@ Shelf::Shelf(std::shared_ptr<Disk> scratch, std::uint64_t budget_bytes, Caller c
     : store_(std::make_shared<Store>(std::move(scratch), budget_bytes, std::move(caller))) {}
 
 std::shared_ptr<const Blob> Shelf::put(Buffer bytes, std::uint64_t hash) {
-  auto blob = put_pinned(std::move(bytes), hash);
+  auto blob = put_pinned(resident_blob(std::move(bytes), hash));
   store_->spill_ahead_for_copy(blob->size());
   return blob;
 }
 
-std::shared_ptr<const Blob> Shelf::put_pinned(Buffer bytes, std::uint64_t hash) {
+std::shared_ptr<const Blob> Shelf::put_pinned(SharedBlob bytes) {
   if (store_->is_room_awaited()) throw NoRoom("the stored frames need all the room in scratch");
-  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
+  auto blob = std::make_shared<const Item>(store_, std::move(bytes));
   store_->make_room();
   return blob;
 }
 
 std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) {
-  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
+  auto blob = std::make_shared<const Item>(store_, resident_blob(std::move(bytes), hash));
   try {
     store_->make_room();
   } catch (const Error&) {
@@ -442,7 +466,7 @@ std::shared_ptr<const Blob> Shelf::put_anyway(Buffer bytes, std::uint64_t hash) 
 }
 
 std::shared_ptr<const Blob> Shelf::put_live(Buffer bytes, std::uint64_t hash) {
-  auto blob = std::make_shared<const Item>(store_, std::move(bytes), hash);
+  auto blob = std::make_shared<const Item>(store_, resident_blob(std::move(bytes), hash));
   store_->await_room(blob->size());
   store_->spill_ahead_for_live(blob->size());
   return blob;
@@ -503,6 +527,11 @@ bool Shelf::is_using_disk() const {
 
 void Shelf::sweep(std::size_t most) {
   store_->sweep(most);
+}
+
+void Shelf::replace(const Blob& blob, SharedBlob same) {
+  BELLOWS_CHECK(blob.size() == same->size() && blob.hash() == same->hash());
+  if (const auto* item = dynamic_cast<const Item*>(&blob)) item->replace(std::move(same));
 }
 
 bool Shelf::is_spilled(const Blob& blob) {

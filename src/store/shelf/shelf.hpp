@@ -52,8 +52,11 @@ class Shelf {
   std::shared_ptr<const Blob> put_anyway(Buffer bytes, std::uint64_t hash);
 
   /// As put(), but it makes no room for later pins: a superstep may be waiting for those, and they
-  /// spill for themselves just what they need.
-  std::shared_ptr<const Blob> put_pinned(Buffer bytes, std::uint64_t hash);
+  /// spill for themselves just what they need. One that is borrowed counts in full, since a
+  /// superstep may detach it at any time, and must not then wait for the disk.
+  std::shared_ptr<const Blob> put_pinned(SharedBlob bytes);
+  /// Lets a blob that a shelf has in memory give that up, and have its bytes from `same`.
+  static void replace(const Blob& blob, SharedBlob same);
 
   /// As put(), for what a superstep cannot do without. A save that is under way may have taken the
   /// last room, and gives as much back when it succeeds or fails. So this waits for that.

@@ -16,10 +16,11 @@ constexpr std::uint64_t kPieceBytes = 32 << 20;
 constexpr std::uint64_t kLeastWriteBytes = 256 << 10;
 
 /// Shares are whole rows of tiles, if there are enough of those.
-TileId first_tile(const grid::Tiling& tiling, std::uint64_t share, std::uint64_t shares) {
-  const auto row = static_cast<std::uint64_t>(tiling.counts()[0]);
-  const std::uint64_t unit = tiling.tile_count() / row >= shares ? row : 1;
-  return static_cast<TileId>(tiling.tile_count() / unit * share / shares * unit);
+TileId first_tile(const grid::Selection& selection, std::uint64_t share, std::uint64_t shares) {
+  const auto row = static_cast<std::uint64_t>(selection.tiling().counts()[0]);
+  const std::uint64_t unit = selection.tile_count() / row >= shares ? row : 1;
+  return selection.first_tile() +
+         static_cast<TileId>(selection.tile_count() / unit * share / shares * unit);
 }
 
 /// The file has no checksums, so nobody would ever find what a sick node had written wrongly.
@@ -60,8 +61,8 @@ Assembler::Assembler(std::shared_ptr<Disk> disk, std::string path, grid::Selecti
       selection_(std::move(selection)),
       offsets_(std::move(offsets)),
       only_compares_(share.is_written),
-      next_(first_tile(selection_.tiling(), share.index, share.count)),
-      end_(first_tile(selection_.tiling(), share.index + 1, share.count)) {
+      next_(first_tile(selection_, share.index, share.count)),
+      end_(first_tile(selection_, share.index + 1, share.count)) {
   BELLOWS_CHECK(offsets_.size() == count_offsets(selection_));
   for (int nth = 0; nth < selection_.field_count(); ++nth) crcs_.try_emplace(offsets_[nth]);
   crcs_.try_emplace(0);  // Where an empty array lies.
@@ -143,7 +144,8 @@ void Assembler::write_lists(const Cells& cells) {
 
 std::uint64_t Assembler::items_before(std::size_t table, TileId tile) const {
   std::uint64_t count = 0;
-  const std::uint64_t offset = offsets_[selection_.field_count() + table] + tile * sizeof count;
+  const std::uint64_t offset =
+      offsets_[selection_.field_count() + table] + (tile - selection_.first_tile()) * sizeof count;
   const Bytes bytes = disk_->read_patch(path_, offset, sizeof count);
   if (bytes.size() != sizeof count) throw Error("{} was read short", path_);
   std::memcpy(&count, bytes.data(), sizeof count);
@@ -188,7 +190,9 @@ void Assembler::cut_run(int nth, const Box& run) {
   for (Index row = 0; row * row_bytes < run_.size(); row += rows_at_once) {
     const Index plane = row / run.size(1);
     const Index j = run.lower[1] + row % run.size(1);
-    const Index k = run.lower[2] + plane % run.size(2) + plane / run.size(2) * extent[2];
+    const Index grid =
+        plane / run.size(2) * selection_.members() + selection_.place_of_member(next_);
+    const Index k = run.lower[2] + plane % run.size(2) + grid * extent[2];
     unwritten_.emplace_back(
         offsets_[nth] + (run.lower[0] + extent[0] * (j + extent[1] * k)) * element,
         std::string_view(run_).substr(row * row_bytes, rows_at_once * row_bytes));

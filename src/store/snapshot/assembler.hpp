@@ -32,6 +32,8 @@ struct Skeleton {
   std::vector<std::uint64_t> offsets;
   std::uint64_t size = 0;        ///< Of the whole file.
   std::uint64_t list_bytes = 0;  ///< Of all lists' items.
+  /// Where each axis's coordinates begin and end. They lie within one of the pieces.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> coordinates{};
 };
 
 /// FileCrc::partial() of some of each array, by the array's offset.

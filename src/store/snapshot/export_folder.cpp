@@ -30,9 +30,8 @@ std::string mark_of(std::uint32_t share, std::string_view mark) {
 std::uint32_t count_shares(const grid::Selection& selection, const Skeleton& skeleton,
                            std::uint64_t share_bytes) {
   constexpr std::uint64_t kEnoughRows = 16;
-  const grid::Tiling& tiling = selection.tiling();
-  const std::uint64_t rows = tiling.tile_count() / tiling.counts()[0];
-  const std::uint64_t most = rows >= kEnoughRows ? rows : tiling.tile_count();
+  const std::uint64_t rows = selection.tile_count() / selection.tiling().counts()[0];
+  const std::uint64_t most = rows >= kEnoughRows ? rows : selection.tile_count();
   const std::uint64_t bytes = selection.bytes() + skeleton.list_bytes;
   return std::clamp<std::uint64_t>(bytes / share_bytes, 1, std::min(most, kMostShares));
 }

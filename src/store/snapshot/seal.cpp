@@ -39,6 +39,15 @@ void check(std::istream& file, const Entry& entry) {
       "you changed its bytes on purpose, open it once for writing with HDF5");
 }
 
+std::uint32_t crc_within(const Skeleton& skeleton, std::uint64_t begin, std::uint64_t end) {
+  FileCrc crc;
+  for (const auto& [offset, bytes] : skeleton.pieces) {
+    if (offset <= begin && end <= offset + bytes.size())
+      crc.add(begin, std::string_view(bytes).substr(begin - offset, end - begin));
+  }
+  return crc.partial();
+}
+
 }  // namespace
 
 void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
@@ -47,11 +56,16 @@ void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
   borders.insert(skeleton.size);
   for (const auto& piece : skeleton.pieces) borders.insert(piece.first);
   Bytes seal;
+  const auto add = [&](std::uint64_t begin, std::uint64_t end, std::uint64_t crc) {
+    const Entry entry{begin, end, crc, skeleton.size + seal.size()};
+    seal.append(reinterpret_cast<const char*>(&entry), sizeof entry);
+  };
   for (const auto& [begin, crc] : crcs) {
     if (begin >= skeleton.size) throw Error("a checksum is of no array");
-    const Entry entry{begin, *borders.upper_bound(begin), crc, skeleton.size + seal.size()};
-    seal.append(reinterpret_cast<const char*>(&entry), sizeof entry);
+    add(begin, *borders.upper_bound(begin), crc);
   }
+  for (const auto& [begin, end] : skeleton.coordinates)
+    add(begin, end, crc_within(skeleton, begin, end));
   const auto file = disk.patch(path);
   file->write_at(skeleton.size, seal);
   file->sync();

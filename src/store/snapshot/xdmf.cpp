@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <vector>
 
-#include "grid/schema.hpp"
+#include "base/file_crc.hpp"
 #include "grid/selection.hpp"
 
 namespace bellows::store {
@@ -22,6 +23,7 @@ constexpr std::string_view kMovie =
 )";
 constexpr std::string_view kFrame = "<Grid Name=\"step ";
 constexpr std::string_view kEndOfGrid = "</Grid>\n";
+constexpr std::string_view kSeal = "<!-- crc32 ";
 
 constexpr std::string_view kMesh = R"(  <Topology TopologyType="3DCoRectMesh" Dimensions="{}"/>
   <Geometry GeometryType="ORIGIN_DXDYDZ">
@@ -36,8 +38,11 @@ constexpr std::string_view kAttribute = R"(  <Attribute Name="{}" Center="Node" 
 )";
 constexpr std::string_view kDataset =
     R"(<DataItem Format="HDF" NumberType="{}" Precision="{}" Dimensions="{}">{}:/{}</DataItem>)";
-constexpr std::string_view kPlane =
+constexpr std::string_view kPart =
     R"(<DataItem ItemType="HyperSlab" Dimensions="{}"><DataItem Format="XML" Dimensions="3 {}">{}</DataItem>{}</DataItem>)";
+
+/// Each frame of a movie lists them all again, and so does ParaView's menu.
+constexpr Index kMostMembers = 16;
 
 std::string escape(std::string_view text) {
   std::string escaped;
@@ -48,57 +53,105 @@ std::string escape(std::string_view text) {
   return escaped;
 }
 
-std::string slowest_first(const Triple& triple, int dimensions = 3) {
-  return fmt::to_string(fmt::join(triple.rend() - dimensions, triple.rend(), " "));
+std::string slowest_first(const Triple& triple) {
+  return fmt::to_string(fmt::join(triple.rbegin(), triple.rend(), " "));
 }
 
-/// Empty unless each cell is a number, or an array of numbers.
-std::string attribute(const wire::FieldSchema& field, const Triple& extent, int dimensions,
-                      const std::string& file) {
-  const std::string& number = field.has_cell() ? field.cell().number() : field.type();
-  if (!xdmf_can_show(field)) return "";
-  const std::uint32_t bytes =
-      field.has_cell() ? field.cell().bytes() : field.element_bytes() / std::max(1U, field.width());
-  const std::uint32_t width = field.element_bytes() / bytes;
-  const std::string whole = bytes == 1 ? "Char" : "Int";
-  const std::string type = number[0] == 'f' ? "Float" : number[0] == 'i' ? whole : "U" + whole;
-  const std::string name = escape(field.name());
-  const std::string cells = slowest_first(extent);
-  const auto dataset = [&](const std::string& shape) {
-    return fmt::format(kDataset, type, bytes, shape, escape(file), name);
-  };
-  if (!field.width_last()) {
-    if (width == 1) return fmt::format(kAttribute, name, "Scalar", dataset(cells));
-    return fmt::format(kAttribute, name, width == 3 ? "Vector" : "Matrix",
-                       dataset(fmt::format("{} {}", cells, width)));
+/// Some of a dataset's indices: so many, from the first on.
+struct Range {
+  Index first = 0;
+  Index count = 1;
+};
+
+/// One field's dataset, as ParaView is to read it.
+class Dataset {
+ public:
+  Dataset(const grid::Selection& selection, int nth, int dimensions, const std::string& file)
+      : selection_(selection),
+        field_(selection.field(nth)),
+        extent_(selection.extent(nth)),
+        dimensions_(dimensions),
+        file_(file),
+        bytes_(field_.has_cell() ? field_.cell().bytes()
+                                 : field_.element_bytes() / std::max(1U, field_.width())),
+        values_(field_.element_bytes() / bytes_) {}
+
+  /// One for each member, and for each component that has a name or an array of its own.
+  std::string attributes() const {
+    const bool is_split = field_.width_last() || !field_.components().empty();
+    if (is_split && values_ != field_.width()) return "";
+    std::string text;
+    for (Index member = 0; member < std::min(selection_.members(), kMostMembers); ++member) {
+      const std::string of =
+          selection_.has_member_axis() ? fmt::format(" of member {}", member) : "";
+      if (!field_.width_last()) text += all_components(escape(field_.name()) + of, member);
+      for (int m = 0; is_split && m < static_cast<int>(values_); ++m) {
+        const std::string component =
+            m < field_.components_size() ? field_.components(m) : fmt::to_string(m);
+        text += fmt::format(kAttribute, escape(field_.name() + '_' + component) + of, "Scalar",
+                            part(slowest_first(extent_), member, {m}));
+      }
+    }
+    return text;
   }
-  if (width != field.width()) return "";
-  // A part of a dataset must be named with as many indices as that has in the file.
-  const auto indices = [&](std::uint32_t component, const Triple& cell) {
-    return fmt::format("{} {}", component, slowest_first(cell, dimensions));
-  };
-  std::string planes;
-  for (std::uint32_t m = 0; m < width; ++m) {
+
+ private:
+  std::string all_components(const std::string& name, Index member) const {
+    const std::string shape =
+        slowest_first(extent_) + (values_ == 1 ? "" : fmt::format(" {}", values_));
+    return fmt::format(
+        kAttribute, name,
+        values_ == 1   ? "Scalar"
+        : values_ == 3 ? "Vector"
+                       : "Matrix",
+        selection_.has_member_axis() ? part(shape, member, {0, field_.width()}) : whole(shape));
+  }
+
+  std::string whole(const std::string& shape) const {
+    const std::string& number = field_.has_cell() ? field_.cell().number() : field_.type();
+    const std::string integer = bytes_ == 1 ? "Char" : "Int";
+    const std::string type = number[0] == 'f'   ? "Float"
+                             : number[0] == 'i' ? integer
+                                                : "U" + integer;
+    return fmt::format(kDataset, type, bytes_, shape, escape(file_), escape(field_.name()));
+  }
+
+  /// A part of a dataset must be named with as many indices as that has in the file.
+  std::string part(const std::string& shape, Index member, Range components) const {
+    std::vector<Index> sizes, firsts, counts;
+    const auto add = [&](Index size, Range range) {
+      sizes.push_back(size);
+      firsts.push_back(range.first);
+      counts.push_back(range.count);
+    };
+    if (field_.width_last()) add(field_.width(), components);
+    if (selection_.has_member_axis()) add(selection_.members(), {member});
+    for (int d = dimensions_ - 1; d >= 0; --d) add(extent_[d], {0, extent_[d]});
+    if (field_.width() > 0 && !field_.width_last()) add(field_.width(), components);
+    for (const Index size : field_.cell().dims()) add(size, {0, size});
     const std::string first_stride_count =
-        fmt::format("{} {} {}", indices(m, {0, 0, 0}), indices(1, {1, 1, 1}), indices(1, extent));
-    planes += fmt::format(kAttribute, fmt::format("{}_{}", name, m), "Scalar",
-                          fmt::format(kPlane, cells, dimensions + 1, first_stride_count,
-                                      dataset(indices(width, extent))));
+        fmt::format("{} {} {}", fmt::join(firsts, " "),
+                    fmt::join(std::vector(sizes.size(), 1), " "), fmt::join(counts, " "));
+    return fmt::format(kPart, shape, sizes.size(), first_stride_count,
+                       whole(fmt::to_string(fmt::join(sizes, " "))));
   }
-  return planes;
-}
 
-/// A coarse cell lies amid those that it covers, and a staggered point half a cell before the cell
-/// of the same index.
-std::string origin_of(const grid::Selection& selection, int nth) {
-  const auto& staggered = selection.field(nth).staggered();
-  const auto along = [&](int d) {
-    const double within = d < staggered.size() && staggered[d] ? 0 : 0.5;
-    return (static_cast<double>(selection.origin(nth)[d]) + within) *
-               static_cast<double>(grid::coarsening_of(selection.field(nth))[d]) -
-           0.5;
+  const grid::Selection& selection_;
+  const wire::FieldSchema& field_;
+  Triple extent_;
+  int dimensions_;
+  const std::string& file_;
+  std::uint32_t bytes_;   ///< Of one number.
+  std::uint32_t values_;  ///< Numbers in a cell.
+};
+
+std::string mesh_of(const grid::Selection& selection, int nth) {
+  const auto along_all = [](const auto& along) {
+    return fmt::format("{} {} {}", along(2), along(1), along(0));
   };
-  return fmt::format("{} {} {}", along(2), along(1), along(0));
+  return fmt::format(kMesh, slowest_first(selection.extent(nth)),
+                     along_all([&](int d) { return selection.coordinate(nth, d, 0); }),
+                     along_all([&](int d) { return selection.spacing(nth, d); }));
 }
 
 std::string frame_start(Step step) {
@@ -110,15 +163,10 @@ std::string frame(const wire::Manifest& manifest, const std::string& file) {
   const grid::Selection selection(manifest.schema(), manifest.snapshot());
   std::map<std::string, std::string> meshes;  // Each with its attributes.
   for (int nth = 0; nth < selection.field_count(); ++nth) {
-    const Triple extent = selection.extent(nth);
+    if (!xdmf_can_show(selection.field(nth))) continue;
     const std::string text =
-        attribute(selection.field(nth), extent, manifest.schema().extent_size(), file);
-    if (text.empty()) continue;
-    Triple spacing = grid::coarsening_of(selection.field(nth));
-    for (int d = 0; d < 3; ++d) spacing[d] *= selection.every()[d];
-    const auto mesh = fmt::format(kMesh, slowest_first(extent), origin_of(selection, nth),
-                                  slowest_first(spacing));
-    meshes[mesh] += text;
+        Dataset(selection, nth, manifest.schema().extent_size(), file).attributes();
+    if (!text.empty()) meshes[mesh_of(selection, nth)] += text;
   }
   if (meshes.empty()) return "";
   const Step step = manifest.cursor().step();
@@ -134,6 +182,20 @@ std::string frame(const wire::Manifest& manifest, const std::string& file) {
                                              nth++, mesh, attributes, kEndOfGrid);
   }
   return text.append(kEndOfGrid);
+}
+
+/// Each frame has a checksum of its own, so that adding another does not hide its damage.
+std::string sealed(std::string_view frame) {
+  if (frame.empty()) return "";
+  FileCrc crc;
+  crc.add(0, frame);
+  return fmt::format("{}{}{} -->\n", frame, kSeal, crc.text(frame.size()));
+}
+
+/// A frame of an older Bellows has no checksum.
+bool is_unchanged(std::string_view frame) {
+  const std::size_t seal = frame.find(kSeal);
+  return seal == frame.npos ? frame.ends_with(kEndOfGrid) : frame == sealed(frame.substr(0, seal));
 }
 
 using Frames = std::map<std::string_view, std::string_view>;  ///< By their frame_start().
@@ -173,7 +235,7 @@ std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_
 std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,
                             const std::string& file_name) {
   const std::string start = frame_start(manifest.cursor().step());
-  const std::string added = frame(manifest, file_name);
+  const std::string added = sealed(frame(manifest, file_name));
   if (movie.empty() && added.empty()) return "";
   Frames frames = frames_of(movie);
   frames[start] = added;
@@ -188,6 +250,12 @@ std::set<Step> xdmf_steps(std::string_view movie) {
     steps.insert(step);
   }
   return steps;
+}
+
+bool xdmf_is_unchanged(std::string_view movie) {
+  const Frames frames = frames_of(movie);
+  return movie == movie_of(frames) &&
+         std::ranges::all_of(frames, is_unchanged, &Frames::value_type::second);
 }
 
 std::string xdmf_before(std::string_view movie, Step step) {

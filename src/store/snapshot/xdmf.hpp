@@ -23,6 +23,9 @@ std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manife
 /// Those that have a frame.
 std::set<Step> xdmf_steps(std::string_view movie);
 
+/// Whether it is as these functions gave it, but for whole frames that it may lack.
+bool xdmf_is_unchanged(std::string_view movie);
+
 /// The movie with only the frames of earlier supersteps.
 std::string xdmf_before(std::string_view movie, Step step);
 

@@ -110,6 +110,8 @@ class Slurm:
 
     def sbatch(self, script, *options):
         """Submits a job on whole nodes, and returns its id."""
+        # Slurm finds processes by their parents, and misses one whose shell it ends in mid-fork.
+        script = script.replace("sleep 3600", "exec sleep 3600")
         fixed = ["--parsable", "--exclusive", "--output=/dev/null", f"--wrap={script}"]
         return self.run("sbatch", *fixed, *options).strip()
 

@@ -52,6 +52,8 @@ def resize_commits_or_aborts(record):
         end = record.first(*ENDINGS, "started", "rollback", after=begin["t"])
         if not ended[begin["resize"]] and end:
             yield f"resize {begin['resize']} neither committed nor aborted"
-    for layout, count in Counter(e["layout"] for e in record.events("resize_commit")).items():
+    # Resizes that are ready together are committed by one version of the record.
+    commits = {(e["layout"], e.get("version", id(e))) for e in record.events("resize_commit")}
+    for layout, count in Counter(layout for layout, _ in commits).items():
         if count > 1:
             yield f"layout {layout} was committed {count} times"

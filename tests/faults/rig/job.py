@@ -224,22 +224,26 @@ class Job:
         `resume` is called if the job has suspended itself for want of room, or waits for more.
         """
 
-        def steady(status):
+        def steady(status, on_probation):
             if resume and "does not fit" in (status["outcome"] or "") and not self.alive():
                 resume()
             elif resume and "waits for nodes" in str(status["late"]) and len(self.alive()) < 6:
                 resume()
             most_tiles = max((n["tiles"] for n in status["nodes"]), default=0)
             states = ("active", "spare") if most_tiles == 1 else ("active",)
-            working = {(n["name"], n["pid"]) for n in status["nodes"] if n["state"] in states}
+            working = {
+                (n["name"], n["pid"])
+                for n in status["nodes"]
+                if n["state"] in states or n["name"] in on_probation
+            }
             alive = {(name, self.nodes[name].process.pid) for name in self.alive()}
             troubles = (status[key] for key in ("resize", "exposed", "ledger_away", "note"))
             whole = working == alive and len(working) == len(status["nodes"])
             return status["state"] == "running" and whole and not any(troubles)
 
-        self.client.wait_status(steady, "the job to settle")
+        self.client.wait_for_all_to_work(steady, "the job to settle", self.failure_timeout)
         self.steps(1)
-        self.client.wait_status(steady, "the job to settle")
+        self.client.wait_for_all_to_work(steady, "the job to settle", self.failure_timeout)
 
     def suspend(self):
         self.must("suspend")

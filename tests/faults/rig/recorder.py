@@ -14,6 +14,11 @@ PATIENCE_S = 150
 POLL_EVERY_S = 0.3
 
 
+def probation_timeouts(losses):
+    """The longest that docs/protocol.md lets a node stay a spare, once it has joined again."""
+    return min(6 * 3 ** (losses - 1), 60) if losses else 0
+
+
 class GaveUp(AssertionError):
     pass
 
@@ -88,10 +93,42 @@ class Recorder:
 
         return self.wait_until(met, what, every=0.1)
 
-    def wait_until(self, condition, what, every=0.02, timeout=None):
+    def wait_for_all_to_work(self, condition, what, failure_timeout):
+        """`condition` takes a status, and the names of the spares that are to count as working.
+
+        Probation excuses only that its own node is a spare. All else must be seen to hold within
+        the usual patience, which then counts from when the last such probation has to end.
+        """
+        began = free_at = time.time()
+
+        def met():
+            nonlocal free_at
+            status = self.poll("status")
+            if not status or condition(status, set()):
+                return status
+            spares = [node["name"] for node in status["nodes"] if node["state"] == "spare"]
+            ends = {name: self._probation_end(name, failure_timeout) for name in spares}
+            excused = {name for name in spares if ends[name] > time.time()}
+            if excused and time.time() < began + self.patience_s and condition(status, excused):
+                free_at = max(free_at, *ends.values())
+            return None
+
+        return self.wait_until(met, what, every=0.1, excused_s=lambda: free_at - began)
+
+    def _probation_end(self, name, failure_timeout):
+        """The job must have warned of it, but its length comes from the node's own losses."""
+        warning = f"node {name} has been lost of late"
+        if not any(event["why"].startswith(warning) for event in self.events("warning")):
+            return 0
+        joined = max((event["t"] for event in self.events("joined", node=name)), default=0)
+        losses = len(self.events("lost", node=name) + self.events("set_aside", node=name))
+        return joined + failure_timeout * probation_timeouts(losses)
+
+    def wait_until(self, condition, what, every=0.02, timeout=None, excused_s=lambda: 0):
         deadline = time.monotonic() + (timeout or self.patience_s)
         while not (value := condition()):
-            if time.monotonic() > deadline or len(self.events("failed")) > self.failures_expected:
+            is_late = time.monotonic() > deadline + excused_s()
+            if is_late or len(self.events("failed")) > self.failures_expected:
                 self.notes.add("gave_up", what=what)
                 raise GaveUp(f"gave up waiting for {what}")
             time.sleep(every)

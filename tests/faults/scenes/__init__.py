@@ -13,6 +13,7 @@ from . import (
     sizes,
     slurm,
     stops,
+    witnesses,
 )
 
 _PARTS = (
@@ -28,5 +29,6 @@ _PARTS = (
     slurm,
     long_jobs,
     fetches,
+    witnesses,
 )
 SCENES = {scene.__name__.lower(): scene for part in _PARTS for scene in part.SCENES}

@@ -45,14 +45,18 @@ class Slurm(Scene):
             self._end()
 
     def _steady(self):
-        def is_steady(status):
-            states = [node["state"] for node in status["nodes"]]
+        def is_steady(status, on_probation):
+            works = [n["state"] == "active" or n["name"] in on_probation for n in status["nodes"]]
             troubles = (status[key] for key in ("resize", "exposed", "ledger_away", "note"))
-            return status["state"] == "running" and states == ["active"] * 5 and not any(troubles)
+            return status["state"] == "running" and works == [True] * 5 and not any(troubles)
 
-        self._client.wait_status(is_steady, "five nodes to work")
+        def wait():
+            what = "five nodes to work"
+            return self._client.wait_for_all_to_work(is_steady, what, self.failure_timeout)
+
+        wait()
         self.comes_next("saved", 30)
-        return self._client.wait_status(is_steady, "five nodes to work")["nodes"]
+        return wait()["nodes"]
 
     def _judge(self, fault, rollbacks):
         may_use = {self._preempt: set(), self._renew: {"checkpoint"}}.get(fault, {"memory"})

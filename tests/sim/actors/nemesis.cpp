@@ -9,6 +9,10 @@ namespace {
 
 using enum FaultKind;
 
+/// No events of the history's, but awaited like those.
+constexpr const char* kEarlyCut = "an early cut";
+constexpr const char* kOpenOrder = "an open order";
+
 /// Each run has only some kinds of fault, so that rare ones meet each other and themselves.
 std::vector<FaultKind> draw_kinds(Random& random, Weather weather) {
   if (weather == Weather::kNewcomers) return {kCrash, kPowerCut, kPause, kCrawl};
@@ -40,7 +44,7 @@ void Nemesis::lie_in_wait() {
   if (faults_left_ == 0 || cluster_.now() > cluster_.scenario().busy_s) return;
   ambush_ = draw_ambush();
   cluster_.timeline().after(1 + 2 * mean_gap_, [this, serial = ++ambushes_] {
-    if (!ambush_ || serial != ambushes_) return;
+    if (!ambush_ || serial != ambushes_ || ambush_->event == kEarlyCut) return;
     if (cluster_.random().chance(0.5)) return spring(0);
     ambush_.reset();
     lie_in_wait();
@@ -58,6 +62,10 @@ Nemesis::Ambush Nemesis::draw_ambush() {
   if (scenario.weather == Weather::kNewcomers) {
     ambush.role = Role::kNewcomer;
     ambush.phase = random.one_of({Phase::kSeeding, Phase::kFollowing});
+  } else if (scenario.opens_regardless && random.chance(0.6)) {
+    ambush.event = kOpenOrder;
+  } else if (scenario.deep_drains && random.chance(0.6)) {
+    ambush.event = kEarlyCut;
   } else if (random.chance(0.3)) {
     ambush.event = random.one_of(
         {"saved", "saved", "saved", "released", "released", "checkpoint", "resize_commit"});
@@ -72,6 +80,15 @@ Nemesis::Ambush Nemesis::draw_ambush() {
 void Nemesis::watch_phase() {
   if (!ambush_ || !ambush_->phase || !phases_.now()[static_cast<int>(*ambush_->phase)]) return;
   spring(cluster_.random().spread(1e-4, 1));
+}
+
+void Nemesis::on_message(const wire::Message& sent) {
+  if (ambush_ && ambush_->event == kOpenOrder && sent.order().open_until() > 0)
+    spring(cluster_.random().spread(1e-4, 0.05));
+  const auto& next = sent.order().next();
+  if (ambush_ && ambush_->event == kEarlyCut && next.is_early() && next.has_cursor())
+    spring(cluster_.random().spread(1e-2, 1) * cluster_.scenario().slowest_step_s);
+  watch_phase();
 }
 
 void Nemesis::on_record(const wire::Record& /*before*/, const wire::Record& /*written*/) {

@@ -22,7 +22,7 @@ class Nemesis : public Watcher {
   Seconds quiet_from() const { return quiet_from_; }
   const Coverage& coverage() const { return coverage_; }
 
-  void on_message(const wire::Message& /*sent*/) override { watch_phase(); }
+  void on_message(const wire::Message& sent) override;
   void on_record(const wire::Record& before, const wire::Record& written) override;
   void on_event(const wire::Event& readable) override;
   void on_exit(const Process& process, const protocol::Outcome& outcome) override;

@@ -20,7 +20,12 @@ void Scheduler::keep_acting() {
   const auto free = static_cast<int>(cluster_.machines().size() - cluster_.alive().size());
   const double choice = random.unit();
   wire::Request request;
-  if (choice < 0.08) {
+  if (scenario.stream && choice > 0.03) {
+    const auto stays = [](const wire::Member& member) { return !member.has_deadline(); };
+    const auto staying = std::ranges::count_if(cluster_.record().members(), stays);
+    const bool is_short = std::cmp_less(staying + random.between(0, 2), scenario.settings.nodes());
+    is_short ? grant(draw_count(2), 0.5) : reclaim();
+  } else if (choice < 0.08) {
     request.mutable_checkpoint();
     client_.ask(request);
   } else if (choice < 0.11) {
@@ -78,8 +83,21 @@ void Scheduler::reclaim() {
   if (victims.empty()) return;
   const auto alive = static_cast<int>(victims.size());
   random.shuffle(victims);
-  victims.resize(random.chance(0.05) ? alive : draw_count(std::max(1, alive - 1)));
-  const Seconds within = random.chance(0.8) ? 120 : random.spread(0.5, 30);
+  const Scenario& scenario = cluster_.scenario();
+  const bool is_deep = scenario.deep_drains && alive >= 6;
+  victims.resize(is_deep               ? alive - random.between(2, alive / 3)
+                 : scenario.stream     ? draw_count(std::min(alive, 2))
+                 : random.chance(0.05) ? alive
+                                       : draw_count(std::max(1, alive - 1)));
+  const grid::Engine& engine = scenario.workload.engine();
+  const Seconds state_s = static_cast<double>(engine.whole_bytes(0)) *
+                          engine.tiling().tile_count() * scenario.fabric.chunk_scale /
+                          scenario.fabric.link_bytes_per_s;
+  const Seconds within = is_deep
+                             ? std::min(120.0, random.uniform(2, 5) * state_s /
+                                                   static_cast<double>(alive - std::ssize(victims)))
+                         : random.chance(0.8) ? 120
+                                              : random.spread(0.5, 30);
   if (random.chance(0.35)) {
     for (Process* victim : victims) {
       cluster_.timeline().after(random.uniform(0, 0.3), [victim, within] {

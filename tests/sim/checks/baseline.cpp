@@ -13,11 +13,10 @@ void Baseline::on_record(const wire::Record& written) {
     if (!before_.contains(node)) before_[node] = nominal();
   }
   layouts_.insert_or_assign(written.layout().number(), std::move(holdings));
-  for (const wire::Resize& resize : written.resizes()) {
-    if (resize.wave()) continue;
-    layouts_.insert_or_assign(resize.target().number(), holdings_of(resize.target()));
+  if (written.has_target())
+    layouts_.insert_or_assign(written.target().number(), holdings_of(written.target()));
+  for (const wire::Resize& resize : protocol::resizes_in_target(written))
     drained_onto_.insert(resize.nodes().begin(), resize.nodes().end());
-  }
 }
 
 void Baseline::forget_layouts_before(std::uint64_t number) {

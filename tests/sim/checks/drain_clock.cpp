@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/core/view.hpp"
 #include "sim/checks/step_time.hpp"
 
 namespace bellows::sim {
@@ -48,20 +49,24 @@ void DrainClock::on_record(const wire::Record& before, const wire::Record& writt
     return;
   }
   step_s_ = std::max(step_s_, step_time(cluster_, holdings_of(written.layout())));
-  for (const wire::Resize& resize : written.resizes()) {
-    if (!resize.wave() && std::exchange(drain_, resize.id()) != resize.id())
-      plan(written.layout(), resize);
-  }
+  const auto is_new_drain = [&](const wire::Resize& resize) {
+    return resize.drain() &&
+           std::ranges::count(before.resizes(), resize.id(), &wire::Resize::id) == 0;
+  };
+  if (std::ranges::any_of(written.resizes(), is_new_drain)) plan(written);
 }
 
 /// A demand or a fault may undo all that was done. If the job changes its mind for any other
-/// reason, it is given only the time for the further seeds.
-void DrainClock::plan(const wire::Layout& from, const wire::Resize& drain) {
+/// reason, it is given only the time for the further seeds. Drains side by side count as one, and
+/// balancing beside them earns no time.
+void DrainClock::plan(const wire::Record& record) {
+  const wire::Layout& from = record.layout();
   std::set<Move> moves;
-  for (int i = 0; i < drain.tiles_size(); ++i) {
-    const auto owner = from.owners(static_cast<int>(drain.tiles(i)));
-    moves.insert({drain.tiles(i), from.nodes(static_cast<int>(owner)),
-                  drain.nodes(static_cast<int>(drain.to(i)))});
+  for (const wire::Resize& drain : record.resizes()) {
+    if (!drain.drain()) continue;
+    protocol::for_each_move(drain, [&](TileId tile, NodeId to) {
+      moves.insert({tile, protocol::owner_of(from, tile), to});
+    });
   }
   const auto earlier = std::exchange(moves_, moves);
   queued_s_ = std::max(0.0, cluster_.network().busy_until() - cluster_.now());
@@ -72,7 +77,7 @@ void DrainClock::plan(const wire::Layout& from, const wire::Resize& drain) {
     if (!moves.empty()) legs_.push_back({cluster_.now(), moves});
   }
   step_before_s_ = step_time(cluster_, holdings_of(from));
-  step_s_ = std::max(step_s_, step_time(cluster_, holdings_of(drain.target())));
+  step_s_ = std::max(step_s_, step_time(cluster_, holdings_of(record.target())));
 }
 
 Seconds DrainClock::seeded_at() const {

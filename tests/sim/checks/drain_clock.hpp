@@ -37,7 +37,7 @@ class DrainClock : public Watcher {
     std::set<Move> moves;
   };
 
-  void plan(const wire::Layout& from, const wire::Resize& drain);
+  void plan(const wire::Record& record);
   Seconds seeded_at() const;
   Seconds time_to_seed(const std::set<Move>& moves) const;
   double missed() const;
@@ -48,7 +48,6 @@ class DrainClock : public Watcher {
   std::map<TileId, std::uint64_t> seed_bytes_;
   std::set<Move> moves_;
   std::vector<Leg> legs_;
-  std::uint64_t drain_ = 0;
   bool starts_afresh_ = true;
   Seconds disturbed_until_ = 0;
   Seconds queued_s_ = 0;  ///< What was on the wire already.

@@ -1,6 +1,9 @@
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "protocol/core/tuning.hpp"
 #include "protocol/core/view.hpp"
@@ -26,6 +29,7 @@ class ProgressCheck : public Watcher {
   }
 
   void on_record(const wire::Record& before, const wire::Record& written) override {
+    note_probations(written);
     for (const auto& retirement : written.retirements()) {
       const auto* was = protocol::retirement_of(before, retirement.id());
       if (was == nullptr || was->at() != retirement.at()) last_retired_at_ = cluster_.now();
@@ -52,7 +56,7 @@ class ProgressCheck : public Watcher {
     }
     // No fault lasts half as long as this.
     const Seconds free_since =
-        std::max(quiet_since_.value_or(scenario.busy_s + 500), bound_until());
+        std::max({quiet_since_.value_or(scenario.busy_s + 500), bound_until(), excused_until_});
     if (cluster_.now() > free_since + patience) {
       cluster_.fail("progress: still waiting for {}", waiting_for);
     }
@@ -77,6 +81,22 @@ class ProgressCheck : public Watcher {
     return bound_until_ = last_retired_at_ + protocol::tuning::kRetirementMemory;
   }
 
+  /// A node is promised no tiles for 6 failure timeouts after a loss, three times as long after
+  /// each further one, and 60 at most. That counts from when it joins.
+  void note_probations(const wire::Record& record) {
+    for (const auto& departure : record.departures()) {
+      if (departure.why() == wire::Departure::LOST)
+        losses_[departure.name()].insert(departure.id());
+    }
+    for (const wire::Member& member : record.members()) {
+      const auto losses = static_cast<double>(losses_[member.info().name()].size());
+      const double timeouts = losses == 0 ? 0 : std::min(60.0, 6 * std::pow(3, losses - 1));
+      const Seconds length = std::min(timeouts * cluster_.scenario().settings.failure_timeout_s(),
+                                      member.probation_until() - member.joined_at());
+      probation_ends_.try_emplace(member.info().id(), cluster_.now() + length);
+    }
+  }
+
   std::string unsettled() {
     const wire::Record& record = cluster_.record();
     if (cluster_.finished()) return "the nodes to exit";
@@ -94,7 +114,10 @@ class ProgressCheck : public Watcher {
       if (member->has_deadline() || leavers_.contains(process->id())) return "a release";
       working += process->gauges().tiles > 0 ? 1 : 0;
     }
-    if (could_an_idle_node_work()) return "a grow";
+    if (const auto since = idle_node_is_free_since()) {
+      excused_until_ = std::max(excused_until_, *since);
+      return "a grow";
+    }
     const wire::Settings& settings = cluster_.scenario().settings;
     const bool saves = working > 1 && (!settings.has_save_every() || settings.save_every() > 0);
     if (saves && saved_ && is_needlessly_on_one_host(cluster_, saved_step_))
@@ -103,8 +126,9 @@ class ProgressCheck : public Watcher {
   }
 
   /// A node needs a tile that another can spare. It must not be given one that it would take longer
-  /// over than the superstep now lasts.
-  bool could_an_idle_node_work() {
+  /// over than the superstep now lasts. Of such nodes, this is when the first probation ends.
+  std::optional<Seconds> idle_node_is_free_since() {
+    std::optional<Seconds> since;
     const Holdings holdings = holdings_of(cluster_.record().layout());
     const Seconds step_s = step_time(cluster_, holdings);
     for (const Process* process : cluster_.alive()) {
@@ -113,10 +137,11 @@ class ProgressCheck : public Watcher {
         const auto is_harmless = [&](TileId tile) {
           return step_time(cluster_, process->id(), {tile}) <= step_s;
         };
-        if (tiles.size() > 1 && std::ranges::any_of(tiles, is_harmless)) return true;
+        if (tiles.size() > 1 && std::ranges::any_of(tiles, is_harmless))
+          since = std::min(since.value_or(protocol::kNever), probation_ends_[process->id()]);
       }
     }
-    return false;
+    return since;
   }
 
   Cluster& cluster_;
@@ -124,6 +149,9 @@ class ProgressCheck : public Watcher {
   std::optional<Seconds> quiet_since_;
   Seconds last_retired_at_ = 0;
   Seconds bound_until_ = 0;
+  Seconds excused_until_ = 0;
+  std::map<std::string, std::set<NodeId>> losses_;  ///< By name.
+  std::map<NodeId, Seconds> probation_ends_;
   std::set<NodeId> leavers_;
   bool stepped_ = false;
   bool saved_ = false;

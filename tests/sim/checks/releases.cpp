@@ -92,12 +92,21 @@ class ReleaseCheck : public Watcher {
     if (process.gauges().tiles > 0 && cluster_.member(process.id()) != nullptr) {
       cluster_.fail("releases: {} left with tiles", name);
     }
-    if (!leavers_.contains(process.id()) && process.started_at() > last_stop_) {
+    if (process.started_at() > last_stop_ && !was_asked_for(process)) {
       cluster_.fail("releases: {} left, and nobody had asked", name);
     }
   }
 
  private:
+  /// A process that joins again has a new id, and is still wanted back.
+  bool was_asked_for(const Process& process) const {
+    if (leavers_.contains(process.id())) return true;
+    return std::ranges::any_of(leavers_, [&](const auto& leaver) {
+      const Process& asked = cluster_.process(leaver.first);
+      return &asked.machine() == &process.machine() && asked.launched_at() == process.launched_at();
+    });
+  }
+
   /// The save comes before a deadline, for as long as the job has said. But once the faults are
   /// over it may say so only once.
   void excuse_the_wait() {

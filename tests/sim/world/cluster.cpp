@@ -23,6 +23,9 @@ std::string summarise(const wire::Record& record) {
         member.has_deadline() ? ",leaving" : "",
         member.info().id() == record.coordinator() ? ",coordinator" : "");
   }
+  if (record.early_cut() != 0) text += fmt::format(" [early cut {}]", record.early_cut());
+  if (record.state() == wire::RECOVERING && record.restore().cut() != 0)
+    text += fmt::format(" [from cut {}]", record.restore().cut());
   for (const wire::Resize& resize : record.resizes()) {
     text += fmt::format(" [{} {}: {} tiles]", resize.wave() ? "wave" : "resize", resize.id(),
                         resize.tiles_size());
@@ -97,6 +100,7 @@ void Cluster::on_write(const Bytes& value, bool was_overtaken) {
     wire::Record tiles;
     *tiles.mutable_layout() = written->layout();
     *tiles.mutable_resizes() = written->resizes();
+    *tiles.mutable_target() = written->target();
     bytes += wire::pack_record(tiles).size() - tiles.ByteSizeLong();
   }
   if (bytes > kMostThatEtcdTakes) return fail("ledger: a record of {} bytes was written", bytes);

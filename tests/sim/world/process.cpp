@@ -19,6 +19,8 @@ constexpr Seconds kUnixOrigin = 1.8e9;
 constexpr Seconds kBatch = 2e-4;
 
 constexpr const char* kExchange = "exchange";
+/// It wakes no other thread, and so takes less than a batch.
+constexpr const char* kErrand = "errand";
 /// Holds an assigned kernel's place in the queue.
 constexpr const char* kTicket = "ticket";
 
@@ -59,6 +61,7 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
       id_(id),
       started_at_(cluster.now()),
       resumes_term_(earlier != nullptr ? earlier->resumes_term_ : term_of_last_stop(cluster)),
+      launched_at_(earlier != nullptr ? earlier->launched_at_ : started_at_),
       clock_origin_(cluster.random().uniform(0, 1e6)),
       clock_rate_(cluster.random().uniform(0.9999, 1.0001)),
       due_(kNever),
@@ -80,8 +83,17 @@ Process::Process(Cluster& cluster, Machine& machine, NodeId id, const Process* e
         cluster_.tell(&Watcher::on_message, header);
         cluster_.network().send(id_, to, wire::Lane::kBulk, std::move(header), std::move(bytes));
       });
+  if (cluster.scenario().has_channels) open_channels();
   node_ = std::make_unique<protocol::Node>(*this, make_config(earlier), std::move(legacy));
   enter([] {});
+}
+
+void Process::open_channels() {
+  const auto transmit = [this](NodeId to, const wire::Message& message) {
+    send({to}, wire::Lane::kHalo, message);
+  };
+  channels_ = std::make_shared<Channels>(cluster_.timeline(), cluster_.random(), transmit,
+                                         [this] { enter([] {}); });
 }
 
 protocol::NodeConfig Process::make_config(const Process* earlier) {
@@ -99,19 +111,25 @@ protocol::NodeConfig Process::make_config(const Process* earlier) {
   if (scenario.link_rate_known) {
     info.set_link_bytes_per_s(scenario.fabric.link_bytes_per_s / scenario.fabric.chunk_scale);
   }
-  return {.settings = scenario.settings,
-          .info = info,
-          .engine = machine_.errs ? with_errors(scenario.workload.shared_engine(), machine_.errs)
-                                  : scenario.workload.shared_engine(),
-          .job_disk = job_disk_,
-          .shelf = shelf_,
-          .carrier = carrier_,
-          .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
-                                                   : std::make_shared<protocol::NewsReader>(),
-          .snapshot_format = raw_format,
-          .resumes_term = resumes_term_,
-          .is_rejoining = earlier != nullptr,
-          .may_be_missed = earlier != nullptr && earlier->may_be_missed_};
+  return {
+      .settings = scenario.settings,
+      .info = info,
+      .engine = machine_.errs || machine_.misjudges
+                    ? with_errors(scenario.workload.new_engine(), machine_.errs, machine_.misjudges)
+                    : scenario.workload.new_engine(),
+      .job_disk = job_disk_,
+      .shelf = shelf_,
+      .carrier = carrier_,
+      .news_reader = machine_.spec.news_reader ? machine_.spec.news_reader
+                                               : std::make_shared<protocol::NewsReader>(),
+      .snapshot_format = raw_format,
+      .resumes_term = resumes_term_,
+      .is_rejoining = earlier != nullptr,
+      .may_be_missed = earlier != nullptr && earlier->may_be_missed_,
+      .age_s = started_at_ - launched_at_,
+      .skew = scenario.skews ? protocol::Skew::kAlways : protocol::Skew::kIfFaster,
+      .opens_regardless = scenario.opens_regardless,
+      .channels = channels_};
 }
 
 template <class Call>
@@ -237,7 +255,24 @@ void Process::disconnect(NodeId node) {
   if (alive_) cluster_.network().disconnect(id_, node);
 }
 
+/// Only what the channels ask for wakes the protocol.
+void Process::receive_by_channel(NodeId from, wire::Message message) {
+  const auto deliver = [this, from, message = std::move(message)]() mutable {
+    if (message.era() < cluster_.record().era() && message.era() < gauges().era) poison(message);
+    if (machine_.garbles) machine_.garbles(message);
+    cluster_.trace(cluster_.process(from).machine().name, machine_.name, message);
+    cluster_.tell(&Watcher::on_delivery, from, *this, message);
+    cluster_.timeline().after(cluster_.scenario().fabric.latency,
+                              [=, this, batch = message.received()] {
+                                cluster_.process(from).channels_->acknowledged(id_, batch);
+                              });
+    if (channels_->deliver(message)) enter([] {});
+  };
+  enter(deliver, false);
+}
+
 void Process::receive(const wire::Peer& from, wire::Message message) {
+  if (Channels::is_theirs(message)) return receive_by_channel(from.id, std::move(message));
   enter([this, &from, message = std::move(message)]() mutable {
     if (message.era() < cluster_.record().era() && message.era() < gauges().era) poison(message);
     if (machine_.garbles) machine_.garbles(message);
@@ -254,6 +289,7 @@ void Process::land(const wire::Peer& from, wire::Message header, Bytes bytes) {
 }
 
 void Process::link_failed(NodeId node, wire::Lane lane, wire::Suspicion::Sign sign) {
+  if (channels_ && lane == wire::Lane::kHalo) channels_->broke(node);
   enter([this, node, lane, sign] {
     node_->link_failed(node, lane, sign);
     if (lane == wire::Lane::kBulk) node_->chunks_lost(node);
@@ -329,7 +365,7 @@ bool Process::take_from_source() {
   if (!source_) return false;
   const std::uint32_t thread = free_thread();
   const auto tiles = source_->take(thread);
-  if (tiles.empty()) {
+  if (tiles.empty() && !source_->take_errand(thread)) {
     ring_if_asked(*source_);
     return false;
   }
@@ -340,6 +376,10 @@ bool Process::take_from_source() {
     serving_.erase(thread);
     ring_if_asked(*source);
   };
+  if (tiles.empty()) {
+    compute_pool().waiting.push_back({protocol::Pool::kCompute, kErrand, {}, exchange});
+    return true;
+  }
   const auto compute = [=, this, source = source_, count = tiles.size(), began = cluster_.now()] {
     for (std::size_t nth = 0; nth < count; ++nth) source->compute(thread, nth);
     const std::vector took(count, (cluster_.now() - began) / static_cast<double>(count));
@@ -373,6 +413,7 @@ void Process::start_tasks(Pool& pool) {
       const protocol::Task task = std::move(*running);
       pool.running.erase(running);
       cluster_.tell(&Watcher::on_task_done, task);
+      if (is_kernel(task)) cluster_.tell(&Watcher::on_kernel, *this, *task.tile, took);
       if (task.pool == protocol::Pool::kHistory) cluster_.read_history();
       if (!task.step) start_tasks(pool);  // An assigned kernel has yet to give up its thread.
       if (task.done) timed(nullptr, [&] { task.done(took); });
@@ -441,6 +482,7 @@ Seconds Process::price(const protocol::Task& task) {
            std::exchange(machine_.next_kernel_delay, 0);
   }
   if (std::string_view(task.name) == kExchange) return kBatch;
+  if (std::string_view(task.name) == kErrand) return kBatch / 10;
   // A tile's faces are at most a tenth of it.
   if (std::string_view(task.name) == "faces" && scenario.copy_s)
     return *scenario.copy_s / 10 * machine_.slowdown;

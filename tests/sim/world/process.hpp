@@ -13,6 +13,7 @@
 #include "protocol/work/save/copies.hpp"
 #include "sim/scenario.hpp"
 #include "sim/world/carrier.hpp"
+#include "sim/world/channels.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/volume.hpp"
 
@@ -32,6 +33,8 @@ struct Machine {
   Process* process = nullptr;  ///< Null while it is free.
   double slowdown = 1;
   Seconds next_kernel_delay = 0;
+  /// For a script: what World::time_beside_kernels() gives. It costs the kernels nothing.
+  std::function<Seconds()> time_beside_kernels = [] { return 0.0; };
   Seconds kernel_ends_at = 0;  ///< For a script: a node that is fenced off joins no sooner.
   /// What a kernel does here on that tile in that superstep, for a program with a fault of its own.
   std::function<std::optional<Ailment>(TileId, Step)> poison;
@@ -40,6 +43,8 @@ struct Machine {
   Step steps_ahead = 0;  ///< How far into its stretch a kernel is taken to be, when it ails.
   /// Whether a kernel that runs here now gives a wrong result. To be set before a node starts.
   std::function<bool()> errs;
+  /// The same for a decision that it makes in an open stretch.
+  std::function<bool()> misjudges;
   /// Edits each message that comes here, to stand for a flaw that no fault has shown yet.
   std::function<void(wire::Message&)> garbles;
   Seconds clock_skew = 0;
@@ -58,6 +63,8 @@ class Process : public protocol::World, public Endpoint {
   Machine& machine() const { return machine_; }
   bool alive() const { return alive_; }
   Seconds started_at() const { return started_at_; }
+  /// Of its first incarnation, if it has been fenced off and has joined again.
+  Seconds launched_at() const { return launched_at_; }
   protocol::NodeGauges gauges() const { return node_->gauges(); }
   const protocol::Copies& copies() const { return node_->copies(); }
   const protocol::Catalog* catalog() const { return node_->catalog(); }
@@ -99,6 +106,7 @@ class Process : public protocol::World, public Endpoint {
              std::function<void()> collect) override;
   void with_source_locked(const std::function<void()>& change) override;
   Seconds time_taken_from_kernels() override { return taken_s_; }
+  Seconds time_beside_kernels() override { return machine_.time_beside_kernels(); }
   std::optional<wire::Fault> watch_calls() override;
   void read_ledger(protocol::LedgerCallback callback) override;
   void swap_ledger(std::string expected_stamp, protocol::LedgerEntry next,
@@ -132,6 +140,9 @@ class Process : public protocol::World, public Endpoint {
   void advance();
   protocol::LedgerCallback entering(protocol::LedgerCallback callback);
 
+  void open_channels();
+  void receive_by_channel(NodeId from, wire::Message message);
+
   void start_tasks(Pool& pool);
   Pool& compute_pool() { return pools_[static_cast<int>(protocol::Pool::kCompute)]; }
   std::uint32_t free_thread() const;
@@ -156,6 +167,7 @@ class Process : public protocol::World, public Endpoint {
   NodeId id_;
   const Seconds started_at_;
   const std::uint64_t resumes_term_;
+  const Seconds launched_at_;  ///< A node that rejoins is still the same process.
   Seconds clock_origin_;
   double clock_rate_;
   bool alive_ = true;
@@ -185,6 +197,7 @@ class Process : public protocol::World, public Endpoint {
   std::function<void()> collect_;
   std::set<std::uint32_t> serving_;  ///< The threads that have taken tiles from it.
   std::shared_ptr<Carrier> carrier_;
+  std::shared_ptr<Channels> channels_;  ///< May be null.
   std::unique_ptr<protocol::Node> node_;
   std::array<Pool, 10> pools_;
 };

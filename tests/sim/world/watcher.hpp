@@ -75,6 +75,7 @@ class Watcher {
                            const wire::Message& /*message*/) {}
   virtual void on_ledger_call(const Process& /*caller*/) {}
   virtual void on_task_done(const protocol::Task& /*task*/) {}
+  virtual void on_kernel(const Process& /*process*/, TileId /*tile*/, Seconds /*took*/) {}
   /// Real processor time, of a machine that is timed. `task` is null on the protocol's thread.
   virtual void on_timed(const Process& /*process*/, const char* /*task*/, Seconds /*took*/) {}
   virtual void on_superstep(Step /*ended*/) {}

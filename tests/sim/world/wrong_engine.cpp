@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "sim/world/forwarding_engine.hpp"
+
 namespace bellows::sim {
 namespace {
 
@@ -22,6 +24,7 @@ class WrongTile : public grid::Tile {
     tile_->fill_halo(side, *dynamic_cast<const WrongTile&>(neighbour).tile_);
   }
 
+  void expect_hash() override { tile_->expect_hash(); }
   Step step() const override { return tile_->step(); }
   Step version(std::uint32_t field) const override { return tile_->version(field); }
   grid::Partial take_start() override { return tile_->take_start(); }
@@ -45,10 +48,13 @@ class WrongTile : public grid::Tile {
   std::function<bool()> errs_;
 };
 
-class WrongEngine : public grid::Engine {
+class WrongEngine : public ForwardingEngine {
  public:
-  WrongEngine(std::shared_ptr<const Engine> engine, std::function<bool()> errs)
-      : engine_(std::move(engine)), errs_(std::move(errs)) {}
+  WrongEngine(std::shared_ptr<const Engine> engine, std::function<bool()> errs,
+              std::function<bool()> misjudges)
+      : ForwardingEngine(std::move(engine)),
+        errs_(errs ? std::move(errs) : [] { return false; }),
+        misjudges_(std::move(misjudges)) {}
 
   std::unique_ptr<grid::Tile> start(TileId tile) const override {
     return std::make_unique<WrongTile>(engine_->start(tile), errs_);
@@ -59,53 +65,27 @@ class WrongEngine : public grid::Engine {
     return std::make_unique<WrongTile>(engine_->adopt(tile, step, fields, rim), errs_);
   }
 
-  const grid::Tiling& tiling() const override { return engine_->tiling(); }
-  std::uint32_t field_count() const override { return engine_->field_count(); }
-  Step expected_steps() const override { return engine_->expected_steps(); }
-  Side side_count() const override { return engine_->side_count(); }
-  std::optional<TileId> neighbour(TileId tile, Side side) const override {
-    return engine_->neighbour(tile, side);
-  }
-  std::uint64_t packed_bytes(TileId tile) const override { return engine_->packed_bytes(tile); }
-  std::uint64_t live_bytes(TileId tile) const override { return engine_->live_bytes(tile); }
-  std::uint64_t frame_bytes(TileId tile) const override { return engine_->frame_bytes(tile); }
-  double share_stored(std::uint32_t phase) const override { return engine_->share_stored(phase); }
-  bool is_frame(std::uint32_t field) const override { return engine_->is_frame(field); }
-  std::vector<std::uint32_t> frames_loaded(std::uint32_t phase,
-                                           std::string_view globals) const override {
-    return engine_->frames_loaded(phase, globals);
-  }
-  std::uint64_t field_bytes(TileId tile, std::uint32_t field) const override {
-    return engine_->field_bytes(tile, field);
-  }
-  std::string phase_name(std::uint32_t phase) const override { return engine_->phase_name(phase); }
-  bool has_reductions(std::uint32_t phase) const override { return engine_->has_reductions(phase); }
-  bool is_programs_own(std::uint32_t phase) const override {
-    return engine_->is_programs_own(phase);
-  }
-  grid::Decision first_decision(const grid::Partial& start) const override {
-    return engine_->first_decision(start);
-  }
-  grid::Decision decide(Step step, std::uint32_t phase, std::string_view globals,
-                        std::string_view trail, const grid::Partial& total,
-                        const grid::Chapters& chapters) const override {
-    return engine_->decide(step, phase, globals, trail, total, chapters);
-  }
-  grid::Decision take_over(Step step, std::string_view globals, std::string_view trail,
-                           const grid::Chapters& chapters) const override {
-    return engine_->take_over(step, globals, trail, chapters);
+  grid::Decision foresee(Step step, std::uint32_t phase, std::string_view globals,
+                         std::string_view trail, const grid::Partial& total,
+                         const grid::Chapters& chapters) const override {
+    grid::Decision decision = engine_->foresee(step, phase, globals, trail, total, chapters);
+    if (!misjudges_ || !misjudges_()) return decision;
+    // It goes on otherwise, or it alone thinks that the stretch is over.
+    step % 2 == 0 ? void(decision.globals.front() ^= 1) : decision.phase.reset();
+    return decision;
   }
 
  private:
-  std::shared_ptr<const Engine> engine_;
   std::function<bool()> errs_;
+  std::function<bool()> misjudges_;
 };
 
 }  // namespace
 
 std::shared_ptr<const grid::Engine> with_errors(std::shared_ptr<const grid::Engine> engine,
-                                                std::function<bool()> errs) {
-  return std::make_shared<WrongEngine>(std::move(engine), std::move(errs));
+                                                std::function<bool()> errs,
+                                                std::function<bool()> misjudges) {
+  return std::make_shared<WrongEngine>(std::move(engine), std::move(errs), std::move(misjudges));
 }
 
 }  // namespace bellows::sim

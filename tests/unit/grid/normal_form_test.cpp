@@ -32,6 +32,66 @@ TEST(NormalForm, EveryOtherValueStaysAsItIs) {
   EXPECT_NE(digest_with(0xffc0'0000U), digest_with(0x7fc0'0000U));
 }
 
+/// One cell of a row so long is -NaN or NaN. The halo leaves gaps between the rows.
+template <class Real>
+std::string digest_with_nan_at(Index length, Index place, Real nan) {
+  Program<> program({.extent = {length, 3, 2}});
+  const auto u = program.field<Real>("u");
+  program.phase("fill").reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+    tile.write(u)(place, place % 3, place % 2) = nan;
+  });
+  return run_to_end(engine_of(repeated(program, 1), Triple{length, 3, 2})).digest();
+}
+
+TEST(NormalForm, ANanIsFoundAnywhereInARowOfAnyLength) {
+  for (const Index length : {1, 3, 4, 7, 8, 15, 16, 17, 32, 33, 48, 49, 67}) {
+    for (Index place = 0; place < length; ++place) {
+      ASSERT_EQ(digest_with_nan_at(length, place, NAN), digest_with_nan_at(length, place, -NAN));
+      ASSERT_EQ(digest_with_nan_at(length, place, std::nan("")),
+                digest_with_nan_at(length, place, -std::nan("")));
+    }
+  }
+}
+
+TEST(NormalForm, EachSlabOfALargeTileIsNormalBeforeTheNextIsComputed) {
+  Program<> program({.extent = {128, 64, 32}});
+  const auto u = program.field<double>("u", {.staggered = {false, false, true}});
+  int calls = 0;
+  program.phase("land").any_box().updates(u).kernel([&](auto& tile) {
+    const auto cells = tile.write(u);
+    const Index below = tile.box().lower[2] - 1;
+    if (below >= 0) {  // No real kernel may look there.
+      EXPECT_FALSE(std::signbit(cells.data()[-1]));
+    }
+    cells.box().for_each([&](Index i, Index j, Index k) { cells(i, j, k) = -std::nan(""); });
+    ++calls;
+  });
+  program.phase("look").reads(u).kernel([&](auto& tile) {
+    const auto cells = tile.read(u);
+    cells.box().for_each([&](Index i, Index j, Index k) {
+      ASSERT_TRUE(std::isnan(cells(i, j, k)) && !std::signbit(cells(i, j, k)));
+    });
+  });
+  program.loop([](auto& loop) {
+    loop.run(Phase{0});
+    loop.run(Phase{1});
+    return false;
+  });
+  run_to_end(engine_of(program.definition(), Triple{128, 64, 32}));
+  EXPECT_GT(calls, 4);
+}
+
+TEST(NormalForm, AFieldThatIsUpdatedThroughWhatReadGivesIsSearchedToo) {
+  const auto digest = [](double nan) {
+    Program<> program({.extent = {9, 5}});
+    const auto u = program.field<double>("u");
+    program.phase("fill").updates(u).kernel(
+        [=](auto& tile) { const_cast<double&>(tile.read(u)(8, 4)) = nan; });
+    return run_to_end(engine_of(repeated(program, 1), Triple{9, 5, 1})).digest();
+  };
+  EXPECT_EQ(digest(std::nan("")), digest(-std::nan("")));
+}
+
 struct Base {
   float single;
   std::uint32_t bits;

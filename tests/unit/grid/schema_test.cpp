@@ -21,11 +21,12 @@ auto describing(std::shared_ptr<const Definition> definition,
 
 // A change here changes the digest of every job that does not give --tile.
 TEST(Schema, AutomaticTilingIsFixed) {
-  EXPECT_EQ(counts({{464, 458, 459}}), (Triple{2, 16, 16}));
-  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{3, 12, 16}));
+  EXPECT_EQ(counts({{464, 458, 459}}), (Triple{2, 8, 8}));
+  EXPECT_EQ(counts({{512, 512, 512}}), (Triple{2, 8, 8}));
   EXPECT_EQ(counts({{9100, 9100, 9100}}), (Triple{24, 80, 80}));
   EXPECT_EQ(counts({{2048, 128}}), (Triple{12, 12, 1}));
   EXPECT_EQ(counts({{100'000}}), (Triple{128, 1, 1}));
+  EXPECT_EQ(counts({{128, 128, 128}}, 4), (Triple{1, 8, 8}));
   EXPECT_EQ(counts({{50, 33, 5}}, 4), (Triple{3, 2, 1}));
 }
 
@@ -36,11 +37,23 @@ TEST(Schema, AutomaticTilesDivideEvenlyAmongEightNodes) {
   }
 }
 
-TEST(Schema, TheMostNodesChangeTheTilingOnlyIfTheyNeedMoreTiles) {
+TEST(Schema, AJobForOneNodeHasFewTilesWithWholeRows) {
+  const auto cut = [](Index side, std::uint32_t max_nodes) {
+    return tiling_of(describe(*stencil({{side, side, side}}, 4), {}, max_nodes)).counts();
+  };
+  EXPECT_EQ(cut(64, 0), (Triple{4, 4, 4}));
+  EXPECT_EQ(cut(64, 1), (Triple{1, 4, 4}));
+  EXPECT_EQ(cut(48, 1), (Triple{1, 3, 3}));
+  EXPECT_EQ(cut(128, 1), (Triple{1, 4, 4}));
+  EXPECT_EQ(cut(1024, 1), cut(1024, 0));
+}
+
+TEST(Schema, SeveralNodesChangeTheTilingOnlyIfTheyNeedMoreTiles) {
   const auto tiles = [](Index side, std::uint32_t max_nodes) {
     return tiling_of(describe(*stencil({{side, side, side}}), {}, max_nodes)).tile_count();
   };
-  EXPECT_EQ(tiles(512, 8), tiles(512, 0));
+  EXPECT_EQ(tiles(512, 2), tiles(512, 0));
+  EXPECT_EQ(tiles(64, 8), tiles(64, 0));
   EXPECT_GE(tiles(1024, 32), 64U * 32);
   EXPECT_LT(tiles(512, 64), 32U * 64);
   EXPECT_GE(tiles(512, 200), 16U * 200);

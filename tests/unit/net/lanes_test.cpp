@@ -1,8 +1,12 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <thread>
 
+#include "base/clock.hpp"
 #include "fixture.hpp"
+#include "net/landings.hpp"
+#include "net/socket_options.hpp"
 
 namespace bellows::net {
 namespace {
@@ -57,6 +61,41 @@ TEST_P(LanesTest, ChunksOfAnySizeLandInTheirPlaces) {
   EXPECT_EQ(b_.arrivals[0].from.id, a_.peer.id);
   EXPECT_GT(b_.arrivals[0].message.chunk().began_at(), 0);
   EXPECT_THAT(a_.failures, IsEmpty());
+  // Though there are four lanes, and each buffer came in many chunks.
+  const auto hashes = b_.transport->carrier()->finish(7);
+  for (const std::size_t i : {0, 2, 4}) EXPECT_EQ(hashes.at(i), hash_bytes(sent[i].text())) << i;
+}
+
+TEST(Stamps, TellHowLongBytesHaveWaitedToBeRead) {
+  asio::io_context io;
+  asio::ip::tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
+  asio::ip::tcp::socket out(io);
+  out.connect(acceptor.local_endpoint());
+  auto in = acceptor.accept();
+  stamp_arrivals(in.native_handle());
+  std::array<char, 8> room{};
+  Stamped read;
+  // The system turns its stamps on in its own time.
+  for (int tries = 0; read.age_s < 0.01 && tries < 500; ++tries) {
+    const Seconds began = steady_seconds();
+    out.send(asio::buffer("ab", 2));
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    read = read_with_age(in.native_handle(), room);
+    ASSERT_EQ(read.size, 2);
+    ASSERT_LT(read.age_s, steady_seconds() - began + 0.001);
+  }
+  EXPECT_GE(read.age_s, 0.01);
+}
+
+TEST(Landing, BytesThatComeOutOfOrderOrTwiceLandButGiveNoHash) {
+  const std::vector places{Buffer::zeroed(4), Buffer::zeroed(4), Buffer::zeroed(4)};
+  Landing landing(places);
+  landing.put(2, "cdefghijkl");
+  landing.put(0, "ab");
+  landing.put(4, "x");
+  EXPECT_EQ(Bytes(places[0].text()) + Bytes(places[1].text()), "abcdxfgh");
+  EXPECT_THAT(landing.hashes(),
+              ::testing::ElementsAre(std::nullopt, std::nullopt, hash_bytes("ijkl")));
 }
 
 TEST_P(LanesTest, OnlyWhatWasAskedOfThatNodeIsWritten) {

@@ -11,8 +11,8 @@ namespace bellows::net {
 namespace {
 
 /// A header, the type of the content, and the tag.
-constexpr std::size_t kRecordOverhead = 5 + 1 + 16;
-constexpr std::size_t kKeyUpdateBytes = kRecordOverhead + 5;
+constexpr std::size_t kTlsOverhead = 5 + 1 + 16;
+constexpr std::size_t kKeyUpdateBytes = kTlsOverhead + 5;
 
 class KeyRenewal : public ::testing::Test {
  protected:
@@ -34,7 +34,7 @@ class KeyRenewal : public ::testing::Test {
     }
     EXPECT_EQ(received, plain);
     EXPECT_EQ(answer, "") << "a connection that only receives must not have to send";
-    return (sealed.size() - plain.size() - records * kRecordOverhead) / kKeyUpdateBytes;
+    return (sealed.size() - plain.size() - records * kTlsOverhead) / kKeyUpdateBytes;
   }
 
   testing::TempFolder job_;

@@ -89,6 +89,41 @@ TEST(AnyBox, ATrueDeclarationPassesBothChecks) {
   EXPECT_EQ(run(spot_checked(definition)).digest(), run(definition).digest());
 }
 
+TEST(AnyBox, ACornerIsCaughtInAnySlabOfALargeTile) {
+  for (const Index plane : {0, 17, 31}) {
+    Program<> program({.extent = {64, 64, 32}});
+    const auto u = program.field<double>("u");
+    program.phase("step").any_box().reads(u, {.depth = 1}).writes(u).kernel([=](auto& tile) {
+      if (tile.step() == 9 && tile.box().contains(0, 0, plane))
+        tile.write(u)(0, 0, plane) = tile.read(u)(-1, -1, plane) + 1;
+    });
+    EXPECT_THAT(
+        [&] { run_to_end(engine_of(spot_checked(repeated(program, 10)), Triple{64, 64, 32})); },
+        throws_error("superstep 9", "'u'", ".corners = true"));
+  }
+}
+
+TEST(AnyBox, APhaseThatReducesKeepsALargeTileWhole) {
+  Program<> program({.extent = {512, 512}});
+  const auto u = program.field<double>("u");
+  const auto peak = program.max<double>();
+  program.phase("step").any_box().writes(u).reduces(peak).kernel(
+      [](auto& tile) { EXPECT_TRUE(tile.box() == tile.whole()); });
+  run_to_end(engine_of(repeated(program, 3), Triple{512, 512, 1}));
+}
+
+TEST(AnyBox, AKernelThatDiffersOnlyOnSlabsIsCaughtAtOnce) {
+  Program<> program({.extent = {512, 512}});
+  const auto u = program.field<double>("u");
+  program.phase("step").any_box().writes(u).kernel([=](auto& tile) {
+    if (tile.box().size(0) == 512 && tile.box().size(1) < 512)
+      tile.write(u)(0, tile.box().lower[1]) = 1;
+  });
+  EXPECT_THAT(
+      [&] { run_to_end(engine_of(spot_checked(repeated(program, 3)), Triple{512, 512, 1})); },
+      throws_error("superstep 1", "any_box()"));
+}
+
 TEST(AnyBox, ItemsGoByTheirOrderAndThenByTheirBytes) {
   Wave wave;
   const Bytes packed = run(wave.with([](auto&) {})).tile(0).pack(wave.heard.id);

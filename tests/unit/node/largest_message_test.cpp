@@ -48,6 +48,11 @@ TEST(LargestMessage, AFrameHoldsTheLargestTallyThatAProgramCanCause) {
   EXPECT_LT(message.ByteSizeLong() + (1 << 20), net::kMaxFrameBytes);
 }
 
+TEST(LargestMessage, TheOutputOfMembersInTheirLongestStretchFitsOne) {
+  EXPECT_LT(protocol::tuning::kStepsInMembersStretch * grid::kMaxBoxOutputBytes + (8 << 20),
+            net::kMaxFrameBytes);
+}
+
 TEST(LargestMessage, ALongStretchHasNoMoreOutputThanAShortOne) {
   using namespace protocol::tuning;
   EXPECT_LE(kStepsInLongStretch * grid::kMaxBoxOutputBytes,

@@ -1,9 +1,11 @@
 #include "node/presence.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <list>
 
 #include "base/check.hpp"
 #include "node/machine.hpp"
@@ -30,7 +32,7 @@ TEST_F(Presences, OneOnThisMachineIsKnownAtOnceToBeAliveOrDead) {
     const Presence presence(folder_, job_, IfAbsent::kStayAbsent);
     name = presence.name();
     EXPECT_TRUE(lookout_.look().at(0).is_alive);
-    EXPECT_THAT(lookout_.guess().at(0).who, ::testing::HasSubstr(std::to_string(getpid())));
+    EXPECT_THAT(lookout_.guess().value().who, ::testing::HasSubstr(std::to_string(getpid())));
     fs::copy_file(folder_ / name, folder_ / (name + "-killed"));
     EXPECT_EQ(lookout_.look().size(), 1U);
   }
@@ -44,6 +46,47 @@ TEST_F(Presences, OneElsewhereIsAliveIfItBeatsThoughItsLockDoesNotShow) {
   std::ofstream(file) << "2";
   EXPECT_TRUE(lookout_.look().at(0).is_alive);
   EXPECT_EQ(lookout_.look().at(0).who, "process 12 on far-away");
+}
+
+/// How many times `look` opens a file in the folder for reading.
+int files_read(const fs::path& folder, const std::function<void()>& look) {
+  const int watch = inotify_init1(IN_NONBLOCK);
+  inotify_add_watch(watch, folder.c_str(), IN_CLOSE_NOWRITE);
+  look();
+  std::vector<char> events(1 << 20);
+  const ssize_t size = read(watch, events.data(), events.size());
+  close(watch);
+  int count = 0;
+  inotify_event event{};
+  for (ssize_t at = 0; at < size; at += static_cast<ssize_t>(sizeof event + event.len)) {
+    std::memcpy(&event, &events[at], sizeof event);
+    count += event.len > 0 ? 1 : 0;
+  }
+  return count;
+}
+
+TEST_F(Presences, OneLockIsEnoughToShowLife) {
+  std::list<Presence> nodes;
+  while (nodes.size() < 50) nodes.emplace_back(folder_, job_, IfAbsent::kStayAbsent);
+  EXPECT_EQ(files_read(folder_, [&] { EXPECT_FALSE(lookout_.count_unlocked(false)); }), 1);
+  EXPECT_EQ(files_read(folder_, [&] { EXPECT_TRUE(lookout_.guess()); }), 1);
+}
+
+TEST_F(Presences, AFewBeatsAreEnoughToShowLifeAndTheLastFileIsWatchedToo) {
+  constexpr int kFiles = 2000;
+  const auto path = [&](int node) { return folder_ / fmt::format("elsewhere-0-{:04}-far", node); };
+  for (int node = 0; node < kFiles; ++node) std::ofstream(path(node)) << "0";
+  // It beats whenever it is read, which no thread of the test's could promise.
+  const auto reads_while_beating = [&](int node) {
+    fs::remove(path(node));
+    fs::create_symlink("/dev/urandom", path(node));
+    const int reads = files_read(folder_, [&] { EXPECT_FALSE(lookout_.stands_still()); });
+    fs::remove(path(node));
+    std::ofstream(path(node)) << "0";
+    return reads;
+  };
+  EXPECT_LT(reads_while_beating(0), kFiles);
+  EXPECT_GT(reads_while_beating(kFiles - 1), kFiles);
 }
 
 TEST_F(Presences, ANodeRemovesWhatTheDeadOfItsHostHaveLeft) {

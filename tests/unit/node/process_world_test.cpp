@@ -15,6 +15,7 @@ class CutOff : public net::Transport {
   const std::string& address() const override { return address_; }
   void send(const wire::Peer&, wire::Lane, const wire::Message&) override {}
   std::shared_ptr<protocol::Carrier> carrier() override { return nullptr; }
+  std::shared_ptr<net::ChannelSet> channels() override { return nullptr; }
   void disconnect(NodeId) override {}
   std::vector<net::Event> poll(Seconds, Seconds) override { return {}; }
   void drain(Seconds timeout) override { waited_s_ += timeout; }

@@ -86,6 +86,15 @@ TEST(Owners, ASecondWaveLeavesTheFirstAloneAndTakesOnlyItsShare) {
   }
 }
 
+TEST(Owners, ANewcomerGetsItsShareAmongAllWhoAreExpectedAndRelievesEveryOwner) {
+  Problem problem = grown(settled(even_problem(cubes(6, 6, 6), 4)), 6);
+  for (int node = 0; node < 4; ++node) problem.nodes[node].may_receive = false;
+  problem.expected_nodes = 18;
+  const auto counts = tile_counts(problem, choose_owners(problem).value());
+  EXPECT_THAT(std::span(counts).first(4), Each(48));
+  EXPECT_THAT(std::span(counts).last(2), Each(12));
+}
+
 TEST(Owners, ShadowsSurviveTheLossOfAnotherNewcomer) {
   Problem problem = grown(settled(even_problem(cubes(6, 6, 6), 4)), 8);
   const Assignment aborted = choose_owners(problem).value();

@@ -175,6 +175,17 @@ TEST(Controller, TheJobStandsStillOnlyForADeepDebtAtTheLastMoment) {
   EXPECT_FALSE(stands_still(1, 2));
 }
 
+TEST(Controller, AJobWhoseSuperstepsHaveOverrunStandsStillSooner) {
+  const auto stands_still = [](Seconds overrun_s) {
+    Conditions job = drain(14);
+    job.seeding_left_s = 0;
+    job.overrun_s = overrun_s;
+    return rule_on(job, {survivor(4, 1)}).stands_still;
+  };
+  EXPECT_FALSE(stands_still(0));
+  EXPECT_TRUE(stands_still(4));
+}
+
 TEST(Controller, TheJobDoesNotStandStillForADebtThatFreshSeedsWouldUndo) {
   Conditions job = drain(10);
   job.age_s = 100;

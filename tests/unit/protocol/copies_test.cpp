@@ -31,10 +31,11 @@ class CopiesTest : public ::testing::Test {
     copies_.set_cursor(cut(step), cursor);
   }
 
-  void add(Step step, TileId tile) {
+  void add(Step step, TileId tile, Copies::Standing standing = Copies::Standing::kPlain) {
     const Bytes bytes(100, 'a');
     copies_.add(cut(step),
-                {tile, step, {{step, shelf_.put(Buffer::copy_of(bytes), hash_bytes(bytes))}}});
+                {tile, step, {{step, shelf_.put(Buffer::copy_of(bytes), hash_bytes(bytes))}}},
+                standing);
   }
 
   std::vector<Step> steps_held() const {
@@ -142,6 +143,31 @@ TEST_F(CopiesTest, DamageTaintsASaveWhoseCopiesAreStillOnTheirWay) {
   EXPECT_EQ(copies_.damage(cut(8)), "a bad file");
   add(12, 1);
   EXPECT_EQ(copies_.damage(cut(12)), "");
+}
+
+TEST_F(CopiesTest, AnUnprovenCopyCountsFromTheSwitchAndOutlivesNoRollbackBeforeThat) {
+  for (const bool switches : {false, true}) {
+    list(cut(4));
+    list(cut(4), cut(8), Use::kUnchecked);
+    seal(8);
+    add(8, 1);
+    add(8, 2, Copies::Standing::kUnproven);
+    const auto listed = [&] { return tiles_of(*copies_.inventory().saves().rbegin(), 3); };
+    EXPECT_THAT(listed(), ElementsAre(1));
+    if (switches) list(cut(4), cut(8));
+    copies_.begin_era();
+    EXPECT_EQ(listed().size(), switches ? 2 : 1);
+    EXPECT_EQ(copies_.find(cut(8), 2) != nullptr, switches);
+  }
+}
+
+TEST_F(CopiesTest, AReserveCountsOnlyInARecoveryAndFromThenOn) {
+  seal(8);
+  add(8, 1, Copies::Standing::kReserve);
+  EXPECT_THAT(tiles_of(copies_.usable(cut(8)), 3), IsEmpty());
+  EXPECT_THAT(tiles_of(*copies_.inventory().saves().rbegin(), 3), ElementsAre(1));
+  copies_.begin_era();
+  EXPECT_THAT(tiles_of(copies_.usable(cut(8)), 3), ElementsAre(1));
 }
 
 }  // namespace

@@ -51,7 +51,8 @@ struct Scene {
   }
   void draining_few(bool is_seeded) {
     draining(is_seeded);
-    facts.drain.cheaper_by_repair = kTarget;
+    facts.drain.is_shallow = true;
+    facts.movable = {kKept, kNext, kNew, kNew + 1};
   }
   void writing_from_owners() {
     goals.for_disk = goal(kForDisk, 7);
@@ -117,11 +118,13 @@ const Row kRows[] = {
     {"and the job is exposed", [](Scene& s) { s.saving(); s.draining(false); s.facts.saves.is_exposed = true; }, "next 5@2 room"},
     {"and the save is of a checkpoint", [](Scene& s) { s.saving(); s.draining(false); s.facts.checkpoint.cut = kNext; }, "disk 5@2 room"},
     {"they have crossed", [](Scene& s) { s.saving(); s.draining(true); }, "next 9@3!"},
-    {"few nodes leave", [](Scene& s) { s.saving(); s.draining_few(false); }, "repair 2@3"},
-    {"and their seeds have crossed", [](Scene& s) { s.draining_few(true); }, "repair 2@3!"},
-    {"but the save is old", [](Scene& s) { s.draining_few(true); s.facts.saves.is_overdue = true; }, "next 9@3!"},
-    {"or is damaged", [](Scene& s) { s.draining_few(true); s.facts.saves.is_kept_flawed = true; }, "next 9@3!"},
-    {"their drain is aborted", [](Scene& s) { s.draining_few(false); s.goals = reconcile(s.facts, s.goals).goals; s.facts.drain = {}; s.facts.layouts[kTarget].is_aborted = true; }, "room"},
+    {"few nodes leave", [](Scene& s) { s.draining_few(true); }, ""},
+    {"beside a save", [](Scene& s) { s.saving(); s.draining_few(true); }, "next 5@2"},
+    {"as one falls due", [](Scene& s) { s.draining_few(true); s.facts.saves.is_time = true; }, ""},
+    {"one after another", [](Scene& s) { s.draining_few(true); s.facts.saves.is_time = s.facts.drain.has_lasted = true; }, "next 9@2"},
+    {"and the save's copies cannot move", [](Scene& s) { s.draining_few(true); s.facts.movable.erase(kKept); }, "next 9@2"},
+    {"one has gone from the save under way", [](Scene& s) { s.saving(kOld); s.draining_few(true); s.facts.layouts[kOld].has_lost_a_node = true; }, ""},
+    {"after its copies had moved", [](Scene& s) { s.saving(kOld); s.draining_few(true); s.facts.layouts[kOld].has_lost_a_node = true; s.facts.moved = {kNext}; }, "next 5@1"},
     {"a drain displaces no repair", [](Scene& s) { s.repairing(); s.draining(true); }, "repair 2@2 next 9@3!"},
     {"nor a save that has been accepted", [](Scene& s) { s.saving(); s.draining(true); s.facts.saves.is_next_accepted = true; }, "next 5@2"},
     {"drains have starved saves", [](Scene& s) { s.draining(true); s.facts.saves.is_starved = true; }, "next 9@2!"},
@@ -158,16 +161,33 @@ Scene random_scene(std::mt19937& random) {
   } else {
     facts.checkpoint.is_wanted = chance(2);
   }
-  for (bool* fact :
-       {&facts.has_stopped, &facts.is_pausing, &facts.is_held_back, &facts.should_wait_for_room,
-        &facts.saves.keep_failing, &facts.saves.is_time, &facts.saves.is_overdue,
-        &facts.saves.is_starved, &facts.saves.is_next_outrun, &facts.saves.is_kept_flawed,
-        &facts.saves.is_exposed, &facts.drain.cannot_commit, &facts.drain.are_earlier_leavers_due,
-        &facts.checkpoint.is_worth_keepers, &facts.checkpoint.has_failed,
-        &facts.checkpoint.must_be_in_place, &facts.layouts[kOld].has_leavers,
-        &facts.layouts[kOld].has_lost_a_node, &facts.layouts[kInForce].would_expose})
+  for (bool* fact : {&facts.has_stopped,
+                     &facts.is_pausing,
+                     &facts.is_held_back,
+                     &facts.should_wait_for_room,
+                     &facts.saves.keep_failing,
+                     &facts.saves.is_time,
+                     &facts.saves.is_overdue,
+                     &facts.saves.is_starved,
+                     &facts.saves.is_next_outrun,
+                     &facts.saves.is_kept_flawed,
+                     &facts.saves.is_exposed,
+                     &facts.drain.has_lasted,
+                     &facts.drain.may_give_up_save,
+                     &facts.drain.needs_all_links,
+                     &facts.drain.has_leavers,
+                     &facts.drain.cannot_commit,
+                     &facts.drain.are_earlier_leavers_due,
+                     &facts.checkpoint.is_worth_keepers,
+                     &facts.checkpoint.has_failed,
+                     &facts.checkpoint.must_be_in_place,
+                     &facts.layouts[kOld].has_leavers,
+                     &facts.layouts[kOld].has_lost_a_node,
+                     &facts.layouts[kInForce].would_expose})
     *fact = chance(5);
   facts.layouts[kInForce].has_one_node = facts.layouts[kInForce].would_expose && chance(2);
+  if (chance(5)) facts.moved.insert(kKept);
+  if (chance(5)) facts.moved.insert(kNext);
   facts.saves.is_next_accepted = scene.goals.next && chance(5);
   return scene;
 }

@@ -78,7 +78,7 @@ class FragmentedJob {
       resize.add_tiles(tile);
       resize.add_to(target[tile] = receivers[tile]);
     }
-    *resize.mutable_target() = make_layout(situation_, target);
+    *record_.mutable_target() = make_layout(situation_, target);
   }
 
   TileId cube_side_;

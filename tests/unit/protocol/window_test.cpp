@@ -86,6 +86,44 @@ TEST(Window, GivesWayWhenOthersTakeTheLinkAndComesBack) {
   EXPECT_GT(path.run(1e8, 1).use, 0.95);
 }
 
+/// The rate of a flow, half a second after it began, if busy processors add so much to each round
+/// trip. The link carries 1 GB/s. Also gives the longest queue on it.
+std::pair<double, Seconds> behind_busy_processors(Seconds busy_s) {
+  constexpr double kLink = 1e9;
+  Window window;
+  std::deque<Window::Arrival> in_flight;
+  Seconds free_at = 0;
+  double bytes = 0;
+  Seconds longest = 0;
+  for (Seconds now = 0; now < 1;) {
+    while (now >= window.resting_until() && window.room(window.bytes(), kLink) > 0) {
+      const auto size = window.room(window.bytes(), kLink);
+      window.granted(size, now);
+      const Seconds starts = std::max(free_at, now + 1e-4);
+      longest = std::max(longest, starts - now);
+      free_at = starts + static_cast<double>(size) / kLink;
+      in_flight.push_back({size, now, now, free_at + busy_s, free_at + busy_s - starts});
+    }
+    if (in_flight.empty()) {
+      now = window.resting_until();
+      continue;
+    }
+    window.arrived(in_flight.front(), {.delay = kTarget, .share_bytes_per_s = kLink / 2});
+    now = in_flight.front().now;
+    if (now > 0.5) bytes += static_cast<double>(in_flight.front().bytes);
+    in_flight.pop_front();
+  }
+  return {bytes / 0.5, longest};
+}
+
+TEST(Window, OpensSoonThoughBusyProcessorsMakeItsRoundTripsLong) {
+  for (const Seconds busy_s : {0.005, 0.02}) {
+    const auto [rate, longest] = behind_busy_processors(busy_s);
+    EXPECT_GT(rate, 0.9e9) << busy_s;
+    EXPECT_LT(longest, 4 * kTarget) << busy_s;
+  }
+}
+
 /// What a window comes to behind a queue that others have held at its target since before it began.
 std::uint64_t window_of_a_latecomer(Window::Path path) {
   Window window(path);

@@ -49,13 +49,17 @@ class Story {
     tell(wire::kReplace, step, carrying(name, bytes));
   }
 
-  void stage(Step step, const std::string& name, const Bytes& bytes) {
+  wire::Event staged(Step step, const std::string& name, const Bytes& bytes) {
     FakeDisk node;
     node.create("draft")->append(bytes);
     wire::Event record;
     record.set_file(name);
     Staging().stage(node, "draft", *disk_, step, ++tag_, record);
-    tell(wire::kReplace, step, record);
+    return record;
+  }
+
+  void stage(Step step, const std::string& name, const Bytes& bytes) {
+    tell(wire::kReplace, step, staged(step, name, bytes));
   }
 
   void begin() {
@@ -204,6 +208,21 @@ TEST(Publisher, SoItDoesHoweverFarThePublishingHadCome) {
       EXPECT_EQ(files_in(*disk), kAtStepOne);
     });
   }
+}
+
+TEST(Publisher, KeepsAFileWhoseRecordTheSaveThatTheJobGoesBackToStillHolds) {
+  EveryPoint::play([](const DiskPtr& disk, EveryPoint& point) {
+    Story story(disk);
+    Publisher publisher(disk, 1);
+    const wire::Event opening = story.staged(0, "opening", "LARGE");
+    story.tell(wire::kReplace, 1, opening);
+    publisher.catch_up();
+    story.tell("amended", 0);
+    expect_all_ways_on(disk, point, publisher, {});
+    story.tell(wire::kReplace, 1, opening);
+    take_over(disk);
+    EXPECT_EQ(files_in(*disk), (Files{{"opening", "LARGE"}}));
+  });
 }
 
 class Published : public ::testing::Test {

@@ -65,7 +65,7 @@ TEST(Shelf, RoomIsMadeAheadByTheBytesThatComeFromOthers) {
   shelf.expect({}, 5000);
   shelf.keep_room(true);
   const Bytes cells(100, 'p');
-  blobs.push_back(shelf.put_pinned(Buffer::copy_of(cells), hash_bytes(cells)));
+  blobs.push_back(shelf.put_pinned(resident_blob(Buffer::copy_of(cells), hash_bytes(cells))));
   EXPECT_EQ(shelf.bytes_on_disk(), 0);
   for (int frames = 0; frames < 40; ++frames)
     blobs.push_back(shelf.put(Buffer::copy_of("f"), hash_bytes("f")));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/disk/files.hpp"
+#include "store/snapshot/xdmf.hpp"
 #include "support/fake_disk.hpp"
 
 namespace bellows::store {
@@ -114,6 +115,31 @@ TEST(Snapshots, AMovieThatIsReadShortLosesNoFrame) {
   EXPECT_THROW(publish(disk, 20, 1), Error);
   publish(disk, 20, 1);
   EXPECT_THAT(frames(*disk), ElementsAre(10, 20));
+}
+
+TEST(Snapshots, EveryFlippedBitOfAMovieIsNoticed) {
+  const Bytes movie =
+      xdmf_with_frame(xdmf_with_frame("", manifest_at(10, ""), "a"), manifest_at(20, ""), "b");
+  EXPECT_TRUE(xdmf_is_unchanged(movie));
+  EXPECT_TRUE(xdmf_is_unchanged(xdmf_without(movie, 10)));
+  for (std::size_t bit = 0; bit < 8 * movie.size(); ++bit) {
+    Bytes damaged = movie;
+    damaged[bit / 8] ^= static_cast<char>(1 << bit % 8);
+    EXPECT_FALSE(xdmf_is_unchanged(damaged)) << damaged;
+  }
+}
+
+TEST(Snapshots, ALaterFrameDoesNotHideAnEarlierOnesDamage) {
+  Bytes movie = xdmf_with_frame("", manifest_at(10, ""), "a");
+  movie[movie.find("Value=\"10") + 7] = '3';
+  EXPECT_FALSE(xdmf_is_unchanged(xdmf_with_frame(movie, manifest_at(20, ""), "b")));
+}
+
+TEST(Snapshots, FramesOfAnOlderBellowsNeedNoChecksum) {
+  Bytes movie = xdmf_with_frame("", manifest_at(10, ""), "a");
+  const std::size_t seal = movie.find("<!--");
+  movie.erase(seal, movie.find('\n', seal) + 1 - seal);
+  EXPECT_TRUE(xdmf_is_unchanged(xdmf_with_frame(movie, manifest_at(20, ""), "b")));
 }
 
 TEST(Snapshots, AnEarlierProgramsAreSetAsideOnceTheAmendmentHoldsWhateverFails) {

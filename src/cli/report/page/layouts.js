@@ -1,4 +1,5 @@
-// The owner of each tile. A 3-D grid is shown as its planes of tiles, side by side.
+// The owner of each tile. A 3-D grid is shown as its planes of tiles, side by side, and so are
+// the members.
 
 const MAX_OWNERS_LISTED = 64;
 const PLANE_GAP = 10;
@@ -19,7 +20,8 @@ class Layouts {
   constructor() {
     this.shown = data.layouts.shown;
     this.slider = Object.assign(byId("epoch"), { max: this.shown.length - 1, value: this.shown.length - 1 });
-    [this.nx, this.ny = 1, this.nz = 1] = data.job.tiles;
+    [this.nx, this.ny = 1, this.planesInMember = 1] = data.job.tiles;
+    this.nz = this.planesInMember * Math.max(1, data.job.members);
     this.slider.oninput = byId("only-moved").oninput = () => this.draw();
     window.addEventListener("resize", () => this.draw());
     byId("tiles").onpointermove = (event) => this.describeTileAt(event.offsetX, event.offsetY);
@@ -47,6 +49,11 @@ class Layouts {
     return [(z % this.inRow) * this.plane.width, Math.floor(z / this.inRow) * this.plane.height + CAPTION];
   }
 
+  captionOf(plane) {
+    const z = plane % this.planesInMember;
+    return data.job.members > 0 && z === 0 ? `m ${plane / this.planesInMember}` : `z ${z}`;
+  }
+
   draw() {
     const index = this.slider.valueAsNumber;
     this.owners = ownersOf(this.shown[index]);
@@ -59,7 +66,7 @@ class Layouts {
     for (let z = 0, tile = 0; z < this.nz; ++z) {
       const [left, top] = this.cornerOf(z);
       Object.assign(context, { fillStyle: "#5a6672", globalAlpha: 1 });
-      if (this.nz > 1) context.fillText(`z ${z}`, left, top - 5);
+      if (this.nz > 1) context.fillText(this.captionOf(z), left, top - 5, this.plane.width - 2);
       for (let y = 0; y < this.ny; ++y) {
         for (let x = 0; x < this.nx; ++x, ++tile) {
           context.fillStyle = colourOf(this.owners[tile]);
@@ -96,7 +103,8 @@ class Layouts {
     const [x, y] = [px - left, py - top].map((offset) => Math.floor(offset / this.cell));
     if (column >= this.inRow || x >= this.nx || y < 0 || y >= this.ny || z >= this.nz) return;
     const tile = x + this.nx * (y + this.ny * z);
+    const member = data.job.members > 0 ? ` of member ${Math.floor(z / this.planesInMember)}` : "";
     byId("tile-text").textContent =
-      `Tile ${tile} (${x}, ${y}, ${z}) belongs to ${data.layouts.names[this.owners[tile]]}.`;
+      `Tile ${tile} (${x}, ${y}, ${z % this.planesInMember})${member} belongs to ${data.layouts.names[this.owners[tile]]}.`;
   }
 }

@@ -12,7 +12,8 @@ function showHeader() {
   document.title = `${job.name}: Bellows report`;
   byId("name").textContent = job.name;
   Object.assign(byId("state"), { textContent: job.state, className: job.state });
-  const parts = [`A grid of ${job.extent.join(" × ")} in ${job.tiles.join(" × ")} tiles`];
+  const grids = job.members > 0 ? counted(job.members, "member") : "A grid";
+  const parts = [`${grids} of ${job.extent.join(" × ")} in ${job.tiles.join(" × ")} tiles`];
   if (data.began > 0) parts.push(`begun ${new Date(data.began * 1000).toLocaleString()}`);
   if (job.outcome) parts.push(job.state === "finished" ? `digest ${job.outcome}` : job.outcome);
   byId("outcome").textContent = parts.join("; ");
@@ -130,6 +131,7 @@ function resizeCells(resize) {
 
 function showPage() {
   showHeader();
+  showSeries();
   showPhases();
   showBalance();
   showNodes();

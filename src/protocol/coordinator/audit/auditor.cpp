@@ -302,7 +302,7 @@ std::optional<Auditor::Opinions> Auditor::collect() {
   for (const NodeId judge : round_.judges) {
     const auto& opinion = state_.report_of(judge).opinion();
     if (opinion.audit() != round_.id) {
-      const auto* member = find_member(state_.draft(), judge);
+      const auto* member = state_.member(judge);
       const bool is_awaited =
           member != nullptr && (round_.kind != Kind::kPending || pending_.can_judge(*member));
       is_whole = is_whole && !is_awaited;

@@ -27,13 +27,19 @@ std::string accusation(const std::string& name, const std::string& evidence) {
                      name, evidence);
 }
 
-/// Names a node only if it is at odds with two others, and those with nobody else.
-std::string find_fault(const wire::Record& record) {
+/// Names a node only if it is at odds with two others, and those with nobody else. The record may
+/// lack some of an inquiry's `opinions`, since a node reports one difference at a time.
+std::string find_fault(const wire::Record& record, const Auditor::Opinions& opinions = {}) {
   std::map<std::string, std::set<std::string>> opponents;
   for (const auto& dispute : record.disputes()) {
     if (dispute.is_settled() || dispute.comparison().is_of_replay()) continue;
     opponents[dispute.owner()].insert(dispute.challenger());
     opponents[dispute.challenger()].insert(dispute.owner());
+  }
+  for (const auto& [judge, comparison] : opinions) {
+    if (comparison.hash() == comparison.owners_hash()) continue;
+    opponents[name_of(record, comparison.owner())].insert(name_of(record, judge));
+    opponents[name_of(record, judge)].insert(name_of(record, comparison.owner()));
   }
   const wire::Dispute& first = *first_dispute(record);
   const std::string evidence = summary(first);
@@ -182,9 +188,10 @@ void Disputes::review() {
   open_since_ = std::min(open_since_, state_.context.now());
   const wire::Dispute dispute = *first_dispute(state_.draft());
   if (!is_answer_in_doubt(state_.draft())) return pursue(dispute);
+  if (state_.draft().suspending()) return stop_in_doubt(find_fault(state_.draft()));
   // The audit is only to tell the user which node it is.
-  if (state_.draft().suspending() || auditor_.inquire(dispute.comparison(), {}))
-    stop_in_doubt(find_fault(state_.draft()));
+  if (const auto opinions = auditor_.inquire(dispute.comparison(), {}))
+    stop_in_doubt(find_fault(state_.draft(), *opinions));
 }
 
 // ---- A dispute between an owner and a newcomer.
@@ -264,7 +271,7 @@ void Disputes::weigh(const wire::Dispute& dispute, const Auditor::Opinions& opin
 bool Disputes::convict_the_outvoted(const Auditor::Opinions& opinions) {
   bool has_convicted = false;
   for (const auto& [judge, comparison] : opinions) {
-    const auto* member = find_member(state_.draft(), judge);
+    const auto* member = state_.member(judge);
     const auto* dispute = member != nullptr ? challenge_by(state_.draft(), *member) : nullptr;
     if (dispute == nullptr || comparison.hash() == comparison.owners_hash() ||
         !is_confirmed(comparison, opinions))

@@ -59,7 +59,7 @@ void PendingAudits::review() {
 
 bool PendingAudits::are_too_many() const {
   const auto is_of_the_gone = [&](const Deposits::AuditSample& audit_sample) {
-    return find_member(state_.draft(), audit_sample.owner) == nullptr;
+    return state_.member(audit_sample.owner) == nullptr;
   };
   const std::size_t most =
       std::max<std::size_t>(state_.context.tile_count(), tuning::kFewPendingAudits);
@@ -97,7 +97,7 @@ void PendingAudits::drop_the_cleared() {
 }
 
 void PendingAudits::forget_judged_members() {
-  const auto is_member = [&](NodeId node) { return find_member(state_.draft(), node) != nullptr; };
+  const auto is_member = [&](NodeId node) { return state_.member(node) != nullptr; };
   std::erase_if(cleared_.judged, [&](const auto& entry) { return is_member(entry.first); });
   std::erase_if(cleared_.paid, [&](const auto& entry) { return is_member(entry.second); });
   std::erase_if(cleared_.wholly, is_member);
@@ -132,7 +132,7 @@ bool PendingAudits::must_judge_itself(const std::vector<NodeId>& judges) {
   if (state_.draft().has_halt()) return false;
   if (judges.size() == 1) return true;
   const auto able = std::ranges::count_if(judges, [&](NodeId node) {
-    const auto* member = find_member(state_.draft(), node);
+    const auto* member = state_.member(node);
     return member != nullptr && can_judge(*member);
   });
   if (able != 1 || !state_.order().cursor().finished()) return false;
@@ -151,7 +151,7 @@ const wire::Member* PendingAudits::choose_judge(const Deposits::AuditSample& aud
   const wire::Member* on_its_host = nullptr;
   bool has_other_host = false;
   for (std::size_t nth = 0; nth < judges.size(); ++nth) {
-    const auto* member = find_member(state_.draft(), judges[(nth + first) % judges.size()]);
+    const auto* member = state_.member(judges[(nth + first) % judges.size()]);
     if (member == nullptr || !can_judge(*member)) continue;
     if (!is_alone && audit_sample.is_of(member->info().name())) continue;
     const bool is_elsewhere = !audit_sample.is_from(member->info().host());

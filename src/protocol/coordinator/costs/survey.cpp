@@ -211,7 +211,9 @@ void Survey::advance() {
   const auto* total = state_.total;
   if (total != nullptr && total->bulk_samples() > 0) {
     link_bytes_per_s_ = total->bulk_bytes_per_s() / total->bulk_samples();
-    best_link_bytes_per_s_ = total->best_bulk_bytes_per_s();
+    const auto& best = total->best_bulk_bytes_per_s();
+    const int unusual = static_cast<int>(tuning::kUnusualLinks * total->bulk_samples());
+    if (!best.empty()) best_link_bytes_per_s_ = best[std::min(unusual, best.size() - 1)];
   }
   time_saves();
   const bool has_inherited_job = census_layout_ == 0 && state_.order().step_s() > 0;
@@ -243,16 +245,22 @@ plan::Pulse Survey::pulse() const {
   // The last superstep may have waited for the shadows of an earlier drain.
   const Seconds step_s = state_.tempo.usual_s() > 0 ? state_.tempo.usual_s() : order.step_s();
   const Seconds into_step = state_.context.job_time() - order.cursor().issued_at();
-  // In a save, nodes share uplinks, hosts and processors. Most have never had their link to
-  // themselves, as a few survivors will.
-  return {
-      .link_bytes_per_s = std::max(link_bytes_per_s(), tuning::kSustained * best_link_bytes_per_s_),
-      .step_s = step_s,
-      .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
-      .saves = state_.are_saves_on(),
-      .save_s = save_node_s_ / std::max(1, state_.draft().layout().nodes_size()),
-      .is_saving = order.has_next() || order.kept().is_open(),
-      .can_repair = order.kept().is_met() && order.kept().layout() == order.cursor().layout()};
+  const auto kept = state_.context.layout(order.kept().layout());
+  const auto leaves = [&](NodeId node) {
+    const auto* member = state_.member(node);
+    // One whose tiles have gone, and whose copies are moving, will soon be out of the way.
+    return member != nullptr && member->has_deadline() &&
+           (!order.kept().is_moving() || takes_part(state_.draft().layout(), node));
+  };
+  return {.link_bytes_per_s = rate_of_a_survivor(),
+          .step_s = step_s,
+          .step_left_s = std::clamp(step_s - into_step, 0.0, step_s),
+          .saves = state_.are_saves_on(),
+          .save_s = save_node_s_ / std::max(1, state_.draft().layout().nodes_size()),
+          .is_saving = order.has_next() || order.kept().is_open(),
+          .goes_on_saving = order.has_next() && state_.requests.are_a_stream(),
+          .can_repair = kept && (order.kept().is_met() || order.kept().is_moving()) &&
+                        !state_.has_flawed_save() && !is_deep_drain(*kept, leaves)};
 }
 
 SaveRoom Survey::save_room() const {
@@ -288,8 +296,15 @@ double Survey::handicap(NodeId node, double factor) {
   return handicaps_.try_emplace(node, 1.0).first->second /= factor;
 }
 
+/// In a save, nodes share uplinks, hosts and processors. Most have never had their link to
+/// themselves, as a few survivors will.
+double Survey::rate_of_a_survivor() const {
+  return std::max(link_bytes_per_s(), tuning::kSustained * best_link_bytes_per_s_);
+}
+
 double Survey::link_bytes_per_s() const {
   if (link_bytes_per_s_ > 0) return tuning::kSustained * link_bytes_per_s_;
+  if (state_.order().link_bytes_per_s() > 0) return state_.order().link_bytes_per_s();
   const double hint = state_.context.config().info.link_bytes_per_s();
   return tuning::kSustained * (hint > 0 ? hint : tuning::kAssumedLinkBytesPerS);
 }

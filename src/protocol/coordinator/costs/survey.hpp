@@ -65,6 +65,7 @@ class Survey {
 
   std::uint64_t list_bytes() const;  ///< Of the whole job.
   double link_bytes_per_s() const;
+  double rate_of_a_survivor() const;
   plan::Pulse pulse() const;
   /// Its nodes are those of situation().
   SaveRoom save_room() const;

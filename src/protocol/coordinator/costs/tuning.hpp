@@ -13,6 +13,8 @@ inline constexpr double kLargeJob = 256;
 inline constexpr Seconds kCensusPatience = 0.3;
 /// Of a link's nominal rate, or of its best half second: what it keeps up.
 inline constexpr double kSustained = 0.9;
+/// Of the links: so many of the fastest say nothing of what the others could carry.
+inline constexpr double kUnusualLinks = 0.025;
 /// Until a link has been measured, if no option says: a gigabit.
 inline constexpr double kAssumedLinkBytesPerS = 125e6;
 /// Supersteps. Costs are averages, and the first few of a layout are not like the rest.

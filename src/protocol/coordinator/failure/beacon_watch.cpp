@@ -82,7 +82,7 @@ std::vector<BeaconWatch::Holder> BeaconWatch::needed() const {
       const auto& inventory = seen.beacon.inventory();
       // Clocks may differ, so one that is seen for the first time is given the time to change.
       const bool lives = place->read_at < seen.changed_at + 2 * state_.context.failure_timeout();
-      const auto* member = find_member(state_.draft(), inventory.node());
+      const auto* member = state_.member(inventory.node());
       if (!lives || (member != nullptr && !may_enlist(state_.draft(), *member)) ||
           std::ranges::none_of(inventory.saves(), will_do, &wire::Holding::step))
         continue;

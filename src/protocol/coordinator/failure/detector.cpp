@@ -7,6 +7,8 @@
 #include <functional>
 #include <utility>
 
+#include "protocol/coordinator/failure/tuning.hpp"
+#include "protocol/coordinator/record/probation.hpp"
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/state/cover.hpp"
@@ -19,12 +21,19 @@ using FailureDomain = const std::string& (wire::NodeInfo::*)() const;
 constexpr std::array<FailureDomain, 2> kFailureDomains{&wire::NodeInfo::rack,
                                                        &wire::NodeInfo::host};
 
-/// The members that would fail with this node. None if the coordinator would have too.
+/// Not if the coordinator would have failed with it.
+bool may_have_failed(FailureDomain domain, const CoordinatorState& state,
+                     const wire::NodeInfo& node) {
+  const std::string& name = std::invoke(domain, node);
+  return !name.empty() && name != std::invoke(domain, state.context.config().info);
+}
+
+/// The members that may have failed with this node.
 std::vector<NodeId> others_in(FailureDomain domain, const CoordinatorState& state,
                               const wire::NodeInfo& node) {
   const std::string& name = std::invoke(domain, node);
   std::vector<NodeId> others;
-  if (name.empty() || name == std::invoke(domain, state.context.config().info)) return others;
+  if (!may_have_failed(domain, state, node)) return others;
   for (const auto& member : state.draft().members()) {
     if (member.info().id() != node.id() && std::invoke(domain, member.info()) == name)
       others.push_back(member.info().id());
@@ -51,13 +60,16 @@ bool has_nothing_to_bring_back(const CoordinatorState& state, NodeId node) {
 void Detector::receive(NodeId accuser, const wire::Suspicion& suspicion) {
   const auto& draft = state_.draft();
   const NodeId node = suspicion.node();
-  if (find_member(draft, accuser) == nullptr || find_member(draft, node) == nullptr) return;
+  if (state_.member(accuser) == nullptr || state_.member(node) == nullptr) return;
   links_.complain(accuser, suspicion);
   // If we are the accused, we know that we are alive; what matters is whether the link works.
   if (node == state_.context.self()) return probe(accuser);
-  // Nothing waits for a newcomer, so there is time to tell a full link from a death.
-  if (suspicion.sign() == wire::Suspicion::GONE || !find_member(draft, node)->working())
-    return probe(node);
+  // Nothing waits for a newcomer, so there is time to tell a full link from a death. But probation
+  // must show every silence that would have cost a rollback.
+  const auto& accused = *state_.member(node);
+  const bool is_spared =
+      !accused.working() && !is_on_probation(draft, accused, state_.context.job_time());
+  if (suspicion.sign() == wire::Suspicion::GONE || is_spared) return probe(node);
   // The accuser has waited already, but so must we if the node has answered us since.
   const Seconds silence = state_.context.now() - reached_at(node);
   open(node, std::max(tuning::kProbePatience, state_.context.failure_timeout() - silence));
@@ -71,7 +83,7 @@ void Detector::retire_crawler(NodeId node, const std::string& evidence) {
     return entry.first != node && contacts_.heard_at(entry.first) < a_timeout_ago;
   };
   if (std::ranges::any_of(cases_, may_be_dead) || !overdue_retirements(state_).empty()) return;
-  const auto* member = find_member(state_.draft(), node);
+  const auto* member = state_.member(node);
   if (member == nullptr) return;
   const bool may_hold_sole_copy = !last_copy_.is_safe_without(node);
   if (!may_hold_sole_copy && retire(state_, node, evidence, wire::Retirement::LOSE)) return;
@@ -106,7 +118,7 @@ void Detector::probe(NodeId node) {
 }
 
 void Detector::hear_of_death(NodeId node) {
-  if (find_member(state_.draft(), node) == nullptr || node == state_.context.self()) return;
+  if (state_.member(node) == nullptr || node == state_.context.self()) return;
   contacts_.found_gone(node);
   evict(node, "it has stopped", wire::Departure::LOST);
   state_.changes.await(node, 0);
@@ -120,7 +132,8 @@ void Detector::open(NodeId node, Seconds patience) {
 }
 
 /// Nobody suspects a node whose heartbeats pass, though its link may crawl too badly for its
-/// report.
+/// report. It holds up the reports of all below it in the tree, and comes before them in the
+/// record.
 void Detector::probe_those_awaited() {
   auto& context = state_.context;
   const auto& draft = state_.draft();
@@ -128,9 +141,12 @@ void Detector::probe_those_awaited() {
   next_probing_ = std::min(next_probing_, context.now() + tuning::kProbePatience);
   if (!context.due(next_probing_)) return;
   next_probing_ = context.after(context.failure_timeout());
+  int probed = 0;
   for (const auto& member : draft.members()) {
     const NodeId node = member.info().id();
-    if (member.working() && !state_.report_of(node).has_inventory()) probe(node);
+    if (!member.working() || state_.report_of(node).has_inventory()) continue;
+    probe(node);
+    if (++probed == tuning::kMostProbed) break;
   }
 }
 
@@ -141,15 +157,14 @@ void Detector::review() {
            state_.context.due(entry.second.verdict_at - tuning::kProbePatience);
   };
   if (roll_call_.advance(std::ranges::any_of(cases_, is_ripe), is_a_child_overdue())) {
-    std::set<NodeId> to_ping;
-    for (auto& entry : cases_) {
-      if (is_ripe(entry)) press(entry.first, entry.second, to_ping);
+    std::set<NodeId> ripe;
+    for (const auto& entry : cases_) {
+      if (is_ripe(entry)) ripe.insert(entry.first);
     }
-    for (const auto& member : state_.draft().members()) {
-      if (to_ping.contains(member.info().id())) contacts_.ping(peer_of(member));
-    }
+    press(ripe);
   }
   review_refusals();
+  is_safe_since_.clear();
   for (auto next = cases_.begin(); next != cases_.end();) {
     next = review(next->first, next->second) ? cases_.erase(next) : std::next(next);
   }
@@ -171,7 +186,7 @@ void Detector::review() {
 
 bool Detector::is_idle_but_for_newcomers() const {
   const auto works = [&](const auto& entry) {
-    const auto* member = find_member(state_.draft(), entry.first);
+    const auto* member = state_.member(entry.first);
     return member != nullptr && member->working();
   };
   return std::ranges::none_of(cases_, works) && verdicts_.empty() && links_.is_idle();
@@ -215,7 +230,7 @@ void Detector::note_the_silent() {
 
 /// Its connections are refused, and this node cannot tell for itself whether it is dead.
 bool Detector::is_refused(NodeId node) const {
-  const auto* member = find_member(state_.draft(), node);
+  const auto* member = state_.member(node);
   return member != nullptr && contacts_.is_gone(node) && !contacts_.is_dead(*member);
 }
 
@@ -227,7 +242,7 @@ const char* Detector::sign_of_loss(NodeId node) const {
 
 bool Detector::review(NodeId node, Case& open_case) {
   auto& context = state_.context;
-  const auto* member = find_member(state_.draft(), node);
+  const auto* member = state_.member(node);
   if (member == nullptr) return true;
   const bool is_gone = contacts_.is_gone(node);
   if (is_gone && (!is_refused(node) || may_believe_refusal(*member, open_case))) {
@@ -244,7 +259,7 @@ bool Detector::review(NodeId node, Case& open_case) {
   const auto neighbours = silent_with(node, open_case.pressed_at);
   evict(node, sign_of_loss(node), wire::Departure::LOST);
   for (const NodeId other : neighbours) {
-    if (would_take_the_save_along(*find_member(state_.draft(), other), open_case.pressed_at)) {
+    if (would_take_the_save_along(*state_.member(other), open_case.pressed_at)) {
       probe(other);
     } else {
       evict(other, "its whole host or rack is silent", wire::Departure::LOST);
@@ -259,7 +274,7 @@ bool Detector::may_believe_refusal(const wire::Member& member, const Case& open_
   if (roll_call_.in_touch_for(open_case.pressed_at) < 0 ||
       !contacts_.has_refused_since(member.info().id(), roll_call_.last_asked_at()))
     return false;
-  return !member.working() || last_copy_.is_safe_with(those_heard(open_case.pressed_at));
+  return !member.working() || is_safe_with_those_heard(open_case.pressed_at);
 }
 
 LastCopy::Stays Detector::those_heard(Seconds since) const {
@@ -268,10 +283,17 @@ LastCopy::Stays Detector::those_heard(Seconds since) const {
     // It may have answered, and fallen silent since.
     const auto own_case = cases_.find(node);
     if (own_case != cases_.end() && reached_at(node) <= own_case->second.opened_at) return false;
-    if (find_member(state_.draft(), node) == nullptr) return false;
+    if (state_.member(node) == nullptr) return false;
     if (node == state_.context.self() || contacts_.has_answered(node, since)) return true;
     return has_majority && !roll_call_.has_asked(node) && !contacts_.is_gone(node);
   };
+}
+
+/// This walks all tiles, and thousands of cases may ask it in one review.
+bool Detector::is_safe_with_those_heard(Seconds since) const {
+  const auto [answer, is_new] = is_safe_since_.try_emplace(since);
+  if (is_new) answer->second = last_copy_.is_safe_with(those_heard(since));
+  return answer->second;
 }
 
 /// Any other node can be put out first, since it comes back with its copies.
@@ -290,7 +312,7 @@ bool Detector::waits_for_the_save(const wire::Member& member, const Case& open_c
   // When a link heals, nodes answer one by one, and the last of them is no more lost than the
   // first.
   const bool has_majority = roll_call_.has_majority(since);
-  if (last_copy_.is_safe_with(those_heard(since)) ||
+  if (is_safe_with_those_heard(since) ||
       (has_majority && !would_take_the_save_along(member, since)))
     return !context.due(last_waited_at_ + context.failure_timeout());
   last_copy_.ask_everyone(since);
@@ -351,14 +373,23 @@ bool Detector::review_the_living(const wire::Member& member, const Case& open_ca
   return true;
 }
 
-/// The suspect is to be pinged, and so are those that may have failed with it.
-void Detector::press(NodeId node, Case& open_case, std::set<NodeId>& to_ping) {
-  const auto* suspect = find_member(state_.draft(), node);
-  if (suspect == nullptr) return;
-  open_case.pressed_at = std::min(open_case.pressed_at, state_.context.now());
-  to_ping.insert(node);
-  for (const auto domain : kFailureDomains) {
-    for (const NodeId other : others_in(domain, state_, suspect->info())) to_ping.insert(other);
+/// Pings the suspects, and those that may have failed with them.
+void Detector::press(const std::set<NodeId>& suspects) {
+  std::set<std::string> racks;
+  std::set<std::string> hosts;
+  for (const NodeId node : suspects) {
+    const auto* suspect = state_.member(node);
+    if (suspect == nullptr) continue;
+    Seconds& pressed_at = cases_.at(node).pressed_at;
+    pressed_at = std::min(pressed_at, state_.context.now());
+    const auto& info = suspect->info();
+    if (may_have_failed(&wire::NodeInfo::rack, state_, info)) racks.insert(info.rack());
+    if (may_have_failed(&wire::NodeInfo::host, state_, info)) hosts.insert(info.host());
+  }
+  for (const auto& member : state_.draft().members()) {
+    const auto& info = member.info();
+    if (suspects.contains(info.id()) || racks.contains(info.rack()) || hosts.contains(info.host()))
+      contacts_.ping(peer_of(member));
   }
 }
 
@@ -382,14 +413,13 @@ std::vector<NodeId> Detector::silent_with(NodeId node, Seconds since) const {
   if (!roll_call_.is_in_touch() && !last_copy_.is_safe_with(those_heard(since))) return {};
   const auto is_heard = [&](NodeId other) { return contacts_.heard_at(other) >= since; };
   for (const auto domain : kFailureDomains) {
-    auto others = others_in(domain, state_, find_member(state_.draft(), node)->info());
+    auto others = others_in(domain, state_, state_.member(node)->info());
     if (!others.empty() && std::ranges::none_of(others, is_heard)) return others;
   }
   return {};
 }
 
 void Detector::evict_the_sick() {
-  resign_if_cut_from_ledger();
   // A recovery waits for the ledger anyway, and the other holders may be gone when it is back.
   const bool must_wait = state_.record_writer.is_ledger_away() && !state_.has_cursor();
   for (const auto& retirement : overdue_retirements(state_)) {
@@ -401,22 +431,6 @@ void Detector::evict_the_sick() {
       put_out(retirement.id(), retirement.evidence(), wire::Departure::LOST);
     }
   }
-}
-
-/// A ledger that can move is believed only while the shared disk still names it. So a coordinator
-/// that is retired for its disk may be able to write neither the record nor the history. It tells
-/// the nodes instead, and stops. Whichever of them succeeds it names it.
-void Detector::resign_if_cut_from_ledger() {
-  auto& context = state_.context;
-  const auto* own = retirement_of(state_.draft(), context.self());
-  if (own == nullptr || !state_.record_writer.is_ledger_away() || !state_.event_log.is_in_trouble())
-    return;
-  if (state_.order().resignation().id() != context.self()) {
-    *state_.edit_order().mutable_resignation() = *own;
-    resigns_at_ = context.now() + context.failure_timeout();
-  }
-  if (context.due(resigns_at_) && last_copy_.judge(context.self()) == LastCopy::Verdict::kMayGo)
-    context.stop(Outcome::Kind::kFailed, "this node was retired: " + own->evidence());
 }
 
 /// A coordinator cannot evict itself. It stops once the record says why, and its successor does.
@@ -470,7 +484,7 @@ void Detector::put_out(NodeId node, const std::string& why, wire::Departure::Why
 }
 
 void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why how) {
-  const auto& member = *find_member(state_.draft(), node);
+  const auto& member = *state_.member(node);
   const bool is_retired = retirement_of(state_.draft(), node) != nullptr;
   const bool may_rejoin = is_set_aside(state_.draft(), node);
   const std::string name = member.info().name();
@@ -487,6 +501,7 @@ void Detector::evict(NodeId node, const std::string& why, wire::Departure::Why h
     verdicts_.push_back({member, state_.context.now()});
   const Seconds patience = is_needed && how != wire::Departure::REFUSED ? patience_for(member) : 0;
   state_.changes.remove(node, how);
+  is_safe_since_.clear();
   recovery_.holders().await(node, name, patience);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,15 +66,15 @@ class Detector {
   Seconds worth_of_save() const;
   Seconds patience_for(const wire::Member& lost) const;
   LastCopy::Stays those_heard(Seconds since) const;
+  bool is_safe_with_those_heard(Seconds since) const;
   bool would_take_the_save_along(const wire::Member& member, Seconds since) const;
   bool waits_for_the_save(const wire::Member& member, const Case& open_case);
   bool may_put_out(NodeId node);
   bool review_the_living(const wire::Member& member, const Case& open_case);
-  void press(NodeId node, Case& open_case, std::set<NodeId>& to_ping);
+  void press(const std::set<NodeId>& suspects);
   bool may_convict(NodeId node, const Case& open_case) const;
   std::vector<NodeId> silent_with(NodeId node, Seconds since) const;
   void evict_the_sick();
-  void resign_if_cut_from_ledger();
   void stand_down(const wire::Retirement& retirement);
   void name_itself_in_history(const wire::Retirement& retirement);
   void put_out(NodeId node, const std::string& why, wire::Departure::Why how);
@@ -89,9 +90,9 @@ class Detector {
   Refusals refusals_{state_, contacts_};
   std::map<NodeId, Case> cases_;
   std::vector<Verdict> verdicts_;
+  mutable std::map<Seconds, bool> is_safe_since_;  ///< Until the next eviction, or review.
   Seconds next_probing_ = kNever;
   Links links_{state_, contacts_};
-  Seconds resigns_at_ = kNever;
   enum class Naming { kNotBegun, kUnderWay, kDone };
   Naming naming_ = Naming::kNotBegun;  ///< Of this node as sick, without the ledger.
   const Seconds began_at_ = state_.context.now();

@@ -192,7 +192,7 @@ bool Holders::await_the_living() {
   const auto living = beacon_watch_.needed();
   if (beacon_watch_.has_looked()) state_.changes.set_awaits_holders(!living.empty());
   for (const auto& [id, name, inventory] : living) {
-    const auto* back = find_member(state_.draft(), id);
+    const auto* back = state_.member(id);
     if (back == nullptr) back = member_named(state_.draft(), name);
     if (back != nullptr && may_enlist(state_.draft(), *back))
       state_.changes.set_working(back->info().id(), true);

@@ -98,7 +98,7 @@ LastCopy::Verdict LastCopy::judge(const std::vector<NodeId>& going) {
   auto& context = state_.context;
   std::unordered_set<NodeId> workers;
   for (const NodeId node : going) {
-    if (find_member(state_.draft(), node)->working()) workers.insert(node);
+    if (state_.member(node)->working()) workers.insert(node);
   }
   if (workers.empty()) return Verdict::kMayGo;
   const auto stays = [&](NodeId node) { return !workers.contains(node); };

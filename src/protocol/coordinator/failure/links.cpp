@@ -13,7 +13,7 @@
 namespace bellows::protocol {
 
 bool Links::is_working(NodeId node) const {
-  const auto* member = find_member(state_.draft(), node);
+  const auto* member = state_.member(node);
   return member != nullptr && member->working();
 }
 
@@ -42,8 +42,7 @@ std::optional<Links::Sentence> Links::review() {
     const auto& [ends, trial] = entry;
     // Suspicions are repeated while they hold.
     return now > trial.accused_at + 4 * tuning::kProbeInterval ||
-           find_member(state_.draft(), ends.first) == nullptr ||
-           find_member(state_.draft(), ends.second) == nullptr;
+           state_.member(ends.first) == nullptr || state_.member(ends.second) == nullptr;
   });
   state_.cut_off.clear();
   std::erase_if(failures_,
@@ -71,7 +70,7 @@ Seconds Links::try_link(const Ends& ends, Trial& trial) {
   Seconds answered_at = context.now();
   for (const NodeId end : {ends.first, ends.second}) {
     if (end == context.self()) continue;
-    if (pings) contacts_.ping(peer_of(*find_member(state_.draft(), end)));
+    if (pings) contacts_.ping(peer_of(*state_.member(end)));
     answered_at = std::min(answered_at, contacts_.asked_at(end));
   }
   const bool has_gap =
@@ -130,7 +129,7 @@ NodeId Links::choose_end(const Ends& ends) const {
         return a == node || b == node;
       return (a == node && is_working(b)) || (b == node && is_working(a)) || entry.first == ends;
     });
-    const auto& member = *find_member(state_.draft(), node);
+    const auto& member = *state_.member(node);
     const bool was_sentenced = std::ranges::count(sentenced_, member.info().name()) > 0;
     return std::tuple(node != state_.context.self() || likelier != 0, troubles, !member.working(),
                       was_sentenced, node == likelier, member.joined_at(), node);

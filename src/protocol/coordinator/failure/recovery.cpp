@@ -25,6 +25,14 @@ bool is_working(const wire::Member& member) {
   return member.working();
 }
 
+std::set<TileId> tiles_computed_by(const wire::Record& record, NodeId node) {
+  std::set<TileId> tiles;
+  for (int tile = 0; tile < record.layout().owners_size(); ++tile) {
+    if (owner_of(record.layout(), tile) == node) tiles.insert(tile);
+  }
+  return tiles;
+}
+
 /// A host or a rack is one fault, even if it dies node by node. A deadly tile is not the cause,
 /// since it went to its copy elsewhere. A node that has joined since may have been given it again.
 bool is_part_of(const wire::Setbacks& first, const wire::Member& lost) {
@@ -58,6 +66,10 @@ void Recovery::stop_for_disk(const std::string& why) {
 void Recovery::begin(const std::string& why) {
   if (has_ended(state_.draft())) return;
   began_at_ = state_.context.now();
+  if (state_.draft().early_cut() != 0 && state_.context.has_view()) {
+    for (const auto& member : state_.context.record().members())
+      members_before_[member.info().id()] = member.info();
+  }
   holders_.recovery_begins();
   // Those who were lost before a save have nothing of it to bring back.
   const auto& order = state_.context.order();
@@ -86,19 +98,24 @@ void Recovery::count_setback(NodeId lost) {
   now.set_count(1);
   const auto& before = draft.setbacks();
   const wire::Member* victim = find_member(draft, lost);
+  const auto tiles = tiles_computed_by(draft, lost);
+  // Such machines are taken all the time. A deadly tile would have gone on to this one.
+  const bool may_be_preempted =
+      victim != nullptr && victim->info().preemptible() &&
+      std::ranges::none_of(before.tiles(), [&](TileId tile) { return tiles.contains(tile); });
+  now.mutable_tiles()->Assign(tiles.begin(), tiles.end());
   if (now.first_step() <= before.last_step() && now.last_step() >= before.first_step()) {
     // By the published record, since a new term's draft has no restore.
     const bool went_to_copies = state_.context.has_view() &&
                                 state_.context.record().restore().source() == wire::Restore::MEMORY;
     // A resize since then may have moved a deadly tile back.
     const auto& kept = order.kept();
-    const bool lies_as_restored =
-        is_repair(kept) && !kept.is_moving() && kept.layout() == draft.layout().number();
+    const bool lies_as_restored = is_repair(kept) && kept.layout() == draft.layout().number();
     if (victim != nullptr && went_to_copies && lies_as_restored && is_part_of(before, *victim))
       return;
     now.set_first_step(std::max(now.first_step(), before.first_step()));
     now.set_last_step(std::min(now.last_step(), before.last_step()));
-    now.set_count(before.count() + 1);
+    now.set_count(before.count() + (may_be_preempted ? 0 : 1));
   } else if (victim != nullptr) {
     if (draft.layout().separation() >= wire::SAME_RACK) now.set_host(victim->info().host());
     if (draft.layout().separation() == wire::RACKS_APART) now.set_rack(victim->info().rack());
@@ -158,19 +175,29 @@ bool Recovery::can_do_without(const wire::Member& member) const {
             std::ranges::count(snapshot.extras(), node, &wire::Writing::Extra::node) > 0);
   };
   if (std::ranges::any_of(order.snapshots(), may_have_a_part)) return false;
-  const std::uint64_t layouts[] = {state_.context.record().layout().number(),
-                                   in_force,
-                                   order.handing_over(),
-                                   kept.layout(),
-                                   is_whole ? 0 : kept.source_layout(),
-                                   order.next().source_layout(),
-                                   order.next().layout() <= in_force ? order.next().layout() : 0};
+  const auto is_needed_for = [&](const wire::Goal& goal) {
+    return goal.is_moving() && !has_moved_from(state_, goal, node);
+  };
+  // A save that has not been promised can be begun again, which costs less than a rollback.
+  const bool may_give_up_next = kept.is_moving() && !order.next().is_reported();
+  if (is_needed_for(kept) || (!may_give_up_next && is_needed_for(order.next()))) return false;
+  const auto unless_moving = [](const wire::Goal& goal, std::uint64_t layout) {
+    return goal.is_moving() ? 0 : layout;
+  };
+  const std::uint64_t layouts[] = {
+      state_.context.record().layout().number(),
+      in_force,
+      order.handing_over(),
+      unless_moving(kept, kept.layout()),
+      unless_moving(kept, is_whole ? 0 : kept.source_layout()),
+      unless_moving(order.next(), order.next().source_layout()),
+      unless_moving(order.next(), order.next().layout() <= in_force ? order.next().layout() : 0)};
   return std::ranges::none_of(layouts, [&](auto layout) { return state_.may_be_in(layout, node); });
 }
 
 /// A coordinator can hand over now, or else only once every tile has been restored.
 bool Recovery::is_about_to_hand_over() const {
-  const auto& self = *find_member(state_.draft(), state_.context.self());
+  const auto& self = *state_.member(state_.context.self());
   const bool must_go = (self.has_deadline() && !self.working()) || must_yield(state_);
   return must_go && choose_successor(state_) != nullptr;
 }
@@ -227,13 +254,19 @@ void Recovery::review(const std::function<bool(Seconds)>& may_halt) {
     if (may_halt(began_at_ + tuning::kHaltAwaitsAudit)) halt();
     return;
   }
+  // It would only begin a superstep, and then have a second checkpoint to write.
+  if (save && !record.suspending() &&
+      std::ranges::all_of(record.members(), &wire::Member::has_deadline)) {
+    if (!state_.context.due(began_at_ + tuning::kWaitForReplacements)) return;
+    return state_.suspend(wire::suspension("it does not fit on the nodes that remain"));
+  }
   const bool overflows =
       save && overflowed_at_ == save->cursor.step() && can_be_read_back(save->cursor);
   if (!first_choice_at_) first_choice_at_ = state_.context.now();
   reads_until_ =
       save && !overflows ? *first_choice_at_ + worth_of_disk(save->cursor.step()) : kNever;
   if (state_.context.has_passed(reads_until_)) {
-    restore_from_memory(std::move(save.value()));
+    restore_from_memory(early_cut_or(std::move(save.value()), state_, situation, lost_nodes()));
   } else if (!enlist_everyone()) {
     passed_over_ = save ? save->cut : Cut{};
     restore_from_disk(passed_over_.step);
@@ -399,7 +432,7 @@ void Recovery::commit_when_planned(wire::Restore restore, Work work) {
     if (!plan.layout) return cannot_fit();
     // A leaver may have been let go meanwhile.
     const auto works = [&](NodeId node) {
-      const auto* member = find_member(state_.draft(), node);
+      const auto* member = state_.member(node);
       return member != nullptr && member->working();
     };
     if (!std::ranges::all_of(plan.layout->nodes(), works) ||
@@ -453,6 +486,21 @@ std::optional<Notice> Recovery::notice_left() const {
     notice.at_most_s = std::min(notice.at_most_s, member.last_deadline() - now);
   }
   return notice.at_most_s < kNever ? std::optional(notice) : std::nullopt;
+}
+
+/// Since the job last ran. None at all, if it is not known where one of the layout's was.
+std::vector<wire::NodeInfo> Recovery::lost_nodes() const {
+  const auto works = working_members(state_.draft());
+  for (const NodeId node : state_.draft().layout().nodes()) {
+    if (!works(node) && !members_before_.contains(node)) return {};
+  }
+  std::vector<wire::NodeInfo> lost;
+  for (const auto& [node, info] : members_before_) {
+    if (state_.member(node) == nullptr ||
+        (!works(node) && takes_part(state_.draft().layout(), node)))
+      lost.push_back(info);
+  }
+  return lost;
 }
 
 void Recovery::restore_from_memory(Save save) {
@@ -536,6 +584,7 @@ void Recovery::check_restore() {
 
 void Recovery::restored() {
   has_restored_ = true;
+  members_before_.clear();
   first_choice_at_.reset();
   has_fetching_failed_ = false;
   fallback_.reset();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -80,6 +81,7 @@ class Recovery {
   bool knows_the_last_save();
   void discharge_the_empty_handed();
   std::optional<Notice> notice_left() const;
+  std::vector<wire::NodeInfo> lost_nodes() const;
   void restore_from_memory(Save save);
   void halt();
   void restore_from_disk(Step in_memory);
@@ -98,6 +100,7 @@ class Recovery {
   Salvage salvage_;
   ChapterSearch chapter_search_{state_};
   Tasks tasks_;
+  std::map<NodeId, wire::NodeInfo> members_before_;  ///< Only if there is an early cut.
   bool busy_ = false;
   bool has_restored_ = false;     ///< In this term.
   bool has_read_failed_ = false;  ///< So a save that is still in memory has to be written again.

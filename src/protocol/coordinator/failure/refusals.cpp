@@ -18,7 +18,7 @@ bool Refusals::review(const std::set<NodeId>& refusing) {
   beacon_watch_.watch();
   context.after(tuning::kProbeInterval);
   const auto is_unheard = [&](NodeId node) {
-    return node != context.self() && find_member(state_.draft(), node) != nullptr &&
+    return node != context.self() && state_.member(node) != nullptr &&
            !contacts_.has_answered(node, since_);
   };
   const auto lit = beacon_watch_.lit_since(lit_by);

@@ -28,6 +28,11 @@ bool has_stock(const CoordinatorState& state);
 /// gone.
 std::optional<Save> find_save(const CoordinatorState& state, const Situation& situation);
 
+/// A drain's early cut, if the nodes that were `lost` have left it whole, and about as safe as the
+/// save. The nodes that stay then have every seed that has crossed. Otherwise the save itself.
+Save early_cut_or(Save save, const CoordinatorState& state, const Situation& situation,
+                  const std::vector<wire::NodeInfo>& lost);
+
 /// Whether these have between them listed every tile of the last save.
 bool is_save_listed_by(const CoordinatorState& state, const Survey& survey,
                        const std::function<bool(NodeId)>& counts);

@@ -10,6 +10,7 @@
 #include "grid/slip.hpp"
 #include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/memory.hpp"
 #include "store/last_words.hpp"
 #include "wire/record_codec.hpp"
@@ -145,7 +146,7 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
 /// out, the others are given time to say so too.
 bool Trials::awaits_more_failures(const std::vector<Suspect>& suspects) {
   const auto living = std::ranges::count_if(suspects, [&](const Suspect& suspect) {
-    return suspect.is_working && find_member(state_.draft(), suspect.node.id()) != nullptr;
+    return suspect.is_working && state_.member(suspect.node.id()) != nullptr;
   });
   if (living == 0 || living + count_open_trials(state_.draft()) < 2) return false;
   failures_settle_at_ =
@@ -171,7 +172,9 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
   if (suspects.empty()) return std::nullopt;
   const auto& record = state_.draft();
   const grid::Skewing* skewing = state_.context.engine().skewing();
-  const Step ahead = skewing != nullptr && skewing->allows_any() ? tuning::kStepsInLongStretch : 0;
+  const Step ahead = skewing != nullptr && skewing->allows_any()
+                         ? tuning::steps_in_long_stretch(state_.context.engine().tiling().members())
+                         : 0;
   auto toll = toll_of(state_, true);
   for (const auto& [node, fault, is_working] : suspects) {
     ++toll.gone;
@@ -335,7 +338,7 @@ Seconds Trials::longest_returned(Step step) const {
   Seconds longest = 0;
   for (const auto& [call, time] : ran_for_) {
     if (std::get<1>(call) == step && !long_calls_.contains(call) &&
-        find_member(state_.draft(), std::get<0>(call)) != nullptr)
+        state_.member(std::get<0>(call)) != nullptr)
       longest = std::max(longest, time);
   }
   return longest;
@@ -435,7 +438,7 @@ void Trials::give_verdicts() {
   const auto& cursor = state_.order().cursor();
   const auto retirements = state_.draft().retirements();
   for (const auto& retirement : retirements) {
-    if (!retirement.has_on_trial() || find_member(state_.draft(), retirement.id())) continue;
+    if (!retirement.has_on_trial() || state_.member(retirement.id())) continue;
     const Step step = retirement.on_trial().step();
     const bool was_slow = retirement.on_trial().running_s() > 0;
     // A node joins again only once its call has returned, which shows that the call does.

@@ -20,11 +20,16 @@ inline constexpr int kRejoinsAtBadLink = 3;
 inline constexpr int kSetbacksToWarn = 3;
 /// So many nodes may always be blamed for crashes, however small the job.
 inline constexpr int kBearableCrashes = 3;
+/// Members that are probed at one time for their late inventories. Each takes a connection and a
+/// case, and thousands would keep the coordinator from reading their answers.
+inline constexpr int kMostProbed = 128;
 
 // ---- Messages, the tree and the record.
 
 /// A job that may start on fewer nodes than it asked for does so when none has come for this long.
 inline constexpr Seconds kArrivalsSettle = 3;
+/// A recovery that finds every node leaving gives others this long to join, before it suspends.
+inline constexpr Seconds kWaitForReplacements = 1;
 
 // ---- Audits and disputes.
 

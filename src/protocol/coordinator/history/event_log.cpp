@@ -375,8 +375,7 @@ bool EventLog::is_own_replay(const wire::Event& event) const {
 /// While a node remembers the first run, a replay is held against that run's globals. Otherwise a
 /// node that erred and died with all the others would leave its output behind.
 bool EventLog::needs_first_output() const {
-  if (first_output_ || inherited_.last_step <= context_.order().first_run().step() + 1)
-    return false;
+  if (first_output_ || inherited_.last_step <= context_.order().first_run().step()) return false;
   return std::any_of(pending_.begin() + static_cast<std::ptrdiff_t>(vetted_), pending_.end(),
                      [this](const wire::Event& event) { return is_own_replay(event); });
 }
@@ -402,25 +401,36 @@ void EventLog::read_first_output() {
   });
 }
 
-/// From the first superstep whose output differs, the replay's takes the place of the first run's.
-void EventLog::supersede_if_different() {
-  if (!first_output_) return;
+std::vector<wire::Event>::const_iterator EventLog::find_other_output() const {
+  if (!first_output_) return pending_.end();
   for (auto next = pending_.begin() + static_cast<std::ptrdiff_t>(vetted_); next != pending_.end();
        ++next) {
-    const Step step = next->step();
-    if (!is_own_replay(*next) || step <= first_output_->after) continue;
+    if (!is_own_replay(*next) || next->step() <= first_output_->after) continue;
     std::uint64_t digest = 0;
     for (auto line = next + 1; line != pending_.end() && wire::is_output(*line); ++line)
       digest = store::digest_with(digest, *line);
-    if (digest == first_output_->of(step)) continue;
-    auto mark = event("superseded");
-    mark.set_t(next->t());
-    mark.set_step(step - 1);
-    pending_.insert(next, std::move(mark));
-    inherited_.last_step = step - 1;
-    synced_step_ = std::min(synced_step_, step - 1);
-    return;
+    if (digest != first_output_->of(next->step())) return next;
   }
+  return pending_.end();
+}
+
+/// From the first superstep whose output differs, the replay's takes the place of the first run's.
+void EventLog::supersede_if_different() {
+  const auto other = find_other_output();
+  if (other == pending_.end()) return;
+  const Step last_alike = other->step() - 1;
+  auto mark = event("superseded");
+  mark.set_t(other->t());
+  mark.set_step(last_alike);
+  pending_.insert(other, std::move(mark));
+  inherited_.last_step = last_alike;
+  synced_step_ = std::min(synced_step_, last_alike);
+  is_superseding_ = wants_sync_ = true;
+}
+
+bool EventLog::holds_the_job() const {
+  return is_full() || is_superseding_ || needs_first_output() ||
+         find_other_output() != pending_.end();
 }
 
 /// A replay gives the same output again. Output follows its `step` event, in the same batch.
@@ -491,6 +501,7 @@ void EventLog::write() {
       if (!deposed_) synced_ = mark;
       if (!deposed_ && sync) synced_step_ = last_step_.value_or(0);
       in_doubt_ = in_doubt_ && !sync;
+      is_superseding_ = is_superseding_ && !sync;
       BELLOWS_CHECK(synced <= std::ssize(unsynced_) && synced_bytes <= unsynced_output_bytes_);
       unsynced_.erase(unsynced_.begin(), unsynced_.begin() + synced);
       unsynced_output_bytes_ -= synced_bytes;

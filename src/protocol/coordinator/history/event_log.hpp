@@ -73,8 +73,9 @@ class EventLog {
   bool is_synced(std::uint64_t mark) const { return mark <= synced_; }
   /// The highest superstep that the history is known to have durably.
   Step synced_step() const { return std::max(synced_step_, inherited_.last_step.value_or(0)); }
-  /// So much that may not be dropped is waiting for the disk that the job must wait too.
-  bool is_full() const;
+  /// Too much that may not be dropped is waiting for the disk. Or a replay's output has yet to be
+  /// compared, or to take the first run's place: a successor would take it for a repeat.
+  bool holds_the_job() const;
   /// There is output that the disk has refused, or has not taken in time.
   bool is_output_at_risk() const;
 
@@ -105,6 +106,7 @@ class EventLog {
     Seconds insists_until = -kNever;
   };
 
+  bool is_full() const;
   void number(wire::Event& event);
   void open();
   void opened();
@@ -122,6 +124,7 @@ class EventLog {
   bool is_own_replay(const wire::Event& event) const;
   bool needs_first_output() const;
   void read_first_output();
+  std::vector<wire::Event>::const_iterator find_other_output() const;
   void supersede_if_different();
   void drop_repeats();
 
@@ -141,6 +144,7 @@ class EventLog {
   std::set<std::string> last_snapshot_files_;
   std::optional<store::OutputDigests> first_output_;  ///< Once a replay has needed it.
   int failed_readings_ = 0;
+  bool is_superseding_ = false;          ///< The event that says so has yet to be synced.
   store::Summary bequest_;               ///< Of all that predecessors have left.
   std::vector<wire::Event> bequeathed_;  ///< Of that, what waits for the history to open.
   std::vector<wire::Event> pending_;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/coordinator/record/probation.hpp"
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/record/tuning.hpp"
 #include "protocol/coordinator/tuning.hpp"
@@ -65,6 +66,28 @@ void forget_spent_receipts(wire::Record& record, Seconds now) {
            [&](const auto& receipt) { return std::ranges::count(spent, receipt.request()) > 0; });
 }
 
+/// No tile is in two resizes, and the target is the committed layout with the moves of all but the
+/// waves. So it can be committed as it is.
+void check_resizes(const wire::Record& record) {
+  std::vector<NodeId> goes_to(record.layout().owners().size());
+  std::vector<bool> moves(goes_to.size());
+  for (const auto& resize : record.resizes()) {
+    BELLOWS_CHECK(!resize.tiles().empty() && !(resize.wave() && resize.drain()));
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      BELLOWS_CHECK(!moves.at(tile) && to != owner_of(record.layout(), tile));
+      moves[tile] = true;
+      if (!resize.wave()) goes_to[tile] = to;
+    });
+  }
+  BELLOWS_CHECK(record.has_target() != resizes_in_target(record).empty());
+  if (!record.has_target()) return;
+  BELLOWS_CHECK(record.target().number() > record.layout().number());
+  for (TileId tile = 0; tile < goes_to.size(); ++tile) {
+    const NodeId owner = goes_to[tile] != 0 ? goes_to[tile] : owner_of(record.layout(), tile);
+    BELLOWS_CHECK(owner_of(record.target(), tile) == owner);
+  }
+}
+
 /// What every version keeps to, and every step from one to the next.
 void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(record.version() > previous.version() && record.term() >= previous.term());
@@ -75,15 +98,8 @@ void check(const wire::Record& record, const wire::Record& previous) {
   BELLOWS_CHECK(layout.number() >= previous.layout().number());
   BELLOWS_CHECK(layout.number() <= record.last_number());
   BELLOWS_CHECK(layout.keepers_size() == layout.owners_size());
-  // Only waves follow another resize, and no tile is in two.
-  std::vector<bool> moves(layout.owners().size());
-  for (const auto& resize : record.resizes()) {
-    BELLOWS_CHECK(resize.wave() || &resize == &record.resizes(0));
-    for (const TileId tile : resize.tiles()) {
-      BELLOWS_CHECK(!moves.at(tile));
-      moves[tile] = true;
-    }
-  }
+  check_resizes(record);
+  BELLOWS_CHECK(record.copy_moves().empty() || record.has_restore());
   BELLOWS_CHECK(record.resizes().empty() || (record.has_restore() && !has_ended(record)));
 }
 
@@ -93,6 +109,22 @@ Draft::Draft(Context& context, wire::Record record)
     : context_(context), record_(std::move(record)) {
   record_.clear_events();
   record_.clear_claims();
+  index_members();
+}
+
+void Draft::index_members() {
+  positions_.clear();
+  for (int at = 0; at < record_.members_size(); ++at)
+    positions_.emplace(record_.members(at).info().id(), at);
+}
+
+const wire::Member* Draft::member(NodeId node) const {
+  BELLOWS_CHECK(std::ssize(positions_) == record_.members_size());
+  const auto found = positions_.find(node);
+  if (found == positions_.end()) return nullptr;
+  const wire::Member& member = record_.members(found->second);
+  BELLOWS_CHECK(member.info().id() == node);
+  return &member;
 }
 
 wire::Record& Draft::edit() {
@@ -112,6 +144,7 @@ wire::Record Draft::next_version(const wire::Record& previous) {
   record_.set_written_at(context_.job_time());
   if (record_.has_restore()) bypassed_.clear();
   arrange_tree(record_, previous, bypassed_);
+  index_members();
   check(record_, previous);
   for (auto& event : *record_.mutable_events()) event.set_version(record_.version());
   wire::Record version = record_;
@@ -163,7 +196,11 @@ void Draft::admit(const wire::NodeInfo& node, Seconds age_s) {
   const bool has_namesake = is_name_in_use(record_, node.name());
   auto& member = node.id() == context_.self() ? edit_member(edit(), node.id())
                                               : add_member(edit_aside(), node);
+  index_members();
   member.set_joined_at(context_.job_time());
+  const Seconds probation =
+      probation_for(record_, node.name(), member.joined_at(), age_s, context_.failure_timeout());
+  if (probation > 0) member.set_probation_until(member.joined_at() + probation);
   if (!has_namesake) announce("joined", member);
   if (!member.has_deadline() && was_asked_for(record_, node, member.joined_at(), age_s))
     member.set_deadline(member.joined_at());
@@ -204,6 +241,8 @@ void Draft::remove(NodeId node, wire::Departure::Why why) {
   BELLOWS_CHECK(node != context_.self());
   const std::string name = edit_member(record_, node).info().name();
   remove_member(edit(), node, why);
+  index_members();
+  record_.mutable_departures()->rbegin()->set_at(context_.job_time());
   if (is_name_in_use(record_, name)) announce("joined", name, "");
 }
 
@@ -211,6 +250,7 @@ void Draft::reinstate(const wire::Member& member) {
   erase_if(*edit().mutable_departures(),
            [&](const auto& departure) { return departure.id() == member.info().id(); });
   *record_.add_members() = member;
+  index_members();
 }
 
 void Draft::await(NodeId departed, Seconds until, const wire::Member* staying) {
@@ -262,6 +302,10 @@ void Draft::vouch_for_save(Step step) {
   if (step > record_.freed_by_save()) edit().set_freed_by_save(step);
 }
 
+void Draft::offer_early_cut(std::uint64_t cut) {
+  edit().set_early_cut(cut);
+}
+
 void Draft::set_support(std::optional<std::uint32_t> support) {
   if (support == (record_.has_support() ? std::optional(record_.support()) : std::nullopt)) return;
   support ? edit_aside().set_support(*support) : edit_aside().clear_support();
@@ -281,12 +325,9 @@ std::uint64_t Draft::next_layout_number() {
 }
 
 void Draft::begin_resize(wire::Resize resize) {
-  BELLOWS_CHECK(resize.wave() ? !resize.tiles().empty() && !resize.has_target()
-                              : resize.has_target());
   edit().set_last_resize(record_.last_resize() + 1);
   resize.set_id(record_.last_resize());
   resize.set_began_at(context_.job_time());
-  if (!resize.wave()) resize.mutable_target()->set_number(next_layout_number());
   auto& event = announce("resize_begin");
   event.set_resize(resize.id());
   event.set_from(resize.from_count());
@@ -295,40 +336,50 @@ void Draft::begin_resize(wire::Resize resize) {
   *record_.add_resizes() = std::move(resize);
 }
 
+void Draft::set_going(std::uint64_t id) {
+  const auto resize = std::ranges::find(*edit().mutable_resizes(), id, &wire::Resize::id);
+  BELLOWS_CHECK(resize != record_.resizes().end() && resize->awaits() != 0);
+  resize->clear_awaits();
+  resize->set_began_at(context_.job_time());
+}
+
+void Draft::set_step_s(std::uint64_t resize, Seconds step_s) {
+  const auto found = std::ranges::find(*edit().mutable_resizes(), resize, &wire::Resize::id);
+  BELLOWS_CHECK(found != record_.resizes().end());
+  found->set_step_s(step_s);
+}
+
 void Draft::split_wave(std::uint64_t id, const std::set<NodeId>& nodes) {
   const auto wave = std::ranges::find(*edit().mutable_resizes(), id, &wire::Resize::id);
   BELLOWS_CHECK(wave != record_.resizes().end() && wave->wave());
-  const auto part = [whole = *wave, &nodes](bool is_named) {
-    wire::Resize some = whole;
-    some.clear_nodes();
-    some.clear_tiles();
-    some.clear_to();
-    std::map<NodeId, std::uint32_t> receivers;
-    for_each_move(whole, [&](TileId tile, NodeId to) {
-      if (nodes.contains(to) != is_named) return;
-      const auto [receiver, is_new] = receivers.try_emplace(to, some.nodes_size());
-      if (is_new) some.add_nodes(to);
-      some.add_tiles(tile);
-      some.add_to(receiver->second);
-    });
-    const double share = static_cast<double>(some.tiles_size()) / whole.tiles_size();
-    some.set_bytes(static_cast<std::uint64_t>(share * static_cast<double>(whole.bytes())));
-    return some;
-  };
-  *wave = part(false);
-  wire::Resize ahead = part(true);
+  wire::Resize ahead = part_of(*wave, [&](TileId, NodeId to) { return nodes.contains(to); });
+  *wave = part_of(*wave, [&](TileId, NodeId to) { return !nodes.contains(to); });
   ahead.set_from_count(record_.layout().nodes_size() - record_.layout().idle_keepers());
   ahead.set_to_count(ahead.from_count() + ahead.nodes_size());
   begin_resize(std::move(ahead));
 }
 
-void Draft::commit_resize(const wire::Resize& resize, wire::Layout layout, Step step) {
+void Draft::set_target(std::optional<wire::Layout> target) {
+  if (!target) return edit().clear_target();
+  target->set_number(next_layout_number());
+  *record_.mutable_target() = std::move(*target);
+}
+
+void Draft::commit_resizes(const std::vector<wire::Resize>& resizes, wire::Layout layout,
+                           Step step) {
   if (layout.number() == 0) layout.set_number(next_layout_number());
-  BELLOWS_CHECK(layout.number() > record_.layout().number());
-  const auto erased = erase_if(*edit().mutable_resizes(),
-                               [&](const auto& other) { return other.id() == resize.id(); });
-  BELLOWS_CHECK(erased == 1);
-  for (const NodeId node : resize.nodes()) set_working(node, true);
+  BELLOWS_CHECK(!resizes.empty() && layout.number() > record_.layout().number());
+  for (const auto& resize : resizes) {
+    const auto erased = erase_if(*edit().mutable_resizes(),
+                                 [&](const auto& other) { return other.id() == resize.id(); });
+    BELLOWS_CHECK(erased == 1);
+    for (const NodeId node : resize.nodes()) set_working(node, true);
+    auto& event = announce("resize_commit");
+    event.set_resize(resize.id());
+    event.set_layout(layout.number());
+    event.set_step(step);
+  }
+  record_.clear_target();
   if (layout.idle_keepers() > 0) {
     // A mere keeper has no hand in the answer.
     auto workers = record_.workers();
@@ -336,16 +387,18 @@ void Draft::commit_resize(const wire::Resize& resize, wire::Layout layout, Step 
     *record_.mutable_workers() = std::move(workers);
   }
   note_owners(record_, layout);
-  auto& event = announce("resize_commit");
-  event.set_resize(resize.id());
-  event.set_layout(layout.number());
-  event.set_step(step);
   *record_.mutable_layout() = std::move(layout);
 }
 
-void Draft::abort_resizes(const std::string& why) {
+void Draft::keep_resizes(const std::vector<wire::Resize>& going_on, const std::string& why) {
   if (record_.resizes().empty()) return;
   for (const auto& resize : record_.resizes()) {
+    const auto kept = std::ranges::find(going_on, resize.id(), &wire::Resize::id);
+    // Reports on a resize vouch only for the moves that it had, so it never gains one.
+    if (kept != going_on.end()) {
+      BELLOWS_CHECK(std::ranges::includes(resize.tiles(), kept->tiles()));
+      continue;
+    }
     auto& event = announce("resize_abort");
     event.set_resize(resize.id());
     event.set_why(why);
@@ -354,7 +407,12 @@ void Draft::abort_resizes(const std::string& why) {
     if (!member.working() && receives_in_drain(record_, member.info().id()))
       member.set_was_in_drain(true);
   }
-  record_.clear_resizes();
+  record_.mutable_resizes()->Assign(going_on.begin(), going_on.end());
+  if (resizes_in_target(record_).empty()) record_.clear_target();
+}
+
+void Draft::set_copy_moves(const std::vector<wire::CopyMove>& moves) {
+  edit_aside().mutable_copy_moves()->Assign(moves.begin(), moves.end());
 }
 
 // ---- Eras, and the end.
@@ -364,6 +422,7 @@ void Draft::begin_era(const std::string& why) {
   abort_resizes(why);
   edit().set_era(record_.era() + 1);
   record_.clear_restore();
+  record_.clear_copy_moves();
   if (record_.state() == wire::RUNNING) record_.set_state(wire::RECOVERING);
 }
 
@@ -376,6 +435,10 @@ void Draft::commit_restore(wire::Restore restore, wire::Layout layout) {
   *record_.mutable_layout() = std::move(layout);
   // That superstep will be run again, and its next save may be of shadows that were never checked.
   if (restore.cursor().step() < record_.freed_by_save()) record_.clear_freed_by_save();
+  // Nodes will drop the save before it, and some may die before others have heard why.
+  if (restore.cut() != 0 && restore.cut() == record_.early_cut())
+    vouch_for_save(restore.cursor().step());
+  record_.clear_early_cut();
   *record_.mutable_restore() = std::move(restore);
   record_.clear_awaits_holders();
 }
@@ -440,12 +503,15 @@ void Draft::catch_up(const wire::Record& inherited, const store::Summary& histor
   record_.set_last_number(std::max(record_.last_number(), history.layout) + tuning::kLeap);
   record_.set_last_resize(std::max(record_.last_resize(), history.resize) + tuning::kLeap);
   record_.clear_resizes();
+  record_.clear_target();
+  record_.clear_copy_moves();
   for (const auto& member : inherited.members()) {
     const auto& info = member.info();
     if (info.id() == context_.self() || ends.nodes.contains(info.name())) continue;
     const bool was_released = ends.released.contains(info.name());
     remove_member(record_, info.id(),
                   was_released ? wire::Departure::RELEASED : wire::Departure::LOST);
+    index_members();
   }
   for (const auto& name : ends.nodes) {
     if (is_name_in_use(record_, name)) continue;

@@ -2,9 +2,10 @@
 
 #include <functional>
 #include <optional>
-#include <string>
-
 #include <set>
+#include <string>
+#include <unordered_map>
+
 #include "protocol/core/context.hpp"
 #include "store/history/history_reader.hpp"
 
@@ -22,6 +23,9 @@ class Draft {
   Draft(Context& context, wire::Record record);
 
   const wire::Record& record() const { return record_; }
+  /// Null for any other node. Unlike find_member() it does not search, so a loop over nodes or
+  /// tiles may call it.
+  const wire::Member* member(NodeId node) const;
 
   /// An event that is logged if and when this version commits.
   wire::Event& announce(const char* name);
@@ -59,6 +63,8 @@ class Draft {
   void keep(wire::Receipt receipt);
   /// A recovery may go back to this save, though the history does not name it.
   void vouch_for_save(Step step);
+  void set_step_s(std::uint64_t resize, Seconds step_s);
+  void offer_early_cut(std::uint64_t cut);
   void set_support(std::optional<std::uint32_t> support);
   void name_successor(NodeId node);
   /// Makes it a leaf of the tree until stock has been taken, so that no report has to pass it.
@@ -72,11 +78,18 @@ class Draft {
   // ---- Resizes.
 
   void begin_resize(wire::Resize resize);
+  /// It waits for no other resize any longer.
+  void set_going(std::uint64_t id);
   /// Some of its newcomers, but not all, go on with their shadows in a new wave.
   void split_wave(std::uint64_t id, const std::set<NodeId>& nodes);
-  /// A layout that has no number is given the next. `step` is the one under way.
-  void commit_resize(const wire::Resize& resize, wire::Layout layout, Step step);
-  void abort_resizes(const std::string& why);
+  /// To follow any change to the resizes that are in it. It is given a new number.
+  void set_target(std::optional<wire::Layout> target);
+  /// A layout that has no number is given the next. `step` is the one under way. Drops the target.
+  void commit_resizes(const std::vector<wire::Resize>& resizes, wire::Layout layout, Step step);
+  /// Aborts all others. These may have fewer moves than they had.
+  void keep_resizes(const std::vector<wire::Resize>& going_on, const std::string& why);
+  void abort_resizes(const std::string& why) { keep_resizes({}, why); }
+  void set_copy_moves(const std::vector<wire::CopyMove>& moves);
 
   // ---- Eras, each in three steps, and the end.
 
@@ -114,9 +127,12 @@ class Draft {
   /// otherwise keep the record from ever being settled.
   wire::Record& edit_aside();
   std::uint64_t next_layout_number();
+  /// After a member has come, gone or changed its place.
+  void index_members();
 
   Context& context_;
   wire::Record record_;
+  std::unordered_map<NodeId, int> positions_;
   std::set<NodeId> bypassed_;
   bool has_changed_ = false;
   std::uint64_t settles_at_ = 0;

@@ -15,7 +15,7 @@ RecordWriter::RecordWriter(Context& context, EventLog& event_log, Draft& draft, 
       event_log_(event_log),
       draft_(draft),
       hooks_(std::move(hooks)),
-      tasks_(context.world()),
+      route_(context, event_log),
       term_(record.term()),
       written_(std::move(record)),
       ledger_stamp_(stamp_of(written_)),
@@ -49,6 +49,7 @@ void RecordWriter::reconcile(const store::Summary& history) {
 }
 
 void RecordWriter::advance() {
+  route_.advance();
   if (busy_ || deposed_) return;
   if (!writing_ && draft_.has_changed() && written_.term() == term_ &&
       context_.due(next_write_at()))
@@ -83,8 +84,8 @@ void RecordWriter::begin_write() {
 void RecordWriter::write() {
   BELLOWS_CHECK(writing_ && !busy_ && !deposed_);
   busy_ = true;
-  context_.world().swap_ledger(ledger_stamp_, {stamp_of(written_), wire::pack_record(written_)},
-                               tasks_.guard([this](auto entry) { answered(std::move(entry)); }));
+  route_.swap(ledger_stamp_, {stamp_of(written_), wire::pack_record(written_)},
+              [this](auto entry) { answered(std::move(entry)); });
 }
 
 /// Finds out soon, and not only at the next resize, if we were deposed or the ledger went back. It
@@ -97,7 +98,7 @@ void RecordWriter::audit() {
     away_ = !entry;
     if (entry && entry->stamp != ledger_stamp_) draft_.touch();
   };
-  context_.world().read_ledger(tasks_.guard(read));
+  route_.read(read);
 }
 
 void RecordWriter::answered(std::optional<LedgerEntry> entry) {

@@ -8,8 +8,8 @@
 
 #include "protocol/coordinator/history/event_log.hpp"
 #include "protocol/coordinator/record/draft.hpp"
+#include "protocol/coordinator/record/ledger_route.hpp"
 #include "protocol/core/context.hpp"
-#include "protocol/core/tasks.hpp"
 
 namespace bellows::protocol {
 
@@ -35,6 +35,7 @@ class RecordWriter {
   /// Steps over numbers that a ledger restored from an old copy has forgotten.
   void reconcile(const store::Summary& history);
 
+  void hear_answer(NodeId from, const wire::LedgerCall& call) { route_.hear_answer(from, call); }
   void advance();
 
   bool is_writing() const { return writing_; }
@@ -65,7 +66,7 @@ class RecordWriter {
   EventLog& event_log_;
   Draft& draft_;
   Hooks hooks_;
-  Tasks tasks_;
+  LedgerRoute route_;
   const std::uint64_t term_;
   wire::Record written_;  ///< The last that was, or is being, written.
   std::map<NodeId, wire::Departure::Why> departed_;

@@ -78,6 +78,24 @@ std::string name_for_holder(const wire::Record& record, const wire::NodeInfo& ho
   return name;
 }
 
+wire::Resize part_of(const wire::Resize& whole, const std::function<bool(TileId, NodeId)>& keeps) {
+  wire::Resize some = whole;
+  some.clear_nodes();
+  some.clear_tiles();
+  some.clear_to();
+  std::unordered_map<NodeId, std::uint32_t> receivers;
+  for_each_move(whole, [&](TileId tile, NodeId to) {
+    if (!keeps(tile, to)) return;
+    const auto [receiver, is_new] = receivers.try_emplace(to, some.nodes_size());
+    if (is_new) some.add_nodes(to);
+    some.add_tiles(tile);
+    some.add_to(receiver->second);
+  });
+  const double share = static_cast<double>(some.tiles_size()) / std::max(1, whole.tiles_size());
+  some.set_bytes(static_cast<std::uint64_t>(share * static_cast<double>(whole.bytes())));
+  return some;
+}
+
 bool receives_in_drain(const wire::Record& record, NodeId node) {
   return std::ranges::any_of(record.resizes(), [&](const wire::Resize& resize) {
     return !resize.wave() && std::ranges::count(resize.nodes(), node) > 0;

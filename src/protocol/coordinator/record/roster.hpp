@@ -23,6 +23,9 @@ void note_departure(wire::Record& record, const wire::NodeInfo& node, wire::Depa
 bool was_asked_for(const wire::Record& record, const wire::NodeInfo& node, Seconds now,
                    Seconds age_s);
 
+/// The same resize, with only some of its moves.
+wire::Resize part_of(const wire::Resize& whole, const std::function<bool(TileId, NodeId)>& keeps);
+
 bool receives_in_drain(const wire::Record& record, NodeId node);
 
 /// For a member that does no work, and so lists none.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/resize/proposal.hpp"
 #include "protocol/coordinator/tuning.hpp"
 
@@ -38,7 +39,8 @@ std::optional<Seconds> Deadline::time_to_drain() const {
 Seconds Deadline::time_in_its_turn() const {
   auto situation = survey_.situation();
   auto pulse = survey_.pulse();
-  add_to_waves(situation, state_.draft().resizes());
+  assume_moves(situation,
+               std::vector(state_.draft().resizes().begin(), state_.draft().resizes().end()));
   if (std::ranges::count(situation.problem.owners, plan::kNobody) > 0) return 0;
   for (const auto& resize : state_.draft().resizes())
     pulse.step_s = std::max<Seconds>(pulse.step_s, resize.step_s());
@@ -48,14 +50,16 @@ Seconds Deadline::time_in_its_turn() const {
       expected_at_ ? *expected_at_ - state_.context.job_time() : time_to_drain().value_or(0);
   const auto [switched, released] = plan::estimate_release(situation.problem, pulse);
   if (wait >= 0) return wait + released;
-  // Those ahead have outlasted their estimate. They still need a boundary, and a save like ours.
+  // Those ahead have outlasted their estimate. They still need a boundary, and a save like ours
+  // unless their copies are moving.
+  if (state_.order().kept().is_moving()) return pulse.step_left_s + released;
   return pulse.step_left_s + (released - switched) + released;
 }
 
 void Deadline::estimate(wire::Reply& reply, Seconds within, Seconds spent, bool is_new,
                         bool is_queued) {
   const auto is_working = [&](NodeId node) {
-    const auto* member = find_member(state_.draft(), node);
+    const auto* member = state_.member(node);
     return member != nullptr && member->working();
   };
   if (std::ranges::none_of(reply.ids(), is_working)) return;
@@ -69,23 +73,29 @@ void Deadline::estimate(wire::Reply& reply, Seconds within, Seconds spent, bool 
 
 void Deadline::review(bool are_more_coming) {
   const auto* leaver = first_due(state_.draft());
+  std::erase_if(free_at_,
+                [&](const auto& it) { return state_.context.view().member(it.first) == nullptr; });
   if (leaver == nullptr) {
     expected_at_.reset();
     std::erase_if(warned_of_, [&](NodeId node) {
-      return find_member(state_.draft(), node) == nullptr &&
-             state_.context.view().member(node) == nullptr;
+      return state_.member(node) == nullptr && state_.context.view().member(node) == nullptr;
     });
   } else if (!expected_at_ && !are_more_coming) {
     drain_s_ = time_to_drain().value_or(0);
     seeded_s_ = new_step_s_ = 0;
     expected_at_ = state_.context.job_time() + drain_s_;
+    // A shallow drain does not put off those before it.
+    if (is_deep_drain(state_.context.view(), state_.draft().layout())) free_at_.clear();
+    for (const auto& member : state_.draft().members()) {
+      if (is_draining(member)) free_at_.try_emplace(member.info().id(), *expected_at_);
+    }
   }
   // Signals that were sent together are heard of one by one.
   if (!are_more_coming) warn_if_at_risk(state_.draft());
   // One that is out of the draft still waits for the ledger to take that.
   if (state_.record_writer.is_ledger_away()) warn_if_at_risk(state_.context.record());
   if (!state_.has_cursor()) return;
-  const bool hurry = leaver != nullptr && is_at_risk(leaver->deadline());
+  const bool hurry = leaver != nullptr && is_at_risk(*leaver);
   const Seconds release_by = leaver != nullptr ? leaver->deadline() : 0;
   if (release_by != state_.order().release_by()) state_.edit_order().set_release_by(release_by);
   if (hurry != state_.order().hurry()) state_.edit_order().set_hurry(hurry);
@@ -99,11 +109,11 @@ void Deadline::review_stalls(const wire::Member* leaver) {
     has_warned_of_stalls_ = false;
     return;
   }
-  if (has_target(state_.draft())) {
-    const auto& drain = state_.draft().resizes(0);
-    new_step_s_ = drain.step_s();
-    seeded_s_ = static_cast<double>(state_.bytes_done(drain)) /
-                (std::max(1, drain.nodes_size()) * survey_.pulse().link_bytes_per_s);
+  if (state_.draft().has_target()) new_step_s_ = seeded_s_ = 0;
+  for (const auto& drain : resizes_in_target(state_.draft())) {
+    new_step_s_ = std::max<Seconds>(new_step_s_, drain.step_s());
+    seeded_s_ += static_cast<double>(state_.bytes_done(drain)) /
+                 (std::max(1, drain.nodes_size()) * survey_.pulse().link_bytes_per_s);
   }
   const bool must_end_slowing =
       !state_.order().may_stall() && !has_time_to_spare(leaver->deadline());
@@ -130,16 +140,25 @@ void Deadline::warn_if_at_risk(const wire::Record& record) {
   const auto* leaver = first_due(record, is_ledger_away, warned_of_);
   if (leaver == nullptr) return;
   const bool is_near = state_.context.job_time() > leaver->deadline() - state_.last_moments();
-  if (is_at_risk(leaver->deadline()) || (is_ledger_away && is_near)) warn(record, *leaver);
+  if (is_at_risk(*leaver) || (is_ledger_away && is_near)) warn(record, *leaver);
 }
 
 /// An estimate that has passed says nothing more.
-bool Deadline::is_at_risk(Seconds deadline) const {
+bool Deadline::is_at_risk(const wire::Member& leaver) const {
   const Seconds now = state_.context.job_time();
-  const auto& record = state_.context.record();
-  if (has_target(record) && state_.seeded_at(record.resizes(0)).value_or(0) > deadline) return true;
-  return expected_at_ && (*expected_at_ > deadline ||
-                          (now > *expected_at_ && now > deadline - state_.last_moments()));
+  const Seconds deadline = leaver.deadline();
+  const auto& view = state_.context.view();
+  for (const auto& drain : resizes_in_target(view.record())) {
+    if (state_.seeded_at(drain).value_or(0) > deadline && first_deadline(view, drain) <= deadline)
+      return true;
+  }
+  const auto own = free_at_.find(leaver.info().id());
+  const auto expected_at = own != free_at_.end() ? own->second : expected_at_;
+  const Seconds notice =
+      release_within(state_.context.settings()) - (leaver.last_deadline() - deadline);
+  const Seconds last_moments = std::min(state_.last_moments(), tuning::kScantTime * notice);
+  return expected_at &&
+         (*expected_at > deadline || (now > *expected_at && now > deadline - last_moments));
 }
 
 /// Once for all who are in the same danger, and naming each.

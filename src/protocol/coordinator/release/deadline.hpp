@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -28,7 +29,7 @@ class Deadline {
 
  private:
   Seconds time_in_its_turn() const;
-  bool is_at_risk(Seconds deadline) const;
+  bool is_at_risk(const wire::Member& leaver) const;
   void warn_if_at_risk(const wire::Record& record);
   void warn(const wire::Record& record, const wire::Member& leaver);
   void review_stalls(const wire::Member* leaver);
@@ -40,6 +41,7 @@ class Deadline {
   Seconds drain_s_ = 0;                 ///< What all of the drain was then expected to take.
   Seconds seeded_s_ = 0;                ///< What the seeds that have come since would take of that.
   Seconds new_step_s_ = 0;              ///< As planned, until the drain is committed and after.
+  std::map<NodeId, Seconds> free_at_;   ///< What that was as each began to be drained.
   bool has_warned_of_stalls_ = false;
   std::set<NodeId> warned_of_;
 };

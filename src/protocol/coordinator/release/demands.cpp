@@ -16,6 +16,29 @@
 
 namespace bellows::protocol {
 
+namespace {
+
+/// With the queue among the leavers, and those that are being asked for. A deep drain that has been
+/// committed lasts until its cut is kept.
+bool would_be_deep(const CoordinatorState& state, NodeId another = 0) {
+  const auto& record = state.draft();
+  std::set<NodeId> leavers{another};
+  for (const auto& receipt : record.receipts())
+    leavers.insert(receipt.ids().begin(), receipt.ids().end());
+  for (const auto& member : record.members()) {
+    if (member.has_deadline()) leavers.insert(member.info().id());
+  }
+  const auto leaves = [&](NodeId node) { return leavers.contains(node); };
+  const auto is_drained = [&](NodeId node) {
+    return leaves(node) && find_member(record, node) != nullptr &&
+           !takes_part(record.layout(), node);
+  };
+  const auto kept = state.context.layout(state.order().kept().layout());
+  return is_deep_drain(record.layout(), leaves) || (kept && is_deep_drain(*kept, is_drained));
+}
+
+}  // namespace
+
 // ---- Requests.
 
 wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& release) {
@@ -51,7 +74,7 @@ wire::Reply Demands::request(std::uint64_t id, const wire::Request::Release& rel
     }
   }
   const auto is_queued = [&](NodeId node) {
-    const auto* member = find_member(state_.draft(), node);
+    const auto* member = state_.member(node);
     return member != nullptr && member->queued();
   };
   const bool waits =
@@ -73,7 +96,9 @@ wire::Reply Demands::dry_run(const wire::Request::Release& release) const {
   return reply;
 }
 
-void Demands::grant(wire::Receipt receipt, Seconds deadline) {
+void Demands::grant(const wire::Receipt& receipt, Seconds deadline) {
+  // First, so that its nodes are queued all together or not at all.
+  state_.changes.keep(receipt);
   for (int i = 0; i < receipt.ids_size(); ++i) {
     auto& event = state_.changes.announce("receipt", receipt.names(i));
     event.set_request(receipt.request());
@@ -81,7 +106,6 @@ void Demands::grant(wire::Receipt receipt, Seconds deadline) {
     event.set_deadline(deadline);
     mark(receipt.ids(i), deadline, receipt.at());
   }
-  state_.changes.keep(std::move(receipt));
 }
 
 void Demands::recall(const std::vector<wire::Event>& events) {
@@ -144,7 +168,7 @@ void Demands::review() {
 }
 
 void Demands::mark(NodeId node, Seconds deadline, Seconds asked_at) {
-  const auto* member = find_member(state_.draft(), node);
+  const auto* member = state_.member(node);
   if (member == nullptr) return;
   const bool is_new = !is_wanted_back(state_.draft(), *member);
   set_deadline(node, deadline, asked_at);
@@ -154,7 +178,7 @@ void Demands::mark(NodeId node, Seconds deadline, Seconds asked_at) {
 }
 
 void Demands::set_deadline(NodeId node, Seconds deadline, Seconds asked_at) {
-  const auto* known = find_member(state_.draft(), node);
+  const auto* known = state_.member(node);
   if (known == nullptr || (known->has_deadline() && known->deadline() <= deadline)) return;
   const bool is_new = !known->has_deadline();
   const bool was_draining = is_draining(*known);
@@ -165,6 +189,7 @@ void Demands::set_deadline(NodeId node, Seconds deadline, Seconds asked_at) {
   deadline_.leavers_changed();
   if (was_draining) return;
   last_made_at_ = state_.context.now();
+  state_.requests.note(last_made_at_);
   planning_.nodes_changed();
 }
 
@@ -187,7 +212,8 @@ bool Demands::can_queue(const wire::Member& leaver, Seconds deadline) const {
   if (retirement_of(state_.draft(), leaver.info().id()) != nullptr) return false;
   if (!leaver.working() && !receives_in_drain(state_.draft(), leaver.info().id())) return false;
   return pace_.holds_the_job() ||
-         (deadline > state_.context.job_time() + tuning::kLeastTimeToDrain * within &&
+         (would_be_deep(state_, leaver.info().id()) &&
+          deadline > state_.context.job_time() + tuning::kLeastTimeToDrain * within &&
           std::ranges::any_of(state_.draft().members(), is_well_ahead));
 }
 
@@ -204,8 +230,7 @@ bool Demands::can_wait_until(Seconds deadline) {
     if (member.has_deadline()) (member.queued() ? queued : leavers).insert(member.info().id());
   }
   Seconds free_at = state_.context.job_time();
-  if (has_target(record)) {
-    const auto& drain = record.resizes(0);
+  for (const auto& drain : resizes_in_target(record)) {
     if (const auto seeded_at = state_.seeded_at(drain);
         seeded_at && state_.bytes_done(drain) < drain.bytes()) {
       free_at = std::max(free_at, *seeded_at);
@@ -241,7 +266,9 @@ void Demands::review_queue() {
   if (is_anyone_ahead && state_.has_cursor()) {
     // A job that stands still for a drain would go on standing for all that were added to it.
     if (pace_.holds_the_job()) return;
-    if (!state_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)) return;
+    if (would_be_deep(state_) &&
+        (!state_.context.every(1, next_queue_estimate_) || can_wait_until(earliest)))
+      return;
   }
   state_.changes.call_up_queue();
   deadline_.leavers_changed();

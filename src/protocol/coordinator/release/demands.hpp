@@ -35,7 +35,7 @@ class Demands {
 
  private:
   wire::Receipt choose(const wire::Request::Release& release) const;
-  void grant(wire::Receipt receipt, Seconds deadline);
+  void grant(const wire::Receipt& receipt, Seconds deadline);
   void mark(NodeId node, Seconds deadline, Seconds asked_at);
   void set_deadline(NodeId node, Seconds deadline, Seconds asked_at);
   bool can_queue(const wire::Member& leaver, Seconds deadline) const;

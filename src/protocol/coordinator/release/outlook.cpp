@@ -3,20 +3,33 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/costs/tuning.hpp"
 #include "protocol/coordinator/record/roster.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+/// A checkpoint. Until the job has timed one, each owner is taken to have a slow way to the disk.
+Seconds time_to_write(const CoordinatorState& state, const plan::Problem& problem) {
+  if (state.order().checkpoint_s() > 0) return state.order().checkpoint_s();
+  const double bytes = std::reduce(problem.bytes.begin(), problem.bytes.end(), 0.0);
+  const auto owners = std::max<std::size_t>(1, owner_count(state.draft().layout()));
+  return bytes / static_cast<double>(owners) / tuning::kAssumedLinkBytesPerS;
+}
+
+}  // namespace
 
 Outlook::Outlook(const CoordinatorState& state, const Survey& survey)
     : situation_(survey.situation()),
       pulse_(survey.pulse()),
       room_(survey.save_room()),
       coordinator_(situation_.index_of(state.context.self())),
-      time_to_suspend_(2 * state.order().step_s()) {}
+      time_to_suspend_(2 * state.order().step_s() + time_to_write(state, situation_.problem)) {}
 
 void Outlook::suppose_leaving_at(plan::NodeIndex index) {
   situation_.problem.nodes.at(index).leaving = true;
@@ -87,7 +100,7 @@ void forecast_release(const CoordinatorState& state, const Survey& survey, Secon
   Outlook outlook(state, survey);
   for (const NodeId node : reply.ids()) outlook.suppose_leaving(node);
   const auto drain = outlook.time_to_drain();
-  const auto is_working = [&](NodeId node) { return find_member(state.draft(), node)->working(); };
+  const auto is_working = [&](NodeId node) { return state.member(node)->working(); };
   if (std::ranges::any_of(reply.ids(), is_working)) outlook.tell(reply, drain, within, 0);
 
   auto& forecast = *reply.mutable_forecast();

@@ -6,9 +6,11 @@
 #include <vector>
 
 #include "protocol/coordinator/record/roster.hpp"
+#include "protocol/coordinator/release/tuning.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/state/cover.hpp"
+#include "protocol/coordinator/state/drains.hpp"
 #include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 
@@ -21,7 +23,7 @@ void Releaser::review() {
   }
   // One at a time, or two could each count on the other's copies.
   for (const NodeId node : leavers) {
-    const auto& member = *find_member(state_.draft(), node);
+    const auto& member = *state_.member(node);
     if (may_go(member)) release(member);
   }
   prepare_last_resort();
@@ -247,7 +249,7 @@ void Releaser::go_on_without_the_late() {
   for (const NodeId node : due) {
     // A coordinator goes once it has handed over.
     node == state_.context.self() ? state_.changes.set_working(node, false)
-                                  : dismiss(*find_member(state_.draft(), node));
+                                  : dismiss(*state_.member(node));
   }
 }
 
@@ -285,6 +287,11 @@ bool Releaser::may_go(const wire::Member& leaver) {
   if (node == state_.context.self()) return false;
   if (!leaver.working()) {
     if (waits_for_repair(leaver)) return false;
+    const auto& view = state_.context.view();
+    if (state_.has_cursor() &&
+        state_.context.job_time() < leaver.deadline() - tuning::kExitMargin &&
+        receives_for_earlier_leavers(view, state_.draft(), node))
+      return false;
     return !recovery_.holders().may_need_copies_of(leaver) &&
            (!leaver.queued() || !receives_in_drain(state_.draft(), node));
   }
@@ -294,10 +301,26 @@ bool Releaser::may_go(const wire::Member& leaver) {
   const auto is_open = [](const auto& one) { return one.has_on_trial() && one.was_working(); };
   const bool has_time = state_.context.job_time() < leaver.deadline() - state_.last_moments();
   if (has_time && std::ranges::any_of(state_.draft().retirements(), is_open)) return false;
+  give_up_next_save_for(leaver);
   if (has_no_tiles(node) && can_saves_spare(node) && last_copy_.is_safe_without(node)) return true;
   if (is_out_of_time(leaver) && !may_own_tiles(leaver) && can_saves_spare(node)) stop_writing(node);
   const bool is_overdue = state_.context.job_time() >= leaver.deadline() - tuning::kExitMargin;
   return is_overdue && state_.is_save_on_disk() && release_exposed(leaver);
+}
+
+/// A stream of short notices must not keep the job from ever saving.
+bool Releaser::stays_for_next_save(const wire::Member& leaver) const {
+  return saver_.schedule().is_starved() && is_in_next_save(leaver.info().id()) &&
+         state_.context.job_time() < leaver.last_deadline() - tuning::kLastCallForNextSave;
+}
+
+/// A deadline comes before a save that has yet to be promised.
+void Releaser::give_up_next_save_for(const wire::Member& leaver) {
+  const NodeId node = leaver.info().id();
+  if (state_.context.job_time() > leaver.deadline() - tuning::kLastCallForNextSave &&
+      has_no_tiles(node) && is_in_next_save(node) && !stays_for_next_save(leaver) &&
+      has_moved_from(state_, state_.order().kept(), node))
+    saver_.withdraw_next();
 }
 
 bool Releaser::is_out_of_time(const wire::Member& leaver) const {
@@ -313,12 +336,15 @@ bool Releaser::has_no_tiles(NodeId node) const {
 /// The kept save rests on it, or the next one will.
 bool Releaser::is_needed_for_saves(NodeId node) const {
   const auto& order = state_.order();
-  if (!order.has_kept() || state_.may_be_in(order.kept().layout(), node)) return true;
-  return is_in_next_save(node);
+  if (!order.has_kept()) return true;
+  const bool is_in_kept = order.kept().is_moving() ? !has_moved_from(state_, order.kept(), node)
+                                                   : state_.may_be_in(order.kept().layout(), node);
+  return is_in_kept || is_in_next_save(node);
 }
 
 bool Releaser::is_in_next_save(NodeId node) const {
   const auto& save = state_.order().next();
+  if (save.is_moving()) return !has_moved_from(state_, save, node);
   return state_.may_be_in(save.layout(), node) || state_.may_be_in(save.source_layout(), node);
 }
 
@@ -338,13 +364,13 @@ bool Releaser::can_saves_spare(NodeId node) const {
 /// Hundreds may be waiting for their tiles to reach the keepers, so the quick answer comes first.
 bool Releaser::leaves_two_copies(NodeId node) const {
   const Cut kept = kept_cut(state_);
-  // A cut that has moved has more holders than its layout names, and those may share a host.
+  // A cut in repair has more holders than its layout names, and those may share a host.
   const auto layout = state_.context.layout(state_.order().kept().layout());
   const auto& goal = state_.order().kept();
-  const bool is_moving = (goal.is_moving() || is_repair(goal)) && !goal.is_met() && layout;
+  const bool is_in_repair = is_repair(goal) && !goal.is_met() && layout;
   return state_.catalog.cover_without(node, kept) == Cover::kTwo &&
          state_.catalog.cover_without(node, kept, working_members(state_.draft())) == Cover::kTwo &&
-         (!is_moving || are_copies_apart_without(state_, kept, apartness_of(*layout), node));
+         (!is_in_repair || are_copies_apart_without(state_, kept, apartness_of(*layout), node));
 }
 
 /// At the deadline, the disk takes the place of second copies.
@@ -359,9 +385,14 @@ bool Releaser::release_exposed(const wire::Member& leaver) {
   // The era has no save yet, and the first does without it.
   const bool is_spared_by_first_save =
       !state_.order().has_kept() && state_.order().has_next() && !is_in_next_save(node);
-  if (is_needed_for_saves(node) && !is_spared_by_first_save) {
+  if (state_.order().kept().is_moving()) {
+    // The moves go on without it, and end the exposure sooner than a new save would.
+    if (saver_.is_accepting() || stays_for_next_save(leaver)) return false;
+  } else if (is_needed_for_saves(node) && !is_spared_by_first_save) {
     const bool may_yet_be_freed = !saver_.is_stuck() && !is_out_of_time(leaver);
-    if (saver_.accept_one_copy() || may_yet_be_freed || !state_.order().has_kept()) return false;
+    // An era's first save is given up only at the last deadline.
+    const bool awaits_first_save = !state_.order().has_kept() && !is_out_of_time(leaver);
+    if (saver_.accept_one_copy() || may_yet_be_freed || awaits_first_save) return false;
   }
   if (last_copy_.judge(node) != LastCopy::Verdict::kMayGo) return false;
   stop_writing(node);

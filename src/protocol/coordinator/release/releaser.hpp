@@ -50,6 +50,8 @@ class Releaser {
   bool leaves_tree_first(const wire::Member& leaver);
   bool waits_for_repair(const wire::Member& leaver) const;
   bool may_go(const wire::Member& leaver);
+  bool stays_for_next_save(const wire::Member& leaver) const;
+  void give_up_next_save_for(const wire::Member& leaver);
   bool has_no_tiles(NodeId node) const;
   bool is_needed_for_saves(NodeId node) const;
   bool is_in_next_save(NodeId node) const;

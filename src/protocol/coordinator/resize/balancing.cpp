@@ -13,11 +13,24 @@ bool Balancing::is_due() const {
   });
   const bool has_reason =
       workers > owner_count(record.layout()) || !state_.context.settings().no_balancing();
+  if (has_drains(record)) return is_due_beside_drains();
   // Its seeds would take the links from a save that leavers are waiting for.
   const bool may_balance = has_reason && state_.order().release_by() == 0 &&
                            record.resizes().empty() && state_.has_switched() &&
                            survey_.is_current();
   return may_balance && survey_.censuses() != census_ && state_.context.has_passed(next_);
+}
+
+/// A drain gives costly tiles to nodes that are busy already. In a stream of drains, that would
+/// never be put right if balancing waited for the last.
+bool Balancing::is_due_beside_drains() const {
+  const auto& record = state_.draft();
+  return state_.requests.are_a_stream() && !state_.context.settings().no_balancing() &&
+         state_.has_switched() && survey_.censuses() > 0 &&
+         !is_deep_drain(state_.context.view(), record.layout()) && !state_.order().hurry() &&
+         state_.order().next().layout() != record.target().number() &&
+         std::ranges::all_of(resizes_in_target(record), &wire::Resize::drain) &&
+         (record.last_number() != planned_at_ || survey_.censuses() != census_);
 }
 
 /// A move costs time too, and what looks uneven may be noise. So it is made only once the time that
@@ -26,7 +39,9 @@ bool Balancing::accept(const Proposal& proposal) {
   const auto& resize = proposal.resize;
   // The model may find fault with a layout that does well enough.
   const Seconds measured = std::max(state_.tempo.usual_s(), state_.tempo.mean_busiest_s());
-  const Seconds before = std::min(proposal.step_before, measured);
+  const bool is_beside_drains = has_drains(state_.draft());
+  const Seconds before =
+      is_beside_drains ? proposal.step_before : std::min(proposal.step_before, measured);
   const Seconds gain = before - proposal.step_after;
   // Whoever granted a node expects to see it used, and costs are only estimates.
   const bool employs = resize.to_count() > resize.from_count();
@@ -36,7 +51,9 @@ bool Balancing::accept(const Proposal& proposal) {
   }
   const Step step = state_.order().cursor().step();
   if (!uneven_since_ || *uneven_since_ > step) uneven_since_ = step;
-  const Seconds lost = gain * static_cast<double>(step - *uneven_since_ + 1);
+  // What a drain is about to make uneven is no noise.
+  const Seconds lost = gain * (static_cast<double>(step - *uneven_since_ + 1) +
+                               (is_beside_drains ? tuning::kStepsForeseen : 0));
   const Seconds cost =
       stall_budget(state_.context.settings()) +
       static_cast<double>(resize.bytes()) / resize.nodes_size() / survey_.link_bytes_per_s();

@@ -22,13 +22,19 @@ class Balancing {
 
   bool is_due() const;
   /// Each census is planned for once.
-  void planning() { census_ = survey_.censuses(); }
+  void planning() {
+    census_ = survey_.censuses();
+    planned_at_ = state_.draft().last_number();
+  }
   bool accept(const Proposal& proposal);
 
  private:
+  bool is_due_beside_drains() const;
+
   CoordinatorState& state_;
   const Survey& survey_;
   std::uint64_t census_ = 0;
+  std::uint64_t planned_at_ = 0;  ///< The last layout that had been numbered.
   std::optional<Step> uneven_since_;
   Seconds pause_ = 0;  ///< Each round waits longer than the last, in case each brings on the next.
   Seconds next_ = 0;

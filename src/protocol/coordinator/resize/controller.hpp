@@ -61,10 +61,13 @@ struct Conditions {
   Seconds least_seeding_s = 0;       ///< The same, from the beginning.
   Seconds seeded_for_s = 0;          ///< Since the last seed came; zero until then.
   Seconds time_left_s = kNever;      ///< Until a leaver whose tiles these are is due.
-  bool stands_still = false;         ///< The job has stopped at a boundary for this resize.
-  Seconds recent_lag_s = 0;          ///< The most that any follower has had of late.
+  /// Supersteps to come before an early cut, whose copies the seeds are to be.
+  std::optional<Step> steps_to_cut;
+  bool stands_still = false;  ///< The job has stopped at a boundary for this resize.
+  Seconds recent_lag_s = 0;   ///< The most that any follower has had of late.
   /// `step_s` and `busiest_s` for the phase under way, if they may be another's.
   std::optional<StepTimes> this_phase;
+  Seconds overrun_s = 0;    ///< By which the next superstep may be longer than is foreseen.
   double phase_weight = 1;  ///< Of an average superstep: what can be counted on for this one.
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "plan/planner.hpp"
+#include "protocol/coordinator/record/probation.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 
@@ -117,10 +118,13 @@ Seconds Laggards::seeded_at(const wire::Resize& resize, int index, const Ruling:
 /// once.
 std::set<NodeId> Laggards::find_hindrances(const wire::Resize& resize, const Ruling& ruling) {
   auto& context = state_.context;
-  const Seconds deadline = first_deadline(context.view(), context.record().layout());
-  if (resize.wave() || deadline == kNever || deadline == tried_for_) return {};
+  const Seconds deadline = first_deadline(context.view(), resize);
+  if (deadline == kNever || tried_for_.contains(deadline)) return {};
   const Seconds now = context.job_time();
-  const Seconds by = deadline - tuning::kTimeInHand * release_within(context.settings());
+  const Seconds notice = std::min(release_within(context.settings()), deadline - resize.began_at());
+  const bool is_deep = is_deep_drain(context.view(), context.record().layout());
+  const Seconds by =
+      deadline - tuning::kTimeInHand * (is_deep ? release_within(context.settings()) : notice);
   std::set<NodeId> late;
   Seconds last = now;
   for (int i = 0; i < resize.nodes_size(); ++i) {
@@ -139,7 +143,7 @@ std::set<NodeId> Laggards::find_hindrances(const wire::Resize& resize, const Rul
   if (!plan::fits(without.problem)) return {};
   const Seconds needed = plan::estimate_release(without.problem, survey_.pulse()).released;
   if (tuning::kCrawlingSlowdown * needed >= last - now) return {};
-  if (last != kNever) tried_for_ = deadline;
+  if (last != kNever) tried_for_.insert(deadline);
   return late;
 }
 
@@ -204,7 +208,10 @@ void Laggards::set_aside(NodeId node) {
 
 bool Laggards::is_set_aside(NodeId node) const {
   const auto found = aside_.find(node);
+  const auto* member = state_.member(node);
   return state_.cut_off.contains(node) ||
+         (member != nullptr &&
+          is_on_probation(state_.draft(), *member, state_.context.job_time())) ||
          (found != aside_.end() && state_.context.now() < found->second.until);
 }
 
@@ -215,6 +222,7 @@ bool Laggards::is_known_slow(NodeId node) const {
 void Laggards::forget_old() {
   const auto& resizes = state_.draft().resizes();
   if (resizes.empty()) seeding_s_ = 0;
+  tried_for_.erase(tried_for_.begin(), tried_for_.lower_bound(state_.order().release_by()));
   std::erase_if(races_, [&](const auto& entry) {
     return std::ranges::find(resizes, entry.first, &wire::Resize::id) == resizes.end();
   });

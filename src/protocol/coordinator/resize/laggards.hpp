@@ -73,7 +73,8 @@ class Laggards {
   Seconds seeding_s_ = 0;
   std::map<NodeId, Aside> aside_;
   Seconds next_estimate_ = 0;
-  Seconds tried_for_ = kNever;  ///< The deadline for which a drain last did without slow newcomers.
+  std::set<Seconds>
+      tried_for_;  ///< The deadline for which a drain last did without slow newcomers.
 };
 
 }  // namespace bellows::protocol

@@ -9,6 +9,7 @@
 #include "plan/planner.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
+#include "protocol/coordinator/save/early_cut.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -26,6 +27,8 @@ void Pace::review() {
   });
   if (order.cursor().layout() == state_.draft().layout().number()) promise_ = {};
   if (stop_ && stop_->layout != order.cursor().layout()) stop_.reset();
+  for (auto& [id, course] : courses_)
+    course.wants_stop = course.wants_stop && (stop_ || wants_stop_);
   stand_again_if_replaced();
   renew_promise();
 
@@ -33,11 +36,18 @@ void Pace::review() {
   bool wants_stop = false;
   for (const auto& resize : resizes) {
     const Ruling& ruling = rule_on(resize);
-    if (is_behind_a_drain(state_.context.record(), resize)) continue;
+    if (resize.awaits() != 0) courses_.at(resize.id()).published_at = kNever;
+    if (resize.awaits() != 0 || is_behind_a_drain(state_, resize)) continue;
     if (ruling.waits) waited = std::max(waited, ruling.longest_step_s);
-    if (ruling.needs_a_step && !resize.wave()) let_one_step_pass(resize);
-    wants_stop |= ruling.stands_still && state_.has_switched();
+    if (ruling.needs_a_step && is_stood_for(resize)) let_one_step_pass(resize);
+    if (!ruling.stands_still || !state_.has_switched()) continue;
+    wants_stop = courses_.at(resize.id()).wants_stop = true;
   }
+  if (order.next().is_early())
+    waited = std::max(waited, least_step_before_cut(state_, survey_.rate_of_a_survivor()));
+  // Kernels would take its processors and its memory bus, and shadows replay every superstep.
+  if (is_drain_busy())
+    waited = std::max(waited, tuning::kMostWait * stall_budget(state_.context.settings()));
   const Seconds not_before = order.cursor().issued_at() + waited;
   if (std::exchange(not_before_, not_before) > not_before) state_.context.again();
   // The job has stopped if it was asked to when its superstep ended.
@@ -45,13 +55,22 @@ void Pace::review() {
   tell_the_nodes();
 }
 
+bool Pace::is_drain_busy() const {
+  return state_.order().release_by() > 0 &&
+         std::ranges::any_of(state_.draft().members(), [&](const wire::Member& member) {
+           const NodeId node = member.info().id();
+           return !member.has_deadline() && state_.report_of(node).is_busy_moving() &&
+                  state_.has_just_reported(node);
+         });
+}
+
 /// Every change goes down the whole tree, so times are rounded down, and rise only by a good step.
 void Pace::tell_the_nodes() {
   wire::Steering next;
   next.set_longest_step_s(promise_.longest_work_s);
-  for (const auto& resize : state_.context.record().resizes()) {
+  for (const auto& resize : resizes_under_way(state_.context.record())) {
     const Ruling& ruling = ruling_on(resize);
-    if (!is_behind_a_drain(state_.context.record(), resize))
+    if (!is_behind_a_drain(state_, resize))
       next.set_longest_step_s(std::max(next.longest_step_s(), ruling.longest_work_s));
     next.set_seed_age_s(std::max(next.seed_age_s(), ruling.seed_age_s));
     next.set_seeds_first_s(std::max(next.seeds_first_s(), ruling.seeds_first_s));
@@ -114,7 +133,7 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
           : std::max(0.0, state_.seeded_at(resize).value_or(kNever) - state_.context.job_time());
   if (!resize.wave()) mark_the_needed(resize, course, followers);
   course.ruling = rule(conditions, followers);
-  if (!resize.wave()) consider_shortcut(conditions, followers, course);
+  if (!resize.wave()) consider_shortcut(resize, conditions, followers, course);
   course.has_matched = std::ranges::all_of(followers, &Follower::has_matched);
   if (course.shortcut < Shortcut::kReplay) {
     const auto can_spare = [&] { return can_spare_newcomers(course); };
@@ -126,11 +145,10 @@ const Ruling& Pace::rule_on(const wire::Resize& resize) {
 }
 
 /// A deadline that is shorter than the job's own is not worth leaving shadows unchecked for.
-void Pace::consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
-                             Course& course) const {
+void Pace::consider_shortcut(const wire::Resize& resize, Conditions conditions,
+                             const std::vector<Follower>& followers, Course& course) const {
   const auto& context = state_.context;
-  conditions.time_left_s =
-      first_last_deadline(context.view(), context.record().layout()) - context.job_time();
+  conditions.time_left_s = first_last_deadline(context.view(), resize) - context.job_time();
   // A coordinator that has just taken over has timed nothing yet.
   if (conditions.busiest_s == 0) conditions.busiest_s = state_.order().step_s();
   const auto can_spare = [&] { return can_spare_newcomers(course); };
@@ -194,9 +212,11 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
   const auto bytes_left =
       static_cast<double>(resize.bytes() - std::min(resize.bytes(), state_.bytes_done(resize)));
   const double bytes_per_s = resize.nodes_size() * survey_.pulse().link_bytes_per_s;
-  const Seconds due_at =
-      resize.wave() ? kNever : first_deadline(context.view(), context.record().layout());
+  const Seconds due_at = first_deadline(context.view(), resize);
   const auto phase = state_.tempo.of_phase(order.cursor().phase());
+  std::optional<Step> steps_to_cut;
+  if (resize.drain() && order.next().is_early() && order.next().step() >= order.cursor().step())
+    steps_to_cut = order.next().step() - order.cursor().step();
   return {.stall_budget_s = stall_budget(context.settings()),
           .release_within_s = release_within(context.settings()),
           .step_s = state_.tempo.usual_s(),
@@ -211,8 +231,10 @@ Conditions Pace::conditions_of(const wire::Resize& resize) const {
           .least_seeding_left_s = bytes_left / bytes_per_s,
           .least_seeding_s = static_cast<double>(resize.bytes()) / bytes_per_s,
           .time_left_s = due_at - context.job_time(),
+          .steps_to_cut = steps_to_cut,
           .stands_still = stop_ && state_.next_cursor && holds_the_job(),
           .this_phase = StepTimes{phase.usual_s, phase.busiest_s},
+          .overrun_s = state_.tempo.overrun_s(),
           .phase_weight = phase.weight};
 }
 
@@ -244,7 +266,8 @@ void Pace::mark_the_needed(const wire::Resize& drain, Course& course,
 
 Seconds Pace::heaviest_step_after(const wire::Resize& resize) const {
   const double before = state_.context.record().layout().nodes_size();
-  const double after = resize.wave() ? before : std::max(1, resize.target().nodes_size());
+  const double after =
+      resize.wave() ? before : std::max(1, state_.context.record().target().nodes_size());
   return state_.tempo.heaviest_s() * std::max(1.0, before / after);
 }
 
@@ -283,7 +306,8 @@ void Pace::committed(const wire::Resize& resize) {
   promise_.resizes.push_back(resize);
   if (!courses_.at(resize.id()).has_matched)
     warn_unchecked_leavers(state_.context.record().layout().number());
-  if (!stop_) return;
+  if (!stop_ || stop_->is_announced) return;
+  stop_->is_announced = true;
   auto& event = state_.changes.announce("warning");
   event.set_layout(state_.draft().layout().number());
   event.set_why("a deadline cannot be met gently, so the next superstep may stall");
@@ -296,7 +320,7 @@ void Pace::renew_promise() {
   for (const auto& resize : promise_.resizes) {
     std::vector<Follower> followers;
     for (const NodeId node : resize.nodes())
-      followers.push_back(follower_of(node, state_.report_of(node).seeding()));
+      followers.push_back(follower_of(node, state_.seeding_of(resize, node)));
     Conditions conditions = conditions_of(resize);
     conditions.seeded_for_s = kNever;  // No later superstep is left to pay a debt in.
     const Ruling ruling = rule(conditions, followers);
@@ -306,11 +330,11 @@ void Pace::renew_promise() {
 }
 
 bool Pace::is_promise_open() const {
-  const auto is_done = [&](NodeId node) {
-    const auto follower = follower_of(node, state_.report_of(node).seeding());
-    return follower.is_current && follower.is_caught_up;
-  };
   return std::ranges::any_of(promise_.resizes, [&](const wire::Resize& resize) {
+    const auto is_done = [&](NodeId node) {
+      const auto follower = follower_of(node, state_.seeding_of(resize, node));
+      return follower.is_current && follower.is_caught_up;
+    };
     return !state_.can_switch() || !std::ranges::all_of(resize.nodes(), is_done);
   });
 }
@@ -338,11 +362,19 @@ void Pace::let_one_step_pass(const wire::Resize& drain) {
 /// A stop that goes on for another plan, after a superstep, is a second stall.
 void Pace::stand_again_if_replaced() {
   const auto& record = state_.context.record();
-  if (!stop_ || stop_->checked == 0 || !has_target(record) ||
-      record.resizes(0).id() == stop_->checked || !state_.next_cursor || !holds_the_job())
+  if (!stop_ || stop_->checked == 0 || !record.has_target() || courses_.contains(stop_->checked) ||
+      !state_.next_cursor || !holds_the_job())
     return;
   stop_->checked = 0;
   state_.event_log.warn(kStandsStill);
+}
+
+bool Pace::is_stood_for(const wire::Resize& resize) const {
+  const auto wants_stop = [](const auto& entry) { return entry.second.wants_stop; };
+  if (resize.awaits() != 0) return false;
+  // The drain that asked for it may have been replaced.
+  return std::ranges::any_of(courses_, wants_stop) ? courses_.at(resize.id()).wants_stop
+                                                   : !resize.wave();
 }
 
 bool Pace::holds_the_job() const {

@@ -31,6 +31,10 @@ class Pace {
   Seconds boundary_not_before() const { return not_before_; }
   /// Whether the next one is not to begin yet. Only a deadline brings that about.
   bool holds_the_job() const;
+  /// If it does: whether that is for this resize.
+  bool is_stood_for(const wire::Resize& resize) const;
+  /// Whether a node that stays needs its processors for a drain. Supersteps then wait for that.
+  bool is_drain_busy() const;
   /// A stall was announced for a layout, so that must be the one which comes into force.
   bool awaits_its_switch() const { return stop_ && !state_.has_switched(); }
 
@@ -40,7 +44,8 @@ class Pace {
     Ruling ruling;
     Shortcut shortcut = Shortcut::kNone;
     std::optional<bool> can_spare_newcomers;
-    bool has_matched = false;       ///< Every follower has.
+    bool has_matched = false;  ///< Every follower has.
+    bool wants_stop = false;
     Seconds published_at = kNever;  ///< In job time.
     Seconds seeded_at = kNever;
     Step step = 0;
@@ -60,6 +65,7 @@ class Pace {
     Seconds until = 0;
     Step passes_after = kNoStep;  ///< The cursor whose successor is let through, for a check.
     std::uint64_t checked = 0;    ///< The drain whose seeds that was for.
+    bool is_announced = false;
   };
 
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
@@ -72,8 +78,8 @@ class Pace {
   bool do_tiles_fit_on(const std::set<NodeId>& nodes) const;
   const Ruling& rule_on(const wire::Resize& resize);
   void warn_unchecked_leavers(std::uint64_t layout);
-  void consider_shortcut(Conditions conditions, const std::vector<Follower>& followers,
-                         Course& course) const;
+  void consider_shortcut(const wire::Resize& resize, Conditions conditions,
+                         const std::vector<Follower>& followers, Course& course) const;
   void tell_the_nodes();
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
   void renew_promise();

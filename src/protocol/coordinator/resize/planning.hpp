@@ -33,9 +33,13 @@ class Planning {
   /// An era has begun, so earlier plans are void.
   void recovered();
 
-  /// The resizes under way go on until their replacement is ready, which keeps what shadows it can.
-  void replace_resizes_for(std::optional<std::string> flaw) { flaw_ = std::move(flaw); }
-  bool is_replacing() const { return flaw_.has_value(); }
+  /// A resize with a flaw goes on until its replacement is ready, which keeps what shadows it can.
+  /// Waves are replaced together.
+  void replace(const wire::Resize& resize, std::string flaw) {
+    flaws_[resize.id()] = std::move(flaw);
+  }
+  bool is_replacing(const wire::Resize& resize) const;
+  void forget_flaws() { flaws_.clear(); }
   /// A drain is put off by no more than a short one.
   void pause(Seconds time);
 
@@ -54,6 +58,8 @@ class Planning {
   bool is_busy() const { return busy_; }
 
  private:
+  using Resizes = std::vector<wire::Resize>;
+
   /// All that a node's being spare rests on. Tiles that are about to change owner cannot be given
   /// away, and the next census may show a gain.
   struct Standing {
@@ -66,15 +72,22 @@ class Planning {
   Standing standing() const {
     return {Premise(state_.draft()), state_.order().cursor().layout(), survey_.censuses()};
   }
+  double nodes_in_regrow() const;
   bool is_outgrown(const wire::Resize& wave) const;
   bool wants_newcomers(const wire::Resize& resize) const;
   bool has_room_beside(const wire::Resize& drain) const;
   bool has_room_for_wave() const;
   std::set<NodeId> waiting_newcomers() const;
-  Situation situation_for(Aim aim) const;
+  bool is_absorbed_by_drain(const wire::Resize& wave) const;
+  Resizes going_on_beside(Aim aim) const;
+  std::set<NodeId> newcomers_for_drain(const Resizes& going_on) const;
+  bool may_be_given_tiles(const wire::Member& newcomer) const;
+  Situation members_for(Aim aim, const Resizes& going_on) const;
+  Situation situation_for(Aim aim, Situation members, const Resizes& going_on) const;
   void note_spares(std::set<NodeId> newcomers, Standing made_for);
-  void change_keepers(Aim aim, wire::Resize resize);
-  void planned(Aim aim, std::optional<Proposal> proposal);
+  void change_keepers(Aim aim, Proposal proposal);
+  void planned(Aim aim, const Resizes& going_on, std::optional<Proposal> proposal);
+  void begin(const Proposal& proposal);
 
   CoordinatorState& state_;
   Survey& survey_;
@@ -84,14 +97,17 @@ class Planning {
   KeeperPlacement keeper_placement_{state_, survey_, laggards_};
   Tasks tasks_;
   bool busy_ = false;
-  std::optional<std::string> flaw_;
+  std::map<std::uint64_t, std::string> flaws_;  ///< By resize.
+  bool is_short_of_room_ = false;  ///< The last drain did not fit beside the resizes under way.
   Seconds first_change_ = kNever;
   Seconds last_change_ = -kNever;
+  Seconds regrew_at_ = -kNever;  ///< Job time of the last plan that expected more nodes.
   Seconds not_before_ = 0;
   bool has_tried_to_suspend_ = false;
   Seconds no_drain_before_ = 0;
-  std::uint64_t judged_ = 0;                         ///< The last such drain that was looked at.
-  std::map<std::uint64_t, std::uint32_t> left_out_;  ///< By wave: see Proposal.
+  std::uint64_t judged_ = 0;                     ///< The last such drain that was looked at.
+  std::map<std::uint64_t, double> planned_for_;  ///< By wave: see Proposal.
+  int most_owners_ = 0;                          ///< In any layout that it has planned from.
   std::set<NodeId> spares_;  ///< Newcomers for whom there were no tiles, as things stood.
   std::optional<Standing> spares_standing_;
 };

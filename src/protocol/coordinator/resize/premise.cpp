@@ -1,13 +1,12 @@
 #include "protocol/coordinator/resize/premise.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include "protocol/core/tuning.hpp"
 
 namespace bellows::protocol {
 
-Premise::Premise(const wire::Record& record) : era(record.era()), layout(record.layout().number()) {
+Premise::Premise(const wire::Record& record) : era(record.era()), layout(record.last_number()) {
   for (const auto& resize : record.resizes()) resizes.push_back(resize.id());
 }
 
@@ -18,8 +17,11 @@ bool are_receivers_staying(const wire::Record& record, const wire::Resize& resiz
   });
 }
 
-bool is_behind_a_drain(const wire::Record& record, const wire::Resize& resize) {
-  return resize.wave() && has_target(record);
+bool is_behind_a_drain(const CoordinatorState& state, const wire::Resize& resize) {
+  const auto& record = state.context.record();
+  return resize.wave() && record.has_target() &&
+         (state.order().next().layout() == record.target().number() ||
+          is_deep_drain(state.context.view(), record.layout()));
 }
 
 bool is_ahead(const wire::Record& record, const wire::Member& member) {
@@ -29,29 +31,10 @@ bool is_ahead(const wire::Record& record, const wire::Member& member) {
 }
 
 bool has_tiles_on_leavers(const View& view, const wire::Layout& layout) {
-  return std::isfinite(first_deadline(view, layout));
-}
-
-namespace {
-
-Seconds earliest(const View& view, const wire::Layout& layout,
-                 Seconds (wire::Member::*deadline)() const) {
-  Seconds first = kNever;
-  for (const NodeId node : layout.nodes()) {
+  return std::ranges::any_of(layout.nodes(), [&](NodeId node) {
     const auto* member = view.member(node);
-    if (member != nullptr && is_draining(*member)) first = std::min(first, (member->*deadline)());
-  }
-  return first;
-}
-
-}  // namespace
-
-Seconds first_deadline(const View& view, const wire::Layout& layout) {
-  return earliest(view, layout, &wire::Member::deadline);
-}
-
-Seconds first_last_deadline(const View& view, const wire::Layout& layout) {
-  return earliest(view, layout, &wire::Member::last_deadline);
+    return member != nullptr && is_draining(*member);
+  });
 }
 
 }  // namespace bellows::protocol

@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/core/view.hpp"
+#include "protocol/coordinator/state/coordinator_state.hpp"
+#include "protocol/coordinator/state/drains.hpp"
 
 // Plans are made off the protocol's thread, so the record may have moved on when one is ready.
 namespace bellows::protocol {
@@ -21,9 +22,9 @@ struct Premise {
 /// None of those who are to receive tiles has gone, or is being drained.
 bool are_receivers_staying(const wire::Record& record, const wire::Resize& resize);
 
-/// A wave may be seeded beside a drain, but nothing waits for it and it does not commit. The
-/// drain's target would not have its moves.
-bool is_behind_a_drain(const wire::Record& record, const wire::Resize& resize);
+/// A wave may be seeded beside a deep drain, or beside one whose save has begun. But nothing waits
+/// for it, and it does not commit: that would change the layout which the save is to be of.
+bool is_behind_a_drain(const CoordinatorState& state, const wire::Resize& resize);
 
 /// A leaver that is worth queueing behind. One that has left a job on one node may be waiting for
 /// the next resize itself.
@@ -31,10 +32,5 @@ bool is_ahead(const wire::Record& record, const wire::Member& member);
 
 /// Whether the layout has tiles on a member that is being drained.
 bool has_tiles_on_leavers(const View& view, const wire::Layout& layout);
-
-/// The earliest of those members' deadlines, in job time.
-Seconds first_deadline(const View& view, const wire::Layout& layout);
-/// The same of their last deadlines, at which the machines are taken whatever the job does.
-Seconds first_last_deadline(const View& view, const wire::Layout& layout);
 
 }  // namespace bellows::protocol

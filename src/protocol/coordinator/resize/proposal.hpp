@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -21,21 +23,30 @@ enum class Aim : std::uint8_t {
 
 using Moves = std::vector<std::pair<TileId, NodeId>>;
 
-struct Proposal {
-  wire::Resize resize;  ///< Without its numbers. It may have no moves.
-  Seconds step_before = 0;
-  Seconds step_after = 0;
-  Moves put_off;               ///< For later waves, as the uplinks have no room for them yet.
-  std::uint32_t left_out = 0;  ///< The newcomers that have a share in the plan, but no moves yet.
+/// What a plan has to keep to.
+struct Terms {
+  Seconds stall_budget_s = wire::kStallBudget;
+  bool is_sparing = false;  ///< Nodes keep going, so the layout is mended only where it is uneven.
+  std::optional<plan::Ration> ration;
+  Turns turns;
 };
 
-/// Sets a situation up for a plan that replaces these resizes, and keeps their shadows if it can.
-void replace_resizes(Situation& situation,
-                     const google::protobuf::RepeatedPtrField<wire::Resize>& resizes);
+struct Proposal {
+  wire::Resize resize;                 ///< Without its numbers. It may have no moves.
+  std::optional<wire::Layout> target;  ///< The record's, once it has begun.
+  std::set<TileId> second_round;       ///< Those of its tiles that wait for the others to move.
+  Seconds step_before = 0;
+  Seconds step_after = 0;
+  Moves put_off;           ///< For later waves, as the uplinks have no room for them yet.
+  double planned_for = 0;  ///< Nodes with a share in the plan, though some may have no moves yet.
+};
 
-/// Sets a situation up for a wave that runs beside these.
-void add_to_waves(Situation& situation,
-                  const google::protobuf::RepeatedPtrField<wire::Resize>& waves);
+/// Tells the planner where these resizes have shadows, which it keeps if it can.
+void note_shadows(Situation& situation,
+                  const google::protobuf::RepeatedPtrField<wire::Resize>& resizes);
+
+/// Sets a situation up for a resize that runs beside these.
+void assume_moves(Situation& situation, std::span<const wire::Resize> resizes);
 
 /// A newcomer cannot give tiles to those who come before its switch, so it would then be the
 /// slowest node. As many are expected as came during the last wave, and it is given its share among
@@ -44,12 +55,9 @@ void allow_for_later_arrivals(plan::Problem& problem,
                               const google::protobuf::RepeatedPtrField<wire::Resize>& waves);
 
 /// Gives nothing if the tiles do not fit.
-std::optional<Proposal> propose(const Situation& situation, Aim aim,
-                                const std::optional<plan::Ration>& ration,
-                                Seconds stall_budget_s = wire::kStallBudget,
-                                const Turns& turns = {});
+std::optional<Proposal> propose(const Situation& situation, Aim aim, const Terms& terms = {});
 
-/// The situation's layout after a wave.
-wire::Layout layout_after(const Situation& situation, const wire::Resize& wave);
+/// The situation's layout after these.
+wire::Layout layout_after(const Situation& situation, std::span<const wire::Resize> resizes);
 
 }  // namespace bellows::protocol

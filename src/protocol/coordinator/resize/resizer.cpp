@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/coordinator/resize/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
@@ -36,10 +37,15 @@ void Resizer::review() {
   if (is_busy() || !state_.record_writer.is_settled()) return;
   if (abort_on_mismatch() || is_answer_in_doubt(state_.draft())) return;
   laggards_.forget_old();
-  if (!planning_.is_replacing()) planning_.replace_resizes_for(find_flaw());
-  if (!planning_.is_replacing()) commit_if_ready();
+  find_flaws();
+  // Each commit holds up the next plan, and they could follow each other for ever.
+  const bool is_drain_first = !is_deep_drain(state_.context.view(), state_.draft().layout()) &&
+                              planning_.are_leavers_left_with_tiles();
+  if (is_drain_first && planning_.choose_aim() == Aim::kDrain) return planning_.plan(Aim::kDrain);
+  commit_if_ready();
+  if (!is_busy()) begin_second_rounds();
   if (is_busy() || !state_.record_writer.is_settled()) return;
-  if (!planning_.is_replacing()) split_off_the_ready();
+  split_off_the_ready();
   if (!state_.record_writer.is_settled()) return;
 
   if (const auto aim = planning_.choose_aim()) planning_.plan(*aim);
@@ -49,13 +55,15 @@ void Resizer::review() {
 
 bool Resizer::needs_save_on_disk() const {
   const auto& order = state_.order();
-  if (!has_target(state_.draft()) || order.release_by() == 0 || state_.is_kept_on_disk())
+  if (!state_.draft().has_target() || order.release_by() == 0 || state_.is_kept_on_disk())
     return false;
   const Seconds longest = tuning::kMostWait * stall_budget(state_.context.settings());
   bool is_any_too_long = false;
-  for_each_move(state_.draft().resizes(0), [&](TileId tile, NodeId to) {
-    is_any_too_long |= survey_.kernel_s(tile) > longest && state_.context.view().is_working(to);
-  });
+  for (const auto& resize : resizes_in_target(state_.draft())) {
+    for_each_move(resize, [&](TileId tile, NodeId to) {
+      is_any_too_long |= survey_.kernel_s(tile) > longest && state_.context.view().is_working(to);
+    });
+  }
   return is_any_too_long;
 }
 
@@ -83,7 +91,7 @@ bool Resizer::abort_on_mismatch() {
 void Resizer::abort_for(const std::string& mismatch) {
   state_.event_log.warn("a resize was aborted: " + mismatch);
   state_.changes.abort_resizes(mismatch);
-  planning_.replace_resizes_for(std::nullopt);
+  planning_.forget_flaws();
 }
 
 void Resizer::try_again_later() {
@@ -100,7 +108,7 @@ void Resizer::review_memory() {
   for (const auto& resize : state_.draft().resizes()) {
     for (const NodeId node : resize.nodes()) {
       const auto& why = state_.report_of(node).lacks_memory();
-      if (why.empty() || find_member(state_.draft(), node) == nullptr) continue;
+      if (why.empty() || state_.member(node) == nullptr) continue;
       lack = fmt::format("node {} has no room for more tiles beside its saved copies: {}",
                          state_.name_of(node), why);
     }
@@ -110,36 +118,48 @@ void Resizer::review_memory() {
   if (!state_.context.due(lacks_memory_since_ + state_.last_moments())) return;
   const bool is_drain = has_tiles_on_leavers(state_.context.view(), state_.draft().layout());
   state_.changes.abort_resizes(lack);
-  planning_.replace_resizes_for(std::nullopt);
+  planning_.forget_flaws();
   if (is_drain)
     return state_.suspend(wire::suspension("it does not fit on the nodes that remain; " + lack));
   state_.event_log.warn("a resize was aborted: " + lack);
   planning_.pause(tuning::kAsideAtMost);
 }
 
-std::optional<std::string> Resizer::find_flaw() {
-  const auto& view = state_.context.view();
-  for (const auto& resize : view.record().resizes()) {
-    if (is_behind_a_drain(view.record(), resize)) break;
-    for (const NodeId node : resize.nodes()) {
-      const auto* member = view.member(node);
-      if (member == nullptr) return "a node that was to receive tiles has gone";
-      const auto& name = member->info().name();
-      if (is_draining(*member)) return fmt::format("node {} was reclaimed", name);
-      if (state_.cut_off.contains(node)) return fmt::format("a link of node {} fails", name);
-    }
-    if (auto flaw = laggards_.review(resize, pace_.ruling_on(resize))) return flaw;
-    // A better plan is not worth a longer stop.
-    if (pace_.holds_the_job()) continue;
-    if (planning_.should_take_on_newcomers(resize)) return "more nodes have come";
-    if (planning_.was_misjudged(resize)) return "it was planned before the tiles had been timed";
+void Resizer::find_flaws() {
+  for (const auto& resize : state_.context.record().resizes()) {
+    if (planning_.is_replacing(resize) || is_behind_a_drain(state_, resize)) continue;
+    if (auto flaw = flaw_in(resize)) planning_.replace(resize, std::move(*flaw));
   }
+}
+
+/// A shallow drain has none if a receiver is reclaimed. The next takes over that one's tiles.
+std::optional<std::string> Resizer::flaw_in(const wire::Resize& resize) {
+  const auto& view = state_.context.view();
+  const bool goes_on = !resize.wave() && !is_deep_drain(view, view.record().layout());
+  for (const NodeId node : resize.nodes()) {
+    const auto* member = view.member(node);
+    if (member == nullptr) return "a node that was to receive tiles has gone";
+    const auto& name = member->info().name();
+    if (is_draining(*member) && !goes_on) return fmt::format("node {} was reclaimed", name);
+    if (state_.cut_off.contains(node)) return fmt::format("a link of node {} fails", name);
+  }
+  if (resize.awaits() != 0) return std::nullopt;
+  if (auto flaw = laggards_.review(resize, pace_.ruling_on(resize))) return flaw;
+  // A better plan is not worth a longer stop.
+  if (pace_.holds_the_job()) return std::nullopt;
+  if (planning_.should_take_on_newcomers(resize)) return "more nodes have come";
+  if (planning_.was_misjudged(resize)) return "it was planned before the tiles had been timed";
   return std::nullopt;
 }
 
 /// To lose a newcomer costs nothing until the commit, and a rollback after it.
 bool Resizer::is_ready(const wire::Resize& resize) const {
-  return pace_.ruling_on(resize).commits && std::ranges::none_of(resize.nodes(), [&](NodeId node) {
+  return !planning_.is_replacing(resize) && !is_behind_a_drain(state_, resize) &&
+         pace_.ruling_on(resize).commits &&
+         std::ranges::all_of(
+             resize.nodes(),
+             [&](NodeId node) { return may_still_receive(state_.context.view(), resize, node); }) &&
+         std::ranges::none_of(resize.nodes(), [&](NodeId node) {
            return state_.suspects.contains(node) && !state_.context.view().is_working(node);
          });
 }
@@ -159,33 +179,83 @@ void Resizer::commit_if_ready() {
   // A commit that waited behind a write would make a rollback of any loss in the meantime.
   if (state_.record_writer.is_writing()) return;
   if (pace_.awaits_its_switch()) return;
-  if (prepared_) return commit_prepared_wave();
-  for (const auto& resize : state_.context.record().resizes()) {
-    if (!is_ready(resize) || is_behind_a_drain(state_.draft(), resize)) continue;
-    if (!resize.wave() && awaits_its_save(resize)) return;
-    if (!resize.wave()) return commit(resize, resize.target());
-    busy_ = true;
-    const auto work = [situation = survey_.situation(), resize] {
-      return layout_after(situation, resize);
-    };
-    tasks_.run(Pool::kPlan, "plan", {}, work,
-               [this, resize, made_for = Premise(state_.draft())](auto layout) {
-                 busy_ = false;
-                 prepared_ = {resize, made_for, std::move(layout.value.value())};
-                 state_.needs_review = true;
-               });
+  const auto& record = state_.context.record();
+  // The target may name a node that has gone.
+  const auto is_replacing = [&](const wire::Resize& it) { return planning_.is_replacing(it); };
+  if (std::ranges::any_of(resizes_in_target(record), is_replacing)) return;
+  if (prepared_) return commit_prepared();
+  const Resizes ready = choose_ready();
+  if (ready.empty()) return;
+  Resizes after = ready;  // All that the next target has.
+  for (const auto& resize : resizes_in_target(record)) {
+    if (std::ranges::count(ready, resize.id(), &wire::Resize::id) == 0) after.push_back(resize);
+  }
+  const bool has_rest = after.size() > ready.size();
+  if (!ready[0].wave() && !has_rest) {
+    const auto awaits = [&](const wire::Resize& drain) { return awaits_its_save(drain); };
+    if (std::ranges::none_of(ready, awaits)) commit({ready, Premise(record), record.target()});
     return;
+  }
+  busy_ = true;
+  const auto work = [situation = survey_.situation(), made_for = Premise(record), ready, after,
+                     has_rest] {
+    return Prepared{ready, made_for, layout_after(situation, ready),
+                    has_rest ? std::optional(layout_after(situation, after)) : std::nullopt};
+  };
+  tasks_.run(Pool::kPlan, "plan", {}, work, [this](auto prepared) {
+    busy_ = false;
+    prepared_ = std::move(prepared.value.value());
+    state_.needs_review = true;
+  });
+}
+
+/// All drains that are, or else one wave; all waves if a missed boundary would cost a long
+/// superstep. If the job stands still, the commit ends that, so it
+/// must have every drain that the job stands for.
+Resizer::Resizes Resizer::choose_ready() const {
+  const auto& record = state_.context.record();
+  const bool stands = pace_.holds_the_job();
+  Resizes ready;
+  for (const auto& resize : resizes_in_target(record)) {
+    if (is_ready(resize)) {
+      ready.push_back(resize);
+    } else if (stands && pace_.is_stood_for(resize)) {
+      return {};
+    }
+  }
+  if (!ready.empty() || (stands && record.has_target())) return ready;
+  for (const auto& resize : record.resizes()) {
+    if (resize.wave() && is_ready(resize)) ready.push_back(resize);
+    if (!ready.empty() && state_.tempo.usual_s() <= tuning::kLongStep) break;
+  }
+  return ready;
+}
+
+/// A deadline does not wait for room. The survivors then compute too much for a superstep or two.
+void Resizer::begin_second_rounds() {
+  const auto& resizes = state_.draft().resizes();
+  const Seconds to_leave_s = (tuning::kStepsToLeave + 1) * state_.tempo.usual_s() +
+                             tuning::kStepsToLeave * stall_budget(state_.context.settings());
+  for (const auto& resize : resizes) {
+    if (resize.awaits() == 0 || planning_.is_replacing(resize)) continue;
+    const Seconds seeding_s = static_cast<double>(resize.bytes()) / resize.nodes_size() /
+                              survey_.pulse().link_bytes_per_s;
+    const Seconds left = first_deadline(state_.context.view(), resize) - state_.context.job_time();
+    if (std::ranges::count(resizes, resize.awaits(), &wire::Resize::id) == 0 ||
+        left < seeding_s + to_leave_s)
+      state_.changes.set_going(resize.id());
   }
 }
 
 /// Waves that are planned again become one, in which the first to come would wait for the last.
 void Resizer::split_off_the_ready() {
   const auto& context = state_.context;
-  if (has_target(context.record()) || !context.has_passed(split_at_ + tuning::kBetweenSplits))
+  if (context.record().has_target() || !context.has_passed(split_at_ + tuning::kBetweenSplits))
     return;
   // One at a time, so that their number has a bound.
   if (std::ranges::count(context.record().resizes(), split_off_, &wire::Resize::id) > 0) return;
   for (const auto& wave : context.record().resizes()) {
+    if (planning_.is_replacing(wave)) return;
     const auto& followers = pace_.ruling_on(wave).followers;
     std::set<NodeId> ready;
     Seconds first_ready_at = kNever;  // When each of these two joined.
@@ -200,8 +270,9 @@ void Resizer::split_off_the_ready() {
       first_ready_at = std::min(first_ready_at, joined_at);
     }
     // Those that came together are ready at nearly the same time, and a save would come between.
+    const Seconds patience = state_.tempo.usual_s() > tuning::kLongStep ? 0 : tuning::kWaitForWave;
     if (last_seeding_at <= first_ready_at + tuning::kSeniority ||
-        context.job_time() < first_ready_at + tuning::kWaitForWave)
+        context.job_time() < first_ready_at + patience)
       continue;
     laggards_.split_off(wave, ready);
     state_.changes.split_wave(wave.id(), ready);
@@ -213,18 +284,19 @@ void Resizer::split_off_the_ready() {
 
 /// In a review, so that it is written at once. A node that was lost between its commit and the
 /// write would cost a rollback.
-void Resizer::commit_prepared_wave() {
-  auto [resize, made_for, layout] = *std::exchange(prepared_, std::nullopt);
-  if (made_for != Premise(state_.draft()) || !are_receivers_staying(state_.draft(), resize) ||
-      !is_ready(resize))
-    return;
-  commit(resize, std::move(layout));
+void Resizer::commit_prepared() {
+  Prepared prepared = *std::exchange(prepared_, std::nullopt);
+  if (prepared.made_for == Premise(state_.draft()) &&
+      std::ranges::all_of(prepared.resizes, [&](const auto& it) { return is_ready(it); }))
+    commit(std::move(prepared));
 }
 
-void Resizer::commit(const wire::Resize& resize, wire::Layout layout) {
-  state_.changes.commit_resize(resize, std::move(layout), state_.order().cursor().step());
+void Resizer::commit(Prepared prepared) {
+  state_.changes.commit_resizes(prepared.resizes, std::move(prepared.layout),
+                                state_.order().cursor().step());
+  if (prepared.target) state_.changes.set_target(std::move(prepared.target));
   mismatches_ = 0;
-  pace_.committed(resize);
+  for (const auto& resize : prepared.resizes) pace_.committed(resize);
 }
 
 }  // namespace bellows::protocol

@@ -29,11 +29,13 @@ class Resizer {
   bool needs_save_on_disk() const;
 
  private:
-  /// A wave that is ready, with the layout that it makes.
+  using Resizes = std::vector<wire::Resize>;
+  /// Resizes that are ready, with the layout that they make, and the target of those that are not.
   struct Prepared {
-    wire::Resize resize;
+    Resizes resizes;
     Premise made_for;
     wire::Layout layout;
+    std::optional<wire::Layout> target;
   };
 
   bool is_busy() const { return busy_ || planning_.is_busy(); }
@@ -41,13 +43,16 @@ class Resizer {
   void abort_for(const std::string& mismatch);
   void try_again_later();
   void review_memory();
-  std::optional<std::string> find_flaw();
+  void find_flaws();
+  std::optional<std::string> flaw_in(const wire::Resize& resize);
   bool is_ready(const wire::Resize& resize) const;
   bool awaits_its_save(const wire::Resize& drain) const;
   void commit_if_ready();
+  void begin_second_rounds();
   void split_off_the_ready();
-  void commit_prepared_wave();
-  void commit(const wire::Resize& resize, wire::Layout layout);
+  Resizes choose_ready() const;
+  void commit_prepared();
+  void commit(Prepared prepared);
 
   CoordinatorState& state_;
   Survey& survey_;

@@ -29,13 +29,25 @@ inline constexpr double kMostOverlap = 0.35;
 
 // ---- Ratios.
 
+/// Of a shallow drain's notice: until then, it is planned again for a newcomer.
+inline constexpr double kTimeToTakeOnNewcomers = 0.15;
+/// Supersteps for which what a drain makes uneven is taken to last, if it is not put right.
+inline constexpr double kStepsForeseen = 6;
+/// Of an even share: a leaver with less left to drain is not worth a newcomer.
+inline constexpr double kWorthANewcomer = 0.25;
+/// Of a node's share of the bytes, by its speed: the most that it is given if it is preemptible.
+inline constexpr double kMostBytesOnPreemptible = 1.05;
+/// Of a wave's moves: if a drain would take more, it takes the wave's newcomers too.
+inline constexpr double kMostTakenFromWave = 0.25;
+
 /// Machines differ twofold. Beyond this a newcomer is sick, however small its share.
 inline constexpr double kCrawlingSlowdown = 2.5;
 /// Of a superstep: a smaller change is not worth moving tiles for, nor refusing a newcomer for.
 inline constexpr double kWorthwhile = 2 * kNoise;
 /// Of a superstep: newcomers whose tiles take less have time to spare.
 inline constexpr double kSpareBelow = 0.7;
-/// Of an even share: the least that a newcomer is given, however many are expected after it.
+/// Of an even share: the least that a newcomer is given, however many are expected after it,
+/// unless the job is growing back to a size that it has had.
 inline constexpr double kLeastEarlyShare = 0.85;
 /// A wave is planned again once there are so many times the nodes that it was planned for, unless
 /// it has this much of its seeds. See journal/regrowing.md.
@@ -59,6 +71,8 @@ inline constexpr int kWaves = 16;
 
 // ---- In supersteps.
 
+/// From a newcomer's plan to its switch: the rest of one, and one in which it is checked.
+inline constexpr double kStepsUntilAtWork = 2;
 /// A node must be too slow for this many, and a stall budget, before anything is done about it.
 inline constexpr double kStepsToConvict = 2;
 /// A future owner whose debt has not fallen for this many, and as many stall budgets, never will.
@@ -74,6 +88,11 @@ inline constexpr Seconds kLongestBurst = 1.5;
 /// Each such commit makes a layout, so they are the second time apart.
 inline constexpr Seconds kWaitForWave = 30;
 inline constexpr Seconds kBetweenSplits = 2;
+/// A superstep that takes longer has time for a newcomer's seeds and their check. It is then worth
+/// replays and a layout of their own to start some newcomers a boundary sooner.
+inline constexpr Seconds kLongStep = 10;
+/// Nodes keep arriving if more than one burst of them has come within this time.
+inline constexpr Seconds kArrivingOfLate = 20;
 /// The next wave gathers its newcomers this much longer for each that is under way.
 inline constexpr Seconds kGatheringForEach = 0.2;
 /// For a wave to begin, and for its newcomers to say what rate they get across an uplink.

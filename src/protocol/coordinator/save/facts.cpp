@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <set>
+#include "protocol/coordinator/save/early_cut.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
@@ -18,7 +18,29 @@ bool has_leavers(const CoordinatorState& state, std::uint64_t number) {
   });
 }
 
-/// The layout that takes the leavers' tiles, as soon as its seeds have crossed.
+/// A seed that is taken after the cut's step crosses a second time, for the cut. So that is ordered
+/// before the last seeds have come only if a receiver would be idle, and if all others will have
+/// theirs within the superstep under way.
+bool is_seeded_enough(const CoordinatorState& state, const wire::Resize& resize) {
+  std::vector<double> to_fetch(resize.nodes_size());
+  for (int i = 0; i < resize.tiles_size(); ++i)
+    to_fetch[resize.to(i)] +=
+        static_cast<double>(state.context.engine().whole_bytes(resize.tiles(i)));
+  const Seconds age = state.context.job_time() - resize.began_at();
+  const Seconds until_boundary =
+      state.order().cursor().issued_at() + resize.step_s() - resize.began_at();
+  bool is_any_seeded = false;
+  for (int i = 0; i < resize.nodes_size(); ++i) {
+    const auto& seeding = state.seeding_of(resize, resize.nodes(i));
+    is_any_seeded = is_any_seeded || seeding.seeded();
+    if (!seeding.seeded() &&
+        age * to_fetch[i] >= until_boundary * static_cast<double>(seeding.bytes_done()))
+      return false;
+  }
+  return is_any_seeded;
+}
+
+/// The layout that takes the leavers' tiles, as soon as a cut of it can be begun.
 std::optional<std::uint64_t> layout_to_drain_into(const CoordinatorState& state) {
   const auto& record = state.context.record();
   if (!state.do_all_know_the_layouts()) return std::nullopt;
@@ -26,54 +48,10 @@ std::optional<std::uint64_t> layout_to_drain_into(const CoordinatorState& state)
     const auto committed = record.layout().number();
     return has_leavers(state, committed) ? std::nullopt : std::optional(committed);
   }
-  if (!has_target(record)) return std::nullopt;
-  const auto& resize = record.resizes(0);
-  const bool is_seeded = std::ranges::all_of(
-      resize.nodes(), [&](NodeId node) { return state.seeding_of(resize, node).seeded(); });
-  return is_seeded ? std::optional(resize.target().number()) : std::nullopt;
-}
-
-/// Those that come in to the busiest node, if each holder in `to` gets the tiles that it lacks in
-/// `from`. Without `from`, a new cut: only keepers get any.
-std::uint64_t most_bytes_in(const CoordinatorState& state, const wire::Layout* from,
-                            const wire::Layout& to) {
-  std::vector<std::uint64_t> bytes(to.nodes_size());
-  for (TileId tile = 0; tile < state.context.tile_count(); ++tile) {
-    const auto lacks = [&](NodeId node) {
-      return from == nullptr || (node != owner_of(*from, tile) && node != keeper_of(*from, tile));
-    };
-    const auto size = state.context.engine().packed_bytes(tile);
-    const int index = static_cast<int>(tile);
-    if (from != nullptr && lacks(owner_of(to, tile))) bytes[to.owners(index)] += size;
-    if (lacks(keeper_of(to, tile))) bytes[to.keepers(index)] += size;
-  }
-  return std::ranges::max(bytes);
-}
-
-std::optional<std::uint64_t> layout_to_repair_into(const CoordinatorState& state) {
-  const auto& record = state.context.record();
-  const auto& kept = state.order().kept();
-  const bool is_aborted = is_aborted_plan(state, kept.layout());
-  if (!state.do_all_know_the_layouts() || !state.has_switched() || !has_target(record) ||
-      !(kept.is_met() || is_aborted))
-    return std::nullopt;
-  const auto& to = record.resizes(0).target();
-  const auto from = state.context.layout(is_aborted ? kept.source_layout() : kept.layout());
-  if (!from || has_leavers(state, to.number())) return std::nullopt;
-  // A spare may be about to take the leavers' place as a keeper.
-  if (apartness_of(to) < apartness_of(*from) &&
-      !std::ranges::all_of(record.members(), &wire::Member::working))
-    return std::nullopt;
-  // A node that came after a layout was out of force does not know it, and so whom to ask.
-  const std::set<NodeId> holders(from->nodes().begin(), from->nodes().end());
-  const bool do_all_know_it =
-      from->number() == record.layout().number() ||
-      std::ranges::all_of(to.nodes(), [&](NodeId node) { return holders.contains(node); });
-  const auto for_new_cut = static_cast<double>(most_bytes_in(state, nullptr, to));
-  if (!do_all_know_it || static_cast<double>(most_bytes_in(state, from.get(), to)) >
-                             tuning::kRepairWorth * for_new_cut)
-    return std::nullopt;
-  return to.number();
+  if (!record.has_target()) return std::nullopt;
+  const auto is_ready = [&](const wire::Resize& resize) { return is_seeded_enough(state, resize); };
+  if (!std::ranges::all_of(resizes_in_target(record), is_ready)) return std::nullopt;
+  return record.target().number();
 }
 
 /// Those of an earlier drain, who wait only for a save.
@@ -98,12 +76,10 @@ bool are_earlier_leavers_due(const CoordinatorState& state) {
 bool is_aborted_plan(const CoordinatorState& state, std::uint64_t layout) {
   const auto& record = state.context.record();
   return layout > state.order().cursor().layout() && layout != record.layout().number() &&
-         std::ranges::none_of(record.resizes(), [&](const wire::Resize& resize) {
-           return resize.target().number() == layout;
-         });
+         layout != record.target().number();
 }
 
-Facts facts_of(const CoordinatorState& state) {
+Facts facts_of(const CoordinatorState& state, double link_bytes_per_s) {
   const auto& order = state.order();
   const auto& record = state.context.record();
   Facts facts;
@@ -142,11 +118,12 @@ Facts facts_of(const CoordinatorState& state) {
   }
   if (facts.layouts.at(facts.in_force).has_leavers) {
     facts.drain = {.target = layout_to_drain_into(state),
-                   .cheaper_by_repair = layout_to_repair_into(state),
+                   .was_too_early = was_cut_too_early(state),
                    .cannot_commit = state.record_writer.is_ledger_away() && state.has_switched(),
                    .are_earlier_leavers_due = are_earlier_leavers_due(state)};
+    facts.drain.is_early = !facts.drain.target && is_time_for_early_cut(state, link_bytes_per_s);
+    if (facts.drain.is_early) facts.drain.target = record.target().number();
     describe(facts.drain.target.value_or(0));
-    describe(facts.drain.cheaper_by_repair.value_or(0));
   }
   return facts;
 }

@@ -9,6 +9,6 @@ namespace bellows::protocol {
 bool is_aborted_plan(const CoordinatorState& state, std::uint64_t layout);
 
 /// What the reconciler needs to know of the job, its layouts and its leavers.
-Facts facts_of(const CoordinatorState& state);
+Facts facts_of(const CoordinatorState& state, double link_bytes_per_s);
 
 }  // namespace bellows::protocol

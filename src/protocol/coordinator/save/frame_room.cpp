@@ -65,7 +65,7 @@ void FrameRoom::measure(const wire::Layout& layout) {
   double least = tuning::kPlentyOfRoomForFrames;
   std::string tightest;
   for (int nth = 0; nth < layout.nodes_size(); ++nth) {
-    const auto* member = find_member(state_.draft(), layout.nodes(nth));
+    const auto* member = state_.member(layout.nodes(nth));
     const auto& [live, copies, frames] = loads[nth];
     if (member == nullptr || frames == 0) continue;
     const wire::NodeInfo& node = member->info();

@@ -33,7 +33,7 @@ void Lateness::review_apartness() {
   if (std::exchange(reviewed_layout_, layout->number()) == layout->number()) return;
   std::set<std::string> racks;
   for (const NodeId node : layout->nodes()) {
-    if (const auto* member = find_member(state_.draft(), node)) racks.insert(member->info().rack());
+    if (const auto* member = state_.member(node)) racks.insert(member->info().rack());
   }
   const bool shares = racks.size() > 1 && layout->separation() == wire::SAME_RACK;
   if (std::exchange(shares_racks_, shares) || !shares) return;

@@ -78,15 +78,15 @@ Seconds SaveBudget::cost() const {
 }
 
 /// Even saves that cost this job nothing leave the network to others for half of the time.
-Seconds SaveBudget::interval() const {
+Seconds SaveBudget::interval(bool is_at_risk) const {
   const auto& settings = state_.context.settings();
   const double percent = settings.save_budget_percent() > 0 ? settings.save_budget_percent()
                                                             : tuning::kSaveBudgetPercent;
-  const Seconds wanted = std::max({cost() * 100 / percent, 2 * took_,
+  const Seconds wanted = std::max({cost() * 100 / percent, is_at_risk ? 0 : 2 * took_,
                                    tuning::kLeastStepsBetweenSaves * state_.order().step_s(),
                                    tuning::kLeastSaveInterval});
   // What a save cost is not known until the superstep that it ended in is over.
-  return std::min(is_saving_ ? kNever : wanted, longest_interval());
+  return std::min(is_saving_ && !is_at_risk ? kNever : wanted, longest_interval());
 }
 
 /// The last save counts until the next is whole, and a drain may displace that at the last moment.

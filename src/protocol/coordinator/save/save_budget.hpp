@@ -24,8 +24,9 @@ class SaveBudget {
   void succeeded();
   /// It is given up, and would have taken at least this long.
   void gave_up() { took_ = std::max(took_, since_last()); }
-  /// From the order of one save to that of the next.
-  Seconds interval() const;
+  /// From the order of one save to that of the next. While nodes keep being taken, a loss is far
+  /// more likely, and `is_at_risk` lets saves have the network all of the time.
+  Seconds interval(bool is_at_risk = false) const;
   Seconds since_last() const { return state_.context.now() - began_at_; }
   Seconds last_took() const { return took_; }
   /// Resizes may put a save off until half of the ceiling is at risk.

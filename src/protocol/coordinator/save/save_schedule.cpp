@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/state/cover.hpp"
 #include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
@@ -14,11 +15,23 @@ bool is_regrow_nearly_over(const CoordinatorState& state) {
   const auto& record = state.context.record();
   const auto saved = state.context.layout(state.order().kept().layout());
   const int nodes = record.layout().nodes_size();
-  if (!saved || nodes < tuning::kGrowthThatOutrunsASave * saved->nodes_size() || has_target(record))
+  if (!saved || nodes < tuning::kGrowthThatOutrunsASave * saved->nodes_size() ||
+      record.has_target())
     return false;
   int seeding = 0;
   for (const auto& wave : record.resizes()) seeding += wave.nodes_size();
   return seeding < nodes && nodes + seeding >= record.members_size();
+}
+
+/// Of some leaver. Those are then nearly across, but would trickle behind a new save.
+bool waits_only_for_copies(const CoordinatorState& state) {
+  const auto& record = state.context.record();
+  const auto& kept = state.order().kept();
+  return kept.is_moving() && std::ranges::any_of(record.members(), [&](const wire::Member& member) {
+           const NodeId node = member.info().id();
+           return member.working() && is_draining(member) && !takes_part(record.layout(), node) &&
+                  !has_moved_from(state, kept, node);
+         });
 }
 
 }  // namespace
@@ -37,6 +50,11 @@ void SaveSchedule::describe(Facts& facts) const {
   facts.saves.is_time = is_time_for_one();
   facts.saves.is_overdue = budget_.is_overdue();
   facts.saves.is_starved = is_starved();
+  // Saves at a rate that was asked for do not wait to see whether a stream lasts.
+  facts.drain.has_lasted = have_drains_lasted() || (state_.context.settings().has_save_every() &&
+                                                    state_.requests.are_a_stream());
+  facts.drain.may_give_up_save =
+      !state_.requests.are_a_stream() && !have_drains_lasted() && given_up_for_drains_ == 0;
   facts.saves.goes_before_seeds = budget_.is_overdue() && have_seeds_had_their_turn();
   facts.should_wait_for_room = should_wait_for_room();
 }
@@ -45,6 +63,12 @@ void SaveSchedule::note(const Facts& facts, const Reconciled& result) {
   const auto& order = state_.order();
   const auto& next = result.goals.next;
   const bool is_draining = facts.layouts.at(facts.in_force).has_leavers && !facts.has_stopped;
+  if (is_draining) {
+    draining_since_ = std::min(draining_since_, state_.context.now());
+    drained_at_ = state_.context.now();
+  } else if (state_.context.has_passed(drained_at_ + tuning::kBreakInDrains)) {
+    draining_since_ = kNever;
+  }
   if (is_draining) gives_way_since_ = std::min(gives_way_since_, state_.context.now());
   if ((next ? next->cut() : 0) != order.next().cut()) {
     if (order.has_next() && gives_way_since_ != kNever) ++given_up_for_drains_;
@@ -83,13 +107,16 @@ bool SaveSchedule::is_time_for_one() const {
   if (frame_room_.wants_a_save()) return true;
   if (settings.has_save_every())
     return horizon_of(order) - order.kept().step() >= settings.save_every();
+  if (waits_only_for_copies(state_) && !is_starved()) return false;
   if (order.save_is_near()) return true;
   // In a resize it would only wait behind the seeds, and grow stale. And a loss goes back to the
   // save's layout, so one made just before a switch would undo the whole resize.
-  const bool is_moving = !state_.context.record().resizes().empty() || !state_.has_switched();
+  const bool is_moving = !have_drains_lasted() &&
+                         (!state_.context.record().resizes().empty() || !state_.has_switched());
   if (!is_moving && would_a_loss_undo_a_grow()) return true;
   if (is_moving && !have_seeds_had_their_turn()) return false;
-  return budget_.since_last() >= (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval();
+  return budget_.since_last() >=
+         (is_moving && !budget_.is_overdue() ? 2 : 1) * budget_.interval(have_drains_lasted());
 }
 
 /// Seeds have the links for as long as a save takes, which is enough to send all of the state once.
@@ -101,6 +128,10 @@ bool SaveSchedule::have_seeds_had_their_turn() const {
   if (is_regrow_nearly_over(state_))
     turn = std::max(turn, std::min(2 * turn, tuning::kMostAtRisk - tuning::kGivesWay));
   return !state_.order().has_kept() || state_.context.has_passed(resizing_since_ + turn);
+}
+
+bool SaveSchedule::have_drains_lasted() const {
+  return drained_at_ > draining_since_ + tuning::kGivesWay;
 }
 
 bool SaveSchedule::would_a_loss_undo_a_grow() const {

@@ -20,6 +20,9 @@ class SaveSchedule {
   /// To be told what the reconciler made of that, before it is in the order.
   void note(const Facts& facts, const Reconciled& result);
 
+  /// Drains have put saves off for as long as they may.
+  bool is_starved() const;
+  void gave_up_for_a_leaver() { ++given_up_for_drains_; }
   /// A new cut has two copies.
   void succeeded();
   void repaired() { stop_giving_way(); }
@@ -39,7 +42,7 @@ class SaveSchedule {
   bool is_time_for_one() const;
   bool have_seeds_had_their_turn() const;
   bool would_a_loss_undo_a_grow() const;
-  bool is_starved() const;
+  bool have_drains_lasted() const;
   Seconds waited_for_room() const;
   bool should_wait_for_room() const;
   void stop_giving_way();
@@ -52,6 +55,8 @@ class SaveSchedule {
   Seconds near_since_ = state_.context.now();
   Seconds resizing_since_ = kNever;   ///< The first resize since the last save.
   Seconds gives_way_since_ = kNever;  ///< To drains, since a save last had two copies.
+  Seconds draining_since_ = kNever;   ///< With no long break, and until `drained_at_`.
+  Seconds drained_at_ = -kNever;
   int given_up_for_drains_ = 0;
 };
 

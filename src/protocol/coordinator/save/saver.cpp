@@ -1,6 +1,7 @@
 #include "protocol/coordinator/save/saver.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/coordinator/save/exposure.hpp"
@@ -76,7 +77,8 @@ std::optional<std::uint64_t> Saver::final_digest() const {
 
 Facts Saver::gather_facts() {
   const auto& order = state_.order();
-  Facts facts = facts_of(state_);
+  Facts facts = facts_of(state_, survey_.rate_of_a_survivor());
+  mover_.describe(facts);
   schedule_.describe(facts);
   facts.unused_ids = {state_.next_id(), state_.next_id()};
   facts.saves.keep_failing = failures_ >= tuning::kSavesToRetire;
@@ -115,18 +117,43 @@ Facts Saver::gather_facts() {
 
 void Saver::reconcile_goals(bool may_wait) {
   const auto& order = state_.order();
+  move_copies();
   Facts facts = gather_facts();
   facts.should_wait_for_room = facts.should_wait_for_room && may_wait;
   const Reconciled result = reconcile(
       facts, {goal_if_any(order.kept()), goal_if_any(order.next()), goal_if_any(order.for_disk())});
   schedule_.note(facts, result);
   set_goals(result.goals);
+  if (facts.layouts.at(facts.in_force).has_leavers && !facts.drain.is_shallow) tell_link_rate();
   if (result.wants_room != order.save_is_near())
     state_.edit_order().set_save_is_near(result.wants_room);
   for (const auto* goal : goals_of(order)) {
     if (goal->cut() == result.checkpoints_cut) checkpointer_.begin(*goal);
   }
   follow();
+}
+
+/// If this node is lost in a deep drain, its successor has to judge how long the tiles will take to
+/// leave the leavers, before it has seen any cross.
+void Saver::tell_link_rate() {
+  const double rate = survey_.rate_of_a_survivor();
+  if (std::abs(state_.order().link_bytes_per_s() - rate) > tuning::kRateWorthTelling * rate)
+    state_.edit_order().set_link_bytes_per_s(static_cast<float>(rate));
+}
+
+void Saver::move_copies() {
+  const auto& order = state_.order();
+  mover_.review();
+  for (const auto* goal : {&order.kept(), &order.next()}) {
+    if (!goal->is_moving() && mover_.has_moves_for(*goal)) edit(*goal).set_is_moving(true);
+  }
+}
+
+void Saver::withdraw_next() {
+  const auto& order = state_.order();
+  if (is_accepting_) return;
+  schedule_.gave_up_for_a_leaver();
+  set_goals({.kept = goal_if_any(order.kept()), .for_disk = goal_if_any(order.for_disk())});
 }
 
 void Saver::set_goals(const Goals& goals) {
@@ -184,6 +211,7 @@ void Saver::follow() {
   if (order.for_disk().is_open()) follow(order.for_disk());
   if (order.kept().is_open()) follow(order.kept());
   if (order.has_next()) follow(order.next());
+  if (order.next().is_early()) offer_early_cut();
 }
 
 /// The next save mends it, since the node builds on none of its copies any more.
@@ -205,7 +233,7 @@ void Saver::follow(const wire::Goal& goal) {
   // Until the switch, some holders may be outside the tally, and the plan may yet be aborted. And
   // the tally says nothing of what went with a leaver.
   if (!goal.has_cursor() || goal.layout() > order.cursor().layout() ||
-      has_lost_a_node(state_, goal.layout()))
+      (has_lost_a_node(state_, goal.layout()) && !(goal.is_moving() && goal.has_digest())))
     return;
   limit_waiting(goal, *tally);
   if (!tally->owners_hold()) return;
@@ -276,8 +304,9 @@ bool Saver::has_its_copies(const wire::Goal& goal, const wire::GoalTally& tally)
   if (!is_on_two_nodes(state_, goal.layout()))
     return tally.all_hold() && is_in_catalog(goal, Cover::kOne);
   if (!is_in_catalog(goal, Cover::kTwo)) return false;
-  return tally.all_hold() || are_copies_apart(state_, cut_of(goal),
-                                              apartness_of(*state_.context.layout(goal.layout())));
+  return (tally.all_hold() && !goal.is_moving()) ||
+         are_copies_apart(state_, cut_of(goal),
+                          apartness_of(*state_.context.layout(goal.layout())));
 }
 
 // ---- From the next cut to the kept one.
@@ -291,8 +320,7 @@ void Saver::review_next(const wire::GoalTally& tally) {
   if (would_expose_needlessly(state_, next.layout())) return;
   const bool is_disputed = next.step() >= first_step_to_repeat(state_.draft());
   const bool must_wait =
-      next.step() > std::min(state_.first_unsafe_snapshot, state_.first_unpublished_snapshot) ||
-      (is_disputed && state_.has_time_for_audits());
+      must_wait_for_snapshots(next) || (is_disputed && state_.has_time_for_audits());
   held_up_ = must_wait ? next.cut() : 0;
   if (must_wait) return;
   pinned_ = next.cut();
@@ -301,6 +329,21 @@ void Saver::review_next(const wire::GoalTally& tally) {
   if (one_copy_will_do_ == next.cut() && is_in_catalog(next, Cover::kOne))
     return accept_next(has_copies);
   if (state_.order().hurry()) vouch_for(next);
+}
+
+bool Saver::must_wait_for_snapshots(const wire::Goal& goal) const {
+  return goal.step() > std::min(state_.first_unsafe_snapshot, state_.first_unpublished_snapshot);
+}
+
+/// Nothing rests on it yet. Whether it is whole is for a recovery to see.
+void Saver::offer_early_cut() {
+  const auto& next = state_.order().next();
+  if (offered_ == next.cut() || !next.has_cursor() || must_wait_for_snapshots(next)) return;
+  offered_ = next.cut();
+  state_.safekeeping.when_safe([this, cut = next.cut()] {
+    if (state_.order().next().cut() == cut && state_.has_cursor())
+      state_.changes.offer_early_cut(cut);
+  });
 }
 
 /// A leaver that is late may be killed, with the kept cut. This one would then do, though it has

@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/coordinator/save/copy_mover.hpp"
 #include "protocol/coordinator/save/save_schedule.hpp"
 #include "protocol/coordinator/save/standstill.hpp"
 #include "protocol/coordinator/state/coordinator_state.hpp"
@@ -16,8 +17,8 @@ namespace bellows::protocol {
 /// when the catalog knows of two copies of every tile.
 class Saver {
  public:
-  Saver(CoordinatorState& state, Checkpointer& checkpointer)
-      : state_(state), checkpointer_(checkpointer) {}
+  Saver(CoordinatorState& state, const Survey& survey, Checkpointer& checkpointer)
+      : state_(state), survey_(survey), checkpointer_(checkpointer), mover_(state, survey) {}
 
   void new_era();
   /// After a recovery from memory: the cut that was restored is the kept one.
@@ -36,6 +37,8 @@ class Saver {
 
   /// Gives up the new cuts, but for one that has been accepted.
   void withdraw_new_cuts();
+  /// The same for the next save alone.
+  void withdraw_next();
   /// A stretch has been cut short. No tile has come to those cuts, and they are ordered again.
   void withdraw_beyond_horizon();
 
@@ -45,6 +48,7 @@ class Saver {
   /// A deadline has come: the next cut will do with one copy, and the job is exposed. Returns
   /// whether it is about to be kept.
   bool accept_one_copy();
+  bool is_accepting() const { return is_accepting_; }
   /// Saves fail, or cannot count for the disk's sake, so leavers should not hope for one.
   bool is_stuck() const { return failures_ > 0 || is_held_up(); }
   bool holds_the_job() const { return !is_stuck() && schedule_.needs_the_room(); }
@@ -54,6 +58,8 @@ class Saver {
 
  private:
   void reconcile_goals(bool may_wait);
+  void tell_link_rate();
+  void move_copies();
   Facts gather_facts();
   void set_goals(const Goals& goals);
   wire::Goal& edit(const wire::Goal& goal);
@@ -68,17 +74,22 @@ class Saver {
   bool is_held_up() const;
   void review_next(const wire::GoalTally& tally);
   void vouch_for(const wire::Goal& goal);
+  bool must_wait_for_snapshots(const wire::Goal& goal) const;
+  void offer_early_cut();
   void accept_next(bool has_its_copies);
   void report_saved(const wire::Goal& goal);
 
   CoordinatorState& state_;
+  const Survey& survey_;
   Checkpointer& checkpointer_;
+  CopyMover mover_;
   SaveSchedule schedule_{state_};
   Standstill standstill_{state_};
   std::optional<Seconds> held_back_until_;
   bool is_accepting_ =
       false;  ///< The next cut's events are being made safe, so that it can be kept.
-  // Each of these four is a cut.
+  // Each of these five is a cut.
+  std::uint64_t offered_ = 0;
   std::uint64_t held_up_ = 0;  ///< It waits for a snapshot, or for an audit.
   std::uint64_t pinned_ = 0;   ///< It lacks nothing but second copies.
   std::uint64_t vouched_for_ = 0;

@@ -15,7 +15,7 @@ namespace {
 /// Job time may jump when a job has lost all its nodes, so one from the future is as good as old.
 bool is_remembered(const CoordinatorState& state, const wire::Retirement& retirement) {
   return std::abs(state.context.job_time() - retirement.at()) < tuning::kRetirementMemory ||
-         retirement.has_on_trial() || find_member(state.draft(), retirement.id()) != nullptr;
+         retirement.has_on_trial() || state.member(retirement.id()) != nullptr;
 }
 
 wire::Retirement& edit_retirement(CoordinatorState& state, NodeId node) {
@@ -50,7 +50,7 @@ bool may_try_past_bound(const CoordinatorState& state) {
 /// Null if no more may be retired.
 wire::Retirement* add_retirement(CoordinatorState& state, const wire::NodeInfo& node,
                                  bool is_of_no_use = false) {
-  const auto* member = find_member(state.draft(), node.id());
+  const auto* member = state.member(node.id());
   // However many newcomers are turned away, the job keeps the nodes that it has.
   const bool is_working = member == nullptr || member->working();
   const bool is_past_bound = is_working && retirements_left(state) == 0;
@@ -76,7 +76,7 @@ wire::Retirement* add_retirement(CoordinatorState& state, const wire::NodeInfo& 
 
 bool retire(CoordinatorState& state, NodeId node, const std::string& evidence,
             wire::Retirement::How how) {
-  const auto* member = find_member(state.draft(), node);
+  const auto* member = state.member(node);
   if (member == nullptr) return true;
   if (const auto* known = retirement_of(state.draft(), node)) {
     if (how > known->how()) edit_retirement(state, node).set_how(how);
@@ -165,8 +165,7 @@ std::vector<wire::Retirement> overdue_retirements(const CoordinatorState& state)
     const Seconds age = state.context.job_time() - retirement.at();
     const bool is_due = retirement.how() == wire::Retirement::LOSE ||
                         age > tuning::kSickDrain * release_within(state.context.settings());
-    if (is_due && find_member(state.draft(), retirement.id()) != nullptr)
-      overdue.push_back(retirement);
+    if (is_due && state.member(retirement.id()) != nullptr) overdue.push_back(retirement);
   }
   return overdue;
 }

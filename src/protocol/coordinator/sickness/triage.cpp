@@ -101,7 +101,7 @@ void Triage::review_disk() {
 void Triage::review_parts() {
   std::erase_if(state_.outdone, [&](const auto& entry) {
     const auto& [node, outdone] = entry;
-    if (find_member(state_.draft(), node) == nullptr) return true;
+    if (state_.member(node) == nullptr) return true;
     if (outdone.times < tuning::kTimesOutdone || state_.is_ending() ||
         state_.stage() != Stage::kRunning ||
         outdone.last_at < outdone.first_at + tuning::kDiskPatience)

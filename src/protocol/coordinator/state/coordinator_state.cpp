@@ -77,8 +77,9 @@ const wire::Report& CoordinatorState::report_in(std::uint64_t era, NodeId node) 
 }
 
 const wire::Seeding& CoordinatorState::seeding_of(const wire::Resize& resize, NodeId node) const {
-  const auto& seeding = report_of(node).seeding();
-  return seeding.resize() == resize.id() ? seeding : wire::Seeding::default_instance();
+  const auto& seedings = report_of(node).seedings();
+  const auto found = std::ranges::find(seedings, resize.id(), &wire::Seeding::resize);
+  return found != seedings.end() ? *found : wire::Seeding::default_instance();
 }
 
 std::uint64_t CoordinatorState::bytes_done(const wire::Resize& resize) const {
@@ -91,7 +92,8 @@ std::optional<Seconds> CoordinatorState::seeded_at(const wire::Resize& resize) c
   const Seconds long_enough = tuning::kTimeToTell * release_within(context.settings());
   const Seconds elapsed = context.job_time() - resize.began_at();
   const auto done = static_cast<double>(bytes_done(resize));
-  if (elapsed < long_enough || (done == 0 && resize.tiles_size() > resize.nodes_size()))
+  if (resize.awaits() != 0 || elapsed < long_enough ||
+      (done == 0 && resize.tiles_size() > resize.nodes_size()))
     return std::nullopt;
   // Each receiver has a seed half way, which is not counted yet.
   const auto bytes = static_cast<double>(resize.bytes());
@@ -172,7 +174,14 @@ bool CoordinatorState::lacks_second_copies() const {
   // A goal stays met only while all the nodes of its layout work.
   if (goal.is_met()) return false;
   // Those that a loss has left may lie anywhere.
-  if (layout && is_repair(goal)) return !are_copies_apart(*this, kept, apartness_of(*layout));
+  if (layout && is_repair(goal)) {
+    // It is asked at every message, and takes milliseconds in a large job.
+    const Grounds now(kept, goal.layout(), catalog.losses(), context.record().version(),
+                      std::ranges::count_if(draft().members(), &wire::Member::working));
+    if (were_apart_ != now && are_copies_apart(*this, kept, apartness_of(*layout)))
+      were_apart_ = now;
+    return were_apart_ != now;
+  }
   return catalog.cover(kept, working_members(draft())) < Cover::kTwo;
 }
 

@@ -4,12 +4,14 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "protocol/coordinator/history/event_log.hpp"
 #include "protocol/coordinator/record/record_writer.hpp"
 #include "protocol/coordinator/record/stage.hpp"
 #include "protocol/coordinator/state/chapter_store.hpp"
+#include "protocol/coordinator/state/requests.hpp"
 #include "protocol/coordinator/state/safekeeping.hpp"
 #include "protocol/coordinator/state/speeds.hpp"
 #include "protocol/coordinator/state/tempo.hpp"
@@ -35,6 +37,7 @@ class CoordinatorState {
   Safekeeping safekeeping;
 
   const wire::Record& draft() const { return changes.record(); }
+  const wire::Member* member(NodeId node) const { return changes.member(node); }
 
   const wire::Order& order() const { return order_; }
   wire::Order& edit_order();
@@ -69,6 +72,7 @@ class CoordinatorState {
   std::function<grid::Chapters(std::uint64_t last)> own_chapters;
   Tempo tempo{stall_budget(context.settings())};
 
+  Requests requests;
   /// The last step that was reported saved. The order follows once that is in the history.
   Step saved_step = 0;
   wire::PhaseTimes phase_times;
@@ -188,6 +192,11 @@ class CoordinatorState {
  private:
   const wire::Report& report_in(std::uint64_t era, NodeId node) const;
 
+  /// A cut and its layout, the catalog's losses, the record's version, and the draft's working
+  /// nodes.
+  using Grounds = std::tuple<Cut, std::uint64_t, std::uint64_t, std::uint64_t, std::ptrdiff_t>;
+  /// On which a repair's copies were last found to lie apart.
+  mutable std::optional<Grounds> were_apart_;
   wire::Order order_;
   bool order_edited_ = true;
   struct Filed {

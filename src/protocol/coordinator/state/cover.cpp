@@ -42,6 +42,30 @@ bool are_copies_apart_without(const CoordinatorState& state, Cut cut, plan::Apar
                              });
 }
 
+bool has_moved_from(const CoordinatorState& state, const wire::Goal& goal, NodeId node) {
+  const Cut cut = cut_of(goal);
+  const auto layout = state.context.layout(goal.layout());
+  // Nothing rests on the next cut yet, and it is not kept before working nodes have it twice.
+  const bool is_promised = &goal != &state.order().next() || goal.is_reported();
+  // The digest is the sum of the owners' tallies.
+  if (!goal.is_moving() || !layout || (goal.is_open() && !goal.has_digest()) ||
+      state.catalog.cover_without(node, cut) < (is_promised ? Cover::kTwo : Cover::kOne))
+    return false;
+  const auto stays = [&, works = working_members(state.draft())](NodeId other) {
+    return other != node && works(other);
+  };
+  // It may hold more than it has said so far.
+  return state.catalog.cover(cut, stays) >= (goal.is_open() ? Cover::kOne : Cover::kTwo) &&
+         (!is_promised || are_copies_apart_without(state, cut, apartness_of(*layout), node));
+}
+
+bool has_moved_from_the_gone(const CoordinatorState& state, const wire::Goal& goal) {
+  const auto layout = state.context.layout(goal.layout());
+  if (!goal.is_moving() || !layout || (goal.is_open() && !goal.has_digest())) return false;
+  return state.catalog.cover(cut_of(goal), working_members(state.draft())) >=
+         (goal.is_open() ? Cover::kOne : Cover::kTwo);
+}
+
 Catalog::Counts working_members(const wire::Record& record) {
   std::unordered_set<NodeId> working;
   for (const auto& member : record.members()) {

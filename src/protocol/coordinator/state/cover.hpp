@@ -15,6 +15,13 @@ bool are_copies_apart(const CoordinatorState& state, Cut cut, plan::Apartness le
 bool are_copies_apart_without(const CoordinatorState& state, Cut cut, plan::Apartness least,
                               NodeId node);
 
+/// For a cut whose copies move: each tile of it that this node holds is on two other working
+/// members, as far apart as its layout would have them, and no keeper has yet to fetch one from it.
+bool has_moved_from(const CoordinatorState& state, const wire::Goal& goal, NodeId node);
+
+/// The same of all nodes of its layout that work no more.
+bool has_moved_from_the_gone(const CoordinatorState& state, const wire::Goal& goal);
+
 /// The members whose copies a recovery would find.
 Catalog::Counts working_members(const wire::Record& record);
 

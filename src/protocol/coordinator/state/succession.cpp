@@ -13,7 +13,7 @@ bool is_at_a_standstill(const CoordinatorState& state) {
 
 bool must_yield(const CoordinatorState& state) {
   const NodeId self = state.context.self();
-  return find_member(state.draft(), self)->cannot_write() ||
+  return state.member(self)->cannot_write() ||
          (is_to_be_lost(state.draft(), self) && is_at_a_standstill(state));
 }
 

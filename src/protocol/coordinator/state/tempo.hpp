@@ -23,6 +23,8 @@ class Tempo {
   };
 
   void barrier_reached(std::uint64_t layout, std::uint32_t phase, Seconds took, Seconds busiest_s) {
+    overrun_s_ = std::max(tuning::kFadingOfOverrun * overrun_s_,
+                          std::min(busiest_s - busiest_s_, busiest_s_));
     // A layout's first superstep may have stalled. It has no other to be held against, but for the
     // time that its kernels took.
     if (std::exchange(layout_, layout) != layout) {
@@ -51,6 +53,9 @@ class Tempo {
   /// What the busiest node computed, in the last one and on average.
   Seconds busiest_s() const { return busiest_s_; }
   Seconds mean_busiest_s() const { return mean_busiest_s_; }
+  /// How much the busiest node's work has risen from one superstep to the next, of late. It
+  /// counts as doubling at most.
+  Seconds overrun_s() const { return overrun_s_; }
   Seconds longest_decision_s() const { return longest_decision_s_; }
 
   /// What the busiest node computed in the heaviest phase, which may come at any time.
@@ -99,6 +104,7 @@ class Tempo {
   Seconds busiest_s_ = 0;
   Seconds mean_busiest_s_ = 0;
   Seconds longest_decision_s_ = 0;
+  Seconds overrun_s_ = 0;
 };
 
 }  // namespace bellows::protocol

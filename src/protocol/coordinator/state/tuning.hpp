@@ -27,4 +27,14 @@ inline constexpr Seconds kShortestBlock = 0.25;
 inline constexpr std::size_t kMostBlocks = 32;
 inline constexpr std::size_t kMostSizes = 16;
 
+// ---- Requests.
+
+/// Nodes that are asked for within this time of each other count as one request.
+inline constexpr Seconds kOneRequest = 1.5;
+/// Requests that are further apart are no stream.
+inline constexpr Seconds kBreakInRequests = 60;
+
+/// What is left, after each superstep, of the memory of a long one.
+inline constexpr double kFadingOfOverrun = 0.98;
+
 }  // namespace bellows::protocol::tuning

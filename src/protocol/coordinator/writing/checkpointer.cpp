@@ -33,7 +33,7 @@ AuditSamples drop_audit_samples(const std::shared_ptr<store::Disk>& disk, std::u
 }
 
 bool works(const CoordinatorState& state, NodeId node) {
-  const auto* member = find_member(state.draft(), node);
+  const auto* member = state.member(node);
   return member != nullptr && member->working() && !state.silent.contains(node);
 }
 
@@ -214,6 +214,7 @@ bool Checkpointer::is_stuck(Seconds patience) const {
 
 void Checkpointer::write_kept(Seconds within) {
   const auto& [kept, under_way] = std::tie(state_.order().kept(), state_.order().checkpoint());
+  kept_wanted_at_ = state_.context.now();
   if (under_way.is_of_kept_save() && under_way.step() < state_.saved_step) abandon();
   const auto layout = state_.context.layout(kept.layout());
   if ((attempt_ && !is_stuck(within)) || room_ == Room::kBeingMade ||
@@ -402,7 +403,7 @@ void Checkpointer::review() {
         state_.context.shared_disk().hangs() ? state_.context.shared_disk().trouble() : "";
   } else if (attempt_ && is_left_behind()) {
     lose();
-  } else if (attempt_ && holds_leavers_for_nothing()) {
+  } else if (attempt_ && (holds_leavers_for_nothing() || has_outlived_its_purpose())) {
     abandon();
   } else if (attempt_ && !attempt_->error.empty()) {
     // If the fault is this node's, its successor publishes the checkpoint. There may be none.
@@ -422,6 +423,17 @@ bool Checkpointer::holds_leavers_for_nothing() const {
   return order.is_of_kept_save() && order.step() < state_.saved_step &&
          state_.draft().disputes().empty() &&
          std::ranges::any_of(state_.draft().members(), is_held);
+}
+
+/// A last resort whose leavers have gone, and have left the save with two copies. On a crowded file
+/// server it could go on for many minutes.
+bool Checkpointer::has_outlived_its_purpose() const {
+  const auto& record = state_.draft();
+  return state_.order().checkpoint().is_of_kept_save() && state_.stage() == Stage::kRunning &&
+         !state_.is_ending() && record.disputes().empty() &&
+         std::ranges::none_of(record.members(), &wire::Member::has_deadline) &&
+         state_.context.has_passed(kept_wanted_at_ + state_.context.failure_timeout()) &&
+         !state_.is_exposed();
 }
 
 /// One loss is made good from the save. So that is kept first, if it does not take long, and does

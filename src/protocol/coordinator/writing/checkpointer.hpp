@@ -96,6 +96,7 @@ class Checkpointer {
   Seconds time_allowed() const;
   bool is_stuck(Seconds patience) const;
   bool holds_leavers_for_nothing() const;
+  bool has_outlived_its_purpose() const;
   bool awaits_its_save();
   bool is_left_behind() const;
   void lose();
@@ -118,6 +119,7 @@ class Checkpointer {
   bool has_last_failed_ = false;
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
+  Seconds kept_wanted_at_ = state_.context.now();
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
   /// The era in which it was, if it had been carried over for a job that has stopped.

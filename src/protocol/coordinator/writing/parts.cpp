@@ -32,7 +32,7 @@ Parts::Parts(CoordinatorState& state, std::string name)
   }
   for (const auto& [owner, tiles] : owners_) {
     largest_part_ = std::max(largest_part_, tiles.size());
-    const auto* member = find_member(state.draft(), owner);
+    const auto* member = state.member(owner);
     const bool was_let_off = !order().is_carried_over() && !order().is_of_kept_save() &&
                              (member == nullptr || !member->working()) &&
                              std::ranges::none_of(tiles, [&](TileId it) { return has_extra[it]; });
@@ -49,8 +49,7 @@ void Parts::begin_again(CoordinatorState& state, const std::string& name) {
   auto& extras = *writing_named(&state.edit_order(), name).mutable_extras();
   std::set<TileId> held;
   for (auto& extra : extras) {
-    if (find_member(state.draft(), extra.node()) == nullptr || extra.stage() == Extra::FETCHES)
-      continue;
+    if (state.member(extra.node()) == nullptr || extra.stage() == Extra::FETCHES) continue;
     extra.set_stage(Extra::HOLDS);
     held.insert(extra.tiles().begin(), extra.tiles().end());
   }
@@ -143,7 +142,7 @@ void Parts::hear_reports() {
   for (const Part& part : open_parts()) {
     const auto& report = report_of(part);
     if (report.state() != Report::BUSY || last_words_.contains(part.id)) {
-      if (const auto* member = find_member(state_.draft(), part.node))
+      if (const auto* member = state_.member(part.node))
         last_words_[part.id] = {member->info().name(), report};
     }
     if (part.is_owners() && report.state() == Report::FAILED) refused_.insert(part.node);
@@ -265,7 +264,7 @@ Headway Parts::review() {
 }
 
 Headway Parts::review(const Part& part) {
-  const auto* writer = find_member(state_.draft(), part.node);
+  const auto* writer = state_.member(part.node);
   if (!has_its_tiles(part)) {
     const Tiles left = left_to(part, Extra::FETCHES);
     if (std::ranges::all_of(left, [&](TileId tile) { return source_of(tile) != 0; })) {
@@ -403,7 +402,7 @@ Parts::Tiles Parts::give_to_holders(const Tiles& tiles, Who who) {
     const auto& holders = holders_of(tile);
     const auto holder = std::ranges::find_if(holders, [&](NodeId node) {
       if (!may_take.contains(node)) {
-        const auto* member = find_member(state_.draft(), node);
+        const auto* member = state_.member(node);
         may_take[node] =
             member != nullptr && (who == Who::kAny ? !unfit_.contains(node) : is_fit(*member)) &&
             (who != Who::kUntroubled || state_.report_under_order(node).disk_trouble().empty());

@@ -17,7 +17,7 @@ void SecondCopies::review() {
 }
 
 void SecondCopies::follow_fetches() {
-  const auto is_member = [&](NodeId node) { return find_member(state_.draft(), node) != nullptr; };
+  const auto is_member = [&](NodeId node) { return state_.member(node) != nullptr; };
   for (int index = order().extras_size() - 1; index >= 0; --index) {
     const Extra& extra = order().extras(index);
     if (extra.stage() == Extra::WRITTEN) continue;
@@ -39,7 +39,7 @@ void SecondCopies::follow_fetches() {
 std::map<TileId, SecondCopies::Holders> SecondCopies::find_holders() const {
   std::map<TileId, Holders> all;
   const auto note = [&](NodeId node, std::span<const TileId> tiles, bool has_them) {
-    const auto* member = find_member(state_.draft(), node);
+    const auto* member = state_.member(node);
     if (member == nullptr) return;
     for (const TileId tile : tiles) {
       Holders& holders = all[tile];

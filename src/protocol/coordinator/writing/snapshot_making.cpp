@@ -162,7 +162,7 @@ const Report& SnapshotMaking::report_of_share(int index) const {
 Headway SnapshotMaking::follow_share(int index) {
   const NodeId node = order().assembly().shares(index).node();
   if (node == 0) return {Headway::kWritten};
-  const auto* member = find_member(state_.draft(), node);
+  const auto* member = state_.member(node);
   const auto& report = report_of_share(index);
   if (member == nullptr || report.state() == Report::BUSY) return headway();
   if (report.state() == Report::WRITTEN) {
@@ -180,7 +180,7 @@ Headway SnapshotMaking::follow_share(int index) {
 /// For a share that is not done. Notes who is to be passed over.
 bool SnapshotMaking::gives_up_on(int index) {
   const NodeId node = order().assembly().shares(index).node();
-  if (find_member(state_.draft(), node) == nullptr) return true;
+  if (state_.member(node) == nullptr) return true;
   const auto state = report_of_share(index).state();
   if (state == Report::BUSY) return false;
   // On a disk that is slow for all, some try must be given long enough.

@@ -37,7 +37,7 @@ void Feeds::update_plan() {
     const NodeId committed = owner_of(context_.record().layout(), replica.id);
     if (committed != self) planned[replica.id] = committed;
   });
-  for (const auto& resize : context_.record().resizes()) {
+  for (const auto& resize : resizes_under_way(context_.record())) {
     for_each_move(resize, [&](TileId tile, NodeId to) {
       if (owner_of(*in_force, tile) != self || to == self) return;
       planned.try_emplace(tile, to);
@@ -68,6 +68,12 @@ void Feeds::update_plan() {
 bool Feeds::is_fed(TileId tile) const {
   const auto found = moves_.find(tile);
   return found != moves_.end() && found->second.feed;
+}
+
+bool Feeds::has_seeds_to_send() const {
+  return !on_their_way_.empty() || std::ranges::any_of(moves_, [](const auto& entry) {
+    return !entry.second.feed && entry.second.resize != 0;
+  });
 }
 
 bool Feeds::awaits_seeding(TileId tile) const {

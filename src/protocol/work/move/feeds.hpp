@@ -38,6 +38,8 @@ class Feeds : public Supply {
   bool awaits_seeding(TileId tile) const;
   /// Whether its future owner would rather have the seed of the next step.
   bool is_wanted_later(TileId tile) const;
+  /// Some tile has yet to reach the node that it is to go to.
+  bool has_seeds_to_send() const;
   bool empty() const { return moves_.empty(); }
 
  private:

@@ -37,9 +37,10 @@ void Progress::fed(NodeId source, const wire::Cursor& cursor) {
   changed();
 }
 
-void Progress::advance(std::uint64_t resize, bool has_all_shadows) {
-  if (resize == 0 && !comparisons_.mismatch()) {
-    if (context_.report().has_seeding()) context_.edit_report().clear_seeding();
+void Progress::advance(const std::set<std::uint64_t>& resizes, bool has_all_shadows) {
+  const auto& sent = context_.report().seedings();
+  if (resizes.empty() && !comparisons_.mismatch()) {
+    if (!sent.empty()) context_.edit_report().clear_seedings();
     return;
   }
   const auto size = replicas_.size() + context_.record().members().size();
@@ -52,14 +53,20 @@ void Progress::advance(std::uint64_t resize, bool has_all_shadows) {
   has_changed_ = false;
   looked_at_ = context_.now();
 
-  auto seeding = measure(has_all_shadows);
-  seeding.set_resize(resize);
+  const auto node = measure(has_all_shadows);
+  std::vector<wire::Seeding> seedings;
+  for (const auto resize : resizes.empty() ? std::set<std::uint64_t>{0} : resizes)
+    seedings.push_back(part_in(resize, node));
   const Seconds unnoticed = tuning::kUnnoticed * stall_budget(context_.settings());
-  if (!is_time && !matters(seeding, context_.report().seeding(), unnoticed)) return;
+  const auto is_alike = [&](const auto& news, const auto& old) {
+    return !matters(news, old, unnoticed);
+  };
+  if (!is_time && std::ranges::equal(seedings, sent, is_alike)) return;
   reported_at_ = context_.now();
-  *context_.edit_report().mutable_seeding() = std::move(seeding);
+  context_.edit_report().mutable_seedings()->Assign(seedings.begin(), seedings.end());
 }
 
+/// What holds for the whole node, whichever resize its shadows are of.
 wire::Seeding Progress::measure(bool has_all_shadows) const {
   const Workload workload(context_, shadows_, comparisons_, replicas_);
   wire::Seeding seeding;
@@ -67,8 +74,7 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   seeding.set_seeded(has_all_shadows);
   // The kernel of a dropped shadow holds a thread, and may be the only sign of a crawl.
   seeding.set_checked(has_all_shadows && !workload.is_overrunning() && !replicas_.has_orphans());
-  seeding.set_has_matched(has_matched());
-  describe_shadows(seeding);
+
   seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
   seeding.set_shadows(static_cast<std::uint32_t>(shadows_.size()));
   seeding.set_seeding_s(pulls_.time_for(shadows_.size()));
@@ -80,11 +86,9 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
     seeding.set_step_settled_s(loads->settled);
   }
   seeding.set_missed_s(workload.missed_by_seeds(latest_.step()));
-  if (!seeding.caught_up()) {
-    const Seconds elapsed = std::max(0.0, context_.job_time() - latest_.issued_at());
-    seeding.set_finish_s(std::max(elapsed + workload.backlog(latest_.step()),
-                                  workload.end_after_owners(latest_.step(), elapsed)));
-  }
+  const Seconds elapsed = std::max(0.0, context_.job_time() - latest_.issued_at());
+  seeding.set_finish_s(std::max(elapsed + workload.backlog(latest_.step()),
+                                workload.end_after_owners(latest_.step(), elapsed)));
   seeding.set_lag_s(feed_lag());
   if (const auto& mismatch = comparisons_.mismatch()) {
     seeding.set_mismatch(mismatch_on(context_.config().info.name(), mismatch->what));
@@ -93,11 +97,14 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   return seeding;
 }
 
-void Progress::describe_shadows(wire::Seeding& seeding) const {
+wire::Seeding Progress::part_in(std::uint64_t resize, wire::Seeding seeding) const {
+  seeding.set_resize(resize);
+  seeding.set_has_matched(has_matched(resize));
   // An older check says nothing of this node now: it may have been paused since, or fallen sick.
   const Seconds of_late = std::min(previous_issued_at_, context_.job_time()) - tuning::kReportLife;
   seeding.set_caught_up(!replicas_.has_orphans());
   for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.resize != resize) continue;
     const auto bytes = context_.engine().whole_bytes(tile);
     const auto* replica = replicas_.find(tile);
     const auto& standing = comparisons_.of(tile);
@@ -109,13 +116,16 @@ void Progress::describe_shadows(wire::Seeding& seeding) const {
     seeding.set_bytes_done(seeding.bytes_done() + bytes);
     if (replica->step <= latest_.step() || comparisons_.is_open(tile)) seeding.set_caught_up(false);
   }
+  if (seeding.caught_up()) seeding.clear_finish_s();
+  return seeding;
 }
 
 /// A newcomer must prove itself on every tile. A working node only has to try each old owner.
-bool Progress::has_matched() const {
+bool Progress::has_matched(std::uint64_t resize) const {
   const bool is_working = context_.view().is_working(context_.self());
   std::map<NodeId, bool> by_source;
   for (const auto& [tile, shadow] : shadows_) {
+    if (shadow.resize != resize) continue;
     const bool has_matched = comparisons_.of(tile).has_matched;
     if (!has_matched && !is_working) return false;
     by_source[shadow.source] |= has_matched;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/work/move/pulls.hpp"
 #include "protocol/work/move/workload.hpp"
@@ -24,15 +25,14 @@ class Progress {
   void feeds_closed() { fed_until_.clear(); }
   void changed() { has_changed_ = true; }
 
-  /// `resize` is zero if there is nothing to report on.
-  void advance(std::uint64_t resize, bool has_all_shadows);
+  void advance(const std::set<std::uint64_t>& resizes, bool has_all_shadows);
 
   Step latest_step() const { return latest_.step(); }
 
  private:
   wire::Seeding measure(bool has_all_shadows) const;
-  void describe_shadows(wire::Seeding& seeding) const;
-  bool has_matched() const;
+  wire::Seeding part_in(std::uint64_t resize, wire::Seeding seeding) const;
+  bool has_matched(std::uint64_t resize) const;
   Seconds feed_lag() const;
 
   Context& context_;

@@ -56,7 +56,8 @@ bool Pulls::waits_for_memory() const {
 
 /// Nothing can slow a stretch, so a seed that was taken in one would owe all the rest of it.
 void Pulls::advance() {
-  if (waiting_.empty() || !context_.order().ahead().empty()) return;
+  if (waiting_.empty() || horizon_of(context_.order()) > context_.order().cursor().step() + 1)
+    return;
   const auto bytes = static_cast<double>(context_.engine().whole_bytes(0));
   const Seconds age_s = context_.order().steering().seed_age_s();
   admission_.review(context_.now(), age_s, link_rate(context_, receiver_) / bytes);
@@ -75,14 +76,38 @@ void Pulls::advance() {
   }
 }
 
-/// All sources are kept busy, and should finish together. Receivers break ties differently, or they
-/// would all turn to the same one.
+Seconds Pulls::deadline_of(NodeId source) const {
+  const auto* owner = context_.view().member(source);
+  return owner != nullptr && is_draining(*owner) ? owner->deadline() : kNever;
+}
+
+/// A tile that makes room for a leaver's is as urgent as that.
+bool Pulls::is_drained(TileId tile, NodeId source) const {
+  return deadline_of(source) < kNever ||
+         std::ranges::any_of(
+             context_.record().resizes(),
+             [&](const wire::Resize& resize) {
+               return resize.drain() && std::ranges::binary_search(resize.tiles(), tile);
+             });
+}
+
+Seconds Pulls::first_due() const {
+  Seconds first = kNever;
+  for (const auto& [source, tiles] : waiting_) first = std::min(first, deadline_of(source));
+  for (const auto& [tile, asked] : asked_) first = std::min(first, deadline_of(asked.source));
+  return first;
+}
+
+/// The earliest deadline has the link first. Among those that are alike, all sources are kept busy,
+/// and should finish together. Receivers break ties differently, or they would all turn to the same
+/// one.
 std::optional<NodeId> Pulls::next_source(const std::multiset<NodeId>& except) const {
+  const Seconds soon = first_due() + tuning::kTimeToTell * release_within(context_.settings());
   const auto turn = [&](NodeId source) {
     const auto asked = std::ranges::count(asked_ | std::views::values, source, &Asked::source);
     const auto left = static_cast<double>(waiting_.at(source).size());
-    return std::tuple(except.contains(source), asked > 0, static_cast<double>(asked + 1) / left,
-                      source * context_.self());
+    return std::tuple(except.contains(source), deadline_of(source) > soon, asked > 0,
+                      static_cast<double>(asked + 1) / left, source * context_.self());
   };
   if (waiting_.empty()) return std::nullopt;
   const NodeId source = std::ranges::min(waiting_ | std::views::keys, {}, turn);
@@ -98,8 +123,7 @@ void Pulls::ask(NodeId source) {
 
   Errand errand;
   errand.pull.set_tile(tile);
-  const auto* owner = context_.view().member(source);
-  errand.pull.set_purpose(owner != nullptr && is_draining(*owner) ? wire::RECLAIM : wire::GROW);
+  errand.pull.set_purpose(is_drained(tile, source) ? wire::RECLAIM : wire::GROW);
   errand.sources = {source};
   errand.prepare = [this, tile](wire::Pull& pull) {
     asked_.at(tile).transfer = pull.transfer();

@@ -35,6 +35,8 @@ class Pulls {
   /// Saved copies have yet to make way for the next seed.
   bool waits_for_memory() const;
   bool has_asked_for_all() const { return waiting_.empty(); }
+  /// The earliest deadline of a leaver whose seeds are yet to come.
+  Seconds first_due() const;
   /// Not for ever, or a node that cannot keep up might never be done with seeds.
   bool may_start_afresh() const;
   void started_afresh() { ++fresh_starts_; }
@@ -51,6 +53,8 @@ class Pulls {
     std::uint64_t transfer = 0;  ///< Zero until the bulk lane has sent the pull.
   };
 
+  Seconds deadline_of(NodeId source) const;
+  bool is_drained(TileId tile, NodeId source) const;
   std::optional<NodeId> next_source(const std::multiset<NodeId>& except) const;
   void ask(NodeId source);
   void unpack(TileId tile, Cargo cargo, std::function<void()> done);

@@ -37,6 +37,12 @@ class Shadows {
   bool contains(TileId tile) const { return shadows_.contains(tile); }
   std::size_t size() const { return shadows_.size(); }
   std::uint64_t live_bytes() const;
+  Seconds first_seed_due() const { return pulls_.first_due(); }
+  /// It is no shadow, or all that it has replayed has been found to match its owner's.
+  bool is_true(const Replica& replica) const {
+    return !comparisons_.mismatch() &&
+           (!contains(replica.id) || comparisons_.open_before(replica.id, replica.step) == 0);
+  }
   bool waits_for_memory() const { return pulls_.waits_for_memory(); }
 
   /// The first step whose inputs this shadow, or any, may yet need.
@@ -53,6 +59,7 @@ class Shadows {
 
  private:
   void follow_record();
+  void note_resizes();
   void find_partners();
   std::map<TileId, NodeId> wanted() const;
   void add(TileId tile, Shadow shadow);
@@ -79,8 +86,8 @@ class Shadows {
   Progress progress_{context_, shadows_, comparisons_, replicas_, pulls_};
   std::set<NodeId> tried_owners_;
   std::vector<TileId> switched_;
-  std::vector<TileId> old_tiles_;  ///< Given away, and to come back, but not yet let go.
-  std::uint64_t resize_ = 0;       ///< From its plan until its switch.
+  std::vector<TileId> old_tiles_;    ///< Given away, and to come back, but not yet let go.
+  std::set<std::uint64_t> resizes_;  ///< Each from its plan until its switch.
   bool seeds_at_boundary_ = false;
   bool has_time_to_spare_ = false;
 };

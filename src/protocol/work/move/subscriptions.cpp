@@ -21,6 +21,22 @@ void Subscriptions::add(TileId tile) {
   }
 }
 
+/// Another resize may take a neighbour from this node, and be committed before the shadow's own.
+void Subscriptions::layout_changed() {
+  const auto& engine = context_.engine();
+  for (auto& [tile, supplied_from] : supplied_from_) {
+    for (grid::Side side = 0; side < engine.side_count(); ++side) {
+      if (supplied_from[side] == kNoStep) continue;
+      const TileId supplier = engine.neighbour(tile, side).value();
+      const bool is_coming =
+          shadows_.contains(supplier) && shadows_.at(supplier).switched_at == kNoStep;
+      if (is_coming || owner_of(context_.record().layout(), supplier) == context_.self()) continue;
+      supplied_from[side] = kNoStep;
+      if (shadows_.at(tile).transfer != 0) to_tell_.insert(tile);
+    }
+  }
+}
+
 void Subscriptions::remove(TileId tile) {
   supplied_from_.erase(tile);
   to_tell_.erase(tile);

@@ -18,6 +18,7 @@ class Subscriptions {
 
   void add(TileId tile);
   void remove(TileId tile);
+  void layout_changed();
 
   /// From step `from` on, `supplier` gives the shadows beside it their faces here.
   void set_supplied(TileId supplier, Step from);

@@ -13,6 +13,7 @@ std::vector<TileId> Copies::Held::whole_tiles() const {
   numbers.reserve(tiles.size());
   for (const auto& [tile, copy] : tiles) numbers.push_back(tile);
   if (use != Use::kCheckpoint && awaits_chapters()) numbers.erase(numbers.begin());
+  std::erase_if(numbers, [&](TileId tile) { return unproven.contains(tile); });
   return numbers;
 }
 
@@ -27,6 +28,7 @@ void Copies::keep_only(std::span<const Listed> listed) {
   });
   for (const auto& [cut, use] : listed) {
     if (std::exchange(cuts_[cut].use, use) != use) ++revision_;
+    if (use != Use::kUnchecked) cuts_[cut].unproven.clear();
   }
 }
 
@@ -49,9 +51,20 @@ void Copies::drop_snapshots_but(const std::set<Cut>& kept) {
   });
 }
 
-void Copies::add(Cut cut, store::Copy copy) {
+void Copies::begin_era() {
+  for (auto& [cut, held] : cuts_) {
+    for (const TileId tile : std::exchange(held.unproven, {})) held.tiles.erase(tile);
+    revision_ += std::exchange(held.reserves, {}).size();
+  }
+}
+
+void Copies::add(Cut cut, store::Copy copy, Standing standing) {
   BELLOWS_CHECK(copy.step == cut.step);
-  auto& slot = listed(cut).tiles[copy.tile];
+  Held& held = listed(cut);
+  if (standing == Standing::kUnproven && held.use == Use::kUnchecked)
+    held.unproven.insert(copy.tile);
+  if (standing == Standing::kReserve) held.reserves.insert(copy.tile);
+  auto& slot = held.tiles[copy.tile];
   slot = std::move(copy);
   ++revision_;
 }
@@ -112,6 +125,19 @@ void Copies::drop_unreadable() {
   }
 }
 
+void Copies::drop_damaged(const grid::Engine& engine) {
+  for (const auto& [cut, held] : cuts_) {
+    std::set<TileId> damaged;
+    for (const auto& [tile, copy] : held.tiles) {
+      for (std::uint32_t field = 0; field < copy.fields.size() && !engine.is_frame(field);
+           ++field) {
+        if (copy.fields[field].blob->is_known_damaged()) damaged.insert(tile);
+      }
+    }
+    for (const TileId tile : damaged) remove(cut, tile);
+  }
+}
+
 const store::Copy* Copies::find(Cut cut, TileId tile) const {
   const auto* copy = find_from(cut, tile);
   return copy != nullptr && copy->tile == tile ? copy : nullptr;
@@ -163,7 +189,9 @@ wire::Holding Copies::usable(Cut cut) const {
   if (!has_cursor(cut) || !cuts_.at(cut).is_checked_save()) return make_holding(cut, {});
   const Held& held = cuts_.at(cut);
   auto tiles = held.whole_tiles();
-  for (const TileId tile : held.unreadable) std::erase(tiles, tile);
+  std::erase_if(tiles, [&](TileId tile) {
+    return held.unreadable.contains(tile) || held.reserves.contains(tile);
+  });
   return make_holding(cut, tiles);
 }
 

@@ -23,6 +23,11 @@ class Copies {
     kCheckpoint,  ///< It is held only to be written.
     kSnapshot,    ///< The same, and it has only some of the cells.
   };
+  enum class Standing : std::uint8_t {
+    kPlain,
+    kUnproven,  ///< Of a shadow that had yet to match. Until the switch it counts for nothing.
+    kReserve,   ///< It counts only in a recovery, and from then on.
+  };
   struct Listed {
     Cut cut;
     Use use = Use::kSave;
@@ -36,7 +41,13 @@ class Copies {
   void keep_only(Cut cut, const std::set<TileId>& tiles);
   void drop_snapshots_but(const std::set<Cut>& kept);
 
-  void add(Cut cut, store::Copy copy);
+  /// No switch will come for the unproven copies, so they go.
+  void begin_era();
+
+  void add(Cut cut, store::Copy copy, Standing standing = Standing::kPlain);
+  bool is_unproven(Cut cut, TileId tile) const {
+    return cuts_.contains(cut) && cuts_.at(cut).unproven.contains(tile);
+  }
   /// For one that is of no use.
   void remove(Cut cut, TileId tile);
   const store::Copy* find(Cut cut, TileId tile) const;
@@ -62,6 +73,8 @@ class Copies {
     return cuts_.contains(cut) && !cuts_.at(cut).unreadable.empty();
   }
   void drop_unreadable();
+  /// Those with a field that is known to be damaged. Frames are left to the scrubber.
+  void drop_damaged(const grid::Engine& engine);
 
   void set_cursor(Cut cut, const wire::Cursor& cursor);
   bool has_cursor(Cut cut) const { return cuts_.contains(cut) && cuts_.at(cut).cursor; }
@@ -100,6 +113,8 @@ class Copies {
     grid::Chapters chapters;
     std::map<TileId, store::Copy> tiles;
     std::set<TileId> unreadable;
+    std::set<TileId> unproven;
+    std::set<TileId> reserves;
     bool is_trusted = true;
     std::string damage;
     std::size_t losses = 0;

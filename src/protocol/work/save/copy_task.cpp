@@ -6,8 +6,10 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
 #include "grid/slip.hpp"
 #include "protocol/work/save/copy_errand.hpp"
+#include "protocol/work/save/reserves.hpp"
 #include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
@@ -26,21 +28,19 @@ void CopyTask::follow(const wire::Goal& goal, const wire::Writing& writing) {
     goal_.clear_cursor();
     take_share();
   }
+  if (goal.is_moving()) follow_moves();
   follow_extras(writing);
 }
 
 std::optional<CopyTask::Need> CopyTask::need_for(TileId tile) const {
   const NodeId self = context_.self();
   if (!is_open()) return std::nullopt;
-  if (goal_.is_moving()) {
-    const bool holds = owner_of(*target_, tile) == self || keeper_of(*target_, tile) == self;
-    return holds ? std::optional(Need::kSecondCopy) : std::nullopt;
-  }
   if (owner_of(*target_, tile) == self)
     return !selection_ || selection_->takes_from(tile) ? std::optional(Need::kOwner) : std::nullopt;
   if (!goal_.keepers_too()) return std::nullopt;
   const bool is_keeper = keeper_of(*target_, tile) == self;
   if (computes(tile)) return is_keeper ? Need::kSecondCopy : Need::kStandIn;
+  if (reserve_of(tile) == self) return Need::kReserve;
   if (!is_keeper) return std::nullopt;
   const bool can_wait = interim_holder(context_.view(), *source_, *target_, tile) != 0;
   return can_wait ? Need::kFreesLeaver : Need::kSecondCopy;
@@ -54,16 +54,12 @@ void CopyTask::take_share() {
   restored_from_ = holders_in(is_repair(goal_) ? context_.record().restore()
                                                : wire::Restore::default_instance());
   losses_before_ = copies_.losses(cut_);
-  // What troubled an earlier revision may have passed.
-  if (goal_.is_moving()) {
-    error_.clear();
-    troubles_.clear();
-  }
   progressed_at_ = context_.now();
+  choose_reserves();
 
   std::set<TileId> unwanted;
   for (const auto& [tile, need] : missing_) {
-    if (need_for(tile) != need) unwanted.insert(tile);
+    if (need_for(tile).value_or(Need::kMoved) != need) unwanted.insert(tile);
   }
   stop_getting(unwanted);
   extras_from_.clear();
@@ -87,14 +83,75 @@ void CopyTask::take_share() {
       lacks_own_tile_ = true;
       cross_off(tile);
       give_up(fmt::format("its copy of tile {} was damaged, and no tile is live", tile));
-    } else if (!goal_.is_moving() && (need == Need::kOwner || computes(tile))) {
+    } else if (need == Need::kOwner || computes(tile)) {
       to_pin_.insert(tile);
+    } else if (need == Need::kReserve) {
+      pull(tile, {owner_of(*source_, tile)});
     } else {
-      put_off_.insert(tile);
+      after_seeds_.insert(tile);
     }
   }
-  if (!awaits_seeds()) pull_in_order();
+  pull_unless_seeding();
   shared_.replicas.for_each([&](const Replica& replica) { pin_if_wanted(replica); });
+}
+
+/// None is worth a byte on the scratch disk.
+void CopyTask::choose_reserves() {
+  reserves_.clear();
+  if (!is_open() || !goal_.is_early() || goal_.layout() <= context_.order().cursor().layout())
+    return;
+  reserves_ = holders_of_reserves(context_.view(), *source_, *target_);
+  std::uint64_t bytes = 0;
+  for (TileId tile = 0; tile < reserves_.size(); ++tile) {
+    if (computes(tile) || reserves_[tile] == context_.self())
+      bytes += context_.engine().packed_bytes(tile);
+  }
+  if (!context_.config().shelf->has_room_for(bytes))
+    std::ranges::replace(reserves_, context_.self(), NodeId{0});
+}
+
+void CopyTask::follow_moves() {
+  std::map<TileId, Move> moves;
+  for (const auto& move : context_.record().copy_moves()) {
+    if (move.cut() != cut_.id || move.to() != context_.self() || move.from().empty()) continue;
+    // No leaver waits for a second copy of the next cut.
+    const auto* source = context_.view().member(move.from(0));
+    const bool is_urgent =
+        cut_.id == context_.order().kept().cut() || (source != nullptr && is_draining(*source));
+    for (const TileId tile : move.tiles()) {
+      if (tile < context_.tile_count())
+        moves[tile] = {{move.from().begin(), move.from().end()}, move.due(), is_urgent};
+    }
+  }
+  const auto has_new_sources = [&](TileId tile) {
+    return moves.contains(tile) &&
+           (!moves_.contains(tile) || moves.at(tile).from != moves_.at(tile).from);
+  };
+  std::set<TileId> unwanted;
+  std::map<TileId, Need> redirected;  // It keeps these, and their owner has gone.
+  for (const auto& [tile, need] : missing_) {
+    if (need == Need::kMoved && (!moves.contains(tile) || has_new_sources(tile) ||
+                                 moves.at(tile).is_urgent > moves_.at(tile).is_urgent))
+      unwanted.insert(tile);
+    if ((need == Need::kSecondCopy || need == Need::kFreesLeaver) && pulling_.contains(tile) &&
+        has_new_sources(tile)) {
+      unwanted.insert(tile);
+      redirected[tile] = need;
+    }
+  }
+  stop_getting(unwanted);
+  // A part may have been counting on them.
+  if (!unwanted.empty()) extras_from_.clear();
+  moves_ = std::move(moves);
+  for (const auto& [tile, need] : redirected) {
+    want(tile, need);
+    pull_for_goal(tile);
+  }
+  for (const auto& [tile, move] : moves_) {
+    if (awaits(tile) || troubles_.contains(tile) || copies_.find(cut_, tile) != nullptr) continue;
+    want(tile, Need::kMoved);
+    put_off_.insert(tile);
+  }
 }
 
 void CopyTask::follow_extras(const wire::Writing& writing) {
@@ -130,6 +187,7 @@ void CopyTask::cross_off(TileId tile) {
   --missing_count_[missing_.extract(tile).mapped()];
   to_pin_.erase(tile);
   put_off_.erase(tile);
+  after_seeds_.erase(tile);
   pulling_.erase(tile);
   progressed_at_ = context_.now();
 }
@@ -147,8 +205,9 @@ void CopyTask::end() {
 }
 
 void CopyTask::advance() {
+  if (!put_off_.empty()) get_moved_copies();
+  if (!after_seeds_.empty()) pull_unless_seeding();
   if (!is_open() || is_snapshot()) return;
-  if (!put_off_.empty() && !awaits_seeds()) pull_in_order();
   if (copies_.losses(cut_) > losses_before_ || copies_.has_unreadable(cut_) ||
       shares_known_damage())
     give_up("one of its copies has turned out to be of no use");
@@ -162,7 +221,10 @@ void CopyTask::advance() {
 /// coordinator orders another. The clock runs only once the step has ended and no seeds are
 /// crossing, since until then a wait is no sign of anything.
 void CopyTask::limit_waiting() {
-  if (!error_.empty() || pulling_.size() <= missing_count_[Need::kExtra]) return;
+  if (!error_.empty() || pulling_.size() <= missing_count_[Need::kExtra] +
+                                                missing_count_[Need::kMoved] +
+                                                missing_count_[Need::kReserve])
+    return;
   // Its own requests may be queued behind what it sends.
   const auto& meter = shared_.receiver.meter();
   const auto bytes = meter.bytes() + context_.sent().save_bytes();
@@ -186,27 +248,51 @@ void CopyTask::limit_waiting() {
 
 // ---- Pulls.
 
-/// A cut that moves takes a node's link only once that has had its seeds. Its sources have nothing
-/// else to send, so even one at a time would take half of it.
-bool CopyTask::awaits_seeds() const {
-  const auto& record = context_.record();
-  if (!goal_.is_moving() || !has_target(record) || goal_.purpose() == wire::RECLAIM) return false;
-  const auto& [drain, seeding] = std::tie(record.resizes(0), context_.report().seeding());
-  return !(seeding.resize() == drain.id() && seeding.seeded()) &&
-         std::ranges::count(drain.nodes(), context_.self()) > 0;
+/// The earliest deadline has the link first, and for each its seeds go before its copies. Those who
+/// send the copies have nothing else to send, so even one at a time would take half of the link.
+/// A copy need not cross at all if the tile's shadow has yet to pass the cut's step.
+void CopyTask::get_moved_copies() {
+  std::vector<TileId> tiles;
+  for (const TileId tile : std::set(put_off_)) {
+    const Replica* replica = shared_.replicas.find(tile);
+    if (is_open() && !is_repair(goal_) && replica != nullptr && replica->step <= cut_.step) {
+      pin_if_wanted(*replica);
+    } else if (moves_.at(tile).due < shared_.arrivals.first_seed_due()) {
+      tiles.push_back(tile);
+    }
+  }
+  std::ranges::stable_sort(tiles, {}, [&](TileId tile) { return moves_.at(tile).due; });
+  for (const TileId tile : tiles) {
+    put_off_.erase(tile);
+    pull(tile, moves_.at(tile).from);
+  }
+}
+
+/// A drain's cut may be ordered while this node still has seeds to fetch, and those come first.
+void CopyTask::pull_unless_seeding() {
+  if (goal_.layout() > context_.record().layout().number() &&
+      shared_.arrivals.first_seed_due() < kNever)
+    return;
+  const auto tiles = std::exchange(after_seeds_, {});
+  pull_in_order({tiles.begin(), tiles.end()});
 }
 
 /// First what gives the cut two copies. Then all keepers take the leavers in the same order, so
 /// that they become free one after another, and not all at the end. The last in the tree come
 /// first, as their going moves nobody.
-void CopyTask::pull_in_order() {
-  std::vector<TileId> tiles(put_off_.begin(), put_off_.end());
-  put_off_.clear();
+///
+/// In the end a few leavers would have to serve everybody. So where time is short, each keeper
+/// takes the last ones in an order of its own.
+void CopyTask::pull_in_order(std::vector<TileId> tiles) {
+  const auto last = static_cast<std::size_t>(
+      goal_.is_early() ? (1 + tuning::kLastLeavers) * target_->nodes_size() : 0);
   std::ranges::sort(tiles, {}, [&](TileId tile) {
     const Need need = missing_.at(tile);
-    const auto source = context_.view().position(owner_of(*source_, tile)).value_or(0);
-    return std::tuple(need, restored_from_.contains(tile),
-                      need == Need::kFreesLeaver ? -std::ptrdiff_t(source) : 0, tile);
+    const NodeId source = need == Need::kFreesLeaver ? owner_of(*source_, tile) : 0;
+    const auto place = context_.view().position(source).value_or(0);
+    const auto turn = place < last ? hash_bytes(std::to_string(source ^ context_.self())) : 0;
+    return std::tuple(need, restored_from_.contains(tile), -std::ptrdiff_t(std::max(place, last)),
+                      turn, tile);
   });
   for (const TileId tile : tiles) pull_for_goal(tile);
 }
@@ -217,34 +303,31 @@ void CopyTask::pull_for_goal(TileId tile) {
   const bool frees_leaver = missing_.at(tile) == Need::kFreesLeaver;
   std::vector<NodeId> sources(frees_leaver ? tuning::kTriesToFree : 1, owner_of(*source_, tile));
   if (restored_from_.contains(tile)) sources = restored_from_.at(tile);
-  if (goal_.is_moving()) sources = holders_before(tile);
+  // Nodes that all send and receive keep their links only three quarters full.
+  if (reserve_of(tile) != 0 && owner_of(*source_, tile) == owner_of(*target_, tile))
+    sources.insert(sources.begin(), reserve_of(tile));
   sources.push_back(owner_of(*target_, tile));
+  if (moves_.contains(tile)) sources = moves_.at(tile).from;
   std::erase(sources, context_.self());
   if (sources.empty()) return give_up(fmt::format("the only copy of tile {} is damaged", tile));
   pull(tile, std::move(sources));
 }
 
-/// A leaver's link is busy with its seeds, so one that stays comes first, and then the keeper.
-std::vector<NodeId> CopyTask::holders_before(TileId tile) const {
-  std::vector holders{keeper_of(*source_, tile), owner_of(*source_, tile)};
-  const auto stays = [&](NodeId node) {
-    const auto* member = context_.view().member(node);
-    return member != nullptr && !is_draining(*member);
-  };
-  std::ranges::stable_partition(holders, stays);
-  return holders;
+wire::Purpose CopyTask::purpose_of(TileId tile) const {
+  if (missing_.at(tile) == Need::kExtra) return wire::SAVE;
+  return missing_.at(tile) == Need::kMoved && moves_.at(tile).is_urgent ? wire::RECLAIM
+                                                                        : goal_.purpose();
 }
 
 void CopyTask::pull(TileId tile, std::vector<NodeId> sources) {
-  const bool is_extra = missing_.at(tile) == Need::kExtra;
   const auto earlier = is_snapshot() ? store::Copy{} : copies_.newest(tile);
   Errand errand = errand_for_copy(context_, shared_.tasks, cut_, tile, earlier, holder_of(tile));
-  errand.pull.set_purpose(is_extra ? wire::SAVE : goal_.purpose());
+  errand.pull.set_purpose(purpose_of(tile));
   errand.frees_source = missing_.at(tile) == Need::kFreesLeaver;
   errand.sources = std::move(sources);
-  errand.prepare = [task = weak_from_this(), is_extra](wire::Pull& pull) {
-    if (const auto alive = task.lock(); alive && !is_extra)
-      pull.set_purpose(alive->goal_.purpose());
+  errand.prepare = [task = weak_from_this()](wire::Pull& pull) {
+    if (const auto alive = task.lock(); alive && alive->awaits(pull.tile()))
+      pull.set_purpose(alive->purpose_of(pull.tile()));
   };
   pulling_.insert(tile);
   shared_.receiver.add(std::move(errand));
@@ -262,8 +345,15 @@ void CopyTask::pull_what_cannot_be_pinned() {
 
 // ---- Pins.
 
+/// For the copy that a leaver would otherwise have to send.
+bool CopyTask::can_stand_in(const Replica* replica) const {
+  return replica != nullptr && replica->step == cut_.step && is_open() && !is_repair(goal_) &&
+         shared_.arrivals.is_true(*replica);
+}
+
 /// A tile that has only just become this node's may be some supersteps behind.
 void CopyTask::pin_if_wanted(const Replica& replica) {
+  if (can_stand_in(&replica) && put_off_.erase(replica.id) > 0) to_pin_.insert(replica.id);
   if (replica.step < cut_.step || !to_pin_.contains(replica.id)) return;
   if (replica.step > cut_.step && !is_snapshot()) return;
   shared_.replicas.visit(replica.id,
@@ -275,6 +365,11 @@ void CopyTask::pin_if_wanted(const Replica& replica) {
 
 std::optional<Replicas::Visit> CopyTask::pin(TileId tile, const Replica* at_rest) {
   if (!to_pin_.contains(tile)) return std::nullopt;
+  if (missing_.at(tile) == Need::kMoved && !can_stand_in(at_rest)) {
+    to_pin_.erase(tile);
+    put_off_.insert(tile);
+    return std::nullopt;
+  }
   if (at_rest == nullptr || at_rest->step != cut_.step) {
     if (is_snapshot())
       hold(tile, {.error = fmt::format("tile {} is no longer at superstep {}", tile, cut_.step)});
@@ -282,8 +377,14 @@ std::optional<Replicas::Visit> CopyTask::pin(TileId tile, const Replica* at_rest
   }
   to_pin_.erase(tile);
   if (is_snapshot()) return shared_.pinning.selected(tile, snapshot_, selection_, holder_of(tile));
-  if (!should_pull_instead(tile))
-    return shared_.pinning.whole(tile, {computes(tile), goal_.in_place()}, holder_of(tile));
+  if (!should_pull_instead(tile)) {
+    if (!computes(tile) && !shared_.arrivals.is_true(*at_rest)) unproven_.insert(tile);
+    const bool is_kept_by_another = goal_.keepers_too() && computes(tile) &&
+                                    owner_of(*target_, tile) == context_.self() &&
+                                    keeper_of(*target_, tile) != context_.self();
+    return shared_.pinning.whole(tile, {computes(tile), goal_.in_place(), is_kept_by_another},
+                                 holder_of(tile));
+  }
   shared_.pulled_instead = {goal_.layout(), cut_};
   pull_for_goal(tile);
   return std::nullopt;
@@ -359,12 +460,21 @@ void CopyTask::hold(TileId tile, Result<store::Copy> copy) {
   context_.again();
   if (copy.value) {
     if (need == Need::kOwner) count_in_digest(*copy.value);
+    if (need == Need::kReserve)
+      return copies_.add(cut_, std::move(*copy.value), Copies::Standing::kReserve);
     note_shared_fields(*copy.value);
-    return copies_.add(cut_, std::move(*copy.value));
+    return copies_.add(
+        cut_, std::move(*copy.value),
+        unproven_.contains(tile) ? Copies::Standing::kUnproven : Copies::Standing::kPlain);
   }
   troubles_[tile] = copy.error;
   lacks_own_tile_ = lacks_own_tile_ || need == Need::kOwner;
-  if (need != Need::kStandIn && need != Need::kExtra) fail(copy.error, copy.is_out_of_room);
+  if (need == Need::kMoved) {
+    context_.tried_to(Chore::kSave, copy.error, copy.is_out_of_room);
+    context_.edit_report().set_cannot_hold(cut_.id);
+  } else if (need != Need::kStandIn && need != Need::kReserve && need != Need::kExtra) {
+    fail(copy.error, copy.is_out_of_room);
+  }
 }
 
 void CopyTask::count_in_digest(const store::Copy& copy) {
@@ -384,7 +494,7 @@ void CopyTask::give_up(const std::string& error) {
 
 bool CopyTask::awaits_copies() const {
   return !is_snapshot() && error_.empty() && std::ranges::any_of(missing_count_, [](auto count) {
-    return count.first != Need::kExtra && count.second > 0;
+    return count.first != Need::kReserve && count.first != Need::kExtra && count.second > 0;
   });
 }
 

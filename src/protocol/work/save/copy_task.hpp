@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,6 +15,14 @@
 
 namespace bellows::protocol {
 
+/// What copies need to know of the tiles that are moving to this node.
+struct Arrivals {
+  /// The earliest deadline of a leaver whose seeds are yet to come.
+  std::function<Seconds()> first_seed_due;
+  /// The replica is no shadow, or else is known to be what its owner's tile was at its step.
+  std::function<bool(const Replica&)> is_true;
+};
+
 /// This node's share in one cut. It gets the tiles that it should hold: by a pin if a replica here
 /// will pass the cut's step, and otherwise by a pull.
 class CopyTask : public std::enable_shared_from_this<CopyTask> {
@@ -24,6 +33,7 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
     Copies& copies;
     Replicas& replicas;
     Receiver& receiver;
+    Arrivals arrivals;
     Pinning pinning{context, copies, replicas};
     Tasks tasks{context.world()};
     int waits_in_vain = 0;
@@ -66,22 +76,35 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
     kSecondCopy,
     kStandIn,      ///< It computes the tile, and holds it until the new keeper does.
     kFreesLeaver,  ///< It is the keeper, and the old owner stands in meanwhile.
+    kMoved,        ///< It takes the place of a leaver.
+    kReserve,      ///< It is a leaver, and the goal does not wait for it.
     kExtra,        ///< Only to write it.
+  };
+
+  struct Move {
+    std::vector<NodeId> from;
+    Seconds due = 0;
+    bool is_urgent = false;
   };
 
   bool is_snapshot() const { return selection_ != nullptr; }
   bool is_open() const { return goal_.is_open() && target_ != nullptr; }
   bool computes(TileId tile) const { return owner_of(*source_, tile) == context_.self(); }
+  NodeId reserve_of(TileId tile) const { return reserves_.empty() ? 0 : reserves_[tile]; }
   std::optional<Need> need_for(TileId tile) const;
   void take_share();
+  void choose_reserves();
+  void follow_moves();
   void follow_extras(const wire::Writing& writing);
   void want(TileId tile, Need need);
   void cross_off(TileId tile);
   void stop_getting(const std::set<TileId>& tiles);
-  bool awaits_seeds() const;
-  void pull_in_order();
+  void get_moved_copies();
+  bool can_stand_in(const Replica* replica) const;
+  void pull_unless_seeding();
+  void pull_in_order(std::vector<TileId> tiles);
   void pull_for_goal(TileId tile);
-  std::vector<NodeId> holders_before(TileId tile) const;
+  wire::Purpose purpose_of(TileId tile) const;
   void pull(TileId tile, std::vector<NodeId> sources);
   std::optional<Replicas::Visit> pin(TileId tile, const Replica* at_rest);
   bool should_pull_instead(TileId tile) const;
@@ -106,9 +129,13 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
 
   std::map<TileId, Need> missing_;
   std::map<Need, std::size_t> missing_count_;
-  std::set<TileId> to_pin_;   ///< Expected from a replica here.
-  std::set<TileId> put_off_;  ///< To be pulled.
+  std::set<TileId> to_pin_;       ///< Expected from a replica here.
+  std::set<TileId> put_off_;      ///< To be moved here, once the seeds before them have come.
+  std::set<TileId> after_seeds_;  ///< The same, of those that it keeps.
   std::set<TileId> pulling_;
+  std::vector<NodeId> reserves_;  ///< Who holds each tile's. Empty unless the cut is early.
+  std::set<TileId> unproven_;     ///< Pinned from a shadow that had yet to match.
+  std::map<TileId, Move> moves_;
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
   std::map<TileId, std::vector<NodeId>>
       restored_from_;  ///< For a repair: the leavers that have a tile.

@@ -11,12 +11,13 @@ void Headroom::advance(bool awaits_copies) {
   const auto& order = context_.order();
   const auto& shelf = context_.config().shelf;
   const std::tuple now_for(context_.shared_view(), order.cursor().layout(), order.kept().cut(),
-                           order.release_by() > 0);
+                           order.release_by() > 0, order.save_is_near());
+  if (step_ != order.cursor().step()) note_phases();
   if (std::exchange(expected_for_, now_for) != now_for) expect_copies();
   const std::uint32_t threads = context_.threads();
   // A drain ends in a save, so idle cores make its room while the seeds cross. Seeds land in that
   // memory too, which spares the lanes its first touch.
-  const bool drains = order.release_by() > 0 && has_target(context_.record());
+  const bool drains = order.release_by() > 0 && context_.record().has_target();
   shelf->keep_room(order.save_is_near() || awaits_copies || drains);
   // What is a trifle in fresh memory may take a slow disk seconds.
   const bool must_spill = order.release_by() > 0 && shelf->bytes_to_spill() > 0;
@@ -40,24 +41,43 @@ void Headroom::advance(bool awaits_copies) {
 }
 
 bool Headroom::lacks_room_for_drain() const {
-  if (!has_target(context_.record())) return false;
-  const auto& receivers = context_.record().resizes(0).nodes();
-  return std::ranges::find(receivers, context_.self()) != receivers.end() &&
+  const auto gives_tiles = [&](const auto& resize) {
+    return gives_tiles_to(resize, context_.self());
+  };
+  return std::ranges::any_of(resizes_in_target(context_.record()), gives_tiles) &&
          !context_.config().shelf->has_room_for(pin_bytes_);
 }
 
-/// In a drain the next save is of the layout to come. A field that has never changed is saved once.
+void Headroom::note_phases() {
+  for_each_cursor(context_.order(), [&](const wire::Cursor& cursor) {
+    if (!cursor.finished()) last_runs_[cursor.phase()] = cursor.step();
+  });
+}
+
+std::vector<Step> Headroom::last_fillings() const {
+  std::vector<Step> steps;
+  for (std::uint32_t field = 0; !context_.engine().is_frame(field); ++field) {
+    Step& last = steps.emplace_back();
+    for (const auto& [phase, step] : last_runs_) {
+      if (context_.engine().fills(phase, field)) last = std::max(last, step + 1);
+    }
+  }
+  return steps;
+}
+
+/// In a drain the next save is of the layout to come. A field that has not changed is not saved
+/// again, and one that has gone quiet is borrowed from its tile.
 /// Leavers do not wait for the room of what a keeper pulls: it is touched as that crosses.
 void Headroom::expect_copies() {
   const auto& record = context_.record();
   if (!record.has_restore()) return;
   const auto in_force = context_.layout_in_force();
-  const bool is_draining = has_target(record);
-  const auto& next = is_draining ? record.resizes(0).target() : record.layout();
+  const auto& next = next_layout(record);
   const NodeId self = context_.self();
   const auto& settings = context_.settings();
   const bool are_saves_on = !settings.has_save_every() || settings.save_every() > 0;
   const bool counts_kept = are_saves_on && context_.order().release_by() == 0;
+  const std::vector<Step> filled = last_fillings();
   BlockCounts copies;
   std::uint64_t pin_bytes = 0;
   for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
@@ -65,9 +85,10 @@ void Headroom::expect_copies() {
         owner_of(next, tile) == self || (in_force && owner_of(*in_force, tile) == self);
     if (!is_pinned_here && !(counts_kept && keeper_of(next, tile) == self)) continue;
     if (is_pinned_here) pin_bytes += context_.engine().packed_bytes(tile);
-    const auto earlier = copies_.newest(tile).fields;
-    for (std::uint32_t field = 0; field < context_.engine().field_count(); ++field) {
-      if (earlier.empty() || earlier[field].version > 0)
+    const store::Copy earlier = copies_.newest(tile);
+    for (std::uint32_t field = 0; field < filled.size(); ++field) {
+      const bool is_quiet = filled[field] + tuning::kQuietSteps <= context_.order().cursor().step();
+      if (earlier.fields.empty() || (filled[field] > earlier.step && !(is_pinned_here && is_quiet)))
         ++copies[context_.engine().field_bytes(tile, field)];
     }
   }

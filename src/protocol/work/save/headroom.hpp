@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <tuple>
+#include <vector>
 
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
@@ -25,12 +27,16 @@ class Headroom {
   bool lacks_room_for_drain() const;
 
  private:
+  void note_phases();
+  /// By field, the last superstep that this node knows to have changed it, or to be about to.
+  std::vector<Step> last_fillings() const;
   void expect_copies();
 
   Context& context_;
   const Copies& copies_;
   Tasks tasks_;
-  std::tuple<std::shared_ptr<const View>, std::uint64_t, std::uint64_t, bool> expected_for_;
+  std::tuple<std::shared_ptr<const View>, std::uint64_t, std::uint64_t, bool, bool> expected_for_;
+  std::map<std::uint32_t, Step> last_runs_;  ///< By phase.
   std::uint64_t pin_bytes_ = 0;
   bool is_lacking_ = false;
   bool has_failed_ = false;  ///< Then the pins will too, and the save will say so.

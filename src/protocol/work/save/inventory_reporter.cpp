@@ -12,6 +12,12 @@ bool InventoryReporter::is_listed(const wire::Goal& goal) const {
   return goal.cut() != 0 && (is_itemised(goal) || copies_.losses(cut_of(goal)) > 0);
 }
 
+bool InventoryReporter::has_moves_here(const wire::Goal& goal) const {
+  return std::ranges::any_of(context_.record().copy_moves(), [&](const wire::CopyMove& move) {
+    return move.cut() == goal.cut() && move.to() == context_.self();
+  });
+}
+
 wire::Inventory InventoryReporter::holdings() const {
   wire::Inventory inventory;
   for (const auto* goal : goals_of(context_.order())) {
@@ -37,9 +43,10 @@ std::optional<wire::Inventory> InventoryReporter::advance(const std::function<bo
   const Place& place = context_.places().newest();
   const Path path(context_.record().term(), place.shape, place.parent);
   // Nothing confirms one, and a goal that lacks it would stay open for good.
-  const bool is_awaited = std::ranges::any_of(
-      goals_of(context_.order()),
-      [&](const wire::Goal* goal) { return is_listed(*goal) && goal->is_open(); });
+  const bool is_awaited =
+      std::ranges::any_of(goals_of(context_.order()), [&](const wire::Goal* goal) {
+        return is_listed(*goal) && (goal->is_open() || has_moves_here(*goal));
+      });
   const bool may_be_lost =
       path != told_by_ ||
       (is_awaited && context_.has_passed(told_at_ + context_.failure_timeout()));

@@ -25,6 +25,7 @@ class InventoryReporter {
   using Path = std::tuple<std::uint64_t, std::uint64_t, NodeId>;  ///< Term, shape and parent.
 
   bool is_listed(const wire::Goal& goal) const;
+  bool has_moves_here(const wire::Goal& goal) const;
   wire::Inventory holdings() const;
   bool has_news(bool awaits_copies) const;
 

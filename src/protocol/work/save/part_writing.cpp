@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/work/save/shelving.hpp"
 #include "protocol/work/save/tuning.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -279,11 +280,12 @@ void PartWriting::forget_damaged_copy(const Part& part, const std::string& damag
 void PartWriting::find_unreadable_copies(const Part& part) {
   for (const auto& copy : part.copies) {
     const auto read = [copy] {
-      for (const auto& field : copy.fields) field.blob->fetch();
+      for (const auto& field : copy.fields) fetch_checked(copy.tile, *field.blob);
     };
     clearing_up_->run(Pool::kCopy, "scrub", copy.tile, read,
                       [&copies = copies_, cut = cut_, tile = copy.tile](const auto& result) {
                         copies.set_unreadable(cut, tile, result.is_unreadable);
+                        if (result.is_damage) copies.remove(cut, tile);
                       });
   }
 }

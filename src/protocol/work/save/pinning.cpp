@@ -1,9 +1,11 @@
 #include "protocol/work/save/pinning.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/hash.hpp"
 #include "protocol/work/save/shelving.hpp"
+#include "protocol/work/save/tuning.hpp"
 
 namespace bellows::protocol {
 
@@ -15,8 +17,15 @@ Replicas::Visit Pinning::whole(TileId tile, How how, Done done) {
   const bool has_room = room != nullptr;
   const auto pinned = std::make_shared<std::optional<PinnedTile>>();
   const auto copy = std::make_shared<std::optional<store::Copy>>();
-  const auto to_shelf = [=] {
+  const std::uint64_t borrowable_bytes =
+      context_.threads() * tuning::kBorrowedBytes / std::max<std::size_t>(1, replicas_.size());
+  const auto to_shelf = [=, engine = context_.config().engine,
+                         phase = context_.order().cursor().phase()] {
     auto taken = *std::exchange(*pinned, std::nullopt);
+    taken.borrowable_bytes = how.may_borrow ? borrowable_bytes : 0;
+    for (const auto& [field, cells] : taken.changed) {
+      if (engine->fills(phase, field)) taken.about_to_change.insert(field);
+    }
     if (how.is_own) check_unchanged(taken);
     taken.unchanged.clear();
     return how.in_place ? leave_in_place(std::move(taken)) : shelve(std::move(taken), *shelf);

@@ -19,6 +19,9 @@ class Pinning {
     bool is_own =
         false;  ///< Otherwise it is a shadow, and a difference is for the resize to judge.
     bool in_place = false;
+    /// A stray write to the tile also spoils a copy that borrows from it. So that is only for a
+    /// save of which another node will hold a copy of its own.
+    bool may_borrow = false;
   };
 
   Pinning(Context& context, const Copies& copies, const Replicas& replicas)

@@ -41,7 +41,7 @@ Restore::Make Restore::from_memory(TileId tile) const {
     // Frames are shared, since they may be many times the memory. Each is checked as it is loaded.
     std::vector<grid::FieldBuffer> fields;
     for (const auto& [version, blob] : copy.fields) {
-      if (engine->is_frame(fields.size()) && !blob->is_known_damaged()) {
+      if (blob->is_blank() || (engine->is_frame(fields.size()) && !blob->is_known_damaged())) {
         fields.push_back({.version = version, .blob = blob});
       } else {
         fields.push_back({version, Buffer::copy_of(fetch_checked(tile, *blob).text())});

@@ -59,13 +59,14 @@ std::vector<Copies::Listed> cuts_in(const wire::Order& order) {
 }  // namespace
 
 Saves::Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint, Replicas& replicas,
-             Receiver& receiver)
+             Receiver& receiver, Arrivals arrivals)
     : context_(context),
       copies_(copies),
-      shared_{context, copies, replicas, receiver},
+      shared_{context, copies, replicas, receiver, std::move(arrivals)},
       headroom_(context, copies),
       disk_work_(context, copies, checkpoint) {
   copies_.drop_snapshots_but(lasting_snapshots(context.order()));
+  copies_.begin_era();
 }
 
 void Saves::order_changed() {
@@ -138,6 +139,7 @@ void Saves::advance(const LinkUse& link) {
 
 Supply::Stock Saves::stock(NodeId receiver, const wire::Pull& pull) const {
   const CopyTask* task = task_for(cut_of(pull));
+  if (copies_.is_unproven(cut_of(pull), pull.tile())) return Stock::kComing;
   if (copies_.find(cut_of(pull), pull.tile()) != nullptr) return Stock::kHere;
   if (task == nullptr) return Stock::kMissing;
   if (task->is_only_hope(receiver, pull.tile())) return Stock::kHere;

@@ -19,7 +19,7 @@ namespace bellows::protocol {
 class Saves : public Supply {
  public:
   Saves(Context& context, Copies& copies, DiskWork::Checkpoint& checkpoint, Replicas& replicas,
-        Receiver& receiver);
+        Receiver& receiver, Arrivals arrivals);
 
   /// To be called before any tile can pass the order's step.
   void order_changed();

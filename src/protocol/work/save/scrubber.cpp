@@ -9,7 +9,26 @@
 
 namespace bellows::protocol {
 
+/// Once the keepers have gone, the copies here are the only ones: see Pinning::How.
+void Scrubber::stop_borrowing_if_alone() {
+  if (!context_.is_stepping() || !context_.order().has_kept() ||
+      next_layout(context_.record()).nodes_size() > 1)
+    return;
+  const Cut kept = cut_of(context_.order().kept());
+  if (std::exchange(unborrowed_, kept) == kept) return;
+  for (const auto* copy = copies_.find_from(kept, 0); copy != nullptr;
+       copy = copies_.find_from(kept, copy->tile + 1)) {
+    for (const auto& [version, blob] : copy->fields) {
+      if (blob->is_borrowed())
+        tasks_.run(
+            Pool::kCopy, "scrub", copy->tile, [kept_blob = blob] { kept_blob->detach(); },
+            [](auto) {});
+    }
+  }
+}
+
 void Scrubber::advance() {
+  stop_borrowing_if_alone();
   if (!context_.is_stepping() || !context_.order().has_kept() || !context_.due(next_check_)) return;
   const Cut kept = cut_of(context_.order().kept());
   const auto* copy = up_to_version_ ? copies_.find_from(kept, next_tile_) : nullptr;

@@ -19,11 +19,13 @@ class Scrubber {
   void advance();
 
  private:
+  void stop_borrowing_if_alone();
   void check(const store::Copy& copy);
 
   Context& context_;
   Copies& copies_;
   Tasks tasks_;
+  Cut unborrowed_;  ///< The last that has been seen to.
   Seconds next_check_ = 0;
   /// Fields that have changed since the last round will soon be replaced, and are passed over.
   std::optional<Step> up_to_version_;

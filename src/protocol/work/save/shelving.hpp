@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "grid/engine.hpp"
 #include "protocol/bulk/cargo.hpp"
@@ -19,17 +20,23 @@ struct PinnedTile {
   PinnedTile(TileId id, const grid::Tile& tile, std::uint32_t field_count,
              const store::Copy& earlier);
 
+  /// If so, it is counted.
+  bool may_borrow(std::uint32_t field, const Blob& pinned);
+
   store::Copy copy;  ///< Lacks the blobs of the fields that have changed.
   std::map<std::uint32_t, grid::PinnedField> changed;
-  std::map<std::uint32_t, grid::PinnedField> unchanged;
+  std::map<std::uint32_t, SharedBlob> unchanged;
+  /// Of its quiet fields, so much is not copied, but borrowed from the tile until that changes it.
+  std::uint64_t borrowable_bytes = 0;
+  std::set<std::uint32_t> about_to_change;
 
   std::shared_ptr<void> room;  ///< On the shelf, if it was claimed.
 };
 
 /// Throws a slip if a field that no phase has changed is no longer what its earlier copy holds. The
 /// arrays of C and Fortran can be written whatever a phase declares, and the save would not have
-/// it.
-void check_unchanged(const PinnedTile& pinned_tile);
+/// it. An earlier copy that agrees may then borrow from the tile.
+void check_unchanged(PinnedTile& pinned_tile);
 
 store::Copy shelve(PinnedTile pinned_tile, store::Shelf& shelf);
 /// For a tile that has stopped computing, on a node whose shelf will take nothing more.

@@ -49,10 +49,21 @@ inline constexpr double kScrubShare = 0.01;
 
 // ---- Saves.
 
+/// A field that has not changed for so many supersteps is in none of the phases that now take
+/// turns.
+inline constexpr Step kQuietSteps = 8;
+/// For each thread, what saved copies may borrow from live tiles. One superstep may have to copy it
+/// all to fresh pages, at up to 6 s a GB on a virtual machine: see journal/room.md.
+inline constexpr std::uint64_t kBorrowedBytes = 256 << 20;
 /// Between two looks for shadows that have passed a save's step unpinned.
 inline constexpr Seconds kPinReview = 0.2;
 /// Times that a leaver is asked for a tile before its new owner is: it may be late to hear of the
 /// save.
 inline constexpr std::size_t kTriesToFree = 5;
+
+// ---- A deep drain's early cut.
+
+/// For each node that stays: so many leavers are the last to be freed, and in no common order.
+inline constexpr double kLastLeavers = 1.5;
 
 }  // namespace bellows::protocol::tuning

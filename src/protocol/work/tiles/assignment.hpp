@@ -13,12 +13,14 @@
 
 namespace bellows::protocol {
 
+using SharedCursor = std::shared_ptr<const wire::Cursor>;
+
 /// Is shown a tile and its faces just before the kernel, on the kernel's thread.
 using Look = std::function<void(const grid::Tile&, std::span<const grid::Face>)>;
 
 /// A superstep that a replica may run now.
 struct Run {
-  std::shared_ptr<const wire::Cursor> cursor;
+  SharedCursor cursor;
   std::int64_t rank = 0;  ///< The lowest goes first.
   bool as_owner = false;
   bool hashed = false;

@@ -139,7 +139,8 @@ void Dataflow::set_held(Index index, bool is_held) {
 }
 
 std::vector<Replica> Dataflow::stop(Seconds now) {
-  BELLOWS_CHECK(!std::exchange(is_stopped_, true) && !sweep_);
+  BELLOWS_CHECK(!std::exchange(is_stopped_, true) && !sweep_ && !open_);
+  routes_.reset();  // A shadow on this node may need the faces too.
   std::vector<Replica> replicas;
   replicas.reserve(tiles_.size());
   for (Index index = 0; index < tiles_.size(); ++index) {
@@ -151,10 +152,21 @@ std::vector<Replica> Dataflow::stop(Seconds now) {
 }
 
 Dataflow::News Dataflow::take_news() {
-  if (running_ == 0 && (is_stopped_ || at_horizon_ == tiles_.size())) collect_sums();
+  if (running_ + sending_ == 0 && !open_ && (is_stopped_ || at_horizon_ == tiles_.size()))
+    collect_sums();
   unreported_s_ = 0;
   unreported_bytes_ = 0;
-  return std::exchange(news_, {});
+  News news = std::exchange(news_, {});
+  if (sending_ == 0) return news;
+  news.returned.swap(news_.returned);
+  if (!news.outcome) return news;
+  news.arrived.swap(news_.arrived);
+  news.outcome.swap(news_.outcome);
+  return news;
+}
+
+void Dataflow::ring_if_done() {
+  alarm_ |= sending_ == 0 && !open_ && (is_stopped_ || at_horizon_ == tiles_.size());
 }
 
 void Dataflow::collect_sums() {
@@ -260,15 +272,19 @@ void Dataflow::computed(std::uint32_t thread, std::span<const Seconds> took, Sec
   for (std::size_t nth = 0; nth < took.size(); ++nth) finish(turn.items[nth], turn, took[nth], now);
   turn.items.clear();
 
+  if (open_ && at_horizon_ == tiles_.size()) return confer(turn);
   const bool has_arrivals = is_watched_ && !news_.arrived.empty();
   if (has_arrivals || !news_.faces.empty()) {
     for (const Seconds seconds : took) unreported_s_ += seconds;
+    // In an open stretch, nobody can use them before the vote.
     const bool are_faces_complete =
         !news_.faces.empty() && stage_at(turn.cursor->step()).borders == 0;
-    alarm_ |= are_faces_complete || ready_ == 0 || unreported_s_ >= tuning::kFaceGathering ||
-              unreported_bytes_ >= tuning::kFaceBatchBytes;
+    const bool is_due =
+        (!open_ && (are_faces_complete || ready_ == 0)) || unreported_s_ >= tuning::kFaceGathering;
+    alarm_ |= has_arrivals && is_due;
+    if (is_due || unreported_bytes_ >= tuning::kFewestBytesToSend) hand_faces_to(turn);
   }
-  alarm_ |= at_horizon_ == tiles_.size() || is_stopped_;
+  ring_if_done();
 }
 
 void Dataflow::finish(Turn::Item& item, Turn& turn, Seconds took, Seconds now) {
@@ -301,8 +317,8 @@ void Dataflow::pass_on(std::vector<grid::Face> faces) {
 }
 
 void Dataflow::arrive(Index index, Seconds now) {
-  news_.arrived.emplace_back(index, tiles_[index].replica);
-  if (++at_horizon_ < tiles_.size()) return;
+  if (!open_) news_.arrived.emplace_back(index, tiles_[index].replica);
+  if (++at_horizon_ < tiles_.size() || open_) return;
   timing_.plain_steps = std::min(swept_from_, horizon_) - stages_begin_;
   timing_.swept_steps = horizon_ - stages_begin_ - timing_.plain_steps;
   timing_.ended_at = now;
@@ -331,6 +347,7 @@ void Dataflow::pair_with_neighbours(Index index, Turn& turn) {
 }
 
 void Dataflow::exchange(std::uint32_t thread) {
+  run_errands(turns_[thread]);
   for (const auto& [index, side] : turns_[thread].pairs) {
     grid::Tile& tile = *cells_[index];
     grid::Tile& other = *cells_[neighbour(index, side)];
@@ -352,6 +369,7 @@ void Dataflow::exchanged(std::uint32_t thread) {
     fill(neighbour(index, side), opposite(side));
   }
   pairs.clear();
+  end_errands(turns_[thread]);
 }
 
 void Dataflow::let_go(Index index) {

@@ -14,8 +14,10 @@
 #include "grid/skew/sweep.hpp"
 #include "grid/slip.hpp"
 #include "protocol/work/tiles/assignment.hpp"
+#include "protocol/work/tiles/open_stretch.hpp"
 #include "protocol/work/tiles/ready_tiles.hpp"
 #include "protocol/work/tiles/replica.hpp"
+#include "protocol/work/tiles/routes.hpp"
 #include "protocol/work/tiles/skew_tuner.hpp"
 #include "protocol/work/tiles/sums.hpp"
 #include "protocol/world.hpp"
@@ -45,8 +47,9 @@ struct Probe {
 /// The last supersteps of a stretch may be skewed. Tiles that come to the first of those enter a
 /// grid::Sweep, which gives out the work until all are at the horizon. See dataflow_sweep.cpp.
 ///
-/// The protocol sets the *horizon*, the step that tiles may go as far as. It is woken to send
-/// faces, and when all tiles have reached the horizon. It must hold the world's lock for each call.
+/// The protocol sets the *horizon*, the step that tiles may go as far as. It is woken when all have
+/// reached it, and for faces that no channel takes. It must hold the world's lock for each call.
+/// In an open stretch the threads move the horizon themselves. See dataflow_open.cpp.
 class Dataflow final : public KernelSource {
  public:
   /// A tile's place in the list that the dataflow was made from.
@@ -83,6 +86,7 @@ class Dataflow final : public KernelSource {
   /// What has happened since the protocol last asked.
   struct News {
     std::vector<grid::Face> faces;                   ///< For other nodes.
+    std::uint64_t sent_bytes = 0;                    ///< Of those that the threads have sent.
     std::vector<std::pair<Index, Replica>> arrived;  ///< At the horizon.
     std::vector<Returned> returned;
     std::vector<Failure> failures;  ///< Those tiles go no further, and are never returned.
@@ -90,6 +94,8 @@ class Dataflow final : public KernelSource {
     /// By superstep. They come when all tiles are at the horizon, or have stopped.
     std::map<Step, Sums> sums;
     std::optional<SkewTuner::Timing> timing;  ///< When all tiles are at the horizon.
+    /// Of an open stretch, in place of those two. Its tiles arrive only with this.
+    std::optional<OpenStretch::Outcome> outcome;
   };
 
   /// The tiles are in rising order and at one step, whose faces must all be given, even those that
@@ -102,17 +108,26 @@ class Dataflow final : public KernelSource {
   /// Moves the horizon on, by these supersteps. All tiles must have reached it.
   void allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
              const SkewTuner::Choice& skew, Seconds now);
+  /// Just after one superstep has been allowed: that is the first of this stretch.
+  void open(std::unique_ptr<OpenStretch> stretch);
+  /// For an open stretch, in place of the next two.
+  void end_soon();
+  /// Without them, all faces are left to the protocol.
+  void set_routes(std::shared_ptr<const Routes> routes) { routes_ = std::move(routes); }
   /// Keeps all tiles from passing the furthest step that any has set out for, and gives that step.
   Step brake();
   /// Ends the braking. The horizon may come nearer, as far as the step that brake() gave.
   void go_on_to(Step horizon);
   /// One that it has had already is ignored.
   void add(Index index, grid::Face face);
+  /// The same, if it is for a tile that is lent. Otherwise it is left alone.
+  bool take_in(grid::Face& face);
   /// A tile at the horizon stays there while it is held, so that its cells can be read.
   void set_held(Index index, bool is_held);
   /// Whether the protocol wants to hear soon of each tile that reaches the horizon.
   void set_watched(bool is_watched) { is_watched_ = is_watched; }
-  /// Not in a sweep. No lent tile begins another kernel. Gives every tile's state as of now.
+  /// Not in a sweep or an open stretch. No lent tile begins another kernel. Gives every tile's
+  /// state as of now.
   std::vector<Replica> stop(Seconds now);
   News take_news();
 
@@ -124,11 +139,13 @@ class Dataflow final : public KernelSource {
   // ---- For the threads.
 
   std::size_t ready() const override {
-    return is_stopped_ ? assigned() : ready_ + (sweep_ ? sweep_->ready() : 0);
+    if (is_stopped_) return assigned();
+    return ready_ + (sweep_ ? sweep_->ready() : 0) + (open_ && open_->can_count() ? 1 : 0);
   }
   std::size_t assigned() const override { return assigned_.size(); }
   std::optional<Step> assigned_step(std::uint32_t thread) const override;
   std::span<const TileId> take(std::uint32_t thread) override;
+  bool take_errand(std::uint32_t thread) override;
   bool copy_pinned(std::uint32_t thread, std::size_t nth) override;
   void compute(std::uint32_t thread, std::size_t nth) override;
   void computed(std::uint32_t thread, std::span<const Seconds> took, Seconds now) override;
@@ -190,6 +207,10 @@ class Dataflow final : public KernelSource {
     grid::Sweep::Job job;
     bool has_job = false;                    ///< In place of items.
     std::map<Step, grid::Partial> partials;  ///< The protocol takes them when no kernel is running.
+    std::shared_ptr<const Routes> routes;    ///< While it has faces to send.
+    std::vector<grid::Face> outgoing;        ///< Those, and then the ones that were refused.
+    std::uint64_t sent_bytes = 0;
+    std::optional<OpenStretch::Question> question;
   };
 
   /// One of the supersteps up to the horizon, or the one that begins there.
@@ -216,6 +237,13 @@ class Dataflow final : public KernelSource {
   void collect_sums();
   void arrive(Index index, Seconds now);
   void pass_on(std::vector<grid::Face> faces);
+  void ring_if_done();
+
+  void hand_faces_to(Turn& turn);
+  void confer(Turn& turn);
+  void end_stretch_if_over();
+  void run_errands(Turn& turn) const;
+  void end_errands(Turn& turn);
 
   void begin_assignment(Turn& turn);
   void finish_assignment(Turn& turn, Seconds took);
@@ -248,7 +276,11 @@ class Dataflow final : public KernelSource {
   std::unique_ptr<grid::Sweep> sweep_;  ///< Threads with a job read it without the lock.
   Step swept_from_ = kNoStep;           ///< The step at which tiles enter it.
   SkewTuner::Timing timing_;
+  std::shared_ptr<const Routes> routes_;
+  std::unique_ptr<OpenStretch> open_;
   std::size_t running_ = 0;
+  std::size_t sending_ =
+      0;  ///< Threads. No superstep is over, and no tile back, until they are done.
   std::size_t at_horizon_;
   Seconds mean_cost_ = 0;
   Seconds unreported_s_ = 0;  ///< Computed since the oldest news that the protocol should hear.

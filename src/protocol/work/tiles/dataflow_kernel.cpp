@@ -84,6 +84,7 @@ void Dataflow::compute(std::uint32_t thread, std::size_t nth) {
     tile.absorb_in_place(item.filled);
     for (const grid::Face& face : item.faces) tile.absorb(face);
     item.faces.clear();
+    if (item.is_hashed) tile.expect_hash();
     grid::Partial partial =
         tile.compute(turn.cursor->phase(), turn.cursor->globals(), turn.cursor->is_debut());
     if (item.is_hashed) {

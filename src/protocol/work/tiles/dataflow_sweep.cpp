@@ -90,9 +90,9 @@ void Dataflow::finish_job(Turn& turn, Seconds took, Seconds now) {
     ++tile.replica.step;
     pass_on(std::exchange(job.faces, {}));
     offer_to_sweep(job.tile);
-    alarm_ |= unreported_bytes_ >= tuning::kFaceBatchBytes;
   }
-  alarm_ |= !news_.faces.empty() && sweep_->seams_at_hand() == 0;
+  if (unreported_bytes_ >= tuning::kFewestBytesToSend || sweep_->seams_at_hand() == 0)
+    hand_faces_to(turn);
   if (job.kind == Kind::kClose) leave_sweep(job.tile, now);
 }
 
@@ -110,7 +110,7 @@ void Dataflow::leave_sweep(Index index, Seconds now) {
   tile.present[horizon_ % 2] |= tile.local;
   arrive(index, now);
   queue_if_ready(index);
-  alarm_ |= at_horizon_ == tiles_.size();
+  ring_if_done();
 }
 
 }  // namespace bellows::protocol

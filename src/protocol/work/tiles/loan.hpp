@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/work/tiles/dataflow.hpp"
+#include "protocol/work/tiles/doorstep.hpp"
 
 namespace bellows::protocol {
 
@@ -18,7 +19,8 @@ class Loan {
 
   /// With no members, it counts as recalled, and serves only for assignments. `collect` is as for
   /// World::serve().
-  Loan(Context& context, std::vector<Dataflow::Member> members, std::function<void()> collect);
+  Loan(Context& context, Doorstep& doorstep, std::vector<Dataflow::Member> members,
+       std::function<void()> collect);
   ~Loan();
   Loan(const Loan&) = delete;
   Loan& operator=(const Loan&) = delete;
@@ -27,8 +29,11 @@ class Loan {
   bool is_recalled() const { return is_recalled_; }
 
   void allow(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
-             SkewTuner::Choice skew);
+             SkewTuner::Choice skew, std::shared_ptr<const Routes> routes);
+  /// After allow(), with its first cursor alone.
+  void open(OpenStretch::Terms terms);
   /// As Dataflow's, and at once.
+  void end_soon();
   Step brake();
   void go_on_to(Step horizon);
   void add(Index index, grid::Face face) { faces_.emplace_back(index, std::move(face)); }
@@ -48,12 +53,15 @@ class Loan {
   void tell();
 
   World& world_;
+  Doorstep& doorstep_;
   bool is_recalled_;
   Step horizon_;
   std::shared_ptr<Dataflow> dataflow_;
   std::vector<SharedCursor> cursors_;
   std::vector<Probe> probes_;
   SkewTuner::Choice skew_;
+  std::shared_ptr<const Routes> routes_;
+  std::unique_ptr<OpenStretch> stretch_;
   std::vector<std::pair<Index, grid::Face>> faces_;
   std::vector<std::pair<Index, bool>> holds_;
 };

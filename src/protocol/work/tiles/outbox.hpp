@@ -17,16 +17,29 @@ class Outbox {
 
   wire::Inputs& inputs_for(NodeId node) { return *pending_[node].message.mutable_inputs(); }
 
+  void count_halos(std::uint64_t bytes) {
+    context_.sent().set_halo_bytes(context_.sent().halo_bytes() + bytes);
+  }
+
+  /// Or a vote. It must have been counted.
   void send_halo(NodeId owner, grid::Face face) {
-    auto& sent = context_.sent();
-    sent.set_halo_bytes(sent.halo_bytes() + face.cells->size());
     if (context_.view().member(owner) != nullptr) unconfirmed_.insert(owner);
     add(owner, std::move(face));
+  }
+
+  /// Sends as messages what the channels have given up on.
+  void take_over_from_channels(bool all) {
+    if (!context_.config().channels) return;
+    for (Channels::Returned& returned : context_.config().channels->take_back(all)) {
+      if (returned.era != context_.record().era()) continue;
+      for (grid::Face& face : returned.faces) send_halo(returned.to, std::move(face));
+    }
   }
 
   /// Whether every halo sent is known to have arrived; if not, asks. Nobody would send again what a
   /// leaver took with it, and the superstep would never end.
   bool confirm_halos() {
+    take_over_from_channels(true);
     for (const NodeId node : std::exchange(unconfirmed_, {})) {
       inputs_for(node).set_wants_confirmation(true);
       awaited_.insert(node);

@@ -23,6 +23,19 @@ void make_at_once(const Replicas::Visit& visit, const grid::Tile& tile) {
 
 }  // namespace
 
+Replicas::Replicas(Context& context, Inbox& inbox, Rules& rules)
+    : context_(context), inbox_(inbox), rules_(rules), tasks_(context.world()) {
+  if (!context.config().channels) return;
+  context.config().channels->deliver_to(
+      [&world = context.world(), doorstep = doorstep_, own_era = context.record().era()](
+          std::uint64_t era, std::vector<grid::Face> faces) {
+        bool wakes = false;
+        if (era == own_era)
+          world.with_source_locked([&] { wakes = doorstep->take(std::move(faces)); });
+        return wakes;
+      });
+}
+
 const Replica& Replicas::add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost,
                              std::uint32_t samples) {
   const auto [entry, is_new] = slots_.try_emplace(id);
@@ -157,7 +170,16 @@ bool Replicas::has_free_thread() const {
           running_cost_ < tuning::kShortKernel * static_cast<double>(threads));
 }
 
+Doorstep::Left Replicas::take_arrivals() {
+  Doorstep::Left left;
+  if (context_.config().channels)
+    context_.world().with_source_locked([&] { left = doorstep_->take_left(); });
+  return left;
+}
+
 void Replicas::add_face(const grid::Face& face) {
+  if (is_vote(face))
+    return context_.world().with_source_locked([&] { doorstep_->ballot_box()->add(face); });
   const auto found = are_all_lent() ? slots_.find(face.tile) : slots_.end();
   if (found != slots_.end()) return loan_->add(*found->second.loan_index, face);
   if (inbox_.add(face)) reconsider(face.tile);
@@ -230,18 +252,32 @@ double Replicas::share_taken(Seconds since, std::optional<Seconds> taken_by_then
 
 // ---- Lending all at once.
 
-void Replicas::lend_all(std::span<const SharedCursor> cursors, std::vector<Probe> probes) {
+void Replicas::lend_all(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
+                        std::shared_ptr<const Routes> routes) {
   if (!are_all_lent() && !begin_loan(cursors.front()->step())) return;
   Step plain_until = 0;
   for (const Probe& probe : probes) plain_until = std::max(plain_until, probe.step + 1);
   SkewTuner::Choice skew = tuner_.choose(cursors, plain_until);
   is_skewing_ = skew.schedule != nullptr;
-  loan_->allow(cursors, std::move(probes), std::move(skew));
+  loan_->allow(cursors, std::move(probes), std::move(skew), std::move(routes));
   longest_arrival_ = 0;
 }
 
+bool Replicas::lend_all(OpenStretch::Terms terms, std::vector<Probe> probes,
+                        std::shared_ptr<const Routes> routes) {
+  if (!are_all_lent() && !begin_loan(terms.first->step())) return false;
+  loan_->allow({&terms.first, 1}, std::move(probes), {}, std::move(routes));
+  loan_->open(std::move(terms));
+  longest_arrival_ = 0;
+  return is_open_ = true;
+}
+
+void Replicas::end_open_stretch_soon() {
+  if (is_open_) loan_->end_soon();
+}
+
 void Replicas::open_loan(std::vector<Dataflow::Member> members) {
-  loan_.emplace(context_, std::move(members), [this] { collect(); });
+  loan_.emplace(context_, *doorstep_, std::move(members), [this] { collect(); });
 }
 
 bool Replicas::begin_loan(Step step) {
@@ -297,6 +333,7 @@ void Replicas::recall() {
 
 void Replicas::hear(Dataflow::News news) {
   rules_.gave(std::move(news.faces));
+  rules_.sent(news.sent_bytes);
   for (const auto& [index, replica] : news.arrived) {
     Slot& slot = *on_loan_[index];
     slot.replica = replica;
@@ -310,6 +347,9 @@ void Replicas::hear(Dataflow::News news) {
   for (const auto& [step, sums] : news.sums) rules_.summed(step, sums);
   if (news.timing) tuner_.timed(*news.timing);
   if (news.timing) is_skewing_ = false;
+  if (!news.outcome) return;
+  is_open_ = false;
+  rules_.ended(std::move(*news.outcome));
 }
 
 /// Assignments and shadows use only faces. So the halos that were filled in place are made faces

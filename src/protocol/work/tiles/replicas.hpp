@@ -39,6 +39,8 @@ class Replicas {
     virtual void reached_horizon(const Replica& replica) = 0;
     virtual void gave(std::vector<grid::Face> faces) = 0;
     virtual void hashed(const Dataflow::Hashed& hashed) = 0;
+    virtual void sent(std::uint64_t bytes) = 0;
+    virtual void ended(OpenStretch::Outcome outcome) = 0;
     virtual void summed(Step step, const Sums& sums) = 0;
     virtual void failed(TileId tile, Step step, const grid::Thrown& error) = 0;
   };
@@ -54,8 +56,7 @@ class Replicas {
   /// Called when the tile is at rest, or with null if it has gone.
   using Visitor = std::function<std::optional<Visit>(const Replica*)>;
 
-  Replicas(Context& context, Inbox& inbox, Rules& rules)
-      : context_(context), inbox_(inbox), rules_(rules), tasks_(context.world()) {}
+  Replicas(Context& context, Inbox& inbox, Rules& rules);
 
   const Replica& add(TileId id, std::shared_ptr<grid::Tile> tile, Seconds cost = 0,
                      std::uint32_t samples = 0);
@@ -86,17 +87,25 @@ class Replicas {
   void reconsider(TileId id);
   void reconsider_all();
 
+  /// Or a vote.
   void add_face(const grid::Face& face);
+  /// What has come by the channels.
+  Doorstep::Left take_arrivals();
 
   /// Has the threads run all replicas through these supersteps by themselves. Does nothing unless
-  /// all are at the first one's step, and at rest.
-  void lend_all(std::span<const SharedCursor> cursors, std::vector<Probe> probes);
+  /// all are at the first one's step, and at rest. `routes` may be null.
+  void lend_all(std::span<const SharedCursor> cursors, std::vector<Probe> probes,
+                std::shared_ptr<const Routes> routes);
+  /// The same for an open stretch. False if they could not be lent.
+  bool lend_all(OpenStretch::Terms terms, std::vector<Probe> probes,
+                std::shared_ptr<const Routes> routes);
+  void end_open_stretch_soon();
   /// The furthest step that one of these tiles has set out for. Those that are lent go no further
   /// until go_on_to(), and the rules must see to the others.
   Step brake(std::span<const TileId> tiles);
   void go_on_to(Step horizon);
-  /// Until it ends, no tile is at any one step, and they cannot be recalled.
-  bool is_skewing() const { return is_skewing_; }
+  /// Not while they are skewed, when no tile is at any one step, nor in an open stretch.
+  bool can_be_recalled() const { return !is_skewing_ && !is_open_; }
   /// Goes back to assigning each kernel. The replicas' steps are exact from now on.
   void recall();
   bool are_all_lent() const { return loan_ && !loan_->is_recalled(); }
@@ -147,6 +156,8 @@ class Replicas {
   Seconds overhead_s_ = 0;
   SkewTuner tuner_{context_};
   bool is_skewing_ = false;
+  bool is_open_ = false;
+  const std::shared_ptr<Doorstep> doorstep_ = std::make_shared<Doorstep>();
   std::optional<Loan> loan_;
   std::vector<Slot*> on_loan_;  ///< By their index there.
   std::size_t to_take_back_ = 0;

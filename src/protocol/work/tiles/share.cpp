@@ -15,6 +15,33 @@ void Share::begin(Step first, Step last, std::size_t tiles) {
   tiles_ = tiles;
   left_ = tiles * sums_.size();
   tally_.reset();
+  head_.Clear();
+  earlier_busy_s_ = 0;
+}
+
+void Share::begin_open(Step from, std::size_t tiles) {
+  begin(from + 1, from + 1, tiles);
+  head_.set_open_from(from);
+}
+
+void Share::add(const OpenStretch::Outcome& outcome) {
+  BELLOWS_CHECK(head_.has_open_from() && outcome.step() >= step_);
+  step_ = outcome.step();
+  add(step_, outcome.last);
+  earlier_busy_s_ = outcome.busy_s;
+  head_.set_has_diverged(outcome.has_diverged);
+  if (!outcome.earlier.empty()) *head_.mutable_last_cursor() = *outcome.last_cursor;
+  if (!outcome.earlier.empty() && outcome.chapters) {
+    *head_.mutable_last_cursor()->mutable_chapters() =
+        grid::enclose(outcome.chapters, context_.order().chapters().last());
+  }
+  const Seconds to_job_time = context_.job_time() - context_.now();
+  for (const auto& superstep : outcome.earlier) {
+    auto& earlier = *head_.add_earlier();
+    earlier.set_phase(superstep.phase);
+    earlier.set_busy_sum_s(superstep.busy_s);
+    earlier.set_ended_at(superstep.ended_at + to_job_time);
+  }
 }
 
 void Share::cut_short(Step last) {
@@ -52,10 +79,8 @@ void Share::add(Step step, const grid::Partial& partial, Seconds cost) {
 
 void Share::close() {
   BELLOWS_CHECK(can_close());
-  const auto busy_in = [threads = context_.threads()](const Sums& sums) {
-    return std::max(sums.longest, sums.cost / threads);
-  };
-  auto& tally = tally_.emplace();
+  const auto busy_in = [&](const Sums& sums) { return sums.busy_s(context_.threads()); };
+  auto& tally = tally_.emplace(std::exchange(head_, {}));
   tally.set_step(step_);
   tally.set_tiles(static_cast<std::uint32_t>(tiles_));
   tally.set_partial(sums_.back().partial.encode());
@@ -66,9 +91,10 @@ void Share::close() {
     if (tiles_ > 0) earlier.set_ended_at(sums.ended_at + (context_.job_time() - context_.now()));
   }
 
-  Seconds busy = 0;
+  Seconds busy = earlier_busy_s_;
   for (const Sums& sums : sums_) busy += busy_in(sums);
-  tally.set_busy_sum_s(busy / static_cast<double>(sums_.size()));
+  const Step steps = tally.has_open_from() ? step_ - tally.open_from() : sums_.size();
+  tally.set_busy_sum_s(busy / static_cast<double>(steps));
   tally.set_busy_max_s(tally.busy_sum_s());
 
   const auto& sent = context_.sent();

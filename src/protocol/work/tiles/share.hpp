@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/core/context.hpp"
+#include "protocol/work/tiles/open_stretch.hpp"
 #include "protocol/work/tiles/sums.hpp"
 
 namespace bellows::protocol {
@@ -15,6 +16,10 @@ class Share {
 
   /// For the supersteps from `first` to `last`.
   void begin(Step first, Step last, std::size_t tiles);
+
+  /// For an open order. Unless add() gives its outcome, it is taken to have one superstep.
+  void begin_open(Step from, std::size_t tiles);
+  void add(const OpenStretch::Outcome& outcome);
 
   /// They are to end sooner, at a step that no tile has passed.
   void cut_short(Step last);
@@ -39,6 +44,8 @@ class Share {
   std::size_t tiles_ = 0;
   std::size_t left_ = 0;  ///< Each tile counts once for each superstep.
   std::vector<Sums> sums_;
+  wire::StepTally head_;        ///< What is known of the tally before it is closed.
+  Seconds earlier_busy_s_ = 0;  ///< In an open stretch's other supersteps.
   wire::Traffic counted_;
   std::optional<wire::StepTally> tally_;
 };

@@ -75,16 +75,24 @@ SkewTuner::Choice SkewTuner::choose(std::span<const SharedCursor> cursors, Step 
   if (band_ == kPlain) return {nullptr, swept_from_};
   const Planned& planned = plan(pattern_of(band_));
   if (planned.is_too_large) record.step_s[band_] = kNever;
-  return {planned.schedule, swept_from_};
+  if (planned.schedule) return {planned.schedule, swept_from_};
+  band_ = best_band(record, static_cast<int>(tallest));  // While the other is being planned.
+  if (band_ == kPlain) return {nullptr, swept_from_};
+  return {plan(pattern_of(band_)).schedule, swept_from_};
+}
+
+int SkewTuner::best_band(const Record& record, int tallest) {
+  int best = kPlain;
+  for (const auto& [band, step_s] : record.step_s) {
+    if (band <= tallest && (best == kPlain || step_s < record.step_s.at(best))) best = band;
+  }
+  return best;
 }
 
 /// It climbs from the first guess for as long as that gains. After that, a trial goes to either
 /// side in turn.
 int SkewTuner::choose_band(Record& record, int first, int tallest, bool is_trial) const {
-  int best = kPlain;
-  for (const auto& [band, step_s] : record.step_s) {
-    if (band <= tallest && (best == kPlain || step_s < record.step_s.at(best))) best = band;
-  }
+  const int best = best_band(record, tallest);
   if (tallest < kBands.front()) return kPlain;
   while (first > tallest) first = beside(first, -1);
   if (best == kPlain) return first;

@@ -10,10 +10,9 @@
 #include "grid/skew/schedule.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
+#include "protocol/work/tiles/assignment.hpp"
 
 namespace bellows::protocol {
-
-using SharedCursor = std::shared_ptr<const wire::Cursor>;
 
 /// Chooses whether this node skews a stretch, and how tall its diamonds are, by what has been
 /// quickest for the same phases on the same tiles. Whatever was slower is tried again, ever more
@@ -60,6 +59,8 @@ class SkewTuner {
   };
 
   int first_band(const std::set<std::uint32_t>& phases) const;
+  /// The quickest so far that is not too tall, or whole tiles if none has been timed.
+  static int best_band(const Record& record, int tallest);
   int choose_band(Record& record, int first, int tallest, bool is_trial) const;
   grid::Pattern pattern_of(int band) const;
   grid::Pattern drawn_pattern(Step step) const;

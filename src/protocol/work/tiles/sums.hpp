@@ -24,6 +24,9 @@ struct Sums {
     ended_at = std::max(ended_at, now);
   }
 
+  /// How long it kept a node of so many threads busy.
+  Seconds busy_s(std::uint32_t threads) const { return std::max(longest, cost / threads); }
+
   void add(const Sums& more) {
     tiles += more.tiles;
     partial.merge(more.partial);

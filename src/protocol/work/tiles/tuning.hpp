@@ -16,6 +16,11 @@ inline constexpr double kMostTaken = 0.9;
 inline constexpr std::size_t kMostQueuedKernels = 8;
 /// Faces for one node are sent once they come to this, so that no message is huge.
 inline constexpr std::size_t kFaceBatchBytes = 1 << 20;
+/// A thread sends them as soon as they come to this, while they are in its cache. In a resize,
+/// fewer go as a message, where they wake no thread of their own.
+inline constexpr std::size_t kFewestBytesToSend = 32 << 10;
+/// A larger partial ends an open stretch. It then goes up the tree once, and not to every owner.
+inline constexpr std::size_t kLargestVoteBytes = 64 << 10;
 /// Two supersteps in a row that take so many times a tile's average cost are no hiccup.
 inline constexpr double kCostLeap = 4;
 /// What a thread's part of a diamond should come to, until times say otherwise.
@@ -31,7 +36,7 @@ inline constexpr double kLongestBand = 0.5;
 inline constexpr Seconds kLongestSweep = 10;
 /// Stretches between two trials of what was slower, at most, and supersteps in a plain trial.
 inline constexpr std::uint64_t kLongestGapInTrials = 64;
-inline constexpr std::size_t kStepsInTrial = 2;
+inline constexpr std::size_t kStepsInTrial = 3;
 /// Skewing is given up only after so many stretches, since a save may spoil the time of any one.
 inline constexpr std::uint64_t kSweepsToJudge = 4;
 /// A thread takes tiles until they come to this long, so that the lock is seldom taken.

@@ -1,0 +1,134 @@
+# Where the time goes
+
+## The question
+
+**When Kestrel gives back 200 of 256 separate machines, takes them again, and gives them back beside a crash, which phase and which machines set the time, and how far is it from the hardware's limit?**
+One machine cannot say: its 256 nodes would have to sleep through their supersteps, and sleepers have no tail. [The last such run](256-machines.md) timed the requests, but left a third of each link unexplained.
+
+## The set-up
+
+The full size cannot be had: the machines on offer have 4 GiB a core, and 2,048 cores in all, where the job needs 30 TB. So this is the full number of machines, with a 500th of the state, and links slowed to match.
+
+- 256 virtual machines with AMD EPYC cores. The 56 that stay have two cores, 199 have one, and the last has eight. That one also runs etcd, the client and the file server, and its link has no cap.
+- Kestrel with 12 GiB of noise in 13,448 tiles, and `--work 1900` of real arithmetic. One thread a node. Links of 54 Mbit/s, so that a node's state takes 7.5 s, as at the target size.
+- The story is `bench/apart/reclaim.toml`, with 48 supersteps. In both crashes a node is killed, and no power is cut. JOB is on `sshfs`, with its caches of names off.
+- Traffic goes through tunnels on the machines' own cores. Speeds vary between runs and machines, and the hypervisor takes up to 20 core-seconds from one machine in a long superstep.
+
+`bench/machines.py report` makes the figures. Computing and disk come from each node's trace, and the links' use from each machine's counters. They overlap, so they need not add up to 100%.
+*Idle* is of what the phase needs: the link into the node, or at rest its thread. It is split into before the node's first tile, between its tiles, and after its last.
+
+**The limits.** A release must bring two copies of the leavers' 200 shares over 56 links: 53 s. A grow must send 200 shares over those links: 27 s, and a lone newcomer needs 7.5 s. A superstep needs the kernels' time, spread evenly. A start must send the program 256 times, at the 335 MB/s that the server reached: 7 s.
+
+## At 2ff7653a
+
+One run, of 19 minutes and 116 core-hours. The digest and the output were those of one undisturbed node. Times are seconds from the request, or in a grow from each newcomer's own start.
+
+| Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| **256 nodes join** | 7 | | | **57** | | | | | 37 s before any node read its program | All waited for the file server's answers about names |
+| **A superstep on 256** | 4.6 | 6.5 | 6.5 | **7.0** | 70% | 6% | 6% | 0 | 0, 21%, 9% | Slower machines. Kernels took 4.4 s on the median one, 4.9 at 90%, and 5.9 to 6.7 on the slowest. Their neighbours wait for halos |
+| **A superstep on 56** | 18.7 | 18.8 | 20.3 | **21.7** | 92% | 39% | 45% | 0 | 0, 0, 7% | Slower machines: as many tiles, each 8% slower |
+| **200 go:** seeds arrive | 27 | 33 | 41 | 44 | 72% | 72% | 4% | 0 | 2%, 11%, 16% | As many tiles, on links that gave 16% less |
+| second copies arrive | 53 | 88 | 90 | 92 | 79% | 72% | 15% | 1% | 6%, 19%, 2% | No tail. All waited from 30 to 45 s, for the slowest's seeds and then for a superstep to end |
+| leavers exit | 53 | 84 | 91 | **94** | | | | | | Each waits for the copies that it holds |
+| **200 come in 90 s, and a survivor crashes:** join | 1.3 | 15 | 19 | 26 | | | | | | The file server again |
+| seeds arrive | 27 | 62 | 70 | 77 | 14% | 19% | 1% | 0 | 33%, 38%, 11% | More work: 1.8 times the tiles, since waves were planned again. The senders' links were half idle |
+| at work | 27 | 79 | 99 | **107** | | | | | | A save and the rollback came first, and a commit waits for a superstep of 25 s |
+| **200 go, and a survivor crashes at 20 s:** seeds arrive | 27 | 66 | 71 | 75 | 66% | 68% | 5% | 0 | 2%, 22%, 8% | The fault: all that had come in 31 s was sent again |
+| second copies arrive | 53 | 126 | 129 | 131 | 69% | 68% | 20% | 19% | 17%, 12%, 3% | The same wait as above, and a checkpoint that could not be done in time |
+| leavers exit | 53 | 119 | 128 | **132** | | | | | | 86 were late |
+
+| Request | Typical (s) | Slowest 1% (s) |
+|---|--:|--:|
+| `status` | 0.06 | 1.1 |
+| `layout` | 0.14 | 0.85 |
+
+The stalls were 0.9 s, 4.0 s and 4.4 s, where these machines' own jitter is 4.3 s. Both estimates, of 42 and 44 s, were below the limit. The last checkpoint took 249 s.
+
+### What that says
+
+**The machines mostly waited, and the tails are short.** From 90% to the last is 2 to 8 s in every phase. So the cure is in how they coordinate:
+
+1. A crash throws away every seed. That is 31 s of the 132.
+2. Links stand idle between the seeds and the second copies. That is 10 to 15 s of each release. While bytes do cross, they use 83 to 90% of the link.
+3. A grow uses half of the survivors' links, and gives way to a save.
+4. A node's start is mostly questions to the file server: see below.
+5. At rest a fifth is lost to the slowest machine, which is not always the same one.
+
+These links are too slow to show a survivor's processors as the limit. That needs [gigabytes a node](../docs/benchmarks.md), on one machine.
+
+## After the channels, the cheaper bytes and the drains side by side
+
+One run at 66795644, with what had landed by 472cf528, of 31 minutes and 148 core-hours. The digest and the output were again exact. The links' caps were lifted for the last checkpoint, which took 437 s.
+
+| Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| **256 nodes join** | 7 | | | **71** | | | | | | The file server: see below |
+| **A superstep on 256** | 4.7 | 6.1 | 6.3 | **6.4** | 73% | 9% | 11% | 0 | 0, 18%, 6% | Their neighbours' halos |
+| **A superstep on 56** | 18.8 | 19.1 | 22.3 | **22.6** | 85% | 28% | 33% | 0 | 0, 4%, 12% | Slower machines: each tile took 23% longer |
+| **200 go:** seeds arrive | 27 | 41 | 44 | 44 | 70% | 68% | 2% | 1% | 2%, 20%, 10% | No tail. All links ran at about 70% |
+| second copies arrive | 53 | 92 | 95 | 96 | 64% | 69% | 12% | 12% | 16%, 12%, 3% | No tail |
+| leavers exit | 53 | 92 | 96 | **97** | | | | | | |
+| **200 come in 90 s, and a survivor crashes:** join | 1.3 | 17 | 22 | 33 | | | | | | The file server |
+| seeds arrive | 27 | 65 | 75 | 89 | 14% | 18% | 1% | 0 | 36%, 35%, 12% | More work: 1.9 times the tiles |
+| at work | 27 | 84 | 103 | **118** | | | | | | |
+| **200 go, and a survivor crashes at 20 s:** copies arrive | 53 | 104 | 107 | 109 | 43% | 72% | 5% | 2% | 5%, 20%, 3% | The fault: 22 s of seeds were thrown away |
+| leavers exit | 53 | 107 | 108 | **110** | | | | | | None was late |
+
+`status` took 0.10 s, and 1.1 s for the slowest 1%. `layout` took 0.20 and 1.2 s. The stalls were 7.5, 5.1 and 5.3 s. The estimates were 63 and 65 s.
+
+**The deep reclaim has gained nothing that one run can show.** It is still 1.8 times its limit, and the grow 4.4 times.
+
+- The idle gap after the seeds fell from 15 s to 5. But the seeds used 70 to 80% of the links, and not 90%. That is not traced, and may be chance: the second release had 75 to 80% in the first run, and 83% in this one.
+- **The 110 s is no gain from any change that we know of.** The crash was found after 22 s, not 31, and the recovery then restored the save straight onto the survivors. The job stood still for 73 s, and lost 11 supersteps.
+- [A healthy node was lost](bugs/a-crowded-file-server-cost-a-healthy-node.md) at the end.
+
+**What stands in the way** is what stood there before: seeds do not outlive a rollback, links carry 70% over a whole release, a grow uses half of them, and a commit waits for a superstep of 25 s. With gigabytes a node, [the pacing and the memory bus](the-reclaims-ceiling.md) come on top.
+
+## Joining
+
+We had blamed the program's 9 MB, which every node reads from JOB. But the server sent those in 10 s. For the 37 s before, it sent 3 MB/s and kept three cores busy. A lone newcomer, with no other node starting, still took 19 s.
+
+- **Each node opened every other node's file in `JOB/runners`,** three times or more, to learn whether any was alive. So a start cost the square of the nodes. `release` did it too, before it asked for anything. Now the first lock ends the search. Where locks do not show, a few files are watched for a beat, and twice as many in each round.
+- **`bellows node` opened the job six times,** and asked the coordinator up to three. It now opens it twice, and skips the checks for a resume if the coordinator answers.
+
+| Requests to the server, beside 128 nodes on `sshfs`; three runs | 2ff7653a | After both |
+|---|--:|--:|
+| A node joins | 5,900 to 5,980 | 1,690 to 1,810 |
+| `release` | 1,490 to 1,510 | 327 |
+
+Only the first change touches `release`, where it spares 1,160. The two were not measured apart for a join. Of what is left, a fifth is the program, and about two fifths is the credentials, whose three files are opened about 40 times.
+
+**On the 256 machines this helped a lone newcomer, and not the start.** The one node joined in 7 s, against 19. But all 256 took 71 s, against 57, and those of the grow 17 s, against 15.
+In a trial on the same machines, 199 nodes joined a job that had a coordinator in 29 s. One of them was traced: it spent them in some 300 calls on JOB, none slow by itself, while the server's tunnel took most of a core.
+So we were wrong to expect the start to fall with the count of requests, or it makes others that this trial did not. It did: [the machines' traces cost 5,000 more](joining.md).
+
+## After the early cut
+
+**The question.** Do [the early cut](the-early-cut.md), the smaller shares in a regrow and the cheaper join gain on separate machines what they gain in the simulator? Only there do supersteps have tails, and does one file server meet 256 starts.
+
+One run at 11574e60, of 25 minutes and 127 core-hours. The digest was exact. These machines were slower and more uneven than the last: a superstep on 56 took 26 s and not 23, and their jitter was 10 s and not 4. The caps were lifted after the last release.
+
+| Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| **256 nodes join** | 7 | | | **20** | | | | | | |
+| **A superstep on 256** | 4.9 | 6.6 | 7.1 | **7.4** | 70% | 5% | 5% | 0 | 0, 21%, 11% | Their neighbours' halos |
+| **A superstep on 56** | 19.8 | 19.7 | 24.2 | **26.2** | 82% | 22% | 27% | 3% | 0, 2%, 16% | Slower machines: each tile took 23% longer |
+| **200 go:** seeds arrive | 27 | 34 | 40 | 64 | 55% | 84% | 25% | 1% | 2%, 12%, 2% | **A long tail.** As many tiles, each 48% slower to come |
+| second copies arrive | 53 | 77 | 84 | 109 | 60% | 76% | 13% | 5% | 8%, 9%, 7% | They began 14 s later |
+| leavers exit | 53 | 96 | 97 | **109** | | | | | | Nearly all waited for the commit, at 93 s |
+| **200 come in 90 s, and a survivor crashes:** join | 1.3 | 5 | 7 | 12 | | | | | | |
+| seeds arrive | 27 | 49 | 63 | 84 | 17% | 21% | 1% | 0 | 21%, 39%, 19% | More work: 2.4 times the tiles |
+| at work | 27 | 74 | 97 | **114** | | | | | | The superstep across the crash took 59 s |
+| **200 go, and a survivor crashes at 20 s:** copies arrive | 53 | 102 | 106 | 111 | 36% | 71% | 13% | 2% | 5%, 20%, 4% | The fault: 20 s of seeds were thrown away |
+| leavers exit | 53 | 101 | 106 | **112** | | | | | | None was late |
+
+`status` took 0.06 s, and 1.1 s for the slowest 1%. `layout` took 0.13 and 1.1 s. The stalls were 6.5, 4.8 and 2.7 s. The estimates were 72 and 58 s.
+
+**Only the start gained end to end,** from 71 s to 20. The release took 109 s against 97, the one with a crash 112 against 110, and the regrow 114 against 118.
+
+- **The typical survivor was quicker, and the bottleneck has moved to the tail.** Half had both copies after 77 s, against 92, and their links were fuller. But the last had its seeds 24 s after nine in ten had. The commit waits for it, and then for a superstep of 30 s to end. We have not traced whether its link or its processor was slow.
+- **The early cut did not help this crash.** It came 20 s after the request, before the seeds of the cut had all been taken, so the job went back to the old save. In the simulator the gain is for later crashes, which this story does not have.
+- Newcomers join in 5 s and not 17, but then wait for supersteps of 25 s.
+
+**What stands in the way.** A plan does not take tiles from a survivor that falls behind. Leavers whose copies are all across still wait for the one commit. And a commit needs a boundary, of which there is one in 25 to 30 s.
