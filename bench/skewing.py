@@ -109,7 +109,8 @@ def write_survey(path: Path, size: Size) -> None:
     receivers = [[x, y, depth] for y in along for x in along]
     with h5py.File(path, "w") as file:
         file.update(source=[[along[16], along[16], depth]] * len(receivers), receiver=receivers)
-        file.update(traces=random.normal(size=(len(receivers), 2 * size.steps)), interval=0.001)
+        traces = random.normal(size=(len(receivers), 2 * size.steps))
+        file.update(traces=traces * numpy.exp(-numpy.arange(2 * size.steps) / 10), interval=0.001)
         velocity = file.create_dataset("velocity", (ny, ny, nx), "f4")
         for k in range(ny):
             velocity[k] = 1800 + 800 * k / ny + random.random((ny, nx), "f4")
@@ -117,12 +118,15 @@ def write_survey(path: Path, size: Size) -> None:
 
 def kestrel(rig: Rig, size: Size) -> Iterator[str]:
     """Kestrel's forward pass and its second iteration, against a plain loop and its MPI twin"""
-    n, survey = size.steps, rig.folder / "survey.h5"
+    survey = rig.folder / "survey.h5"
     write_survey(survey, size)
+    arguments: list[object] = ["--model", survey, "--observed", survey, "--frequency", 25]
+    arguments += ["--duration", size.steps * 0.43 * 10 / 3000]
+    said = run([rig.bin / "kestrel", *arguments, "--steps", 1]).stdout
+    n = int(re.findall(r"steps=(\d+)", said)[0])  # A pass outlasts the shot.
     iteration = 2 * n + 4
     last = 2 * iteration - 1  # The next superstep would clear the gradient.
-    arguments: list[object] = ["--model", survey, "--observed", survey, "--steps", last]
-    arguments += ["--frequency", 25, "--duration", n * 0.43 * 10 / 3000]
+    arguments += ["--steps", last]
     rivals = twins([rig.bin / "kestrel-mpi", *arguments], size)
     # The plain loop has one thread for the phases between passes, so it gets MPI's times, or none.
     between = ("compare", "clear", "measure", "descend") if size.with_mpi else ()

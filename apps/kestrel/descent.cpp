@@ -5,8 +5,6 @@
 namespace kestrel {
 namespace {
 
-// Once the misfit is down to rounding, no retreat may ever get below it.
-constexpr std::int64_t kMostRetreats = 3;
 constexpr double kMostGrowth = 8;
 
 }  // namespace
@@ -16,7 +14,12 @@ bool Descent::judge(const Evaluation& evaluation, double largest_change) {
   const double curvature = evaluation.slope - slope;
   const double best = curvature > 0 ? -slope / curvature : kMostGrowth;
 
-  if (models_kept > 0 && evaluation.misfit > misfit && retreats < kMostRetreats) {
+  const bool is_new = models_kept == 0 || !has_gone_back();
+  if (models_kept > 0 && is_new && !(evaluation.misfit <= misfit)) {
+    if (retreats == kMostRetreats) {
+      go_back();
+      return false;
+    }
     ++retreats;
     factor = std::clamp(best, 0.1, 0.5);
     length *= factor;
@@ -29,8 +32,14 @@ bool Descent::judge(const Evaluation& evaluation, double largest_change) {
   length = std::min(length, longest);
   misfit = evaluation.misfit;
   retreats = 0;
-  ++models_kept;
+  if (is_new) ++models_kept;
   return true;
+}
+
+void Descent::go_back() {
+  retreats = kMostRetreats + 1;
+  steps_remembered = 0;
+  slope = length = factor = 0;
 }
 
 }  // namespace kestrel

@@ -2,9 +2,9 @@
 
 namespace kestrel {
 
-Geophones::Geophones(Program& program, const Scheme& scheme, const Fields& fields,
+Geophones::Geophones(Program& program, const Bands& bands, const Fields& fields,
                      const Survey& survey)
-    : scheme_(scheme), fields_(fields), survey_(survey) {
+    : bands_(bands), scheme_(bands.front()), fields_(fields), survey_(survey) {
   if (survey.has_receivers_between_cells()) {
     between_cells_ = program.tile_list<SampleBetweenCells>("samples");
   } else {
@@ -18,7 +18,7 @@ void Geophones::listen(Tile& tile) const {
   const auto time_s = static_cast<float>(tile.globals().time * scheme_.time_step_s());
   const std::int32_t shot = shot_of(tile);
   const std::span<const Trace> traces = fields_.shot_traces(tile);
-  if (traces.empty()) return;
+  if (traces.empty() || tile.globals().time >= bands_[tile.globals().band].shot_steps()) return;
   if (!survey_.has_receivers_between_cells()) {
     for (const Trace& trace : traces) {
       const auto [i, j, k] = trace.cell;

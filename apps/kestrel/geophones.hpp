@@ -7,7 +7,7 @@
 
 namespace kestrel {
 
-/// Keeps what the receivers hear during a pass, for --traces. The inversion needs only spectra.
+/// Keeps what the receivers hear during a shot, for --traces. The inversion needs only spectra.
 class Geophones {
  public:
   struct Sample {
@@ -25,7 +25,7 @@ class Geophones {
     float pressure;
   };
 
-  Geophones(Program& program, const Scheme& scheme, const Fields& fields, const Survey& survey);
+  Geophones(Program& program, const Bands& bands, const Fields& fields, const Survey& survey);
 
   /// Calls `use(list)` with the list of the kind that the survey needs.
   template <class Use>
@@ -38,6 +38,7 @@ class Geophones {
   void listen(Tile& tile) const;
 
  private:
+  const Bands& bands_;
   const Scheme& scheme_;
   const Fields& fields_;
   const Survey& survey_;

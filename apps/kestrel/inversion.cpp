@@ -1,9 +1,9 @@
 #include "inversion.hpp"
 
-#include <fmt/ranges.h>
+#include <fmt/core.h>
 
 #include <algorithm>
-#include <stdexcept>
+#include <string>
 #include <utility>
 
 #include "text.hpp"
@@ -33,17 +33,18 @@ Inversion::Inversion(const Options& options, const Bands& bands, const Survey& s
       survey_(survey),
       model_(model),
       earth_(scheme_),
+      premise_(options, bands, survey, model),
       program_(bellows::Grid{.extent = {scheme_.extent().begin(), scheme_.extent().end()}},
-               {.survey = survey.fingerprint(), .sums_in_threes = may_sum_in_threes(options)}),
+               {.premise = premise_.fingerprint(), .sums_in_threes = may_sum_in_threes(options)}),
       fields_(program_, std::ssize(survey.sources()), options.shots_at_once),
       phases_(options, scheme_.extent(), fields_),
       receivers_(program_, bands, fields_, survey),
-      misfit_(program_, bands, fields_, survey, receivers_, phases_),
-      update_(program_, options, bands, fields_, phases_) {
+      misfit_(program_, bands, fields_, survey, premise_, receivers_, phases_),
+      update_(program_, options, bands, fields_, premise_, phases_) {
   const double spacing = options.spacing_m;
   program_.coordinates({{spacing, spacing, spacing}, options.origin_m, "m", /*is_z_depth=*/true});
   for (const Scheme& band : bands) waves_.emplace_back(band, fields_, survey.sources());
-  if (options.traces) geophones_.emplace(program_, scheme_, fields_, survey);
+  if (options.traces) geophones_.emplace(program_, bands, fields_, survey);
   if (scheme_.has_free_surface()) {
     program_.edge(fields_.pressure, bellows::kLowZ, [this](Tile& tile, const Box& ghosts) {
       reflect_at_surface(tile.write(fields_.pressure), ghosts);
@@ -52,10 +53,12 @@ Inversion::Inversion(const Options& options, const Bands& bands, const Survey& s
   declare_passes();
   declare_pass_ends();
   if (model != nullptr) program_.preflight([this] { check_velocities(*model_, scheme_); });
-  program_.premise(premise());
+  program_.premise(premise_.text());
   program_.start([this](Tile& tile) { start(tile); });
   program_.loop([this](Loop& loop) {
     if (!work_on_shots(loop)) return false;
+    if (premise_.is_outdated(loop.globals())) renew_traces(loop);
+    loop.globals().premise = premise_.fingerprint();
     loop.globals().sums_in_threes = may_sum_in_threes(options_);
     return true;
   });
@@ -108,6 +111,9 @@ void Inversion::declare_pass_ends() {
                              scheme_.has_pml() ? spectrum : std::vector<Field>{}, waves,
                              on_shots([this](Tile& tile) { compare(tile); }));
   clear_ = phases_.declare(program_.phase("clear"), {}, waves_and_spectrum, [](Tile&) {});
+  if (survey_.is_synthetic()) return;
+  reload_ = phases_.declare(program_.phase("reload").updates(fields_.traces), {}, {},
+                            [this](Tile& tile) { load_traces(tile); });
 }
 
 /// A time step, which also adds to the fields in `summed`.
@@ -143,11 +149,15 @@ std::uint64_t Inversion::turns() const {
   return (fields_.shots + fields_.members - 1) / fields_.members;
 }
 
-void Inversion::start(Tile& tile) const {
+void Inversion::load_traces(Tile& tile) const {
   const auto traces = tile.write(fields_.traces);
+  traces.clear();
   for (const Trace& trace : survey_.traces_in(tile.box(), {tile.member(), fields_.members}))
     traces.push_back(trace);
+}
 
+void Inversion::start(Tile& tile) const {
+  load_traces(tile);
   const auto velocity = tile.write(fields_.velocity);
   if (const auto& noise = phases_.noise()) {
     noise->fill(tile, fields_.velocity, scheme_.min_velocity(), scheme_.max_velocity());
@@ -171,15 +181,7 @@ void Inversion::compare(Tile& tile) const {
 /// One iteration of the time loop.
 bool Inversion::work_on_shots(Loop& loop) const {
   Globals& globals = loop.globals();
-  // Only the start reads the traces, and an amended job does not start again.
-  if (globals.survey != 0 && !survey_.matches(globals.survey)) {
-    throw std::runtime_error(fmt::format(
-        "the job holds traces that were made from other shots, or with another frequency or "
-        "duration; export it, and start a new job with that as its --model{}",
-        survey_.has_places_between_cells()
-            ? "; or give --nearest-cells if the job was made with it, or before format 5"
-            : ""));
-  }
+  premise_.check(globals);
   if (loop.iteration() == 0) introduce(loop);
   const bool is_observing = survey_.is_synthetic() && loop.iteration() < turns() * bands_.size();
   if (is_observing) {
@@ -209,7 +211,9 @@ void Inversion::add_to_gradient(Loop& loop) const {
 
 void Inversion::run_pass(Loop& loop, Phase time_step) const {
   std::int32_t& time = loop.globals().time;
-  for (time = 0; time < bands_[loop.globals().band].steps_per_pass(); ++time) {
+  const Scheme& band = bands_[loop.globals().band];
+  const bool is_outdated = premise_.is_outdated(loop.globals());
+  for (time = 0; time < (is_outdated ? band.shot_steps() : band.steps_per_pass()); ++time) {
     phases_.run(loop, time_step);
     loop.allow_export();
   }
@@ -221,29 +225,33 @@ void Inversion::introduce(Loop& loop) const {
                         with_commas(scheme_.extent()), options_.spacing_m, survey_.sources().size(),
                         scheme_.frequency_hz(), scheme_.time_step_s(), scheme_.steps_per_pass()));
   if (survey_.is_synthetic()) loop.emit(earth_.description());
+  if (const std::string line = survey_.omissions(); !line.empty()) loop.emit(line);
   if (bands_.size() > 1) loop.emit(describe_band(bands_, 0));
 }
 
-/// All that the state depends on for good. Only the first iterations make a synthetic survey's
-/// spectra, and a recorded one has its fingerprint.
-std::string Inversion::premise() const {
-  std::string text = "a recorded survey";
+/// An outdated job has to end its iteration with the phases that it began. This follows.
+void Inversion::renew_traces(Loop& loop) const {
+  Globals& globals = loop.globals();
+  loop.emit(
+      "the job is from before format 6: it takes its traces anew, and goes on from the last "
+      "model that it kept");
+  if (const std::string line = survey_.omissions(); !line.empty()) loop.emit(line);
+  globals.premise = premise_.fingerprint();
   if (survey_.is_synthetic()) {
-    std::vector<double> hz;
-    std::vector<Index> steps;
-    for (const Scheme& band : bands_) {
-      hz.push_back(band.frequency_hz());
-      steps.push_back(band.steps_per_pass());
+    const Globals before = globals;
+    for (globals.band = 0; globals.band < std::ssize(bands_); ++globals.band) {
+      for (globals.shot = 0; globals.shot < fields_.shots;
+           globals.shot += static_cast<std::int32_t>(fields_.members)) {
+        run_pass(loop, observe_);
+        phases_.run(loop, record_);
+      }
     }
-    text = fmt::format(
-        "a synthetic survey with shots={} hz={} steps={} spacing={} velocities={},{} sponge={}",
-        survey_.sources().size(), fmt::join(hz, ","), fmt::join(steps, ","), options_.spacing_m,
-        scheme_.min_velocity(), scheme_.max_velocity(),
-        scheme_.has_pml() ? 0 : scheme_.edge_cells());
+    globals = before;
+    if (loop.iteration() < turns() * bands_.size()) return;  // It has yet to invert.
+  } else {
+    phases_.run(loop, reload_);
   }
-  if (scheme_.has_pml()) text += fmt::format(", within a PML of {} cells", scheme_.edge_cells());
-  if (scheme_.has_free_surface()) text += ", under a free surface";
-  return text;
+  update_.begin_afresh(loop);
 }
 
 /// A guess, as it cannot count rejected models. It leaves out the few supersteps of L-BFGS.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "geophones.hpp"
@@ -40,13 +39,14 @@ class Inversion {
   Kernel on_shots(Kernel kernel) const;
   std::uint64_t turns() const;
   void start(Tile& tile) const;
+  void load_traces(Tile& tile) const;
   void compare(Tile& tile) const;
 
   bool work_on_shots(Loop& loop) const;
   void add_to_gradient(Loop& loop) const;
   void run_pass(Loop& loop, Phase time_step) const;
   void introduce(Loop& loop) const;
-  std::string premise() const;
+  void renew_traces(Loop& loop) const;
   std::uint64_t expected_steps() const;
 
   const Options& options_;
@@ -55,6 +55,7 @@ class Inversion {
   const Survey& survey_;
   const ModelFile* model_;
   SyntheticEarth earth_;
+  Premise premise_;
 
   Program program_;
   Fields fields_;
@@ -65,7 +66,7 @@ class Inversion {
   std::optional<Geophones> geophones_;
   Update update_;
 
-  Phase observe_, record_, forward_, listen_, compare_, adjoint_, clear_;
+  Phase observe_, record_, forward_, listen_, compare_, adjoint_, clear_, reload_;
 };
 
 }  // namespace kestrel

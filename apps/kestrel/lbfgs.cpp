@@ -89,14 +89,17 @@ void Lbfgs::add(Tile& tile, bellows::Frames<float> frames) const {
   });
 }
 
-/// Copies `source` to the direction, but for the cells that cannot go down the gradient.
+/// Copies `source` to the direction, but for the cells that cannot go down the gradient. The
+/// remembered steps may have moved cells that an amendment has fixed since.
 void Lbfgs::hold_at_bounds(Tile& tile, Field source) const {
-  const float lowest = bands_.front().min_velocity(), highest = bands_.front().max_velocity();
+  const Scheme& scheme = bands_[tile.globals().band];
+  const float lowest = scheme.min_velocity(), highest = scheme.max_velocity();
   const auto velocity = tile.read(fields_.velocity), gradient = tile.read(fields_.gradient);
   const auto values = tile.read(source);
   const auto direction = tile.write(fields_.change);
   tile.for_each([&](Index i, Index j, Index k) {
-    const bool is_held = velocity(i, j, k) == (gradient(i, j, k) > 0 ? lowest : highest);
+    const bool is_held = scheme.freedom(i, j, k) == 0 ||
+                         velocity(i, j, k) == (gradient(i, j, k) > 0 ? lowest : highest);
     direction(i, j, k) = is_held ? 0 : values(i, j, k);
   });
 }

@@ -50,11 +50,11 @@ int run(Options options) {
   const auto model = options.model_path.empty() ? nullptr : open_model(options);
   if (model) place_grid(*model, options);
   const auto shots = options.observed_path.empty() ? nullptr : open_shots(options);
-  const Bands bands = make_bands(options, choose_extent(options, model.get()),
-                                 shots ? std::optional(shots->duration_s()) : std::nullopt);
+  Bands bands = make_bands(options, choose_extent(options, model.get()),
+                           shots ? std::optional(shots->duration_s()) : std::nullopt);
   std::unique_ptr<Survey> survey;
   if (shots) {
-    survey = std::make_unique<RecordedSurvey>(*shots, options, bands);
+    survey = read_survey(*shots, options, bands);
   } else {
     survey = std::make_unique<SyntheticSurvey>(bands, options.shots.value_or(kDefaultShots));
   }

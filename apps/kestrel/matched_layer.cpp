@@ -10,16 +10,23 @@
 namespace kestrel {
 namespace {
 
-// Sigma at the outer face, in typical crossings of the layer. Weaker lets an echo back from
-// that face, and stronger one from the layer's own steps.
-constexpr double kStrength = 8;
+// Sigma at the outer face, in typical crossings of a cell, and at most of the layer. Weaker lets an
+// echo back from that face, and stronger one from the layer's own steps.
+constexpr double kStrengthPerCell = 1.8;
+constexpr double kStrength = 24;
 // Alpha there, as a share of the source's peak. Without it a steady pressure would stay.
-constexpr double kShift = 0.1;
-/// Sigma's share of its largest value, at so many thicknesses into the layer. It must come close to
-/// 1 early, since a wave is only slowed, and not damped, while alpha is large.
-double profile(double depth) {
-  const double rest = 1 - depth * std::sqrt(depth);
-  return 1 - (rest * rest) * (rest * rest);
+constexpr double kShift = 0.05;
+// Of the profile: the share of the layer in which sigma rises, and how late in it.
+constexpr double kRisingShare = 0.85;
+constexpr double kLateness = 2.8;
+
+/// Sigma's share of its largest value, at so many thicknesses into the layer. A wave is shortened
+/// while alpha is above its frequency, and damped only after that. So the longer the waves, the
+/// sooner alpha must fall. `peak` is the source's, as a share of the largest sigma.
+double profile(double depth, double peak) {
+  const double rest = std::max(0.0, 1 - depth / kRisingShare);
+  const double rise = depth * std::sqrt(std::sqrt(depth));
+  return rise / (rise + kLateness * peak * rest * std::sqrt(rest));
 }
 
 /// Takes a filter through one time step, by the trapezoidal rule.
@@ -35,7 +42,7 @@ struct Sweep {
   Triple size;
   float courant_per_velocity;
   float decay;
-  const float *at_cells, *at_faces;
+  const float *at_cells, *at_faces, *at_bends;
   Rows<const float> pressure;
   Rows<float> next;
   std::array<Rows<float>, 2> memory;
@@ -55,8 +62,14 @@ template <bool kIsAlongRows, class Row>
         second_derivatives<1>(u[i], [&](Index r) __attribute__((always_inline)) {
           return u[i - r * pitch] + u[i + r * pitch];
         });
+    const auto slope = [&](Index face) __attribute__((always_inline)) {
+      return u[i + face * pitch] - u[i + (face - 1) * pitch];
+    };
+    const float bend = sweep.at_bends[n] * (slope(1) - slope(0));
+    const float above = sweep.at_bends[n + 1] * (slope(2) - slope(1)) - bend;
+    const float below = bend - sweep.at_bends[n - 1] * (slope(0) - slope(-1));
     const float flux =
-        sweep.at_faces[n + 1] * (u[i + pitch] - u[i]) - sweep.at_faces[n] * (u[i] - u[i - pitch]);
+        (sweep.at_faces[n + 1] * slope(1) - above) - (sweep.at_faces[n] * slope(0) - below);
     float loss = filtered(flux, sweep.decay, memory[0][i]);
     loss += filtered(sweep.at_cells[n] * (curvature - loss), sweep.decay, memory[1][i]);
     const float courant = velocity[i] * sweep.courant_per_velocity;
@@ -88,20 +101,26 @@ MatchedLayer::MatchedLayer(const Scheme& scheme, const Fields& fields)
     : scheme_(scheme), fields_(fields) {
   const Box& inner = scheme.interior();
   const auto width = static_cast<double>(scheme.edge_cells());
-  const double strongest = kStrength * scheme.typical_courant() / width;
-  const double alpha = kShift * 2 * std::numbers::pi * scheme.frequency_hz() * scheme.time_step_s();
-  const double half_rate = (strongest + alpha) / 2;
+  const double strongest = std::min(kStrengthPerCell, kStrength / width) * scheme.typical_courant();
+  const double peak = 2 * std::numbers::pi * scheme.frequency_hz() * scheme.time_step_s();
+  const double half_rate = (strongest + kShift * peak) / 2;
   decay_ = static_cast<float>((1 - half_rate) / (1 + half_rate));
   for (int axis = 0; axis < 3; ++axis) {
     const auto gain = [&](double face) {
       const double cells = std::max(static_cast<double>(inner.lower[axis]) - face,
                                     face - static_cast<double>(inner.upper[axis]));
-      const double sigma = strongest * profile(std::clamp(cells / width, 0.0, 1.0));
+      const double sigma =
+          strongest * profile(std::clamp(cells / width, 0.0, 1.0), peak / strongest);
       return static_cast<float>(sigma / 2 / (1 + half_rate));
     };
     for (Index n = 0; n <= scheme.extent()[axis]; ++n) {
       at_faces_[axis].push_back(gain(static_cast<double>(n)));
       at_cells_[axis].push_back(gain(static_cast<double>(n) + 0.5));
+    }
+    // A bend spans three cells, which must all have a memory. So its inner face sets its gain.
+    for (Index n = -1; n <= scheme.extent()[axis]; ++n) {
+      const auto face = static_cast<double>(n);
+      at_bends_[axis].push_back(std::min(gain(face), gain(face + 1)) / 12);
     }
   }
 
@@ -128,12 +147,12 @@ void MatchedLayer::absorb(Tile& tile, const SyntheticEarth* earth) const {
       std::array<Rows<float>, 2> memory;
       for (Rows<float>& rows : memory) rows = {tile.write(*field++), box.lower};
       const Sweep sweep{.axis = axis,
-
                         .size = {box.size(0), box.size(1), box.size(2)},
                         .courant_per_velocity = scheme_.courant_per_velocity(),
                         .decay = decay_,
                         .at_cells = &at_cells_[axis][box.lower[axis]],
                         .at_faces = &at_faces_[axis][box.lower[axis]],
+                        .at_bends = &at_bends_[axis][box.lower[axis] + 1],
                         .pressure = {tile.read(fields_.pressure), box.lower},
                         .next = {tile.write(fields_.previous), box.lower},
                         .memory = memory};

@@ -38,6 +38,9 @@ class MatchedLayer {
   float decay_;
   std::array<std::vector<float>, 3> at_cells_;  ///< The filters' gains, along each axis.
   std::array<std::vector<float>, 3> at_faces_;  ///< Face i is the lower one of cell i.
+  /// For the stencil's fourth difference, from cell -1 on. Left undamped, it would outweigh all
+  /// that the layer leaves of a long wave's slope.
+  std::array<std::vector<float>, 3> at_bends_;
 };
 
 }  // namespace kestrel

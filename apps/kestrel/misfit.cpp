@@ -12,10 +12,11 @@ enum Sum : std::size_t { kModelled, kObserved, kCrossReal, kCrossImaginary, kSum
 }  // namespace
 
 Misfit::Misfit(Program& program, const Bands& bands, const Fields& fields, const Survey& survey,
-               const Receivers& receivers, const Phases& phases)
+               const Premise& premise, const Receivers& receivers, const Phases& phases)
     : bands_(bands),
       fields_(fields),
       survey_(survey),
+      premise_(premise),
       receivers_(receivers),
       phases_(phases),
       sums_(program.sum<double>(kSums * kFrequencies, "misfit")) {
@@ -31,8 +32,9 @@ Misfit::Misfit(Program& program, const Bands& bands, const Fields& fields, const
                   });
 }
 
-double Misfit::emphasis(const Tile& tile, const Place& receiver) const {
-  return bands_.front().emphasis(squared_distance(receiver, survey_.sources()[shot_of(tile)]));
+double Misfit::emphasis(const Tile& tile, const Receivers::Heard& heard) const {
+  if (!survey_.is_synthetic() && heard.observed == Spectrum{}) return 0;
+  return bands_.front().emphasis(squared_distance(heard.place, survey_.sources()[shot_of(tile)]));
 }
 
 void Misfit::record(Tile& tile) const {
@@ -47,7 +49,7 @@ void Misfit::compare(Tile& tile) const {
   receivers_.for_each_in(tile, [&](const Receivers::Heard& heard) {
     const auto [i, j, k] = heard.place.cell;
     if (!tile.box().contains(i, j, k)) return;
-    const double weight = emphasis(tile, heard.place);
+    const double weight = emphasis(tile, heard);
     for (int f = 0; f < kFrequencies; ++f) {
       const auto sums = all.subspan(f * kSums, kSums);
       const Complex cross = std::conj(heard.modelled[f]) * heard.observed[f];
@@ -76,7 +78,10 @@ void Misfit::fit(Globals& globals, std::span<const double> all) const {
     const auto sums = all.subspan(f * kSums, kSums);
     const Complex cross(sums[kCrossReal], sums[kCrossImaginary]);
     globals.fit.signature[f] = sums[kModelled] > 0 ? cross / sums[kModelled] : 0;
-    globals.fit.weight[f] = sums[kObserved] > 0 ? 1 / (terms * sums[kObserved]) : 0;
+    const double say = premise_.is_outdated(globals) ? 1
+                                                     : survey_.say(globals.band, globals.shot) *
+                                                           bands_[globals.band].trust()[f];
+    globals.fit.weight[f] = sums[kObserved] > 0 ? say / (terms * sums[kObserved]) : 0;
     const double explained = (std::conj(globals.fit.signature[f]) * cross).real();
     globals.misfit += globals.fit.weight[f] * std::max(0.0, sums[kObserved] - explained);
   }
@@ -104,7 +109,7 @@ void Misfit::inject_residuals(Tile& tile, const Wave& wave) const {
       amplitude +=
           2 * fit.weight[f] * (fit.signature[f] * std::conj(residual) * (*burst)[f]).real();
     }
-    wave.inject(tile, heard.window, emphasis(tile, heard.place) * amplitude);
+    wave.inject(tile, heard.window, emphasis(tile, heard) * amplitude);
   });
 }
 

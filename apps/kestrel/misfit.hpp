@@ -3,18 +3,20 @@
 #include <optional>
 
 #include "phases.hpp"
+#include "premise.hpp"
 #include "receivers.hpp"
 #include "wave.hpp"
 
 namespace kestrel {
 
 /// How far a shot's traces are from the observed ones: the share of the observed energy that is
-/// left unexplained, averaged over the shots and frequencies. The source's true signature is not
-/// known, so each shot is first scaled by the complex factor that fits best at each frequency.
+/// left unexplained, averaged over the shots and frequencies by their weights. The source's true
+/// signature is not known, so each shot is first scaled by the complex factor that fits best at
+/// each frequency.
 class Misfit {
  public:
   Misfit(Program& program, const Bands& bands, const Fields& fields, const Survey& survey,
-         const Receivers& receivers, const Phases& phases);
+         const Premise& premise, const Receivers& receivers, const Phases& phases);
 
   bellows::ArrayReduction<double> reduction() const { return sums_; }
 
@@ -37,11 +39,12 @@ class Misfit {
 
  private:
   void fit(Globals& globals, std::span<const double> all) const;
-  double emphasis(const Tile& tile, const Place& receiver) const;
+  double emphasis(const Tile& tile, const Receivers::Heard& heard) const;
 
   const Bands& bands_;
   const Fields& fields_;
   const Survey& survey_;
+  const Premise& premise_;
   const Receivers& receivers_;
   const Phases& phases_;
   bellows::ArrayReduction<double> sums_;

@@ -27,7 +27,7 @@ void add_job_options(CLI::App& app, Options& options) {
                  "Run so many shots side by side, each on a grid of its own [1]")
       ->type_name("N")
       ->check(CLI::Range(1, 10'000).description(""));
-  app.add_option("--steps", options.steps, "Stop after exactly this many supersteps")
+  app.add_option("--steps", options.steps, "Stop after this many supersteps")
       ->check(CLI::Range(0.0, 1e18).description(""));
   app.add_option("--iterations", options.iterations,
                  "Stop after this many updates of the model in each band [8, or with --steps and "

@@ -8,6 +8,8 @@
 #include <numbers>
 #include <stdexcept>
 
+#include "stencil.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -18,7 +20,13 @@ constexpr double kCourant = 0.43;  // The 8th-order leapfrog is stable in 3-D up
 constexpr double kHighestOverPeak = 1.5;
 constexpr double kFewestCellsPerWave = 3;
 constexpr double kBurstPeriods = 4;  // Puts the frequencies two bins apart, clear of each other.
-constexpr double kFadingPerPass = 2;
+constexpr double kNearCells = 7;     // Within it, a source on the grid differs from a point.
+// Powers of e. See journal/kestrel-awkward-surveys.md.
+constexpr double kFadingPerShot = 2;
+constexpr double kFadingPerOutlastedShot = 6;
+constexpr double kFadingAfterArrival = 5;
+// A frequency whose waves are so much too slow on the grid has half its weight.
+constexpr double kTolerableSlowness = 0.002;
 constexpr double kSpongeStrength = 3;  // Any stronger, and the sponge itself reflects long waves.
 
 /// Waves are as short as the stencil allows, but on a large grid no shorter than a twelfth of it:
@@ -58,6 +66,7 @@ Complex portable_exp(Complex exponent) {
 Scheme::Scheme(const Options& options, const Triple& extent, std::optional<double> recorded_s,
                std::optional<double> frequency_hz)
     : extent_(extent),
+      is_recorded_(recorded_s),
       has_pml_(options.pml_cells),
       has_free_surface_(options.free_surface),
       edge_cells_(options.pml_cells.value_or(options.sponge_cells.value_or(shortest_side() / 6))),
@@ -86,12 +95,35 @@ Scheme::Scheme(const Options& options, const Triple& extent, std::optional<doubl
         fmt::format("a shot of {:.4g} s is under {} periods at {:.4g} Hz; raise --frequency",
                     duration_s, kBurstPeriods, frequency_hz_));
   }
-  if (duration_s / time_step_s_ >= std::numeric_limits<std::int32_t>::max())
-    throw std::invalid_argument("a shot has over 2^31 time steps; lower --duration");
-  steps_per_pass_ = std::llround(duration_s / time_step_s_);
-  fading_per_step_ = kFadingPerPass / static_cast<double>(steps_per_pass_);
+  if (duration_s / time_step_s_ >= std::numeric_limits<std::int32_t>::max() / 4.0)
+    throw std::invalid_argument("a shot has over 2^29 time steps; lower --duration");
+  steps_per_pass_ = shot_steps_ = std::llround(duration_s / time_step_s_);
+  is_outlasted_ = is_recorded_ || duration_s < burst_s + crossing_s;
+  fade_by(is_outlasted_ ? kFadingPerOutlastedShot : kFadingPerShot);
+  if (is_outlasted_) expect_arrivals_at(0);
+  if (is_recorded_) weigh_frequencies(wavelength_cells);
   build_edges(wavelength_cells);
   scale_by_depth(options);
+}
+
+// Most of the adjoint wave has set out after three quarters of its burst.
+void Scheme::expect_arrivals_at(double time) {
+  const double fading =
+      std::min(static_cast<double>(shot_steps_), kFadingAfterArrival / fading_per_step_);
+  steps_per_pass_ =
+      std::max<Index>(shot_steps_, std::llround(time + fading) + burst_steps_ * 3 / 4);
+}
+
+void Scheme::weigh_frequencies(double wavelength_cells) {
+  double total = 0;
+  for (int f = 0; f < kFrequencies; ++f) {
+    const double radians = pi * (f + 1) / wavelength_cells;
+    const double curvature = second_derivatives<1>(
+        1.0, [&](int reach) { return 2 * portable_exp({0, radians * reach}).real(); });
+    const double error = (1 - std::sqrt(std::abs(curvature)) / radians) / kTolerableSlowness;
+    total += trust_[f] = radians < 1 ? 1 : 1 / (1 + error * error);
+  }
+  for (double& trust : trust_) trust *= kFrequencies / total;
 }
 
 Index Scheme::shortest_side() const {
@@ -142,7 +174,10 @@ void Scheme::scale_by_depth(const Options& options) {
 
 double Scheme::emphasis(double square) const {
   if (square < min_offset_cells_ * min_offset_cells_) return 0;
-  return is_flat() ? std::sqrt(square) : square;
+  const double spreading = is_flat() ? std::sqrt(square) : square;
+  if (!is_recorded_) return spreading;
+  const double near = std::min(1.0, square / (kNearCells * kNearCells));
+  return spreading * (near * near) * (near * near);
 }
 
 double Scheme::wavelet(Index time) const {
@@ -152,12 +187,21 @@ double Scheme::wavelet(Index time) const {
   return (1 - 2 * square) * portable_exp(-square).real();
 }
 
-Spectrum Scheme::phasors(double time) const {
+double Scheme::radians_per_step(int frequency) const {
+  return 2 * pi * 2 * (frequency + 1) / static_cast<double>(burst_steps_);
+}
+
+Spectrum Scheme::phasors(double time, double fading_per_step) const {
   Spectrum result;
-  for (int f = 0; f < kFrequencies; ++f) {
-    const double radians_per_step = 2 * pi * 2 * (f + 1) / static_cast<double>(burst_steps_);
-    result[f] = portable_exp({-fading_per_step_ * time, -radians_per_step * time});
-  }
+  for (int f = 0; f < kFrequencies; ++f)
+    result[f] = portable_exp({-fading_per_step * time, -radians_per_step(f) * time});
+  return result;
+}
+
+Spectrum Scheme::recorded_phasors(double time) const {
+  Spectrum result = phasors(0.5);
+  const Spectrum earlier = phasors(-0.5);
+  for (int f = 0; f < kFrequencies; ++f) result[f] = portable_exp((result[f] - earlier[f]) * time);
   return result;
 }
 

@@ -45,7 +45,22 @@ class Scheme {
 
   double time_step_s() const { return time_step_s_; }
   double frequency_hz() const { return frequency_hz_; }
+
+  /// For how long the receivers listen.
+  Index shot_steps() const { return shot_steps_; }
+  /// Whether waves may still be on their way by then. The gradient is a product of two spectra,
+  /// which holds only if both are complete. So those then fade faster, and a pass outlasts the
+  /// shot.
+  bool is_outlasted() const { return is_outlasted_; }
   Index steps_per_pass() const { return steps_per_pass_; }
+  double fading_per_step() const { return fading_per_step_; }
+
+  /// By so many powers of e within a shot.
+  void fade_by(double powers) { fading_per_step_ = powers / static_cast<double>(shot_steps_); }
+  /// Sets the length of a pass, for waves whose first strong arrival comes at `time`.
+  void expect_arrivals_at(double time);
+  /// For a job that holds no spectrum against another.
+  void end_pass_with_shot() { steps_per_pass_ = shot_steps_; }
 
   /// Turns a velocity into cells per step.
   float courant_per_velocity() const { return courant_per_velocity_; }
@@ -65,15 +80,27 @@ class Scheme {
   }
 
   /// The weight of a trace in the misfit, by its squared offset in cells. It undoes the wave's
-  /// spreading over a sphere or a circle, or the nearest receivers would drown the rest.
+  /// spreading over a sphere or a circle, or the nearest receivers would drown the rest. Against
+  /// records, those within a few cells of the source count for little.
   double emphasis(double square) const;
 
   /// The source: a Ricker wavelet that peaks one and a half periods in.
   double wavelet(Index time) const;
 
+  double radians_per_step(int frequency) const;
+
   /// A signal's spectrum is the sum over time of its values times these. They fade with time, so
-  /// that it matters little where a pass is cut off.
-  Spectrum phasors(double time) const;
+  /// that what comes after the end of a shot matters little.
+  Spectrum phasors(double time) const { return phasors(time, fading_per_step_); }
+  Spectrum phasors(double time, double fading_per_step) const;
+
+  /// Those for a wave in the real earth. The leapfrog has the exact wave of a slightly lower
+  /// frequency, so taking the records at that one undoes the error of its time step.
+  Spectrum recorded_phasors(double time) const;
+
+  /// The weight of each frequency against records; their mean is 1. Waves of few cells travel too
+  /// slowly on the grid, and would be fitted with velocities that are too high.
+  const std::array<double, kFrequencies>& trust() const { return trust_; }
 
   /// What the leapfrog's second difference in time multiplies a spectrum by.
   Spectrum second_difference() const;
@@ -86,8 +113,10 @@ class Scheme {
   void check_room() const;
   void build_edges(double wavelength_cells);
   void scale_by_depth(const Options& options);
+  void weigh_frequencies(double wavelength_cells);
 
   Triple extent_;
+  bool is_recorded_;
   bool has_pml_;
   bool has_free_surface_;
   Index edge_cells_;
@@ -99,8 +128,11 @@ class Scheme {
   float courant_per_velocity_;
   double frequency_hz_;
   Index burst_steps_;
+  Index shot_steps_;
+  bool is_outlasted_;
   Index steps_per_pass_;
-  double fading_per_step_;
+  double fading_per_step_ = 0;
+  std::array<double, kFrequencies> trust_{1, 1, 1};
   std::array<std::vector<float>, 3> damping_;
   std::array<std::vector<float>, 3> freedom_;
 };

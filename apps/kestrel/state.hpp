@@ -19,9 +19,9 @@ struct Fit {
 
 /// Where the inversion has got to. A stored job has these bytes, so their size and places stay.
 struct Globals {
-  std::int32_t shot = 0;     ///< The first of those that are being worked on.
-  std::uint32_t survey = 0;  ///< The fingerprint of the one whose traces the tiles hold.
-  std::int32_t time = 0;     ///< Steps into the pass.
+  std::int32_t shot = 0;      ///< The first of those that are being worked on.
+  std::uint32_t premise = 0;  ///< The fingerprint of what the job was made from.
+  std::int32_t time = 0;      ///< Steps into the pass.
   std::int16_t band = 0;
   /// Within a pass, the sums may then be a step behind or ahead: see Wave::sum_around(). Jobs from
   /// before format 5 lack this, and end their iteration without. It is false in a finished job.

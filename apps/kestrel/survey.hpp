@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "place.hpp"
@@ -13,7 +14,7 @@ namespace kestrel {
 struct Trace {
   std::int64_t shot = 0;  ///< The count runs on from one band to the next.
   Triple cell{};
-  Spectrum observed{};
+  Spectrum observed{};  ///< Zeros, if a recorded trace is of no use.
 };
 
 struct Receiver {
@@ -52,7 +53,14 @@ class Survey {
 
   /// Of what the traces were made from. Zero if there is none to compare.
   virtual std::uint32_t fingerprint() const { return 0; }
-  virtual bool matches(std::uint32_t stored) const { return stored == fingerprint(); }
+  /// Whether a job from before format 6 had this one. It reads all the traces.
+  virtual bool had_fingerprint(std::uint32_t /*stored*/) const { return false; }
+
+  /// The weight of a shot in a band's misfit. Their mean is 1.
+  virtual double say(int /*band*/, int /*shot*/) const { return 1; }
+
+  /// A line on the traces and shots that have no say, if there are any.
+  virtual std::string omissions() const { return {}; }
 
   /// If so, the traces come empty, and the job first fills them by shooting the true model.
   virtual bool is_synthetic() const = 0;

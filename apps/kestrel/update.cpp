@@ -15,12 +15,16 @@ namespace {
 constexpr double kLargestChange = 0.05;
 constexpr double kLargestChangeByLbfgs = 0.25;
 
+// In place of the steepest slope, if part of the gradient was made with outdated traces.
+constexpr double kSpoilt = -1;
+
 }  // namespace
 
 Update::Update(Program& program, const Options& options, const Bands& bands, const Fields& fields,
-               const Phases& phases)
+               const Premise& premise, const Phases& phases)
     : bands_(bands),
       fields_(fields),
+      premise_(premise),
       phases_(phases),
       iterations_(options.iterations),
       misfits_name_(options.misfits_name),
@@ -46,23 +50,38 @@ bool Update::run(Loop& loop) const {
   loop.globals().sums_in_threes = 0;  // The job may end here, with a digest of its globals too.
   if (add_gradients_) phases_.run(loop, *add_gradients_);
   phases_.run(loop, measure_);
-  const std::int64_t iteration = descent.models_kept;
   const Descent::Evaluation evaluation{.misfit = std::exchange(loop.globals().misfit, 0),
                                        .slope = loop.result(slope_),
                                        .steepest = loop.result(steepest_)};
+  if (evaluation.steepest == kSpoilt) return true;
+  // Such a job kept a fourth try whatever it gave, and its last iteration must come out as it did.
+  if (premise_.is_outdated(loop.globals()) && descent.retreats == Descent::kMostRetreats)
+    descent.misfit = evaluation.misfit;
+  const bool is_first = descent.models_kept == 0, went_by_gradient = descent.steps_remembered == 0;
   const bool keep = descent.judge(evaluation, kLargestChange * bands_.front().min_velocity());
-  report(loop, iteration, evaluation.misfit, keep);
-  if (!keep) {
-    phases_.run(loop, retreat_);
-  } else if (iterations_ && iteration >= *iterations_) {
-    return begin_next_band(loop);
-  } else {
+  report(loop, is_first, evaluation.misfit, keep);
+  if (keep) {
+    if (iterations_ && descent.models_kept > *iterations_) return begin_next_band(loop);
     step_on(loop);
+    return true;
   }
-  return true;
+  phases_.run(loop, retreat_);
+  if (!descent.has_gone_back() || !went_by_gradient || !iterations_) return true;
+  loop.emit(fmt::format("no step does better, so the model of iteration {} stays",
+                        descent.models_kept - 1));
+  return begin_next_band(loop);
 }
 
-void Update::report(Loop& loop, std::int64_t iteration, double misfit, bool is_kept) const {
+void Update::begin_afresh(Loop& loop) const {
+  Globals& globals = loop.globals();
+  globals.shot = 0;
+  globals.misfit = 0;
+  globals.descent.go_back();
+  phases_.run(loop, retreat_);
+}
+
+void Update::report(Loop& loop, bool is_first, double misfit, bool is_kept) const {
+  const std::int64_t iteration = loop.globals().descent.models_kept - (is_kept ? 1 : 0);
   loop.emit(
       fmt::format("iteration {} misfit {:.9g}{}", iteration, misfit, is_kept ? "" : " (rejected)"));
   const int band = loop.globals().band;
@@ -73,7 +92,7 @@ void Update::report(Loop& loop, std::int64_t iteration, double misfit, bool is_k
                 misfit);
   if (misfits_name_.empty()) return;
   std::ofstream table(loop.append(misfits_name_));
-  if (band == 0 && iteration == 0) table << "hz,iteration,misfit,kept\n";
+  if (band == 0 && is_first) table << "hz,iteration,misfit,kept\n";
   table << fmt::format("{:.6g},{},{:.9g},{:d}\n", bands_[band].frequency_hz(), iteration, misfit,
                        is_kept);
   if (!table.flush())
@@ -116,7 +135,7 @@ void Update::measure(Tile& tile) const {
     steepest = std::max(steepest, std::abs(scheme.freedom(i, j, k) * gradient(i, j, k)));
   });
   if (speaks_for_the_model(tile)) tile.reduce(slope_, slope);
-  tile.reduce(steepest_, steepest);
+  tile.reduce(steepest_, premise_.is_outdated(tile.globals()) ? kSpoilt : steepest);
 }
 
 void Update::descend(Tile& tile) const {
@@ -137,15 +156,19 @@ void Update::descend(Tile& tile) const {
   if (speaks_for_the_model(tile)) tile.reduce(slope_, slope);
 }
 
+// `change` is the exact difference of two velocities, so the model that was kept can be had again.
 void Update::retreat(Tile& tile) const {
-  const Scheme& scheme = bands_.front();
+  const Scheme& scheme = bands_[tile.globals().band];
   const auto velocity = tile.write(fields_.velocity);
   const auto change = tile.write(fields_.change);
   const auto kept = static_cast<float>(tile.globals().descent.factor);
   tile.for_each([&](Index i, Index j, Index k) {
-    velocity(i, j, k) = std::clamp(velocity(i, j, k) - (1 - kept) * change(i, j, k),
-                                   scheme.min_velocity(), scheme.max_velocity());
-    change(i, j, k) *= kept;
+    // An amendment may have fixed the cell since.
+    if (scheme.freedom(i, j, k) == 0) change(i, j, k) = 0;
+    const float old = velocity(i, j, k) - change(i, j, k);
+    velocity(i, j, k) =
+        std::clamp(old + kept * change(i, j, k), scheme.min_velocity(), scheme.max_velocity());
+    change(i, j, k) = velocity(i, j, k) - old;
   });
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "lbfgs.hpp"
+#include "premise.hpp"
 
 namespace kestrel {
 
@@ -11,13 +12,16 @@ namespace kestrel {
 class Update {
  public:
   Update(Program& program, const Options& options, const Bands& bands, const Fields& fields,
-         const Phases& phases);
+         const Premise& premise, const Phases& phases);
 
   /// Returns whether the inversion is to go on.
   bool run(Loop& loop) const;
 
+  /// Returns to the last model that was kept, and forgets all that was learnt of the misfit.
+  void begin_afresh(Loop& loop) const;
+
  private:
-  void report(Loop& loop, std::int64_t iteration, double misfit, bool is_kept) const;
+  void report(Loop& loop, bool is_first, double misfit, bool is_kept) const;
   void step_on(Loop& loop) const;
   bool begin_next_band(Loop& loop) const;
 
@@ -27,6 +31,7 @@ class Update {
 
   const Bands& bands_;
   const Fields& fields_;
+  const Premise& premise_;
   const Phases& phases_;
   std::optional<std::int64_t> iterations_;
   std::string misfits_name_;

@@ -13,10 +13,11 @@ def kestrel_command(folder, steps):
     import h5py
 
     middle = [10.0 * ((side + 1) // 2) for side in KESTREL_GRID]
-    receiver = [middle[0] + 200, *middle[1:]]
+    receivers = [[middle[0] + offset, *middle[1:]] for offset in (200, 300)]
+    clicks = [[float(sample == heard) for sample in range(2000)] for heard in (50, 75)]
     path = folder / "survey.h5"
     with h5py.File(path, "w") as file:
-        file.update(source=[middle], receiver=[receiver], traces=[[0.0] * 2000], interval=0.002)
+        file.update(source=[middle] * 2, receiver=receivers, traces=clicks, interval=0.002)
         velocity = file.create_dataset("velocity", KESTREL_GRID[::-1], "f4")
         for depth in range(len(velocity)):
             velocity[depth] = 2000

@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <vector>
 
+#include "fingerprint.hpp"
 #include "input/array_model.hpp"
 #include "input/segy_model.hpp"
 
@@ -68,12 +69,27 @@ void choose_origin(const std::array<Coordinates, 3>& stated, Options& options) {
   }
 }
 
+/// Calls `visit(box, values)` for each section along x and depth.
+template <class Visit>
+void for_each_section(const ModelFile& file, Visit visit) {
+  const auto [nx, ny, nz] = file.extent();
+  std::vector<float> section(nx * nz);
+  for (Index y = 0; y < ny; ++y) {
+    const Box box{{0, y, 0}, {nx, y + 1, nz}};
+    file.read(box, {section.data(), box.lower, nx, nx});
+    visit(box, section);
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<ModelFile> open_model(const Options& options) {
   if (const auto datasets = bellows::datasets_in(options.model_path))
     return std::make_unique<ArrayModel>(*datasets, options);
-  return std::make_unique<SegyModel>(options);
+  auto model = std::make_unique<SegyModel>(options);
+  if (!options.model_dataset.empty())
+    throw std::runtime_error(options.model_path + " is SEG-Y; leave out --model-dataset");
+  return model;
 }
 
 void place_grid(const ModelFile& file, Options& options) {
@@ -83,16 +99,18 @@ void place_grid(const ModelFile& file, Options& options) {
   choose_origin(stated, options);
 }
 
+std::uint32_t fingerprint_of(const ModelFile& file) {
+  Fingerprint fingerprint;
+  for_each_section(file,
+                   [&](const Box&, const std::vector<float>& values) { fingerprint.add(values); });
+  return fingerprint.value();
+}
+
 void check_velocities(const ModelFile& file, const Scheme& scheme) {
   file.verify();
-  const auto [nx, ny, nz] = file.extent();
-  std::vector<float> section(nx * nz);
-  for (Index y = 0; y < ny; ++y) {
-    const Box box{{0, y, 0}, {nx, y + 1, nz}};
-    const bellows::View<float> velocity(section.data(), box.lower, nx, nx);
-    file.read(box, velocity);
+  for_each_section(file, [&](const Box& box, const std::vector<float>& values) {
     box.for_each([&](Index i, Index j, Index k) {
-      const float value = velocity(i, j, k);
+      const float value = values[k * box.size(0) + i];
       if (value >= scheme.min_velocity() && value <= scheme.max_velocity()) return;
       if (std::isnan(value)) {
         throw std::runtime_error(fmt::format(
@@ -103,7 +121,7 @@ void check_velocities(const ModelFile& file, const Scheme& scheme) {
           "--velocity-unit if it is in km/s or ft/s and does not say so",
           value, i, j, k, scheme.min_velocity(), scheme.max_velocity()));
     });
-  }
+  });
 }
 
 }  // namespace kestrel

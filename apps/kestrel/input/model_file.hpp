@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -40,6 +41,9 @@ std::unique_ptr<ModelFile> open_model(const Options& options);
 /// Sets the spacing and the origin that the command line left to the file. Throws if the two
 /// disagree, or if the file's cells are no cubes.
 void place_grid(const ModelFile& file, Options& options);
+
+/// Of its velocities, whatever form the file has them in.
+std::uint32_t fingerprint_of(const ModelFile& file);
 
 /// Throws if a velocity is outside the scheme's range, where time steps may be unstable.
 void check_velocities(const ModelFile& file, const Scheme& scheme);

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <span>
+#include <numbers>
 #include <stdexcept>
+#include <utility>
 
 #include "text.hpp"
 
@@ -15,6 +16,14 @@ namespace {
 
 constexpr double kFewestSamplesPerPeriod = 4;  // Of the peak: enough for the highest frequency.
 constexpr std::size_t kTracesInOlderFingerprint = 1024;  // In jobs of formats up to 3.
+constexpr double kOlderFadingPerShot = 2;
+
+// The spectra fade by so many powers of e within a shot. The less they do, the deeper a survey
+// sees, but the more it matters what a record lacks. See journal/kestrel-awkward-surveys.md.
+constexpr int kLeastFading = 4;
+constexpr int kMostFading = 8;
+// Of the energy. What the taper takes falls by about e with each power.
+constexpr double kTolerableTaper = 1e-5;
 
 // Less is taken for a rounding in the file, as of feet. It turns the shortest wave by half a
 // degree.
@@ -52,7 +61,11 @@ Place place_of(const ShotFile::Position& position, const Options& options, const
 }  // namespace
 
 RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, const Bands& bands)
-    : file_(file), path_(options.observed_path) {
+    : file_(file),
+      bands_(bands),
+      path_(options.observed_path),
+      record_(bands, file.samples(), file.interval_s()),
+      gathers_(bands) {
   const double interval_s = file.interval_s();
   if (interval_s * bands.back().frequency_hz() * kFewestSamplesPerPeriod > 1) {
     throw std::runtime_error(fmt::format("{} has samples {} s apart; lower --frequency to {:.4g}",
@@ -63,14 +76,6 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
   if (options.duration_s.value_or(0) > file.duration_s() + interval_s) {
     throw std::runtime_error(
         fmt::format("{} has traces of only {:.4g} s; lower --duration", path_, file.duration_s()));
-  }
-  for (const Scheme& band : bands) {
-    std::vector<Spectrum>& phasors = phasors_.emplace_back();
-    for (Index sample = 0; sample < file.samples(); ++sample) {
-      const double time = static_cast<double>(sample) * interval_s / band.time_step_s();
-      if (time >= static_cast<double>(band.steps_per_pass())) break;
-      phasors.push_back(band.phasors(time));
-    }
   }
 
   std::map<ShotFile::Position, std::size_t> shots;
@@ -85,46 +90,68 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
     has_receivers_between_cells_ |= place.is_between_cells();
     receivers_[shot->second].push_back({place, trace++});
   }
-  check_offsets(bands.front());
-  fingerprint_ = take_fingerprint(file.geometry().size());
-  sampled_fingerprint_ = take_fingerprint(kTracesInOlderFingerprint);
-}
 
-// With no trace left the misfit would be zero, as for a perfect model.
-void RecordedSurvey::check_offsets(const Scheme& scheme) const {
+  Fingerprint all = fingerprint_places();
   for (std::size_t shot = 0; shot < sources_.size(); ++shot) {
-    for (const Receiver& receiver : receivers_[shot]) {
-      if (scheme.emphasis(squared_distance(receiver.place, sources_[shot])) > 0) return;
+    gathers_.begin_shot(sources_[shot]);
+    for (const auto& [place, trace] : receivers_[shot]) {
+      const Record::Reading reading = record_.read(samples_of(trace));
+      gathers_.add(place, reading);
+      all.add(reading.spectra);
+      all.add(std::array{bands.front().emphasis(squared_distance(place, sources_[shot])) > 0});
     }
   }
-  throw std::runtime_error(path_ + " has no receiver farther from its source than --min-offset");
+  gathers_.weigh();
+  fingerprint_ = all.value();
 }
 
-// FNV-1a, of all positions, and of the spectra of so many traces from all over the file.
-std::uint32_t RecordedSurvey::take_fingerprint(std::size_t most_traces) const {
-  std::uint32_t hash = 2166136261U;
-  const auto add = [&](const auto& values) {
-    for (const std::byte byte : std::as_bytes(std::span(values)))
-      hash = (hash ^ std::to_integer<std::uint32_t>(byte)) * 16777619U;
-  };
+Fingerprint RecordedSurvey::fingerprint_places() const {
+  Fingerprint fingerprint;
   const auto add_place = [&](const Place& place) {
-    add(place.cell);
-    if (place.is_between_cells()) add(place.offset);
+    fingerprint.add(place.cell);
+    if (place.is_between_cells()) fingerprint.add(place.offset);
   };
   for (const Place& source : sources_) add_place(source);
-  std::vector<Index> traces;
   for (Index shot = 0; shot < std::ssize(receivers_); ++shot) {
     for (const auto& [place, trace] : receivers_[shot]) {
-      add(std::array{shot});
+      fingerprint.add(std::array{shot});
       add_place(place);
-      add(std::array{trace});
-      traces.push_back(trace);
+      fingerprint.add(std::array{trace});
     }
   }
-  const std::size_t count = std::min(most_traces, traces.size());
-  for (std::size_t nth = 0; nth < count; ++nth)
-    add(spectra_of(traces[nth * traces.size() / count]));
-  return hash | 1;
+  return fingerprint;
+}
+
+// Those jobs had plain spectra, of all traces or of so many from all over the file.
+bool RecordedSurvey::had_fingerprint(std::uint32_t stored) const {
+  std::vector<std::vector<Spectrum>> phasors;
+  for (const Scheme& band : bands_) {
+    const auto steps = static_cast<double>(band.shot_steps());
+    phasors.emplace_back();
+    for (Index sample = 0; sample < file_.samples(); ++sample) {
+      const double time = static_cast<double>(sample) * file_.interval_s() / band.time_step_s();
+      if (time < steps) phasors.back().push_back(band.phasors(time, kOlderFadingPerShot / steps));
+    }
+  }
+  std::vector<Index> traces;
+  for (const std::vector<Receiver>& shot : receivers_) {
+    for (const Receiver& receiver : shot) traces.push_back(receiver.trace);
+  }
+  const auto matches = [&](std::size_t count) {
+    Fingerprint fingerprint = fingerprint_places();
+    for (std::size_t nth = 0; nth < count; ++nth) {
+      const std::vector<float> samples = file_.read(traces[nth * traces.size() / count]);
+      for (const std::vector<Spectrum>& band : phasors) {
+        Spectrum spectrum;
+        for (std::size_t n = 0; n < band.size(); ++n) {
+          for (int f = 0; f < kFrequencies; ++f) spectrum[f] += band[n][f] * double{samples[n]};
+        }
+        fingerprint.add(spectrum);
+      }
+    }
+    return (fingerprint.value() | 1) == stored;
+  };
+  return matches(std::min(kTracesInOlderFingerprint, traces.size())) || matches(traces.size());
 }
 
 std::vector<Trace> RecordedSurvey::traces_in(const Box& box, ShotShare share) const {
@@ -134,7 +161,7 @@ std::vector<Trace> RecordedSurvey::traces_in(const Box& box, ShotShare share) co
     if (!share.has(shot)) continue;
     for (const auto& [place, trace] : receivers_[shot]) {
       if (!box.contains(place.cell[0], place.cell[1], place.cell[2])) continue;
-      const std::vector<Spectrum> spectra = spectra_of(trace);
+      const std::vector<Spectrum> spectra = record_.read(samples_of(trace)).spectra;
       for (Index band = 0; band < std::ssize(spectra); ++band)
         traces.push_back({band * shots + shot, place.cell, spectra[band]});
     }
@@ -143,21 +170,37 @@ std::vector<Trace> RecordedSurvey::traces_in(const Box& box, ShotShare share) co
   return traces;
 }
 
-// The scale is arbitrary: the misfit fits each shot's signature anyway.
-std::vector<Spectrum> RecordedSurvey::spectra_of(Index trace) const {
-  const std::vector<float> samples = file_.read(trace);
-  std::vector<Spectrum> spectra;
-  for (const std::vector<Spectrum>& phasors : phasors_) {
-    Spectrum& spectrum = spectra.emplace_back();
-    for (std::size_t n = 0; n < phasors.size(); ++n) {
-      if (!std::isfinite(samples[n])) {
-        throw std::runtime_error(
-            fmt::format("sample {} of trace {} in {} is not a finite number", n, trace, path_));
-      }
-      for (int f = 0; f < kFrequencies; ++f) spectrum[f] += phasors[n][f] * double{samples[n]};
-    }
+std::vector<float> RecordedSurvey::samples_of(Index trace) const {
+  std::vector<float> samples = file_.read(trace);
+  for (Index n = 0; n < record_.samples(); ++n) {
+    if (std::isfinite(samples[n])) continue;
+    throw std::runtime_error(
+        fmt::format("sample {} of trace {} in {} is not a finite number", n, trace, path_));
   }
-  return spectra;
+  return samples;
+}
+
+std::unique_ptr<Survey> read_survey(const ShotFile& file, const Options& options, Bands& bands) {
+  const auto read = [&](int fading) {
+    for (Scheme& band : bands) band.fade_by(fading);
+    return std::make_unique<RecordedSurvey>(file, options, bands);
+  };
+  int fading = kLeastFading;
+  auto survey = read(fading);
+  for (double share = survey->gathers().tapered_share();
+       share > kTolerableTaper && fading < kMostFading; ++fading)
+    share /= std::numbers::e;
+  if (fading > kLeastFading) survey = read(fading);
+
+  const std::optional<double> arrival = survey->gathers().arrival_time();
+  const bool ends_in_first_pass =
+      options.steps && std::cmp_less_equal(*options.steps, bands.front().shot_steps());
+  const bool only_models = options.traces && options.iterations.value_or(0) == 0;
+  if (!arrival && !ends_in_first_pass && !only_models)
+    throw std::runtime_error(options.observed_path + " " + survey->gathers().complaint());
+  for (Scheme& band : bands)
+    arrival ? band.expect_arrivals_at(*arrival) : band.end_pass_with_shot();
+  return survey;
 }
 
 }  // namespace kestrel

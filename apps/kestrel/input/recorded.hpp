@@ -1,15 +1,18 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "fingerprint.hpp"
+#include "input/gathers.hpp"
 #include "input/shot_file.hpp"
 #include "survey.hpp"
 
 namespace kestrel {
 
-/// A survey from a file. Every node reads it once, for the fingerprint. Traces with the same source
-/// make a shot.
+/// A survey from a file. Every node reads all of it, to weigh it and for the fingerprint. Traces
+/// with the same source make a shot.
 class RecordedSurvey : public Survey {
  public:
   /// Throws if a source or receiver cannot be placed, or the samples are too far apart.
@@ -22,26 +25,30 @@ class RecordedSurvey : public Survey {
     return receivers_[shot];
   }
   std::uint32_t fingerprint() const override { return fingerprint_; }
-  bool matches(std::uint32_t stored) const override {
-    return stored == fingerprint_ || stored == sampled_fingerprint_;
-  }
+  bool had_fingerprint(std::uint32_t stored) const override;
+  double say(int band, int shot) const override { return gathers_.say(band, shot); }
+  std::string omissions() const override { return gathers_.omissions(); }
   bool is_synthetic() const override { return false; }
 
- private:
-  void check_offsets(const Scheme& scheme) const;
+  const Gathers& gathers() const { return gathers_; }
 
-  /// One for each band.
-  std::vector<Spectrum> spectra_of(Index trace) const;
-  std::uint32_t take_fingerprint(std::size_t most_traces) const;
+ private:
+  std::vector<float> samples_of(Index trace) const;
+  Fingerprint fingerprint_places() const;
 
   const ShotFile& file_;
+  const Bands& bands_;
   std::string path_;
+  Record record_;
+  Gathers gathers_;
   std::vector<Place> sources_;
   std::vector<std::vector<Receiver>> receivers_;  ///< By shot.
   bool has_receivers_between_cells_ = false;
-  std::vector<std::vector<Spectrum>> phasors_;  ///< By band, for each sample within a pass.
   std::uint32_t fingerprint_ = 0;
-  std::uint32_t sampled_fingerprint_ = 0;
 };
+
+/// Also fits the bands' fading, and the length of their passes, to the records. Throws if the job
+/// is to compute a misfit, and no shot can tell one model from another.
+std::unique_ptr<Survey> read_survey(const ShotFile& file, const Options& options, Bands& bands);
 
 }  // namespace kestrel

@@ -35,17 +35,10 @@ SegyModel::SegyModel(const Options& options)
                              " has its lengths in feet, and gives no unit for its velocities; give "
                              "--velocity-unit ft/s or m/s");
   }
-  // A file that is cut between two lines looks like a smaller model, so someone must count them.
-  const SegyFile::Count count = file_.count(false);
-  const std::string grid = "--grid " + with_commas(SegyModel::extent());
-  if (count == SegyFile::Count::kContradicted && options.grid != SegyModel::extent())
-    file_.refuse_count(grid);
-  if (count == SegyFile::Count::kUnstated && !options.grid) {
-    throw std::runtime_error(options.model_path +
-                             " does not count its traces, so lost lines would not show; if it is "
-                             "whole, give " +
-                             grid);
-  }
+  // Few writers count their traces. Without a count, a file that has lost whole lines equals a
+  // smaller model.
+  if (file_.count(false) == SegyFile::Count::kContradicted && options.grid != SegyModel::extent())
+    file_.refuse_count("--grid " + with_commas(SegyModel::extent()));
 }
 
 void SegyModel::choose_lines() {

@@ -211,6 +211,10 @@ std::unique_ptr<ShotFile> open_shots(const Options& options) {
   std::unique_ptr<ShotFile> file;
   if (bellows::datasets_in(path)) {
     file = std::make_unique<ArrayShots>(path);
+    if (options.trace_count) {
+      require_count(path, "traces", std::ssize(file->geometry()), "--trace-count",
+                    *options.trace_count);
+    }
   } else {
     file = std::make_unique<SegyShots>(options);
   }
