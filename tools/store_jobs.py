@@ -34,8 +34,9 @@ JOBS: dict[str, tuple[str, int | None]] = {
     "heat-c-suspended": ("heat-c 16 100000000", 20),
     "heat.py-suspended": ("heat.py 16 100000000", 20),
     "counter_log.py-suspended": ("counter_log.py 100000000", 20),  # With a file of its own.
+    "chronicle.py-suspended": ("chronicle.py 100000000", 20),  # With files that were staged.
 }
-FLAT = ("flow", "pic", "heat", "counter_log")
+FLAT = ("flow", "pic", "heat", "counter_log", "chronicle")
 LEFT_OUT = {"credentials", "ledger", "logs", "program"}
 
 
@@ -93,6 +94,7 @@ def main() -> None:
         build = args.bin.resolve().parent
         for script in "examples/heat.py", "tests/programs/counter_log.py":
             shutil.copy(build.parent / script, work)
+        shutil.copy(Path(__file__).parents[1] / "tests/programs/chronicle.py", work)
         os.environ["PYTHONPATH"] = str(shutil.copytree(build / "python", work / "python"))
         for name, (command, suspend_at) in JOBS.items():
             make_job(work, name, command, suspend_at)

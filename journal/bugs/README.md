@@ -404,6 +404,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Snapshots and exports
 
+- [A folder that was still there counted as removed](a-folder-that-was-still-there-counted-as-removed.md)
 - [`verify` passed a movie that no viewer opens](verify-passes-a-broken-movie.md)
 - [A snapshot whose parts were spoilt after a later save was given up](snapshot-spoilt-after-a-later-save.md)
 - [`export` replaced the job's own input](export-replaced-the-jobs-input.md)

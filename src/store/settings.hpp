@@ -15,7 +15,7 @@ inline constexpr const char* kSettingsFile = "settings.json";
 /// with every release in which the settings gain a field, or files or messages change their
 /// meaning. A job of a lower format can be read and amended, but not run. One of a higher cannot be
 /// opened.
-inline constexpr std::uint32_t kFormat = 5;
+inline constexpr std::uint32_t kFormat = 6;
 
 wire::Settings parse_settings(const std::string& text);
 

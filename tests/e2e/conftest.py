@@ -2,21 +2,18 @@
 
 import contextlib
 import itertools
-import os
 import shutil
 import subprocess
 
 import pytest
 from harness import BIN, GAUNTLET, Job, bring_to_an_end, program
+from workers import isolate
 
 _FAILED = pytest.StashKey[bool]()
 
 
 def pytest_configure(config):
-    """Linux shares the processors between sessions, and each node of `bellows run` has one. So each
-    worker gets one too, or all the tests would split one share with the compilers."""
-    if hasattr(config, "workerinput") and os.getsid(0) != os.getpid():
-        os.setsid()
+    isolate(config)
 
 
 def pytest_collection_modifyitems(items):

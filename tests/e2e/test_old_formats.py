@@ -159,6 +159,31 @@ def test_a_program_with_a_log_of_its_own_goes_on_through_the_door(job, new_job, 
     assert old_log.read_text() == written
 
 
+@pytest.mark.parametrize("archive", ARCHIVES[5:], ids=lambda path: path.name.split(".")[0])
+@pytest.mark.parametrize("name", ["counter_log.py", "chronicle.py"])
+def test_logs_and_staged_files_are_carried_over(job, new_job, monkeypatch, archive, name):
+    monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
+    unpack(archive, f"{name}-suspended", job, new_job())
+    before = files_in(job.path / "files")
+    job.command("verify")
+    command = ("/usr/bin/python3", ROOT / "tests/programs" / name, str(job.status()["step"] + 20))
+    job.command("amend", "--", *command)
+    assert before and files_in(job.path / "files") == before
+
+    assert job.run(2).wait() == 0, job.runner.stderr
+    alone = job.folder / "alone"
+    settings = ("env", "BELLOWS_TILE=8,8", f"BELLOWS_FILES={alone}")
+    said = subprocess.check_output((*settings, *command), text=True, cwd=job.folder)
+    assert job.status()["outcome"] == said.split()[-1]
+    assert files_in(job.path / "files") == files_in(alone)
+    job.command("verify")
+
+
+def files_in(folder):
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {path.relative_to(folder): path.read_bytes() for path in files}
+
+
 def contents(job):
     return {path: path.read_bytes() for path in job.path.rglob("*") if path.is_file()}
 

@@ -1,6 +1,5 @@
 """Every job that a test starts is recorded, brought to its end, and judged on every promise."""
 
-import os
 import shutil
 
 import pytest
@@ -8,14 +7,13 @@ from checker import Record, judge
 from checker.figures import describe, figures_of
 from rig.job import Job
 from rig.network import why_no_namespaces
+from workers import isolate
 
 _FIGURES = []
 
 
 def pytest_configure(config):
-    """With a session of its own, a worker has as large a share of the processors as each node."""
-    if hasattr(config, "workerinput") and os.getsid(0) != os.getpid():
-        os.setsid()
+    isolate(config)
 
 
 @pytest.fixture

@@ -282,9 +282,15 @@ class PosixDisk final : public Disk, public Stamps {
   }
 
   void remove(const std::string& path) override {
+    // An absent path is no error. ENOENT means that an entry was renamed or removed after it was
+    // listed, and that the rest is still there.
+    constexpr int kMostPasses = 1000;
     std::error_code why;
-    fs::remove_all(reach(path), why);
-    if (why && why != std::errc::no_such_file_or_directory) fail("remove", root_ / path, why);
+    for (int pass = 0; pass < kMostPasses; ++pass) {
+      fs::remove_all(reach(path), why);
+      if (why != std::errc::no_such_file_or_directory) break;
+    }
+    if (why) fail("remove", root_ / path, why);
   }
 
   void sync_file(const std::string& path) override { open_to_read(path).sync(); }

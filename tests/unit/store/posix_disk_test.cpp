@@ -46,6 +46,34 @@ TEST(PosixDisk, AFileThatIsReplacedMeanwhileIsReadWhole) {
   while (!is_over) ASSERT_THAT(read_file(*disk, "file").value(), ::testing::AnyOfArray(texts));
 }
 
+TEST(PosixDisk, AFolderWhoseFilesAreRenamedMeanwhileIsNotSaidToBeGoneWhileItIsThere) {
+  const testing::TempFolder folder;
+  const auto disk = posix_disk(folder.path());
+  const std::filesystem::path shares = folder.path() / "shares";
+  constexpr int kFiles = 200;
+  for (int race = 0; race < 50; ++race) {
+    for (int file = 0; file < kFiles; ++file) disk->create(fmt::format("shares/{}", file));
+    std::atomic<int> renamed = 0;
+    std::jthread node([&] {
+      for (int file = 0; file < kFiles; ++file) {
+        std::error_code gone;
+        std::filesystem::rename(shares / std::to_string(file), shares / fmt::format("{}.ok", file),
+                                gone);
+        if (!gone) ++renamed;
+      }
+    });
+    while (renamed == 0) std::this_thread::yield();
+    try {
+      disk->remove("shares");
+      ASSERT_FALSE(std::filesystem::exists(shares));
+    } catch (const Error& error) {
+      ASSERT_THAT(error.what(), HasSubstr("not empty"));
+    }
+    node.join();
+    disk->remove("shares");
+  }
+}
+
 TEST(PosixDisk, NeverLeavesItsFolder) {
   const testing::TempFolder folder;
   const auto disk = posix_disk(folder.path() / "job");
