@@ -130,6 +130,7 @@ The developers, testers and readers whom these pages mention were language model
 - [Slurm](slurm.md): one malleable job out of many rigid ones.
 - [What a site really has](what-a-site-has.md): older kernels, etcd's memory, FIPS, and `ulimit -v`.
 - [What an operator sees and steers](operators.md): a summary without a key, what a grow gained, and limits that hold.
+- [A command acts with the owner's rights](an-owners-rights.md): root becomes the owner, and a colleague writes nothing.
 - [Ordinary sites](sites.md): bound cores, scratch in memory, several network cards, and a wrong MTU.
 - [The time of each phase](phase-times.md): where the totals are kept, and a chart that one spike does not flatten.
 

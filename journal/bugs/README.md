@@ -180,6 +180,8 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Saves, and where their copies lie
 
+- [`timeout`'s one interrupt counted as two](timeouts-one-interrupt-counted-as-two.md)
+- [`run` ignored SIGTERM while nobody read its output](run-ignored-sigterm-while-it-printed.md)
 - [`status` showed a save that one loss would have taken](status-showed-a-save-with-one-copy.md)
 - [A save counted a copy that was damaged](a-save-counts-a-copy-whose-damage-is-unseen.md)
 - [A repair put both copies in one rack, and the warning came late](a-repair-gives-up-racks-in-silence.md)
@@ -356,6 +358,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Checkpoints and the history
 
+- [A checkpoint's large index was written, and then called damaged](a-large-index-was-written-and-not-read.md)
 - [A stopping job trusted a checkpoint that it had condemned](stop-trusted-a-condemned-checkpoint.md)
 - [A damaged frame made the coordinator order checkpoints without a pause](a-damaged-frame-spun-the-coordinator.md)
 - [The coordinator aborted when a checkpoint began on a save that was being withdrawn](a-checkpoints-cut-was-dropped-as-it-began.md)
@@ -819,6 +822,12 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Security
 
+- [Root wrote as root in a user's job](root-wrote-as-root-in-a-users-job.md)
+- [A caller's secret went to a job's etcd](a-callers-secret-went-to-a-jobs-etcd.md)
+- [`limit` gave away root's environment and terminal](limit-gave-away-roots-environment.md)
+- [A job's words steered the operator's terminal](a-jobs-words-steered-the-terminal.md)
+- [`top` believed a folder's name](top-believed-a-folders-name.md)
+- [Letting others watch opened the checkpoints](watching-opened-the-checkpoints.md)
 - [Another user could keep a job from being resumed on a machine](stranger-took-the-tether.md)
 - [Whoever may watch a running job may also steer or spoil it](whoever-may-watch-may-steer.md)
 - [The password of a site's etcd crossed the network in the clear](the-etcd-password-crossed-in-the-clear.md)

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/private_mode.hpp"
 #include "ledger/members.hpp"
 #include "store/disk/posix_disk.hpp"
 
@@ -55,7 +56,7 @@ bool claim_founding(const fs::path& job, std::uint64_t founding) {
 void note_founding(const fs::path& data, std::uint64_t founding) {
   if (founding == 0) return;
   fs::create_directories(data);
-  fs::permissions(data, fs::perms::owner_all);
+  if (const auto why = keep_to_owner(data)) throw fs::filesystem_error("chmod", data, why);
   make_mark(data, founding_mark(founding));
 }
 

@@ -215,7 +215,7 @@ bool Gateway::log_in(const std::string& endpoint) {
 bool Gateway::has_password_to_try() try {
   Login& login = access_.login;
   if (!login.password.empty() && login_error_.empty()) return true;
-  const std::string refused = std::exchange(login.password, read_password(login.file));
+  const std::string refused = std::exchange(login.password, read_kept_password(login.file));
   if (login.password != refused) login_error_.clear();
   if (login_error_.empty() || steady_seconds() >= next_login_) return true;
   error_ = login_error_;

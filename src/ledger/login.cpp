@@ -1,11 +1,12 @@
 #include "ledger/login.hpp"
 
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
+#include "base/secret_file.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 
@@ -24,30 +25,37 @@ bool is_utf8(const std::string& text) try {
   return false;
 }
 
+std::string password_in(const OpenFile& stream, const fs::path& file) {
+  std::string text(kMostBytes, '\0');
+  if (stream) text.resize(std::fread(text.data(), 1, kMostBytes, stream.get()));
+  if (!stream || std::ferror(stream.get()) != 0)
+    throw Error("cannot read the password in {}: {}", file.string(), std::strerror(errno));
+  const bool is_whole = text.size() < kMostBytes;
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  text.erase(text.find_last_not_of("\r\n") + 1);
+  if (!is_whole || text.empty() || text.find('\n') != text.npos || !is_utf8(text))
+    throw Error("{} must hold only the password, as one line in UTF-8", file.string());
+  return text;
+}
+
 }  // namespace
 
 Login load_login(const fs::path& job, const wire::Settings& settings) {
   if (settings.etcd_user().empty()) return {};
   const fs::path file = job / kPasswordFile;
   try {
-    return {settings.etcd_user(), read_password(file), file};
+    return {settings.etcd_user(), read_kept_password(file), file};
   } catch (const Error&) {
     return {settings.etcd_user(), "", file};
   }
 }
 
 std::string read_password(const fs::path& file) {
-  std::ifstream stream(file);
-  std::string text(kMostBytes, '\0');
-  stream.read(text.data(), kMostBytes);
-  if (stream.fail() && !stream.eof())
-    throw Error("cannot read the password in {}: {}", file.string(), std::strerror(errno));
-  text.resize(stream.gcount());
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
-  text.erase(text.find_last_not_of("\r\n") + 1);
-  if (!stream.eof() || text.empty() || text.find('\n') != text.npos || !is_utf8(text))
-    throw Error("{} must hold only the password, as one line in UTF-8", file.string());
-  return text;
+  return password_in(OpenFile(std::fopen(file.c_str(), "re"), std::fclose), file);
+}
+
+std::string read_kept_password(const fs::path& file) {
+  return password_in(open_secret(file.parent_path(), file), file);
 }
 
 void keep_password(const fs::path& job, const std::string& password) {

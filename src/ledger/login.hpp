@@ -20,6 +20,8 @@ Login load_login(const std::filesystem::path& job, const wire::Settings& setting
 
 /// Gives the file's one line. Throws Error if it cannot be read, or holds anything else.
 std::string read_password(const std::filesystem::path& file);
+/// The same for the file in a job's folder, which must not lead to a file of the caller's.
+std::string read_kept_password(const std::filesystem::path& file);
 
 /// For a JOB that is still private. Throws Error.
 void keep_password(const std::filesystem::path& job, const std::string& password);

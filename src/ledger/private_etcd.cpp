@@ -13,6 +13,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "base/private_mode.hpp"
 #include "ledger/etcd_command.hpp"
 #include "ledger/etcd_program.hpp"
 #include "ledger/founding.hpp"
@@ -41,7 +42,7 @@ class FolderLock {
   explicit FolderLock(const fs::path& folder) {
     std::error_code ignored;  // open will say.
     fs::create_directories(folder, ignored);
-    fs::permissions(folder, fs::perms::owner_all, ignored);
+    keep_to_owner(folder);
     file_ = open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
     if (file_ < 0) throw Error("cannot write in {}: {}", folder.string(), std::strerror(errno));
   }

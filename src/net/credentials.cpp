@@ -14,6 +14,8 @@
 #include <cstring>
 
 #include "base/check.hpp"
+#include "base/private_mode.hpp"
+#include "base/secret_file.hpp"
 #include "net/pem.hpp"
 
 namespace bellows::net {
@@ -99,7 +101,7 @@ Identity make_member(const Identity& authority, const std::string& names) {
 void make_private_folder(const fs::path& folder) {
   std::error_code ignored;  // mkdir will say.
   fs::create_directories(folder.parent_path(), ignored);
-  if ((mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) || chmod(folder.c_str(), 0700) != 0) {
+  if ((mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) || keep_to_owner(folder)) {
     throw Error("cannot create {}: {}", folder.string(), std::strerror(errno));
   }
 }
@@ -137,7 +139,7 @@ Credentials write_member(const Identity& authority, const std::string& names,
 /// OpenSSL, curl and etcd would read such a file whole, however large.
 std::string read_pem(const fs::path& path) {
   constexpr off_t kMaxBytes = 64 << 10;
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
+  const OpenFile file = open_secret(path.parent_path().parent_path(), path);
   struct stat status{};
   const auto failure = [&] {
     return Error("cannot read {}: {}; only a job's owner can join or control it", path.string(),

@@ -21,7 +21,7 @@ std::atomic<Seconds> demanded_at{0};
 std::atomic<int> interrupts{0};
 std::atomic<pid_t> catcher{0};
 
-void on_signal(int number) {
+void on_signal(int number, siginfo_t* about, void* /*context*/) {
   if (getpid() != catcher) {  // A fork of the program's, which that may end as usual.
     std::signal(number, SIG_DFL);
     raise(number);
@@ -30,7 +30,7 @@ void on_signal(int number) {
   const int saved_errno = errno;
   Seconds never = 0;
   demanded_at.compare_exchange_strong(never, steady_seconds());
-  if (number == SIGINT) ++interrupts;
+  if (number == SIGINT && (interrupts == 0 || !may_be_echo(*about))) ++interrupts;
   doorbell.load()->ring();
   errno = saved_errno;
 }
@@ -64,8 +64,8 @@ const net::Doorbell& catch_signals() {
   catcher = getpid();
 
   struct sigaction action{};
-  action.sa_handler = on_signal;
-  action.sa_flags = SA_RESTART;
+  action.sa_sigaction = on_signal;
+  action.sa_flags = SA_RESTART | SA_SIGINFO;
   const sigset_t caught = stop_signals();
   for (int number = 1; number < NSIG; ++number) {
     if (sigismember(&caught, number) == 1) sigaction(number, &action, nullptr);
@@ -78,6 +78,10 @@ const net::Doorbell& catch_signals() {
 std::optional<Seconds> release_demanded_at() {
   const Seconds at = demanded_at;
   return at > 0 ? std::optional(at) : std::nullopt;
+}
+
+bool may_be_echo(const siginfo_t& signal) {
+  return signal.si_code == SI_USER && signal.si_pid > 0 && getpgid(signal.si_pid) == getpgrp();
 }
 
 bool interrupted_twice() {

@@ -18,6 +18,11 @@ const net::Doorbell& catch_signals();
 /// When the first of them came, as steady_seconds(): it demands the node's release.
 std::optional<Seconds> release_demanded_at();
 
+/// Whether a process of the caller's own group has sent it. `timeout` signals its child and then
+/// their group, and a wrapper may pass on what the terminal sent to both, so that is no second
+/// wish.
+bool may_be_echo(const siginfo_t& signal);
+
 /// Whether there has been a second SIGINT, from a user who will not wait.
 bool interrupted_twice();
 

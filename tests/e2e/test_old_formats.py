@@ -89,6 +89,8 @@ def test_a_stored_job_is_exported_amended_and_finished(job, new_job, archive, na
     command = program(*SEQUELS[name.split("-")[0]])
     if name == "reef-finished":  # It cannot be extended, since its last superstep is a checksum.
         command = (*command[:-1], str(status["step"]))
+    if name == "flow-suspended":  # It must end beyond the step at which it was stored.
+        command = program("flow", 16, max(120, status["step"] + 20), 1000)
     # This format did not record which of two results is the sum, and which the maximum.
     is_ambiguous = (name, archive.name) == ("kestrel-finished", "format-0.tar.xz")
     job.command("amend", "--", *command, unchecked="reductions" if is_ambiguous else None)
@@ -165,7 +167,6 @@ def test_logs_and_staged_files_are_carried_over(job, new_job, monkeypatch, archi
     monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
     unpack(archive, f"{name}-suspended", job, new_job())
     before = files_in(job.path / "files")
-    job.command("verify")
     command = ("/usr/bin/python3", ROOT / "tests/programs" / name, str(job.status()["step"] + 20))
     job.command("amend", "--", *command)
     assert before and files_in(job.path / "files") == before

@@ -63,6 +63,9 @@ class User:
         self._log = folder / f"run-{uid}"
         self.runner = None
 
+    def join_group(self, gid):
+        self._prefix[self._prefix.index("--clear-groups")] = f"--groups={gid}"
+
     def attempt(self, *command):
         command = [*self._prefix, *map(str, command)]
         return subprocess.run(command, capture_output=True, text=True, timeout=120)

@@ -7,6 +7,7 @@
 #include "cli/client/foreign_parts.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/owners_rights.hpp"
 #include "cli/client/ownership.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -41,7 +42,10 @@ Job Job::open(const std::string& folder) {
   if (std::filesystem::is_directory(folder)) {
     job.path = std::filesystem::canonical(folder);
     job.folder = store::Folder::guarded(job.path);
-    job.disk = store::posix_disk(job.folder);
+    refuse_roots_rights(job.folder.way(), folder);
+    // A colleague may write nothing in JOB, so a write could succeed only by a link out of it.
+    job.disk = is_colleagues(job.folder.way()) ? store::read_only_disk(job.folder)
+                                               : store::posix_disk(job.folder);
     settings = store::read_settings(*job.disk);
   }
   if (!settings) {

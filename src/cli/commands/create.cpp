@@ -62,7 +62,7 @@ class Draft {
     make_private(folder_.way(), folder);
     forbid_others_to_write();
     // Of two commands that create the same job at once, only one can make this.
-    if (mkdir((folder_.way() / kLogFolder).c_str(), 0777) != 0) {
+    if (mkdir((folder_.way() / kLogFolder).c_str(), 0770) != 0) {
       if (errno == EEXIST) throw Error("{} already holds another job", folder);
       throw Error("cannot write in {}: {}", folder, std::strerror(errno));
     }
@@ -169,7 +169,7 @@ Job create_job(const std::string& folder, JobOptions options) {
   keep_program(draft.folder(), settings);
   // Later, the disk may be too full for a folder.
   for (const char* part : {node::kRunnersFolder, node::kWritersFolder})
-    fs::create_directory(way / part);
+    store::posix_disk(draft.folder())->make_folder(part);
   draft.sync();
   *settings.mutable_home() = home_of(draft.folder().path());
   if (stop_signal() != 0) throw Error("interrupted before the job was created");

@@ -1,12 +1,6 @@
-#include <grp.h>
-#include <pwd.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
-#include <cstring>
-
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "cli/client/owners_rights.hpp"
 #include "cli/client/summaries.hpp"
 #include "cli/client/writer.hpp"
 #include "cli/commands/commands.hpp"
@@ -18,18 +12,6 @@
 
 namespace bellows::cli {
 namespace {
-
-/// The folder's owner decides what its names lead to, so root does not write there as root.
-void become_owner_of(const std::string& folder) {
-  struct stat status{};
-  if (stat(folder.c_str(), &status) != 0 || status.st_uid == geteuid()) return;
-  if (geteuid() != 0) throw Error("only the owner of {}, or root, can limit it", folder);
-  const passwd* const owner = getpwuid(status.st_uid);
-  const gid_t group = owner != nullptr ? owner->pw_gid : status.st_gid;
-  if ((owner != nullptr ? initgroups(owner->pw_name, group) : setgroups(0, nullptr)) != 0 ||
-      setgid(group) != 0 || setuid(status.st_uid) != 0)
-    throw Error("cannot act as the owner of {}: {}", folder, std::strerror(errno));
-}
 
 void check_core(const Job& job, const slurm::Submission& submission, std::uint32_t core) {
   if (core >= submission.core) return;
@@ -91,7 +73,7 @@ void print_limits(const slurm::Submission& submission, bool json) {
 }  // namespace
 
 void limit_job(const std::string& folder, const LimitOptions& options) {
-  become_owner_of(folder);
+  if (is_colleagues(folder)) throw Error("only the owner of {}, or root, can limit it", folder);
   const Job job = Job::open_to_run(folder);
   if (!job.was_submitted()) {
     throw Error(

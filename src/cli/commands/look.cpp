@@ -55,10 +55,9 @@ void print_status_page(const Sighting& sighting, const wire::Speeds& speeds,
     const std::size_t taken =
         kRowsForNote + std::ranges::count(status_page(sighting.status, 0, speeds, table), '\n');
     max_nodes = std::max(terminal->rows, taken + 1) - taken;
-    page = "\033[H\033[J";
   }
   if (!sighting.note.empty()) page += sighting.note + "\n\n";
-  print_line(page + status_page(sighting.status, max_nodes, speeds, table));
+  print_page(page + status_page(sighting.status, max_nodes, speeds, table), redraw);
 }
 
 // Only a coordinator knows who holds the copies, and the ledger may have gone back, so this waits
@@ -90,10 +89,11 @@ void print_layout_table(const Json& layout) {
   for (const Json& holders : layout["holders"]) {
     for (const Json& holder : holders) ++nodes[holder].held;
   }
-  fmt::print("layout {} of {}; saved step {}\n\n OWNS  HOLDS  NODE\n", layout["layout"].dump(),
-             counted(layout["owners"].size(), "tile"), layout["saved_step"].dump());
+  print_line(fmt::format("layout {} of {}; saved step {}\n\n OWNS  HOLDS  NODE",
+                         layout["layout"].dump(), counted(layout["owners"].size(), "tile"),
+                         layout["saved_step"].dump()));
   for (const auto& [name, counts] : nodes) {
-    fmt::print("{:>5}  {:>5}  {}\n", counts.owned, counts.held, name);
+    print_line(fmt::format("{:>5}  {:>5}  {}", counts.owned, counts.held, name));
   }
 }
 
@@ -177,7 +177,9 @@ void show_events(const Job& job, bool follow) {
   while (true) {
     // The final status is written after the last event, so this order misses none.
     const bool last_round = !follow || job.final_status();
-    history.read_new([](std::string_view line) { fmt::print("{}\n", line); });
+    LineBatch lines(print_line);
+    history.read_new([&](std::string_view line) { lines.add(line); });
+    lines.flush();
     check_printed();
     if (last_round) return check_history(job);
     sleep_for(kPollGap);

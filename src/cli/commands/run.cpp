@@ -47,6 +47,7 @@ class Supervisor {
 
  private:
   void watch();
+  void pass_on_stop_signal();
   bool goes_on_stopping();
   void tell_events();
   void tell_progress();
@@ -64,7 +65,9 @@ class Supervisor {
   bool has_its_nodes_ = false;    ///< From then on, the job deals with one that fails.
   bool has_other_nodes_ = false;  ///< Than the crew's, when the coordinator last answered.
   bool is_blind_ = false;         ///< JOB could not be read just now.
+  bool has_passed_it_on_ = false;
   bool is_stopping_ = false;
+  std::string stop_trouble_;
   std::optional<Child> suspender_;  ///< A process, since the ledger may need this one meanwhile.
   std::optional<wire::JobStatus> last_;
   std::uint32_t replaced_ = 0;
@@ -90,6 +93,7 @@ void Supervisor::ensure_ledger(const node::Options& node) {
 
 wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {
   if (stop_signal() == 0) crew_.start(names, node);
+  const ChoreWhilePrinting chore([this] { pass_on_stop_signal(); });
   for (watch(); !last_; watch()) {
     if (stop_signal() != 0 && !goes_on_stopping()) {
       watch();
@@ -113,19 +117,29 @@ wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const nod
 }
 
 /// The nodes get notice, and so leave their work to others or to a checkpoint by their deadline. A
-/// job that is about to lose its ledger is suspended too. Gives false once there is no more to do.
-bool Supervisor::goes_on_stopping() {
-  if (!std::exchange(is_stopping_, true)) {
-    screen_.say("stopping once the work is saved; a second Ctrl-C stops at once");
-    if (ledger_ && has_its_nodes_)
-      or_warn([this] {
-        const Launch suspend{.command = {this_program(), "suspend", job_.path},
-                             .environment = own_environment(),
-                             .file = "/proc/self/exe"};
-        suspender_.emplace(suspend, "/dev/null");
-      });
+/// job that is about to lose its ledger is suspended too. None of that waits for a line to be
+/// printed.
+void Supervisor::pass_on_stop_signal() {
+  if (stop_signal() == 0) return;
+  const bool is_first = !std::exchange(has_passed_it_on_, true);
+  if (is_first && ledger_ && has_its_nodes_) {
+    try {
+      const Launch suspend{.command = {this_program(), "suspend", job_.path},
+                           .environment = own_environment(),
+                           .file = "/proc/self/exe"};
+      suspender_.emplace(suspend, "/dev/null");
+    } catch (const std::exception& error) {
+      stop_trouble_ = fmt::format("\nwarning: {}", error.what());
+    }
   }
   crew_.give_notice();
+}
+
+/// Gives false once there is no more to do.
+bool Supervisor::goes_on_stopping() {
+  pass_on_stop_signal();
+  if (!std::exchange(is_stopping_, true))
+    screen_.say("stopping once the work is saved; a second Ctrl-C stops at once" + stop_trouble_);
   return !was_interrupted_twice() &&
          (!crew_.empty() || (has_other_nodes_ && suspender_ && suspender_->running()));
 }
@@ -150,9 +164,10 @@ void Supervisor::watch() {
 }
 
 void Supervisor::tell_events() {
-  history_.read_new_events([this](const wire::Event& event) {
+  LineBatch lines([this](std::string_view text) { screen_.say(text); });
+  history_.read_new_events([&](const wire::Event& event) {
     if (event.event() == "restoring") has_its_nodes_ = true;
-    if (const auto text = event_line(event)) screen_.say(*text);
+    if (const auto text = event_line(event)) lines.add(*text);
   });
 }
 

@@ -20,7 +20,7 @@ void print_jobs_json(const top::Search::Result& result) {
 }
 
 void print_jobs(const top::Search::Result& result, bool redraws) {
-  print_line((redraws && terminal_size() ? "\033[H\033[J" : "") + top::table_of(result.listings));
+  print_page(top::table_of(result.listings), redraws);
   for (const std::string& warning : result.warnings) complain("warning: " + as_plain_text(warning));
 }
 

@@ -1,5 +1,6 @@
 #include "cli/local/nodes.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -55,8 +56,8 @@ Launch wrapper_launch(const Job& job, node::Options node) {
 }  // namespace
 
 fs::path log_path(const Job& job, const std::string& name) {
-  std::error_code ignored;  // Whoever opens the log will say.
-  fs::create_directory(job.folder.way() / kLogFolder, ignored);
+  mkdir((job.folder.way() / kLogFolder).c_str(),
+        0770);  // Whoever opens the log tells of a failure.
   return job.folder.way() / log_file(name);
 }
 

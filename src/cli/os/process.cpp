@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -20,12 +21,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-volatile std::sig_atomic_t caught_signal = 0;
-volatile std::sig_atomic_t is_impatient = 0;
+std::atomic<int> caught_signal = 0;  // Any thread may get the signal.
+std::atomic<int> is_impatient = 0;
 
-void note_stop_signal(int number) {
-  if (caught_signal == SIGINT && number == SIGINT) is_impatient = 1;
+void note_stop_signal(int number, siginfo_t* about, void* /*context*/) {
+  const int saved_errno = errno;
+  if (caught_signal == SIGINT && number == SIGINT && !node::may_be_echo(*about)) is_impatient = 1;
   if (caught_signal == 0 || number == SIGINT) caught_signal = number;
+  errno = saved_errno;
 }
 
 // A caller that reads our output through a pipe would otherwise wait for the new process to end.
@@ -201,11 +204,14 @@ std::optional<std::string> likeliest_cause(std::istream& output) {
 }
 
 void catch_stop_signals() {
-  for (const int number : {SIGINT, SIGTERM}) std::signal(number, note_stop_signal);
+  struct sigaction note{};
+  note.sa_sigaction = note_stop_signal;
+  note.sa_flags = SA_RESTART | SA_SIGINFO;
+  for (const int number : {SIGINT, SIGTERM}) sigaction(number, &note, nullptr);
   // Unlike SIG_IGN, a handler is not handed down to other programs.
   std::signal(SIGPIPE, [](int) {});
   // Under nohup a hangup is to be ignored.
-  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) std::signal(SIGHUP, note_stop_signal);
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &note, nullptr);
 }
 
 bool was_interrupted_twice() {

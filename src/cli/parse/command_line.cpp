@@ -1,9 +1,11 @@
 #include "cli/parse/command_line.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.hpp"
 #include "base/explain.hpp"
+#include "cli/client/owners_rights.hpp"
 #include "cli/local/opening.hpp"
 #include "cli/os/porter.hpp"
 #include "cli/os/process.hpp"
@@ -263,6 +265,13 @@ void add_commands(CLI::App& app, Arguments& args) {
       ->callback([&app] { print_line(bash_completion(app)); });
 }
 
+/// Those that start the job's program are left out: Job::open() refuses root another user's job.
+void take_owners_rights(const CLI::App& command, const Arguments& args) {
+  const std::set<std::string> starters{"run",    "add",   "create", "ledger",      "node",
+                                       "submit", "amend", "slurm",  "wrapped-node"};
+  if (!args.folder.empty() && !starters.contains(command.get_name())) become_owner_of(args.folder);
+}
+
 int fail(std::string why, int exit_code) {
   std::ranges::replace(why, '\n', ' ');
   complain(why);
@@ -300,6 +309,7 @@ int run_command_line(int argc, char** argv) {
   app.require_subcommand(1)->set_version_flag("--version", "bellows " BELLOWS_VERSION);
   add_commands(app, args);
   app.footer(kOverview);
+  app.parse_complete_callback([&] { take_owners_rights(*app.get_subcommands().at(0), args); });
   try {
     app.parse(static_cast<int>(dashes - argv), argv);
     return 0;

@@ -1,10 +1,10 @@
 #include "cli/show/screen.hpp"
 
+#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
 
 #include "base/clock.hpp"
 #include "base/environment.hpp"
@@ -20,14 +20,18 @@ std::optional<TerminalSize> terminal_size() {
   return size.ws_col > 0 ? TerminalSize{size.ws_row, size.ws_col} : TerminalSize{24, 80};
 }
 
-Screen::~Screen() {
-  erase_bar();
-  std::fflush(stdout);
+void print_page(std::string_view page, bool redraws) {
+  print_verbatim(fmt::format("{}{}\n", redraws && terminal_size() ? "\033[H\033[J" : "",
+                             without_controls(page)));
 }
 
-void Screen::say(std::string_view line) {
+Screen::~Screen() {
   erase_bar();
-  print_line(line);
+}
+
+void Screen::say(std::string_view lines) {
+  erase_bar();
+  print_verbatim(fmt::format("{}\n", lines));
   draw_bar();
 }
 
@@ -51,12 +55,11 @@ void Screen::show_progress(const wire::JobStatus& status) {
 }
 
 void Screen::erase_bar() const {
-  if (!bar_.empty()) std::fputs("\r\033[K", stdout);
+  if (!bar_.empty()) print_verbatim("\r\033[K");
 }
 
 void Screen::draw_bar() const {
-  std::fputs(bar_.c_str(), stdout);
-  std::fflush(stdout);
+  if (!bar_.empty()) print_verbatim(bar_);
 }
 
 }  // namespace bellows::cli

@@ -18,6 +18,9 @@ struct TerminalSize {
 /// Nothing unless standard output is a terminal that can move its cursor.
 std::optional<TerminalSize> terminal_size();
 
+/// If it `redraws`, it takes the place of what a terminal shows.
+void print_page(std::string_view page, bool redraws);
+
 /// Lines that scroll, above a progress bar that stays. Without a terminal the progress is a plain
 /// line now and then.
 class Screen {
@@ -27,7 +30,8 @@ class Screen {
   Screen& operator=(const Screen&) = delete;
   ~Screen();
 
-  void say(std::string_view line);
+  /// They are of the caller's own job, and are printed as they are.
+  void say(std::string_view lines);
   void show_progress(const wire::JobStatus& status);
 
  private:

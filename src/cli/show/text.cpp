@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdio>
 #include <deque>
 #include <tuple>
 #include <vector>
@@ -14,12 +13,6 @@
 
 namespace bellows::cli {
 namespace {
-
-void write_line(std::FILE* stream, std::string_view line) {
-  const std::string whole = fmt::format("{}\n", line);
-  std::fwrite(whole.data(), 1, whole.size(), stream);
-  std::fflush(stream);
-}
 
 constexpr std::size_t kBarCells = 16;
 
@@ -224,19 +217,6 @@ std::optional<std::string> event_line(const wire::Event& event) {
     return fmt::format("going on from step {} ({})", event.step(), event.source());
   }
   return std::nullopt;
-}
-
-void print_line(std::string_view line) {
-  write_line(stdout, line);
-}
-
-void complain(std::string_view line) {
-  write_line(stderr, fmt::format("bellows: {}", line));
-}
-
-void check_printed() {
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
-    throw Error("cannot write to standard output; is its disk full?");
 }
 
 bool or_warn(const std::function<void()>& action) try {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/types.hpp"
+#include "cli/show/printing.hpp"
 #include "wire/client.pb.h"
 #include "wire/summary.pb.h"
 
@@ -33,17 +34,6 @@ std::string status_page(const wire::JobStatus& status, std::size_t max_nodes,
 
 /// Nothing for events that are too frequent to tell.
 std::optional<std::string> event_line(const wire::Event& event);
-
-/// Writes to standard output at once, also when that is a pipe. What cannot be written is dropped:
-/// no job ends, and no command stops half-way, for want of a place to print.
-void print_line(std::string_view line);
-
-/// The same for "bellows: LINE" on standard error.
-void complain(std::string_view line);
-
-/// For a command whose result is what it prints, so that a script cannot take a part for the whole.
-/// Throws Error if any could not be written.
-void check_printed();
 
 /// For what a supervisor only watches or tidies: a failure is printed, and never ends the job.
 /// Returns whether the action succeeded.

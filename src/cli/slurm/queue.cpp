@@ -1,6 +1,9 @@
 #include "cli/slurm/queue.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +11,7 @@
 #include <cstdio>
 #include <cstring>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <set>
 #include <sstream>
@@ -16,6 +20,8 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "cli/client/home.hpp"
+#include "cli/client/owners_rights.hpp"
 #include "cli/os/process.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/environment.hpp"
@@ -62,12 +68,11 @@ std::string shell_line(const Words& words) {
 }
 
 Words without_inherited_settings() {
-  Words env{"env"};
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string name(*entry, std::strcspn(*entry, "="));
-    if (misleads_requests(name)) env.push_back("--unset=" + name);
-  }
-  return env;
+  Words entries = own_environment();
+  std::erase_if(entries, [](const std::string& entry) {
+    return misleads_requests(entry.substr(0, entry.find('=')));
+  });
+  return entries;
 }
 
 /// sbatch and srun fail there. A batch script works in the folder of logs, which a user may delete.
@@ -76,22 +81,41 @@ void leave_deleted_folder() {
   if (std::filesystem::current_path(gone).empty()) std::filesystem::current_path("/", gone);
 }
 
+/// Starts a command that prints to `output`, and has no other stream of this process's.
+pid_t start(const Words& command, int output) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_adddup2(&actions, output, stream);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  if (has_become_owner()) posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  pid_t child = 0;
+  errno = posix_spawn(&child, command.front().c_str(), &actions, &attributes,
+                      as_argv(command).data(), as_argv(without_inherited_settings()).data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  return child;
+}
+
 /// The lines that a command prints. It may fail, if each of them `is_harmless`.
 Words ask(Words command, bool (*is_harmless)(const std::string&) = nullptr) {
   leave_deleted_folder();
   const std::string name = command.front();
   command.front() = find_program(name);
-  // With exec, so that a command which hangs holds none of this process's streams open.
-  const std::string line =
-      "exec" + shell_line(without_inherited_settings()) + shell_line(command) + " 2>&1";
-  FILE* const pipe = popen(line.c_str(), "re");
-  if (pipe == nullptr) throw Error("cannot run {}: {}", name, std::strerror(errno));
+  std::array<int, 2> ends{-1, -1};
+  const pid_t child = pipe2(ends.data(), O_CLOEXEC) == 0 ? start(command, ends[1]) : 0;
+  const int why = errno;
+  close(ends[1]);
+  const std::unique_ptr<FILE, int (*)(FILE*)> pipe(fdopen(ends[0], "r"), std::fclose);
+  if (child == 0 || !pipe) throw Error("cannot run {}: {}", name, std::strerror(why));
   std::stringstream output;
   std::array<char, 4096> block{};
-  while (std::fgets(block.data(), block.size(), pipe) != nullptr) output << block.data();
+  while (std::fgets(block.data(), block.size(), pipe.get()) != nullptr) output << block.data();
   Words lines;
   for (std::string text; std::getline(output, text);) lines.push_back(text);
-  if (pclose(pipe) == 0) {
+  if (int status = 0; TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) == child && status == 0) {
     // Its warnings are no part of its answer.
     std::erase_if(lines, [&](const std::string& text) { return text.starts_with(name + ": "); });
     return lines;
@@ -381,13 +405,18 @@ std::vector<Request> list_requests(const Job& job) {
 std::vector<QueuedJob> list_everyones_jobs() {
   const Job nameless{.path = "/"};
   std::map<std::pair<std::string, std::string>, bool> runs;
+  // A folder's name may hold what looks like a further line, but its maker cannot know this word.
+  const std::string proof = unique_name();
   for (const std::string& line :
-       ask({"squeue", "--all", "--noheader", "--Format=UserName: ,StateCompact: ,WorkDir:"})) {
+       ask({"squeue", "--all", "--noheader",
+            fmt::format("--Format=UserName: {} ,StateCompact: ,WorkDir:", proof)})) {
     std::istringstream fields(line);
     std::string user;
+    std::string word;
     std::string state;
     std::string directory;
-    std::getline(fields >> user >> state >> std::ws, directory);
+    std::getline(fields >> user >> word >> state >> std::ws, directory);
+    if (word != proof) continue;
     for (const char* role : {"core", "extra"}) {
       const std::string ending = signed_directory(nameless, role);
       if (!directory.ends_with(ending) || state == "CG") continue;
@@ -568,7 +597,7 @@ void withdraw(const Job& job) try {
   cancel_pending(list_requests(job));
   dismiss_sentry(job);
 } catch (const Error& error) {
-  fmt::print(stderr, "bellows: warning: requests may be left in Slurm's queue: {}\n", error.what());
+  complain(fmt::format("warning: requests may be left in Slurm's queue: {}", error.what()));
 }
 
 bool is_being_withdrawn(const Job& job) try {

@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/client/job.hpp"
+#include "cli/client/owners_rights.hpp"
 #include "cli/client/summaries.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
@@ -32,9 +33,9 @@ std::string user_name(uid_t user) {
   return found != nullptr ? found->pw_name : std::to_string(user);
 }
 
-/// Zero if the caller may read the job's settings there, and otherwise why not.
+/// Zero if the caller can see a job's settings there, and otherwise why not.
 int trouble_with(const fs::path& folder) {
-  return access((folder / store::kSettingsFile).c_str(), R_OK) == 0 ? 0 : errno;
+  return access((folder / store::kSettingsFile).c_str(), F_OK) == 0 ? 0 : errno;
 }
 
 void take_summary(Listing& listing, const wire::JobSummary& summary) {
@@ -106,14 +107,17 @@ Finds look_at(const Candidate& candidate) {
   if (!is_readable && !candidate.is_known_job) return {};
   Listing listing{.job = is_readable ? fs::canonical(candidate.folder) : candidate.folder,
                   .owner = candidate.queued_by};
-  if (struct stat status{}; listing.owner.empty() && stat(listing.job.c_str(), &status) == 0)
+  if (struct stat status{}; stat(listing.job.c_str(), &status) == 0)
     listing.owner = user_name(status.st_uid);
   listing.state = is_readable ? "" : "private";
   if (is_readable) {
     listing.source = Listing::Source::kFolder;
+    read_as_owner_of(listing.job);
     if (const auto published = read_published(candidate.folder / store::kSummaryFile))
       take_summary(listing, published->summary);
-    if (!listing.summary) ask_history(listing);
+    const bool may_read = access((candidate.folder / store::kSettingsFile).c_str(), R_OK) == 0;
+    if (!listing.summary && may_read) ask_history(listing);
+    if (listing.state.empty()) listing.state = "private";
   }
   if (!listing.summary && candidate.only_waits) {
     listing.state = "queued";

@@ -1,5 +1,9 @@
 #include "store/checkpoint/part.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
+
+#include <climits>
+
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "store/disk/files.hpp"
@@ -10,8 +14,41 @@ namespace {
 constexpr std::uint64_t kLengthDigits = 10;
 constexpr std::uint64_t kUnpacedPieceBytes = 16 << 20;
 
-// A damaged length must not make us read a whole part into memory.
-constexpr std::uint64_t kMaxIndexBytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t kMaxIndexBytes = 9'999'999'999;  // What those digits can say.
+
+// A damaged length must not make us read a whole part into memory. One beyond this is believed only
+// if tiles' entries lead from there to the checksum.
+constexpr std::uint64_t kLikelyIndexBytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t kMostHeadingBytes = 6;
+
+/// The size of the tile's entry that `bytes` begin with, or zero. The index is a PartIndex, which
+/// may be larger than protobuf can handle at once. So each entry is written and read as one by
+/// itself.
+std::uint64_t entry_size(std::string_view bytes) {
+  constexpr std::uint32_t kTag = (wire::PartIndex::kTilesFieldNumber << 3) | 2;
+  const std::string_view heading = bytes.substr(0, kMostHeadingBytes);
+  google::protobuf::io::CodedInputStream stream(
+      reinterpret_cast<const std::uint8_t*>(heading.data()), static_cast<int>(heading.size()));
+  int size = 0;
+  if (stream.ReadTag() != kTag || !stream.ReadVarintSizeAsInt(&size)) return 0;
+  return std::uint64_t{0} + stream.CurrentPosition() + size;
+}
+
+bool has_entries(Disk& job, const std::string& path, std::uint64_t from, std::uint64_t to) {
+  for (std::uint64_t size = 1; from < to && size > 0; from += size)
+    size = entry_size(job.read(path, from, kMostHeadingBytes));
+  return from == to;
+}
+
+Bytes encode(const wire::PartIndex& index) {
+  Bytes bytes;
+  for (const auto& tile : index.tiles()) {
+    wire::PartIndex entry;
+    *entry.add_tiles() = tile;
+    BELLOWS_CHECK(entry.AppendToString(&bytes));
+  }
+  return bytes;
+}
 
 /// A bit that has flipped in memory would otherwise be found only when the checkpoint is needed.
 Buffer fetch_verified(const Blob& blob) try {
@@ -34,7 +71,9 @@ IndexPlace find_index(Disk& job, const std::string& path) {
   if (!size) throw Damage("{} is missing", path);
   const std::uint64_t index_end = *size - std::min(*size, kLengthDigits);
   const auto length = numbers_in(job.read(path, index_end, kLengthDigits));
-  if (length.size() != 1 || length[0] > std::min(index_end, kMaxIndexBytes)) {
+  if (length.size() != 1 || length[0] > index_end ||
+      (length[0] > kLikelyIndexBytes && !has_entries(job, path, index_end - length[0],
+                                                     index_end - with_checksum({}, path).size()))) {
     throw Damage("{} is truncated or damaged", path);
   }
   return {index_end - length[0], length[0]};
@@ -80,7 +119,10 @@ void PartWriter::write_part(std::optional<std::uint64_t> paced_bytes,
       if (is_paced) draft_->file().sync();
       return;
     }
-    const Bytes tail = with_checksum(index_.SerializeAsString(), path_);
+    const Bytes tail = with_checksum(encode(index_), path_);
+    if (tail.size() > kMaxIndexBytes)
+      throw Error(
+          "one node has too many tiles and frames for a checkpoint; give the job more nodes");
     append(fmt::format("{}{:0{}}", tail, tail.size(), kLengthDigits));
     draft_->commit();
     done_ = true;
@@ -124,11 +166,16 @@ void PartWriter::write_cells(std::uint64_t most, const std::function<void()>& on
 PartFile::PartFile(Disk& job, std::string path) : job_(&job), path_(std::move(path)) {
   const auto [offset, bytes] = find_index(job, path_);
   data_bytes_ = offset;
-  wire::PartIndex index;
-  if (!index.ParseFromString(without_checksum(job.read(path_, offset, bytes), path_))) {
-    throw Damage("{} is damaged", path_);
+  const Bytes index = without_checksum(job.read(path_, offset, bytes), path_);
+  for (std::string_view rest = index; !rest.empty();) {
+    const std::uint64_t size = entry_size(rest);
+    wire::PartIndex entry;
+    if (size == 0 || size > std::min<std::uint64_t>(rest.size(), INT_MAX) ||
+        !entry.ParseFromArray(rest.data(), static_cast<int>(size)))
+      throw Damage("{} is damaged", path_);
+    for (auto& tile : *entry.mutable_tiles()) tiles_[tile.tile()].Swap(&tile);
+    rest.remove_prefix(size);
   }
-  for (auto& tile : *index.mutable_tiles()) tiles_[tile.tile()].Swap(&tile);
 }
 
 const wire::PartIndex::Tile& PartFile::entry(TileId tile, Step step) const {

@@ -25,6 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kStampName = "user.bellows.amendment";
+constexpr const char* kInEveryJob = "credentials";
+constexpr const char* kOpenToWatchers = "summary.json";
 
 std::error_code last_error() {
   return {errno, std::generic_category()};
@@ -168,19 +170,22 @@ class File final : public Disk::Writer, public Disk::Patcher {
 
 class PosixDisk final : public Disk, public Stamps {
  public:
-  PosixDisk(Folder folder, std::function<void()> check)
-      : folder_(std::move(folder)), root_(folder_.path()), check_(std::move(check)) {}
+  PosixDisk(Folder folder, std::function<void()> check, bool may_write = true)
+      : folder_(std::move(folder)),
+        root_(folder_.path()),
+        check_(std::move(check)),
+        may_write_(may_write) {}
 
   std::unique_ptr<Writer> create(const std::string& path) override {
-    const fs::path file = reach(path);
+    const fs::path file = reach_to_change(path);
+    const mode_t mode = is_kept_from_others(path) ? 0660 : 0666;
     const auto open = [&] {
-      return ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+      return ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
     };
     int descriptor = open();
     if (descriptor < 0 && errno == ENOENT) {
-      std::error_code why;
-      fs::create_directories(file.parent_path(), why);
-      if (why) fail("create", root_ / path, why);
+      if (const auto why = make_folders(fs::path(path).parent_path()))
+        fail("create", root_ / path, why);
       descriptor = open();
     }
     if (descriptor >= 0) return std::make_unique<File>(descriptor, root_ / path, file);
@@ -190,7 +195,7 @@ class PosixDisk final : public Disk, public Stamps {
 
   // Never for reading too: an NFS client writes back the whole of a page that it has read.
   std::unique_ptr<Patcher> patch(const std::string& path) override {
-    const int descriptor = ::open(reach(path).c_str(), O_WRONLY | O_CLOEXEC);
+    const int descriptor = ::open(reach_to_change(path).c_str(), O_WRONLY | O_CLOEXEC);
     if (descriptor < 0) fail("open", root_ / path);
     return std::make_unique<File>(descriptor, root_ / path);
   }
@@ -231,16 +236,14 @@ class PosixDisk final : public Disk, public Stamps {
   }
 
   void link(const std::string& from, const std::string& to) override {
-    if (::link(reach(from).c_str(), reach(to).c_str()) == 0) return;
+    if (::link(reach(from).c_str(), reach_to_change(to).c_str()) == 0) return;
     if (errno == EXDEV || errno == EPERM || errno == EOPNOTSUPP)
       throw OtherDisk("cannot link {}: {}", (root_ / from).string(), last_error().message());
     fail("link", root_ / from);
   }
 
   void make_folder(const std::string& folder) override {
-    std::error_code why;
-    fs::create_directories(reach(folder), why);
-    if (why) fail("create", root_ / folder, why);
+    if (const auto why = make_folders(folder)) fail("create", root_ / folder, why);
   }
 
   void refuse_link(const std::string& path) override {
@@ -252,7 +255,7 @@ class PosixDisk final : public Disk, public Stamps {
   }
 
   void stamp(const std::string& path, const std::string& text) override {
-    ::lsetxattr(reach(path).c_str(), kStampName, text.data(), text.size(), 0);
+    ::lsetxattr(reach_to_change(path).c_str(), kStampName, text.data(), text.size(), 0);
   }
 
   std::string stamp_of(const std::string& path) override {
@@ -275,7 +278,7 @@ class PosixDisk final : public Disk, public Stamps {
 
   void rename(const std::string& from, const std::string& to) override {
     std::error_code why;
-    fs::rename(reach(from), reach(to), why);
+    fs::rename(reach(from), reach_to_change(to), why);
     if (why == std::errc::cross_device_link)
       throw OtherDisk("cannot rename {}: {}", (root_ / from).string(), why.message());
     if (why) fail("rename", root_ / from, why);
@@ -287,7 +290,7 @@ class PosixDisk final : public Disk, public Stamps {
     constexpr int kMostPasses = 1000;
     std::error_code why;
     for (int pass = 0; pass < kMostPasses; ++pass) {
-      fs::remove_all(reach(path), why);
+      fs::remove_all(reach_to_change(path), why);
       if (why != std::errc::no_such_file_or_directory) break;
     }
     if (why) fail("remove", root_ / path, why);
@@ -299,7 +302,7 @@ class PosixDisk final : public Disk, public Stamps {
   // A network file system forgets what it could not write, so there readers see the truth. And to
   // open the file for writing would wait until NFS has given up on its last writer's machine.
   void sync_anew(const std::string& path, std::uint64_t offset) override {
-    if (File file = open_to_read(path); file.is_remote()) return file.sync();
+    if (File file = open_to_read(path); file.is_remote() || !may_write_) return file.sync();
     const int descriptor = ::open(reach(path).c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW);
     if (descriptor < 0) return sync_file(path);
     File file(descriptor, root_ / path);
@@ -314,7 +317,7 @@ class PosixDisk final : public Disk, public Stamps {
     auto file = std::make_shared<File>(descriptor, root_ / path);
     struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
     const bool is_locked = ::fcntl(descriptor, F_OFD_SETLK, &lock) == 0;
-    if (is_locked && !file->is_remote()) return file;
+    if ((is_locked && !file->is_remote()) || !may_write_) return file;
     return std::make_shared<std::pair<std::shared_ptr<File>, std::shared_ptr<void>>>(
         file, mark_as_held(reach(path)));
   }
@@ -338,6 +341,28 @@ class PosixDisk final : public Disk, public Stamps {
     return folder_.way() / path;
   }
 
+  fs::path reach_to_change(const fs::path& path) const {
+    if (!may_write_)
+      fail("write", root_ / path, std::make_error_code(std::errc::permission_denied));
+    return reach(path);
+  }
+
+  /// What is made directly in a job's folder gives others no rights, so that `chmod o+rx JOB` opens
+  /// only the summary. Below that, the umask decides.
+  bool is_kept_from_others(const fs::path& path) const {
+    return !path.has_parent_path() && !path.native().starts_with(kOpenToWatchers) &&
+           ::access((folder_.way() / kInEveryJob).c_str(), F_OK) == 0;
+  }
+
+  std::error_code make_folders(const fs::path& path) const {
+    const fs::path way = reach_to_change(path);
+    if (!path.empty() && is_kept_from_others(*path.begin()))
+      ::mkdir((folder_.way() / *path.begin()).c_str(), 0770);
+    std::error_code why;
+    fs::create_directories(way, why);
+    return why;
+  }
+
   File open_to_read(const std::string& path) const {
     const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) fail("open", root_ / path);
@@ -347,6 +372,7 @@ class PosixDisk final : public Disk, public Stamps {
   Folder folder_;
   fs::path root_;  ///< For messages.
   std::function<void()> check_;
+  bool may_write_;
 };
 
 }  // namespace
@@ -357,6 +383,10 @@ std::shared_ptr<Disk> posix_disk(const std::filesystem::path& root, std::functio
 
 std::shared_ptr<Disk> posix_disk(const Folder& root, std::function<void()> check) {
   return std::make_shared<PosixDisk>(root, std::move(check));
+}
+
+std::shared_ptr<Disk> read_only_disk(const Folder& root) {
+  return std::make_shared<PosixDisk>(root, nullptr, false);
 }
 
 std::shared_ptr<Disk> own_folder(const std::filesystem::path& path) {
