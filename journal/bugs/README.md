@@ -649,6 +649,8 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Loading arrays, and Kestrel
 
+- [An ensemble was read as a volume](an-ensemble-was-read-as-a-volume.md)
+- [`load` ignored the numbers of a file's members](load-ignored-the-numbers-of-members.md)
 - [A SEG-Y model that had lost whole lines could pass for a smaller one](a-segy-model-can-lose-whole-lines.md)
 - [`extent_of` spoilt the program's own HDF5 file](extent-of-spoilt-a-programs-file.md)
 - [A count of the cells hid a falling latitude, and depths of two dimensions were passed over](a-count-hid-a-falling-latitude.md)

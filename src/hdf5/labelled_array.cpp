@@ -51,7 +51,8 @@ std::optional<std::size_t> find_members(const Variable& variable, std::optional<
 
 }  // namespace
 
-LabelledArray::LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form form)
+LabelledArray::LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form form,
+                             MemberChoice choice)
     : dataset_(std::move(dataset)),
       place_{dataset_.path, dataset_.name},
       file_(open_home(place_)),
@@ -60,13 +61,18 @@ LabelledArray::LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form 
       member_dimension_(find_members(variable_, dataset_.member)),
       axes_(axes_of_a_member(rank, form)),
       units_(variable_.units()),
-      unit_factor_(unit_factor(units_, dataset_.units)) {}
+      unit_factor_(unit_factor(units_, dataset_.units)) {
+  if (member_dimension_ && dataset_.member) {
+    member_place_ =
+        place_of_member(*file_, variable_.dimensions[*member_dimension_], *dataset_.member, choice);
+  }
+}
 
 Axes LabelledArray::axes_of_a_member(std::optional<int> rank, Form form) const {
   if (!member_dimension_) {
     const auto unchosen = find_members(variable_, 0);
     if (unchosen && variable_.shape()[*unchosen] > 1 &&
-        std::ssize(variable_.dimensions) > rank.value_or(3))
+        (!rank || std::ssize(variable_.dimensions) > *rank))
       throw Error("it has {} members; say which to read", variable_.shape()[*unchosen]);
     return axes_of(*file_, place_.name, variable_, rank, form);
   }
@@ -140,7 +146,7 @@ Number LabelledArray::value_of(Number stored, const Triple& cell) const {
 std::vector<Number> LabelledArray::read(const Box& box) const {
   const std::size_t rank = variable_.dimensions.size();
   std::vector<Index> first(rank, 0), size(rank, 1);
-  if (member_dimension_) first[*member_dimension_] = dataset_.member.value_or(0);
+  if (member_dimension_) first[*member_dimension_] = member_place_;
   for (int a = 0; a < 3; ++a) {
     const Index cells = a < std::ssize(axes()) ? axes()[a].size : 1;
     if (box.lower[a] < 0 || box.size(a) < 1 || box.upper[a] > cells)

@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "hdf5/axes.hpp"
 #include "hdf5/encoding.hpp"
+#include "hdf5/member_axis.hpp"
 
 namespace bellows::hdf5 {
 
@@ -22,7 +23,8 @@ auto about(const Hdf5Dataset& dataset, const auto& use) {
 /// What is behind InputArray and load(): a variable, with its encoding, axes and units applied.
 class LabelledArray {
  public:
-  LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form form = Form::kGrid);
+  LabelledArray(Hdf5Dataset dataset, std::optional<int> rank, Form form = Form::kGrid,
+                MemberChoice choice = MemberChoice::kByNumber);
 
   const Hdf5Dataset& dataset() const { return dataset_; }
   const std::vector<InputAxis>& axes() const { return axes_.axes; }
@@ -54,6 +56,7 @@ class LabelledArray {
   Variable variable_;
   Encoding encoding_;
   std::optional<std::size_t> member_dimension_;
+  Index member_place_ = 0;  ///< Along that dimension.
   Axes axes_;
   std::string units_;
   double unit_factor_;

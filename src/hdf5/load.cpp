@@ -72,7 +72,8 @@ class Loader {
   LabelledArray open(Index member) const {
     Hdf5Dataset dataset = dataset_;
     if (members_ && !dataset_.member) dataset.member = member;
-    LabelledArray array(dataset, std::ssize(extent_));
+    LabelledArray array(dataset, std::ssize(extent_), Form::kGrid,
+                        dataset_.member ? MemberChoice::kByNumber : MemberChoice::kInOrder);
     if (!dataset_.member && array.members() && array.members() != members_) {
       throw Error(
           "it has {} members, but the program has {}; to load one into all, give load() that "

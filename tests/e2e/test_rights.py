@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import BIN, GAUNTLET
+from harness import BIN, GAUNTLET, wait_until
 from harness.slurm import Slurm
 from test_security import ALICE, BOB, User
 
@@ -128,8 +128,13 @@ def test_a_folders_name_lists_no_job_under_another_users_name(site):
         forged = f"--chdir=/x\nana R {folder.replace('/job/', '/forged/')}"
         queued = user.attempt("sbatch", "--hold", "--output=/dev/null", forged, "--wrap=true")
         assert queued.returncode == 0, queued.stderr
-        seen = as_root("top", "--json", cwd="/", env=os.environ | {"BELLOWS_BOARD": ""})
-    assert "ana" not in [listing["owner"] for listing in json.loads(seen.stdout)["jobs"]]
+
+        def listed():
+            seen = as_root("top", "--json", cwd="/", env=os.environ | {"BELLOWS_BOARD": ""})
+            return [(one["owner"], one["job"]) for one in json.loads(seen.stdout)["jobs"]]
+
+        seen = wait_until(lambda: ("nobody", str(user.job)) in (jobs := listed()) and jobs, "it")
+    assert "ana" not in dict(seen)
 
 
 def test_letting_others_watch_opens_only_the_summary_and_all_stays_in_the_group(site):

@@ -406,7 +406,7 @@ std::vector<QueuedJob> list_everyones_jobs() {
   const Job nameless{.path = "/"};
   std::map<std::pair<std::string, std::string>, bool> runs;
   // A folder's name may hold what looks like a further line, but its maker cannot know this word.
-  const std::string proof = unique_name();
+  const std::string proof = "x" + unique_name();  // squeue would read digits as a width.
   for (const std::string& line :
        ask({"squeue", "--all", "--noheader",
             fmt::format("--Format=UserName: {} ,StateCompact: ,WorkDir:", proof)})) {
