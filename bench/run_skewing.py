@@ -23,7 +23,12 @@ def main() -> None:
     add("names", nargs="+", choices=SCENARIOS)
     add("--mib", type=int, default=Size.mib, help="of state")
     add("--shapes", type=shape, nargs="+", default=[], metavar="NODESxTHREADS")
-    add("--steps", type=int, default=Size.steps, help="of a pass, or of a shot; at least 120 for Kestrel")
+    add(
+        "--steps",
+        type=int,
+        default=Size.steps,
+        help="of a pass, or of a shot; at least 120 for Kestrel",
+    )
     add("--bin", type=Path, default=ROOT / "build/bin", metavar="DIR")
     add("--before", type=Path, metavar="DIR", help="another build's programs, to run alternately")
     # --no-saves shows what computing alone costs, and --no-mpi shortens a run. Off, as real jobs

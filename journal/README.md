@@ -89,6 +89,7 @@ The developers, testers and readers whom these pages mention were language model
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 - [Members](members.md): shots side by side, and a sum over them that needs no new message.
 - [Kestrel on a real survey](kestrel-surveys.md): a PML that needs no memory of its own, receivers between tiles, and what each feature gains.
+- [Kestrel on an awkward survey](kestrel-awkward-surveys.md): how fast spectra must fade, which traces and shots count, and a PML for long waves.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
 - [The manual](manual.md): two ports and a first change from the docs alone, why they are not half as long, and why they grew again.
 - [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.

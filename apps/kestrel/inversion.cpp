@@ -199,9 +199,10 @@ bool Inversion::work_on_shots(Loop& loop) const {
 }
 
 void Inversion::add_to_gradient(Loop& loop) const {
-  run_pass(loop, forward_);
+  run_until(loop, forward_, bands_[loop.globals().band].shot_steps());
   if (geophones_)
     geophones_->with_samples([&](auto samples) { loop.snapshot({.series = "traces"}, samples); });
+  run_pass(loop, forward_);
   if (receivers_.heard()) phases_.run(loop, listen_);
   phases_.run(loop, compare_);
   misfit_.total(loop);
@@ -209,15 +210,19 @@ void Inversion::add_to_gradient(Loop& loop) const {
   phases_.run(loop, clear_);
 }
 
+/// Or the rest of one.
 void Inversion::run_pass(Loop& loop, Phase time_step) const {
-  std::int32_t& time = loop.globals().time;
   const Scheme& band = bands_[loop.globals().band];
   const bool is_outdated = premise_.is_outdated(loop.globals());
-  for (time = 0; time < (is_outdated ? band.shot_steps() : band.steps_per_pass()); ++time) {
+  run_until(loop, time_step, is_outdated ? band.shot_steps() : band.steps_per_pass());
+  loop.globals().time = 0;
+}
+
+void Inversion::run_until(Loop& loop, Phase time_step, Index end) const {
+  for (std::int32_t& time = loop.globals().time; time < end; ++time) {
     phases_.run(loop, time_step);
     loop.allow_export();
   }
-  time = 0;
 }
 
 void Inversion::introduce(Loop& loop) const {

@@ -45,6 +45,7 @@ class Inversion {
   bool work_on_shots(Loop& loop) const;
   void add_to_gradient(Loop& loop) const;
   void run_pass(Loop& loop, Phase time_step) const;
+  void run_until(Loop& loop, Phase time_step, Index end) const;
   void introduce(Loop& loop) const;
   void renew_traces(Loop& loop) const;
   std::uint64_t expected_steps() const;

@@ -649,6 +649,12 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Loading arrays, and Kestrel
 
+- [Kestrel's gradient was wrong, and a cut record spoilt the model](kestrels-gradient-missed-late-waves.md)
+- [Kestrel fitted dead channels, a shot out of earshot, and shots of one trace](kestrel-fitted-traces-that-said-nothing.md)
+- [Kestrel's PML echoed long waves, and its shortest were too slow](kestrels-pml-echoed-long-waves.md)
+- [Kestrel ended on a worse model than it began with](kestrel-kept-a-worse-model.md)
+- [Kestrel ignored an amended model, offset or fixed depth](kestrel-ignored-amended-options.md)
+- [Kestrel's scripts lost a model's place, and failed on a SEG-Y line](kestrels-scripts-lost-the-models-place.md)
 - [An ensemble was read as a volume](an-ensemble-was-read-as-a-volume.md)
 - [`load` ignored the numbers of a file's members](load-ignored-the-numbers-of-members.md)
 - [A SEG-Y model that had lost whole lines could pass for a smaller one](a-segy-model-can-lose-whole-lines.md)

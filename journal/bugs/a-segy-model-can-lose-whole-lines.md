@@ -9,4 +9,7 @@
 That was put off at first, since it refuses valid files of revisions 0 and 1. But the refusal costs one option, and the mistake a whole inversion. Files from segyio have a count, though only its low 16 bits:
 one that has lost whole lines, and just a multiple of 65,536 traces, still equals a sound file.
 
-**Test.** `test_a_model_with_no_count_of_its_traces_may_not_lose_a_line`.
+**That fix was undone.** An independent tester of the connectors showed that it refused the sound files of most writers, and its message gave the very `--grid` that would pass a cut one.
+An input that equals a sound one is a limit, which the manual states. A count that is there is still held against the file, and so is `--grid`.
+
+**Test.** `test_a_model_with_no_count_of_its_traces_is_read_and_held_to_a_given_grid`, and the case `uncounted, from zero` in `test_segy_inputs.py`.

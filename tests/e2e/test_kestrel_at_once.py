@@ -10,7 +10,7 @@ import pytest
 from harness.programs import ROOT, program
 from harness.seismic import output_of, write_model, write_uniform_shots
 from test_coarse_fields import wait_for_a_new_save
-from test_kestrel_updates import misfits
+from test_kestrel_updates import misfits, steps_per_pass
 
 SHAPE = 26, 1, 38
 TILE = "19,1,13"
@@ -63,7 +63,7 @@ def test_so_is_a_synthetic_inversion_in_two_bands(updates):
 
 def test_shots_side_by_side_keep_the_rules_of_a_kernel(tmp_path):
     options = *uneven_survey(tmp_path), *start_in(tmp_path), "--duration", 0.2, "--traces"
-    options += "--shots-at-once", 3, "--steps", 170
+    options += "--shots-at-once", 3, "--steps", steps_per_pass(*options) + 30
     environment = {"BELLOWS_TILE": TILE, "BELLOWS_SNAPSHOTS": str(tmp_path)}
     checked = output_of("kestrel", *options, **environment, BELLOWS_CHECK="1")
     assert checked == output_of("kestrel", *options, **environment)

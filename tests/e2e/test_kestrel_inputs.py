@@ -45,7 +45,9 @@ def test_segy_and_hdf5_give_the_same_inversion(tmp_path):
     assert invert(by_crossline, shots) == expected
 
     converter = ROOT / "apps" / "kestrel" / "models.py"
-    subprocess.run([sys.executable, converter, model, tmp_path / "converted.sgy"], check=True)
+    command = sys.executable, converter, model, tmp_path / "converted.sgy"
+    assert "--origin" in subprocess.run(command, capture_output=True, text=True).stderr
+    subprocess.run([*command, "--spacing=10", "--origin=0,0,0"], check=True)
     assert invert(tmp_path / "converted.sgy", shots) == expected
 
 
@@ -236,10 +238,10 @@ def test_nor_is_a_synthetic_survey_exchanged_for_a_recorded_one(job, tmp_path):
     kestrel = program("kestrel", "--model", model_in(tmp_path / "model.h5"), "--shots", 2)
     assert job.run(1, [*kestrel, "--duration", "0.3", "--iterations", "0"]).wait() == 0
     recorded = "--observed", shots_in(tmp_path / "shots.h5"), "--steps", 5000
-    assert "a recorded survey where" in job.refused("amend", "--", *kestrel, *recorded)
+    assert "other shots" in job.refused("amend", "--", *kestrel, *recorded)
 
 
-def test_a_model_with_no_count_of_its_traces_may_not_lose_a_line(tmp_path):
+def test_a_model_with_no_count_of_its_traces_is_read_and_held_to_a_given_grid(tmp_path):
     def uncounted(name, model):
         path = write_model(tmp_path / name, model)
         with segyio.open(path, "r+") as file:
@@ -249,11 +251,12 @@ def test_a_model_with_no_count_of_its_traces_may_not_lose_a_line(tmp_path):
 
     short = cut(uncounted("short.sgy", MODEL), SHAPE[2] * (240 + 4 * SHAPE[0]))
     assert short.read_bytes() == uncounted("smaller.sgy", MODEL[:, :-1]).read_bytes()
-    assert "does not count its traces" in refusal_of("kestrel", "--model", short, "--steps", 1)
     grid = ",".join(map(str, SHAPE[::-1]))
     assert "--grid" in refusal_of("kestrel", "--model", short, "--grid", grid, "--steps", 1)
     whole = uncounted("whole.sgy", MODEL)
-    assert kestrel("--model", whole, "--grid", grid, "--steps", 1).returncode == 0
+    expected = output("--model", model_in(tmp_path / "model.h5"), "--steps", 1)
+    assert output("--model", whole, "--grid", grid, "--steps", 1) == expected
+    assert output("--model", whole, "--steps", 1) == expected
 
 
 def test_a_job_is_not_amended_with_other_shots(job, tmp_path):
@@ -284,7 +287,7 @@ def test_the_file_behind_a_dataset_is_kept_by_the_job(job, tmp_path, kind):
 def test_kernels_are_pure_and_ignore_pace_and_skew(noise):
     def iterate(*more, **environment):
         short_passes = "--grid", "8,8,10", "--shots", 1, "--frequency", 33, "--duration", 0.122
-        return output(*short_passes, "--steps", 300, *noise, *more, **environment)
+        return output(*short_passes, "--steps", 450, *noise, *more, **environment)
 
     plain = iterate(BELLOWS_CHECK="1")
     assert np.isfinite(float(re.search(r"iteration 0 misfit (\S+)", plain)[1]))

@@ -22,6 +22,10 @@ def misfits(*options, **environment):
     return [float(value) for value in re.findall(r"misfit (\S+)$", text, re.M)]
 
 
+def steps_per_pass(*options):
+    return int(re.search(r"steps=(\d+)", output_of("kestrel", *options, "--steps", 1))[1])
+
+
 def fields_of(job, *options, tile="99,99,99"):
     job.run(1, program("kestrel", *options), tile=tile)
     job.digest()
@@ -57,7 +61,7 @@ def test_the_gradient_of_a_marine_survey_matches_finite_differences(job, tmp_pat
 def test_a_marine_survey_keeps_the_rules_of_a_kernel(tmp_path):
     model = "--model", write_model(tmp_path / "model.h5", np.full((26, 1, 38), 2000))
     options = *marine_survey(tmp_path / "shots.h5", 0), *model, "--duration", 0.2, "--traces"
-    options += "--steps", 160
+    options += "--steps", steps_per_pass(*options) + 20
     environment = {"BELLOWS_TILE": "19,1,13", "BELLOWS_SNAPSHOTS": str(tmp_path)}
     checked = output_of("kestrel", *options, **environment, BELLOWS_CHECK="1")
     assert checked == output_of("kestrel", *options, **environment)

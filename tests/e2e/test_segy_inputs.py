@@ -141,7 +141,7 @@ SAME = {
     "bare array": (from_array, ("--spacing", 20), 20),
     "overruled": (spaced(25), ("--spacing", 20, "--ignore-coordinates"), 20),
     "uncounted": (by_hand(binary={(3513, "Q"): 0}), ("--grid", "10,9,11"), 10),
-    "uncounted, from zero": (UNCOUNTED_FROM_ZERO, ("--grid", "10,9,11"), 10),
+    "uncounted, from zero": (UNCOUNTED_FROM_ZERO, (), 10),
     "part of a larger file": (by_segyio(binary={"ntrpr": 999}), ("--grid", "10,9,11"), 10),
 }
 
@@ -160,7 +160,6 @@ REFUSED = {
     "one line": (by_segyio(order=BY_INLINE[:NX]), (), "2-D"),
     "ragged outline": (by_segyio(order=BY_INLINE[3:]), (), "not a whole cube"),
     "no lines": (by_segyio(lambda x, y: dict(iline=0, xline=0)), (), "bytes 189 and 193"),
-    "uncounted, from zero": (UNCOUNTED_FROM_ZERO, (), "if it is whole, give --grid 10,9,11"),
     "dead trace": (by_segyio(lambda x, y: dict(trid=1 + (x == 4))), (), "dead"),
     "fixed point": (by_hand(binary={(3225, "h"): 4}), (), "sample format 4"),
     "swapped pairs": (by_hand(binary={(3297, "I"): 0x02010403}), (), "swapped in pairs"),
