@@ -101,6 +101,10 @@ void claim_protection_keys() {
   }
 }
 
+void claim_rights_in_handler() {
+  if (own_bits != 0) set_rights(0);
+}
+
 WriteWatch::WriteWatch(KeySet keys, Listener& listener) {
   static std::once_flag once;
   std::call_once(once, catch_faults);
@@ -120,6 +124,7 @@ WriteWatch::~WriteWatch() {
 #else
 
 void claim_protection_keys() {}
+void claim_rights_in_handler() {}
 WriteWatch::WriteWatch(KeySet /*keys*/, Listener& /*listener*/) {}
 WriteWatch::~WriteWatch() = default;
 

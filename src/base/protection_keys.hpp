@@ -16,6 +16,9 @@ using KeySet = std::uint16_t;
 /// To be called before there is a second thread, since each inherits its rights.
 void claim_protection_keys();
 
+/// A signal handler begins with no rights to those keys. This gives it all, until it returns.
+void claim_rights_in_handler();
+
 /// Those that were claimed. None where the processor or the kernel lacks them.
 std::span<const ProtectionKey> protection_keys();
 

@@ -24,6 +24,7 @@ thread_local ForeignCall* current_call = nullptr;
 
 [[gnu::noinline]] void ForeignCall::set_current(ForeignCall* call) {
   current_call = call;
+  node::OpenUnits::set_current(call != nullptr ? &call->units_ : nullptr);
 }
 
 /// An interpreter can go on only in the thread that called it. A node ends its waiting loop in

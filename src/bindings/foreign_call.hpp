@@ -5,6 +5,8 @@
 #include <thread>
 #include <type_traits>
 
+#include "node/computation/open_units.hpp"
+
 namespace bellows::bindings {
 
 /// One call of a program's function through the C interface. No exception may unwind through that
@@ -36,7 +38,10 @@ class ForeignCall {
     } catch (...) {
       error_ = std::current_exception();
     }
-    if (!can_return()) std::longjmp(exit_, 1);
+    if (!can_return()) {
+      units_.end();
+      std::longjmp(exit_, 1);
+    }
     set_current(this);
     return std::invoke_result_t<Action>();
   }
@@ -54,6 +59,7 @@ class ForeignCall {
   const bool returns_by_itself_;
   const std::thread::id thread_ = std::this_thread::get_id();
   std::exception_ptr error_;
+  node::OpenUnits units_;
   std::jmp_buf exit_;
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
 #include "grid/slip.hpp"
 #include "wire/output.hpp"
 
@@ -30,6 +31,14 @@ std::string Drafts::Draft::request() const {
   return fmt::format("{}(\"{}\")", word_for(kind), name);
 }
 
+void Drafts::Draft::refuse_beside(const std::optional<std::string>& stray) const {
+  if (!stray) return;
+  throw breach(
+      fmt::format("it wrote '{}' beside the path from {}, where that would be lost: ask for each "
+                  "file by its whole name, with the suffix",
+                  one_line(*stray), request()));
+}
+
 const std::string& Drafts::open(FileKind kind, std::string_view name) {
   if (const std::string_view flaw = wire::flaw_of_file_name(name); !flaw.empty()) {
     throw breach(fmt::format(
@@ -39,35 +48,58 @@ const std::string& Drafts::open(FileKind kind, std::string_view name) {
   }
   const DraftMaker make = draft_maker;
   BELLOWS_CHECK(make != nullptr);
-  waiting_.push_back({kind, std::string(name), make(base_name(name))});
-  return waiting_.back().file->path();
+  const std::uint64_t id =
+      kind == FileKind::kAppend ? hash_bytes(name, times_asked_[std::string(name)]++) : 0;
+  waiting_.push_back({kind, std::string(name), make(base_name(name)), id});
+  return paths_.emplace_front(waiting_.back().file->path());
+}
+
+std::optional<std::uint64_t> Drafts::size_if_due(const Draft& draft, Occasion occasion) {
+  using enum DraftFile::State;
+  DraftFile::Look look = draft.file->look(occasion == Occasion::kEnd);
+  if (look.state == kShared && occasion == Occasion::kStop) look = draft.file->look(true);
+  if (look.state == kAbsent && occasion == Occasion::kSuperstep)
+    draft.refuse_beside(draft.file->stray());
+  return look.state == kClosed ? std::optional(look.bytes) : std::nullopt;
 }
 
 template <class Fill>
-std::vector<std::string> Drafts::take_closed(const Fill& fill) {
+std::vector<std::string> Drafts::take_closed(Occasion occasion, const Fill& fill) try {
+  if (failure_) std::rethrow_exception(failure_);
   std::vector<std::string> records;
-  std::vector<bool> is_taken;
-  for (const Draft& draft : waiting_) {
-    const DraftFile::Look look = draft.file->look();
-    is_taken.push_back(look.state == DraftFile::State::kClosed);
-    if (!is_taken.back()) continue;
-    wire::Event record;
-    record.set_event(word_for(draft.kind));
-    record.set_file(draft.name);
-    record.set_bytes(look.bytes);
-    fill(draft, record);
-    records.push_back(wire::as_line(record));
+  std::vector<Draft*> passed;
+  for (Draft& draft : waiting_) {
+    const std::optional<std::uint64_t> bytes = size_if_due(draft, occasion);
+    if (!bytes) {
+      passed.push_back(&draft);
+      continue;
+    }
+    const bool is_append = draft.kind == FileKind::kAppend;
+    const bool may_be_needless = draft.is_overtaken || (is_append && occasion == Occasion::kStop);
+    const bool is_shared =
+        may_be_needless && draft.file->look(false).state == DraftFile::State::kShared;
+    if (is_append ? !handed_at_stop_.contains(draft.id) : !is_shared) {
+      wire::Event record;
+      record.set_event(word_for(draft.kind));
+      record.set_file(draft.name);
+      record.set_bytes(*bytes);
+      fill(draft, record);
+      records.push_back(wire::as_line(record));
+    }
+    if (is_append && is_shared) handed_at_stop_.insert(draft.id);
+    for (Draft* const earlier : passed)
+      earlier->is_overtaken |= !is_append && earlier->name == draft.name;
+    draft.refuse_beside(std::exchange(draft.file, nullptr)->remove());
   }
-  std::vector<Draft> drafts = std::exchange(waiting_, {});
-  for (std::size_t nth = 0; nth < drafts.size(); ++nth) {
-    if (is_taken[nth]) drafts[nth].file->remove();
-    (is_taken[nth] ? taken_ : waiting_).push_back(std::move(drafts[nth]));
-  }
+  std::erase_if(waiting_, [](const Draft& draft) { return draft.file == nullptr; });
   return records;
+} catch (...) {
+  failure_ = std::current_exception();
+  throw;
 }
 
-std::vector<std::string> Drafts::collect(Step step, std::size_t room) {
-  return take_closed([&](const Draft& draft, wire::Event& record) {
+std::vector<std::string> Drafts::collect(Step step, std::size_t room, Occasion occasion) {
+  return take_closed(occasion, [&](const Draft& draft, wire::Event& record) {
     if (draft.kind == FileKind::kAppend && record.bytes() > kMaxOutputBytes) {
       throw beyond_limit(fmt::format(
           "it wrote over {} MiB at once through {}: write a file of its own for each part, by "
@@ -85,36 +117,35 @@ std::vector<std::string> Drafts::collect(Step step, std::size_t room) {
   });
 }
 
-std::vector<std::string> Drafts::discard() {
-  return take_closed([](const Draft&, wire::Event&) {});
+std::vector<std::string> Drafts::discard(Occasion occasion) {
+  return take_closed(occasion, [](const Draft&, wire::Event&) {});
 }
 
 void Drafts::finish() {
-  const auto refuse_leftover = [](const Draft& draft) {
-    const std::optional<std::string> left = draft.file->leftover();
-    if (!left) return;
-    if (*left == base_name(draft.name)) {
-      throw breach(fmt::format(
-          "it wrote again to the path from {}, after that file had been closed and a superstep had "
-          "run: ask for a new path each time",
-          draft.request()));
-    }
-    throw breach(
-        fmt::format("it wrote '{}' beside the path from {}, where that would be lost: ask for each "
-                    "file by its whole name, with the suffix",
-                    one_line(*left), draft.request()));
-  };
   for (const Draft& draft : waiting_) {
-    if (draft.file->look().state == DraftFile::State::kAbsent) continue;
+    if (draft.file->look(true).state == DraftFile::State::kAbsent) continue;
     throw breach(fmt::format(
         "it left the file from {} open: close it before the iteration or the kernel ends, and ask "
         "again in the next",
         draft.request()));
   }
-  std::ranges::for_each(waiting_, refuse_leftover);
-  std::ranges::for_each(taken_, refuse_leftover);
-  waiting_.clear();
-  taken_.clear();
+  for (const Draft& draft : waiting_) draft.refuse_beside(draft.file->remove());
+  *this = {};
+}
+
+std::vector<std::string> Drafts::warn_of_open() {
+  std::vector<std::string> warnings;
+  for (const Draft& draft : waiting_) {
+    if (draft.file->look(true).state == DraftFile::State::kAbsent) continue;
+    wire::Event warning;
+    warning.set_event("warning");
+    warning.set_why(fmt::format(
+        "stop_after has ended the job while the file from {} was open, so that is not handed in: "
+        "choose a step at which it is closed",
+        draft.request()));
+    warnings.push_back(wire::as_line(warning));
+  }
+  return warnings;
 }
 
 std::vector<std::string> emitted_lines(const std::vector<std::string>& output) {

@@ -3,8 +3,12 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <exception>
+#include <forward_list>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,7 +26,8 @@ namespace bellows::grid {
 /// One draft, in a folder of its own, which goes with this object. The calls throw Error.
 class DraftFile {
  public:
-  enum class State : std::uint8_t { kAbsent, kOpen, kClosed };
+  /// A draft is *shared* once another thread or process has had a hand in it.
+  enum class State : std::uint8_t { kAbsent, kOpen, kClosed, kShared };
   struct Look {
     State state = State::kAbsent;
     std::uint64_t bytes = 0;  ///< If it is closed.
@@ -31,13 +36,15 @@ class DraftFile {
   virtual ~DraftFile() = default;
 
   virtual const std::string& path() const = 0;
-  virtual Look look() = 0;
+  /// It is never found shared `at_last`. It throws if a call on the file may have failed.
+  virtual Look look(bool at_last) = 0;
   virtual Bytes read() = 0;
   /// Copies it to where it outlives this node, and has `record` say where that is.
   virtual void stage(Step step, wire::Event& record) = 0;
-  virtual void remove() = 0;
-  /// The name of any file that its folder has.
-  virtual std::optional<std::string> leftover() = 0;
+  /// Ends it, and its path with it. Gives the name of any other file that its folder had.
+  virtual std::optional<std::string> remove() = 0;
+  /// While it is absent: the name of any file in its folder that has been closed.
+  virtual std::optional<std::string> stray() = 0;
 };
 
 /// Is given the last part of a file's name. Unset in a process that cannot write files.
@@ -49,34 +56,60 @@ extern std::atomic<DraftMaker> draft_maker;
 inline constexpr std::size_t kMaxCarriedBytes = kMaxOutputBytes / 4;
 
 /// The drafts of one call of a kernel, or of one iteration. It owns no memory while there are none.
+///
+/// The history drops a repeated superstep's records. So a repeat must hand in each draft at the same
+/// superstep as the first run did, whatever its timing. A shared draft therefore waits for the end.
 class Drafts {
  public:
+  enum class Occasion : std::uint8_t {
+    kSuperstep,  ///< The loop is about to run one.
+    kStop,       ///< The same, but the job ends there.
+    kEnd,        ///< Of the kernel or the iteration.
+  };
+
   /// The path lasts until finish(). Throws a breach if `name` could lead out of the files' folder.
   const std::string& open(FileKind kind, std::string_view name);
 
   /// Gives the records of those that have been closed since, in the order of their opening. They
-  /// carry `room` bytes of replacements at most. `step` is not beyond that of their events.
-  std::vector<std::string> collect(Step step, std::size_t room);
+  /// carry `room` bytes of replacements at most. `step` is not beyond that of their events. Throws a
+  /// breach if anything that was written would be lost.
+  std::vector<std::string> collect(Step step, std::size_t room, Occasion occasion = Occasion::kEnd);
   /// The same for a repeat, whose records need no contents.
-  std::vector<std::string> discard();
+  std::vector<std::string> discard(Occasion occasion);
 
-  /// After one of those. Throws a breach if anything that was written would be lost.
+  /// After one of those, at the end. Throws a breach if any is still open.
   void finish();
+
+  /// Stands for the shared appends that were handed in at a stop. A run of the iteration that goes
+  /// on beyond it must be told, and drops them.
+  const std::set<std::uint64_t>& handed_at_stop() const { return handed_at_stop_; }
+  void add_handed_at_stop(std::uint64_t id) { handed_at_stop_.insert(id); }
+
+  /// After a stop: a warning for each that is still open, which travels as a record does.
+  std::vector<std::string> warn_of_open();
 
  private:
   struct Draft {
     FileKind kind;
     std::string name;
     std::unique_ptr<DraftFile> file;
+    std::uint64_t id = 0;       ///< Of its name, and of how often that had been asked for.
+    bool is_overtaken = false;  ///< A later replacement of that name has been handed in.
 
     std::string request() const;
+    void refuse_beside(const std::optional<std::string>& stray) const;
   };
 
+  /// Gives nothing for one that is not to be taken now.
+  std::optional<std::uint64_t> size_if_due(const Draft& draft, Occasion occasion);
   template <class Fill>
-  std::vector<std::string> take_closed(const Fill& fill);
+  std::vector<std::string> take_closed(Occasion occasion, const Fill& fill);
 
   std::vector<Draft> waiting_;
-  std::vector<Draft> taken_;
+  std::forward_list<std::string> paths_;
+  std::map<std::string, std::uint64_t> times_asked_;  ///< Of appends.
+  std::set<std::uint64_t> handed_at_stop_;
+  std::exception_ptr failure_;  ///< It is final, since the body may catch it and go on.
 };
 
 /// Without the records of files, whose bytes may differ from one run to the next, as by a time

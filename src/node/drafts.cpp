@@ -9,7 +9,6 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
-#include <fstream>
 #include <random>
 #include <system_error>
 #include <utility>
@@ -21,6 +20,11 @@
 #include "grid/drafts.hpp"
 #include "grid/slip.hpp"
 #include "node/computation/caller.hpp"
+#include "node/computation/draft_folders.hpp"
+#include "node/computation/file_names.hpp"
+#include "node/computation/open_files.hpp"
+#include "node/computation/private_files.hpp"
+#include "node/computation/private_folder.hpp"
 #include "node/computation/sandbox.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
@@ -30,13 +34,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A stream swallows the error of a full disk, so a draft is not believed with less room than this.
+/// With no fence, nothing sees a write fail. A draft is then not believed with less room than this.
 constexpr std::uint64_t kLeastRoomBytes = 256 << 10;
 
 /// A full JOB needs the user, and so the job soon stops and says why. One that is away may come
 /// back.
 constexpr Seconds kPatienceWithOutage = 3600;
 constexpr Seconds kBetweenTries = 1;
+
+/// Any child of fork() has all drafts that were open as it began, those of other calls too.
+constexpr Seconds kPatienceWithChildren = 10;
+constexpr Seconds kBetweenLooks = 0.02;
 
 [[BELLOWS_OWN_DATA]] std::atomic<DraftStage*> current_stage = nullptr;
 
@@ -46,7 +54,7 @@ std::string last_error() {
 
 std::string folder_named(std::string_view suffix) {
   const std::string temporary = variable("TMPDIR");
-  return fmt::format("{}/bellows-draft-{}", temporary.empty() ? "/tmp" : temporary, suffix);
+  return fmt::format("{}{}{}", temporary.empty() ? "/tmp" : temporary, kDraftPrefix, suffix);
 }
 
 /// Linux grants a read lease only on a file that nobody has open or mapped for writing.
@@ -59,37 +67,39 @@ bool can_be_leased(const std::string& path) {
   return is_leased;
 }
 
-/// A lease is also denied while a process that was forked meanwhile has the descriptor, and by
-/// network file systems. So only this can show that the program has it. It takes far longer.
-bool is_written_by_us(const fs::path& path) {
+/// A lease is also denied while any fork has the descriptor, and by network file systems. So only a
+/// search can show that the program has it. That takes far longer.
+bool is_open(const std::string& path, bool is_shared) {
+  if (can_be_leased(path)) return false;
   const std::string real = fs::canonical(path);
-  for (const fs::path& link : fs::directory_iterator("/proc/self/fd")) {
-    std::error_code closed;
-    if (fs::read_symlink(link, closed) != real) continue;
-    if ((fs::symlink_status(link, closed).permissions() & fs::perms::owner_write) !=
-            fs::perms::none &&
-        !closed)
-      return true;
-  }
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    const std::string rights = line.substr(line.find(' ') + 1, 4);
-    if (line.ends_with(real) && rights[1] == 'w' && rights[3] == 's') return true;
+  if (is_written_here(real)) return true;
+  const Seconds give_up = steady_seconds() + kPatienceWithChildren;
+  for (; is_shared && !can_be_leased(path) && is_written_elsewhere(real); sleep_for(kBetweenLooks)) {
+    if (steady_seconds() > give_up) return true;
   }
   return false;
+}
+
+/// No two folders get the same, so a path that has been handed in leads nowhere.
+std::string new_folder_name() {
+  [[BELLOWS_OWN_DATA]] static const unsigned first = std::random_device()();
+  [[BELLOWS_OWN_DATA]] static std::atomic<std::uint64_t> count = 0;
+  return folder_named(fmt::format("{:x}-{:x}-{}", first, getpid(), ++count));
 }
 
 std::string take_folder() {
   if (is_sandboxed()) return folder_named("copy");
   const Inside inside;
   DraftStage* const stage = current_stage;
-  std::optional<std::string> spare = stage != nullptr ? stage->take_spare() : std::nullopt;
+  std::optional<std::string> folder = stage != nullptr ? stage->take_spare() : std::nullopt;
   // A cleaner of /tmp may have taken it.
-  if (spare && access(spare->c_str(), F_OK) == 0) return std::move(*spare);
-  std::string folder = folder_named("XXXXXX");
-  if (mkdtemp(folder.data()) == nullptr)
-    throw Error("cannot make a folder for a file, as {}: {}", folder, last_error());
-  return folder;
+  if (!folder || access(folder->c_str(), F_OK) != 0) {
+    folder = new_folder_name();
+    if (mkdir(folder->c_str(), S_IRWXU) != 0)
+      throw Error("cannot make a folder for a file, as {}: {}", *folder, last_error());
+  }
+  draft_folders::add(*folder);
+  return *folder;
 }
 
 /// In a copy of the process, which only seems to write files, it is never found written.
@@ -100,36 +110,39 @@ class Draft final : public grid::DraftFile {
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
   ~Draft() override {
-    if (is_sandboxed()) return;
+    if (is_sandboxed() || is_removed_) return;
     const Inside inside;
-    DraftStage* const stage = current_stage;
-    if (is_empty_ && stage != nullptr && stage->keep_spare(folder_)) return;
     std::error_code ignored;
     fs::remove_all(folder_, ignored);
+    draft_folders::remove(folder_, /*was_abandoned=*/true);
   }
 
   const std::string& path() const override { return path_; }
 
-  Look look() override {
+  // A helper marks a draft before it opens or closes it, so the mark is read after each look.
+  Look look(bool at_last) override {
     if (is_sandboxed()) return {};
+    if (is_shared_ && !at_last) return checked({.state = State::kShared});
     const Inside inside;
     struct stat file{};
-    if (lstat(path_.c_str(), &file) != 0) {
-      if (errno != ENOENT) throw Error("cannot read {}: {}", path_, last_error());
-      check_room();
-      return {};
-    }
+    const bool exists = lstat(path_.c_str(), &file) == 0;
+    if (!exists && errno != ENOENT) throw Error("cannot read {}: {}", path_, last_error());
+    is_shared_ = draft_folders::is_shared(folder_);
+    if (is_shared_ && !at_last) return checked({.state = State::kShared});
+    if (!exists) return checked({});
     if (!S_ISREG(file.st_mode))
       throw grid::breach(fmt::format("it made '{}' a folder or a link: write a plain file", name_));
-    if (!can_be_leased(path_) && is_written_by_us(path_)) return {.state = State::kOpen};
-    check_room();
-    return {State::kClosed, static_cast<std::uint64_t>(file.st_size)};
+    if (is_open(path_, is_shared_)) return checked({.state = State::kOpen});
+    if (!at_last && draft_folders::is_shared(folder_)) return checked({.state = State::kShared});
+    if (lstat(path_.c_str(), &file) != 0) throw Error("cannot read {}: {}", path_, last_error());
+    return checked({State::kClosed, static_cast<std::uint64_t>(file.st_size)});
   }
 
   Bytes read() override {
     const Inside inside;
     auto bytes = store::read_file(*store::posix_disk(folder_), name_);
     if (!bytes) throw Error("{} has been removed", path_);
+    check_writeback();
     return std::move(*bytes);
   }
 
@@ -137,41 +150,71 @@ class Draft final : public grid::DraftFile {
     const Inside inside;
     if (const DraftStage* const stage = current_stage)
       stage->stage(*store::posix_disk(folder_), name_, step, record);
+    check_writeback();
   }
 
-  void remove() override {
-    const Inside inside;
-    unlink(path_.c_str());
-  }
-
-  std::optional<std::string> leftover() override {
+  std::optional<std::string> remove() override {
     if (is_sandboxed()) return std::nullopt;
     const Inside inside;
-    std::error_code why;
-    const fs::directory_iterator first(folder_, why);
-    if (why) throw Error("cannot read {}: {}", folder_, why.message());
-    is_empty_ = first == end(first);
-    if (is_empty_) return std::nullopt;
-    return first->path().filename();
+    if (unlink(path_.c_str()) != 0 && errno != ENOENT) fail(errno);
+    if (const std::vector<fs::path> others = list(); !others.empty())
+      return others.front().filename();
+    draft_folders::remove(folder_, /*was_abandoned=*/false);
+    is_removed_ = true;
+    DraftStage* const stage = current_stage;
+    const std::string spare = new_folder_name();
+    const bool is_renamed = stage != nullptr && rename(folder_.c_str(), spare.c_str()) == 0;
+    if (!is_renamed || !stage->keep_spare(spare)) rmdir((is_renamed ? spare : folder_).c_str());
+    return std::nullopt;
+  }
+
+  std::optional<std::string> stray() override {
+    if (is_sandboxed()) return std::nullopt;
+    const Inside inside;
+    for (const fs::path& file : list()) {
+      if (!is_written_here(target_of(file)) && !draft_folders::is_shared(folder_))
+        return file.filename();
+    }
+    return std::nullopt;
   }
 
  private:
-  void check_room() const {
-    struct statvfs disk{};
-    if (statvfs(folder_.c_str(), &disk) != 0)
-      throw Error("cannot read {}: {}", folder_, last_error());
-    const bool lacks_bytes = disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < kLeastRoomBytes;
-    if (!lacks_bytes && (disk.f_files == 0 || disk.f_favail > 0)) return;
-    throw Error(
-        "the disk of {} is full, so '{}' may have been cut short: make room there, or choose "
-        "another with TMPDIR or --scratch",
-        fs::path(folder_).parent_path().string(), name_);
+  std::vector<fs::path> list() const {
+    std::error_code why;
+    const fs::directory_iterator first(folder_, why);
+    if (why) throw Error("cannot read {}: {}", folder_, why.message());
+    return {first, end(first)};
   }
 
+  [[noreturn]] void fail(int error) const {
+    throw Error("{}", private_files::explain_failure(fmt::format("'{}'", name_), error));
+  }
+
+  Look checked(Look look) const {
+    if (private_files::failures() != failures_before_) fail(private_files::last_error());
+    struct statvfs disk{};
+    if (private_files::are_watched() || statvfs(folder_.c_str(), &disk) != 0) return look;
+    const bool lacks_bytes = disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < kLeastRoomBytes;
+    if (lacks_bytes || (disk.f_files > 0 && disk.f_favail == 0)) fail(ENOSPC);
+    return look;
+  }
+
+  /// Pages that the disk has failed to take may have been dropped, and read back as zeros. This asks
+  /// for such an error, and starts no writing.
+  void check_writeback() const {
+    const int file = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+    const bool is_sound = file >= 0 && sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE) == 0;
+    const int error = errno;
+    if (file >= 0) close(file);
+    if (!is_sound && error != ENOSYS && error != EINVAL) fail(error);
+  }
+
+  const std::uint64_t failures_before_ = private_files::failures();
   std::string folder_;
   std::string name_;
   std::string path_;
-  bool is_empty_ = false;  ///< And the program is done with it.
+  bool is_shared_ = false;
+  bool is_removed_ = false;
 };
 
 }  // namespace

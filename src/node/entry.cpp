@@ -29,6 +29,7 @@
 #include "node/computation/computation.hpp"
 #include "node/computation/fence.hpp"
 #include "node/computation/file_calls.hpp"
+#include "node/computation/inherited.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/main_files.hpp"
 #include "node/computation/premise.hpp"
@@ -70,6 +71,7 @@ namespace {
 void raise_fence_before_libraries() {
   [[BELLOWS_OWN_DATA]] static bool is_done = false;
   if (environ == nullptr || std::exchange(is_done, true)) return;
+  inherited::note_descriptors();
   const std::string preloaded = variable("LD_PRELOAD");
   const bool has_tool = !preloaded.empty() && !preloaded.starts_with(kSharedRuntime);
   if (!has_tool || variable(kNodeVariable).empty()) raise_fence_before_main();

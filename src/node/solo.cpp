@@ -20,6 +20,7 @@
 #include "grid/validate.hpp"
 #include "hdf5/skeleton.hpp"
 #include "node/bystander.hpp"
+#include "node/computation/private_files.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/entry.hpp"
@@ -129,6 +130,8 @@ std::string run_solo(std::shared_ptr<const grid::Definition> definition) {
   SoloFiles files;
   grid::SerialRun run(grid::make_engine(std::move(definition), schema, loop_check_by(guard)));
   for (;; run.advance()) {
+    if (private_files::failures() > 0)
+      throw Error("{}", private_files::explain_failure("a scratch file"));
     for (const std::string& line : run.decision().output) {
       if (wire::is_value(line)) continue;  // Only a job has a history to keep it in.
       wire::is_file_record(line) ? files.publish(wire::event_of(line)) : fmt::print("{}\n", line);

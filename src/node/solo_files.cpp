@@ -33,6 +33,8 @@ SoloFiles::~SoloFiles() {
 }
 
 void SoloFiles::publish(const wire::Event& record) {
+  if (!wire::is_file_record(record))
+    return fmt::print(stderr, "bellows: warning: {}\n", record.why());
   if (const std::string refusal = kinds_.admit(record); !refusal.empty())
     throw Error("{}", refusal);
   const std::string& name = record.file();

@@ -64,6 +64,7 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
   step = trail_.first_step();
   iteration = trail_.iteration();
   globals = trail_.globals();
+  for (const std::uint64_t id : trail_.handed_at_stop()) drafts_.add_handed_at_stop(id);
 }
 
 // ---- Outside the fiber.
@@ -198,7 +199,7 @@ bool LoopRun::run_body() {
   if (CallWatch* const watch = memory_watch) watch->begin_iteration(trail_.first_step());
   regions_around_ = parallel_regions();
   const bool goes_on = definition_.loop(*this);
-  collect_drafts();
+  collect_drafts(Drafts::Occasion::kEnd);
   drafts_.finish();
   compare_last_globals(std::nullopt);
   release_lines();
@@ -234,11 +235,16 @@ const std::string& LoopRun::draft(FileKind kind, std::string_view name) {
   return drafts_.open(kind, name);
 }
 
-void LoopRun::collect_drafts() {
+void LoopRun::collect_drafts(Drafts::Occasion occasion) {
   for (std::string& record : is_replaying() || is_following_
-                                 ? drafts_.discard()
-                                 : drafts_.collect(step, kMaxCarriedBytes))
+                                 ? drafts_.discard(occasion)
+                                 : drafts_.collect(step, kMaxCarriedBytes, occasion))
     add_record(std::move(record));
+  if (occasion != Drafts::Occasion::kStop) return;
+  const auto& handed = drafts_.handed_at_stop();
+  trail_.mutable_handed_at_stop()->Assign(handed.begin(), handed.end());
+  if (is_following_) return;
+  for (std::string& warning : drafts_.warn_of_open()) output_.add(std::move(warning));
 }
 
 /// Emits those of the held lines that are new. Gives all that the history then has since the last
@@ -328,7 +334,8 @@ void LoopRun::run_superstep(std::uint32_t phase, std::string_view after_globals)
     if (amendment.step() == step && amendment.globals().size() == globals.size())
       globals = amendment.globals();
   }
-  collect_drafts();
+  const bool is_stop = step >= definition_.most_steps && !is_replaying();
+  collect_drafts(is_stop ? Drafts::Occasion::kStop : Drafts::Occasion::kSuperstep);
   const bool is_done_already = is_replaying();
   if (!is_done_already) await(phase, after_globals);
   count_superstep(definition_.phases[phase],

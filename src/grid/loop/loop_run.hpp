@@ -94,7 +94,7 @@ class LoopRun final : private LoopContext {
   void compare_last_globals(std::optional<std::uint32_t> next_phase);
   void await(std::uint32_t phase, std::string_view after_globals);
   void add_record(std::string record);
-  void collect_drafts();
+  void collect_drafts(Drafts::Occasion occasion);
   const wire::Trail::Lines& release_lines();
   void conclude();
   void seal();

@@ -31,7 +31,10 @@ class Handover {
     Run run = replay(trail_, jobs_place());
     const Differences differences = run->differences();
     refuse_ambiguity(differences);
-    if (!is_accepted(differences)) run = with_old_globals(differences);
+    if (!is_accepted(differences)) {
+      run.reset();  // Its body may hold what the next one needs, as a Fortran unit.
+      run = with_old_globals(differences);
+    }
     check_planned_phase(*run);
     check_delivery(*run);
     if (trail_.has_pending()) {
@@ -50,12 +53,16 @@ class Handover {
     if (report && report->step() == trail_.first_step() && !trail_.has_globals())
       differences.in_last_globals = false;
     if (report && differences.in_phases) {
+      run.reset();
       run = replay_without(*report);
       differences = run->differences();
       // The report's supersteps stay counted, so this iteration can have no others in their place.
       if (run->last_step() != step_) differences.in_phases = true;
     }
-    if (!is_accepted(differences)) run = next_iteration(differences);
+    if (!is_accepted(differences)) {
+      run.reset();
+      run = next_iteration(differences);
+    }
     run->hold_opening({});
     return run;
   }

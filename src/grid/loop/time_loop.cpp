@@ -53,6 +53,7 @@ Decision TimeLoop::keep(std::unique_ptr<LoopRun> run) const {
 
 Decision TimeLoop::begin(const Partial& start) const {
   return run_user_code(call(0), [&] {
+    delete kept_.exchange(nullptr);  // Its body may hold what the new one needs, as a Fortran unit.
     wire::Trail trail;
     std::vector<std::uint32_t> reductions(start.columns().size());
     std::iota(reductions.begin(), reductions.end(), 0);
@@ -106,6 +107,7 @@ Decision TimeLoop::take_over(Step step, std::string_view globals, std::string_vi
   std::string refusal;  // It is no failure of the program's code.
   Decision decision = run_user_code(call(step), [&] {
     try {
+      delete kept_.exchange(nullptr);
       const wire::Trail whole = unsealed(parse(trail), chapters);
       std::unique_ptr<LoopRun> run = take_over_loop(definition_, step, globals, whole);
       return keep(std::move(run));

@@ -115,7 +115,7 @@ long open_to_write(const char* path, greg_t flags) {
     if (!file || !S_ISCHR(file->stx_mode)) fence::end_process();
   } else if ((flags & O_CREAT) == 0) {
     return -ENOENT;
-  } else if ((flags & O_ACCMODE) == O_RDWR) {
+  } else if ((flags & O_ACCMODE) == O_RDWR || own.sight.may_measure) {  // It may ask for the size.
     return outcome_of(syscall(SYS_memfd_create, "draft", 0));
   }
   return syscall(SYS_dup, STDERR_FILENO);

@@ -12,6 +12,7 @@
 #include <atomic>
 #include <cstdio>
 #include <cstring>
+#include <exception>
 #include <optional>
 
 #include "base/own_data.hpp"
@@ -19,8 +20,12 @@
 #include "node/computation/fence_filter.hpp"
 #include "node/computation/fence_rules.hpp"
 #include "node/computation/file_names.hpp"
+#include "node/computation/inherited.hpp"
 #include "node/computation/inputs.hpp"
+#include "node/computation/private_files.hpp"
 #include "node/computation/private_folder.hpp"
+#include "node/computation/scratch_claims.hpp"
+#include "node/computation/trapped_call.hpp"
 
 // What a handler returns to. Debuggers and unwinders know a signal's frame by these very bytes.
 extern "C" void bellows_return_from_trap();
@@ -57,53 +62,6 @@ thread_local bool has_filter_for_reads = false;
 thread_local bool is_in_run = false;
 thread_local bool may_only_read = false;
 
-class Trapped {
- public:
-  Trapped(const siginfo_t& trap, const void* context) : number(trap.si_syscall) {
-    const greg_t* const all = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
-    arguments = {all[REG_RDI], all[REG_RSI], all[REG_RDX], all[REG_R10], all[REG_R8]};
-  }
-
-  template <class Pointer>
-  Pointer at(int nth) const {
-    return reinterpret_cast<Pointer>(arguments[nth]);
-  }
-
-  long make() const {
-    const auto& [first, second, third, fourth, fifth] = arguments;
-    const long outcome = syscall(number, first, second, third, fourth, fifth, kPass);
-    return outcome < 0 ? -errno : outcome;
-  }
-
-  int folder(const ChangingCall::Name& name) const {
-    return name.folder == ChangingCall::kNone ? AT_FDCWD : static_cast<int>(arguments[name.folder]);
-  }
-
-  const char* path(const ChangingCall::Name& name) const {
-    const char* const given =
-        name.path == ChangingCall::kNone ? nullptr : at<const char*>(name.path);
-    return given == nullptr ? "" : given;
-  }
-
-  Change change(const ChangingCall& call, const ChangingCall::Name& name) const {
-    const int of_creat = call.deed == Deed::kOpen ? O_WRONLY | O_CREAT | O_TRUNC : 0;
-    return {call.deed, call.follows_link, folder(name), path(name),
-            call.flags == ChangingCall::kNone ? of_creat : static_cast<int>(arguments[call.flags])};
-  }
-
-  /// Null unless it can change a file.
-  const ChangingCall* changing() const {
-    const ChangingCall* const call = find_changing_call(number);
-    return call == nullptr || (change(*call, call->name).flags & kWritingFlags) != 0 ||
-                   call->deed != Deed::kOpen
-               ? call
-               : nullptr;
-  }
-
-  const int number;
-  std::array<long, 5> arguments{};
-};
-
 /// With neither, the call is made.
 struct Verdict {
   int error = 0;  ///< It fails so, and the program goes on.
@@ -131,16 +89,25 @@ Verdict judge(const Trapped& trapped, const ChangingCall& call) {
   return {0, refusal};
 }
 
+long make_change(const Trapped& trapped, const ChangingCall& call) {
+  const Inside inside;
+  return private_files::change(trapped, call,
+                               name_of(trapped.folder(call.name), trapped.path(call.name)));
+}
+
 long change_file(const Trapped& trapped, const ChangingCall& call) {
   const Change change = trapped.change(call, call.name);
   if (is_sanitizers(change.path)) return trapped.make();
   const Verdict verdict = judge(trapped, call);
   if (verdict.error != 0) return -verdict.error;
   if (!verdict.refusal.empty()) refuse(verdict.refusal.c_str());
-  const long outcome = trapped.make();
-  if (Inputs* const inputs = outcome < 0 ? nullptr : Inputs::of_process()) {
+  const long outcome = make_change(trapped, call);
+  Inputs* const inputs = outcome < 0 ? nullptr : Inputs::of_process();
+  if (inputs == nullptr) return outcome;
+  if (call.source.path == ChangingCall::kNone) {
     inputs->changed(change, verdict.existed, outcome);
-    if (call.deed == Deed::kRename) inputs->changed(trapped.change(call, call.source), true, 0);
+  } else {
+    inputs->named_anew(trapped.change(call, call.source), change);
   }
   return outcome;
 }
@@ -156,9 +123,47 @@ long read_file(const Trapped& trapped, const ReadingCall& call) {
   return outcome;
 }
 
-long answer(const Trapped& trapped) {
-  if (!holds_here()) return trapped.make();
-  if (const ChangingCall* const call = trapped.changing()) return change_file(trapped, *call);
+long use_descriptor(Trapped& trapped, const DescriptorCall& call) {
+  trapped.keep_sixth();
+  if (!state.is_closed) return trapped.make();
+  const auto descriptor = static_cast<int>(trapped.arguments[call.descriptor]);
+  const bool is_inherited = holds_here() && inherited::is_reached_by(descriptor);
+  if (is_inherited && call.changes_file()) {
+    const Inside inside;
+    const std::string refusal = refusal_of({Deed::kOpen, true, descriptor, "", O_WRONLY});
+    if (!refusal.empty()) refuse(refusal.c_str());
+  }
+  return private_files::use(trapped, call, is_inherited);
+}
+
+/// Leads the call past other calls' scratch. The result holds the paths that it is to be made on.
+std::array<std::string, 2> keep_apart(Trapped& trapped) {
+  std::array<std::string, 2> places;
+  const auto lead = [&](const ChangingCall::Name& name, bool is_changed, std::string& place) {
+    place = scratch_claims::place_of(trapped.folder(name), trapped.path(name), is_changed);
+    if (!place.empty()) trapped.lead(name, place.c_str());
+  };
+  if (const ChangingCall* const changing = trapped.changing()) {
+    lead(changing->name, changing->deed != Deed::kAlter, places[0]);
+    lead(changing->source, changing->deed == Deed::kRename, places[1]);
+  } else if (const ReadingCall* const reading = find_reading_call(trapped.number)) {
+    lead(reading->name, false, places[0]);
+  }
+  return places;
+}
+
+long answer(Trapped trapped) {
+  if (const auto* const call = find_descriptor_call(trapped.number))
+    return use_descriptor(trapped, *call);
+  const std::array<std::string, 2> places = keep_apart(trapped);
+  const ChangingCall* const changing = trapped.changing();
+  // An interpreter that runs alone starts threads that are not known to be the program's.
+  if (!holds_here()) {
+    const bool is_on_draft = changing != nullptr && state.is_closed && !Inside::flag() &&
+                             is_draft(trapped.path(changing->name));
+    return is_on_draft ? make_change(trapped, *changing) : trapped.make();
+  }
+  if (changing != nullptr) return change_file(trapped, *changing);
   if (const auto* const call = find_reading_call(trapped.number)) return read_file(trapped, *call);
   const int path = trapped.number == SYS_execve ? 0 : 1;
   return -refuse_command(trapped.at<const char*>(path), trapped.at<const char* const*>(path + 1));
@@ -201,13 +206,18 @@ void raise() {
         mmap(nullptr, sizeof(Refusal), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (shared == MAP_FAILED) refuse("there is no memory for the program to start");
     state.of_child = new (shared) Refusal;
+    inherited::note_descriptors();
+    if (state.is_wanted) private_files::prepare(state.is_alone);
   }
   if (!state.is_wanted) return;
   if (!state.is_closed) enter_private_folder();
   state.is_closed = true;
   if (std::exchange(has_filter, true)) return;
   take_traps();
-  if (!install_filter(state.is_alone)) {
+  const auto install_for = [](int one) { return install_filter_for({one, one + 1}, state.is_alone); };
+  if (!install_filter(state.is_alone) ||
+      !install_filter_for(range_for_private_files(), state.is_alone) ||
+      !std::ranges::all_of(inherited::descriptors(), install_for)) {
     refuse(
         "this system refuses a seccomp filter, without which the program's files are not safe; "
         "allow seccomp, or run it alone with BELLOWS_UNCHECKED=fence");
@@ -222,17 +232,20 @@ void hold_for_copy(const std::string& original, const std::string& own) {
   state.is_for_all_threads = true;
 }
 
-Alone::Alone() {
+Alone::Alone() : was_closed_(state.is_closed) {
   raise();
   state.process = getpid();  // A pool's worker may run a program of its own.
+  private_files::adopt();
   is_in_run = true;
   set_own_work(Work::kRuntime);
 }
 
 Alone::~Alone() {
   heed_children();
-  state.is_closed = is_in_run = false;
+  is_in_run = false;
   set_own_work(Work::kProgram);
+  if (was_closed_ && std::uncaught_exceptions() > exceptions_) return;
+  state.is_closed = false;
   restore_variables();
   if (state.is_wanted) keep_commands_clear_of_filter();
 }
@@ -259,6 +272,10 @@ bool holds_here() {
   return state.is_closed && !Inside::flag() &&
          (own_work() == Work::kProgram || state.is_for_all_threads ||
           (state.is_alone && !is_in_run));
+}
+
+bool has_filter_after_run() {
+  return state.is_alone && state.is_wanted && !state.is_closed;
 }
 
 void end_process(int exit_code) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <exception>
 #include <optional>
 #include <string>
 
@@ -21,13 +22,18 @@ void raise();
 /// For the code after run() in a copy of the job `original`. It may write in its `own` folder.
 void hold_for_copy(const std::string& original, const std::string& own);
 
-/// For the time of run() in a program that is in no job. The fence is open afterwards.
+/// For the time of run() in a program that is in no job. The fence is open afterwards, unless run()
+/// fails and it was closed before: a job would not come to the code after run() either.
 class Alone {
  public:
   Alone();
   Alone(const Alone&) = delete;
   Alone& operator=(const Alone&) = delete;
   ~Alone();
+
+ private:
+  bool was_closed_;
+  int exceptions_ = std::uncaught_exceptions();
 };
 
 /// From now on Inputs also hears of this thread's reads that pass the stand-ins by: bare system
@@ -41,6 +47,9 @@ std::optional<struct stat> status_of(const std::string& path);
 
 /// Whether this thread's changes are judged now.
 bool holds_here();
+
+/// Whether it is past a run() alone, which has left its filter behind.
+bool has_filter_after_run();
 
 /// At once, and by no stand-in: no handler of the program's runs, and no buffer is written again.
 [[noreturn]] void end_process(int exit_code = 0);
@@ -73,6 +82,10 @@ class MayOnlyRead {
 
 /// In a call's sixth argument, this takes it through the fence.
 inline constexpr long kPass = 0x5ee17a11;
+/// The same for a call on a descriptor, some of which have 32 bits of flags there.
+constexpr long pass_with_flags(unsigned flags) {
+  return kPass << 32 | flags;
+}
 /// In place of sigaction(), which the filter ignores for SIGSYS.
 void divert(void (*handler)(int, siginfo_t*, void*), int flags = 0);
 /// From now on a refusal in this process goes to `end`, which must end it.

@@ -7,6 +7,7 @@
 #include <linux/seccomp.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -19,6 +20,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/own_data.hpp"
 #include "node/computation/fence.hpp"
 
 extern "C" {
@@ -88,6 +90,27 @@ constexpr auto kReadingCalls = std::to_array<ReadingCall>({
     {SYS_access, Reading::kAsk, kFirst},
     {SYS_getdents64, Reading::kList, kDescriptor},
     {SYS_getdents, Reading::kList, kDescriptor},
+});
+
+using Use = DescriptorCall::Kind;
+constexpr auto kDescriptorCalls = std::to_array<DescriptorCall>({
+    {SYS_write, Use::kWrite},
+    {SYS_close, Use::kClose},
+    {SYS_writev, Use::kWriteParts},
+    {SYS_fcntl, Use::kCopy},
+    {SYS_pwrite64, Use::kWrite},
+    {SYS_pwritev, Use::kWriteParts},
+    {SYS_pwritev2, Use::kWriteParts},
+    {SYS_sendfile, Use::kChange},
+    {SYS_copy_file_range, Use::kChange, 2},
+    {SYS_splice, Use::kChange, 2},
+    {SYS_ftruncate, Use::kChange},
+    {SYS_fallocate, Use::kChange},
+    {SYS_fsync, Use::kSync},
+    {SYS_fdatasync, Use::kSync},
+    {SYS_dup, Use::kCopy},
+    {SYS_dup2, Use::kCopyTo},
+    {SYS_dup3, Use::kCopyTo},
 });
 
 /// io_uring_setup(), openat2(), setxattrat() and removexattrat(). A filter cannot see what they do,
@@ -187,6 +210,20 @@ const ReadingCall* find_reading_call(int number) {
   return found == kReadingCalls.end() ? nullptr : found;
 }
 
+const DescriptorCall* find_descriptor_call(int number) {
+  const auto* const found = std::ranges::find(kDescriptorCalls, number, &DescriptorCall::number);
+  return found == kDescriptorCalls.end() ? nullptr : found;
+}
+
+Descriptors range_for_private_files() {
+  [[BELLOWS_OWN_DATA]] static const int first = [] {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    return static_cast<int>(std::min<rlim_t>(limit.rlim_max / 2, kMostFirstDescriptor));
+  }();
+  return {first, 2 * first};
+}
+
 // Each rule begins with the call's number, so that Linux 5.11 and later skip the filter for others.
 bool install_filter(bool is_alone) {
   const Code scope = is_alone ? from_library("/libc.so", give(SECCOMP_RET_ALLOW), {}) : Code();
@@ -210,6 +247,29 @@ bool install_filter(bool is_alone) {
   add(SYS_rt_sigaction,
       when(argument(0), BPF_JEQ, SIGSYS, when(argument(1), BPF_JEQ, 0, ignored, false)));
   return install(code);
+}
+
+bool install_filter_for(Descriptors descriptors, bool is_alone) {
+  const Code allow = give(SECCOMP_RET_ALLOW);
+  Code code;
+  for (const DescriptorCall& call : kDescriptorCalls) {
+    const std::uint32_t descriptor = argument(call.descriptor);
+    Code rule = when(descriptor, BPF_JGE, descriptors.first, allow, false) +
+                when(descriptor, BPF_JGE, descriptors.end, allow);
+    if (call.number == SYS_fcntl) {
+      rule = rule + when(argument(1), BPF_JEQ, F_DUPFD,
+                         when(argument(1), BPF_JEQ, F_DUPFD_CLOEXEC, allow, false), false);
+    }
+    // The end is common to all, and is reached by a jump whose length is filled in below.
+    code = code + when(kNumber, BPF_JEQ, call.number, rule + Code{BPF_STMT(BPF_JMP | BPF_JA, 0)});
+  }
+  code = code + allow;
+  for (std::size_t nth = 0; nth < code.size(); ++nth) {
+    if (code[nth].code == (BPF_JMP | BPF_JA)) code[nth].k = code.size() - nth - 1;
+  }
+  return install(code + (is_alone ? from_library("/libc.so", allow, {}) : Code()) +
+                 when(argument(5) + sizeof(std::uint32_t), BPF_JEQ, kPass, allow) +
+                 give(SECCOMP_RET_TRAP));
 }
 
 void install_filter_for_reads() {

@@ -42,12 +42,36 @@ struct ReadingCall {
 };
 const ReadingCall* find_reading_call(int number);
 
+/// One that writes to a descriptor, or could hide an error or a later write.
+struct DescriptorCall {
+  enum class Kind : std::uint8_t { kWrite, kWriteParts, kChange, kSync, kClose, kCopy, kCopyTo };
+
+  int number;
+  Kind kind;
+  int descriptor = 0;  ///< Which argument that is.
+
+  bool changes_file() const { return kind <= Kind::kChange; }
+};
+const DescriptorCall* find_descriptor_call(int number);
+
+struct Descriptors {
+  int first = 0;
+  int end = 0;
+
+  bool contains(int descriptor) const { return descriptor >= first && descriptor < end; }
+};
+inline constexpr int kMostFirstDescriptor = 8192;
+/// It lies above all that a process commonly has, and within what it may have.
+Descriptors range_for_private_files();
+
 /// For this thread. Gives false if Linux refuses.
 ///
 /// A command inherits a filter but no handler. So where commands may follow, as after run() in a
 /// program that `is_alone`, only the calls from this process's own C library are trapped.
 bool install_filter(bool is_alone);
-/// A second one, for the reading calls of all but the dynamic loader.
+/// Another, for each DescriptorCall on those.
+bool install_filter_for(Descriptors descriptors, bool is_alone);
+/// And one for the reading calls of all but the dynamic loader.
 void install_filter_for_reads();
 /// Where addresses are not random, a command would have its own C library at the same place. From
 /// now on those of this thread get another layout.

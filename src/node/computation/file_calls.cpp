@@ -482,6 +482,7 @@ Inputs* watched_inputs() {
   link_process_calls();
   link_listing_calls();
   link_zlib_calls();
+  link_aio_calls();
   return Inputs::of_process();
 }
 

@@ -17,5 +17,6 @@ void before_closing(FILE* file);
 void link_process_calls();
 void link_listing_calls();
 void link_zlib_calls();
+void link_aio_calls();
 
 }  // namespace bellows::node

@@ -1,16 +1,20 @@
-// Stand-ins for gfortran's OPEN, READ, WRITE, and what moves a unit, since its library often
+// Stand-ins for gfortran's OPEN, CLOSE, READ, WRITE, and what moves a unit, since its library often
 // serves them from a buffer: see file_calls.cpp, LeftOpen and the fence. The linker takes this file
 // only for a program that has such a statement.
 
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
+#include <utility>
 
 #include "grid/call.hpp"
 #include "node/computation/fence.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/file_names.hpp"
+#include "node/computation/open_units.hpp"
 #include "node/computation/watched_call.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming)
@@ -27,9 +31,15 @@ struct Statement {
   std::int32_t unit;
 };
 
+// NOLINTBEGIN(readability-identifier-naming)
+void stand_in__gfortran_st_close(Statement* what) __asm__("_gfortran_st_close");
+void stand_in__gfortran_st_write_done(Statement* what) __asm__("_gfortran_st_write_done");
+// NOLINTEND(readability-identifier-naming)
+
 namespace {
 
 constexpr std::uint32_t kHasAction = 1 << 14;  ///< In OPEN.
+constexpr std::uint32_t kHasNewUnit = 1 << 23;
 constexpr std::uint32_t kHasRecord = 1 << 9;
 constexpr std::uint32_t kHasInternalUnit = 1 << 14;
 constexpr std::uint32_t kHasPosition = 1 << 17;
@@ -75,6 +85,51 @@ void before_write(std::int32_t unit) {
   fence::refuse(line.c_str());
 }
 
+void close_unit(std::int32_t unit) {
+  constexpr std::uint32_t kHasErrorLabel = 1 << 2;  // So that it does not end the process.
+  struct alignas(std::max_align_t) {
+    Statement statement;
+    std::array<char, 248> rest{};
+  } whole{{kHasErrorLabel, unit}};
+  stand_in__gfortran_st_close(&whole.statement);
+}
+
+void end_all(OpenUnits& open) {
+  const std::vector<void*> writes = std::exchange(open.writes, {});
+  for (auto write = writes.rbegin(); write != writes.rend(); ++write)
+    stand_in__gfortran_st_write_done(static_cast<Statement*>(*write));
+  depth_of_writes = 0;
+  for (const auto& [unit, descriptor] : std::exchange(open.units, {})) {
+    if (_gfortran_fnum_i4(&unit) == descriptor) close_unit(unit);
+  }
+}
+
+template <class Edit>
+void edit_open_units(Edit edit) {
+  OpenUnits* const open = OpenUnits::current();
+  if (open == nullptr) return;
+  open->end_all = end_all;
+  edit(*open);
+}
+
+/// An OPEN may only change the modes of a unit that main() has opened.
+template <class Open>
+void open_unit(Statement& statement, Open open) {
+  const int before = (statement.flags & kHasNewUnit) != 0 ? -1 : _gfortran_fnum_i4(&statement.unit);
+  const auto file_before = before < 0 ? "" : pass_on([&] { return name_of(before, ""); });
+  open();
+  const int descriptor = _gfortran_fnum_i4(&statement.unit);
+  if (descriptor <= STDERR_FILENO) return;
+  if (descriptor == before && file_before == pass_on([&] { return name_of(before, ""); })) return;
+  edit_open_units([&](OpenUnits& all) { all.units.push_back({statement.unit, descriptor}); });
+}
+
+void before_close(std::int32_t unit) {
+  edit_open_units([&](OpenUnits& open) {
+    std::erase_if(open.units, [&](const OpenUnits::Unit& one) { return one.number == unit; });
+  });
+}
+
 void before_move(std::int32_t unit, bool is_to_start) {
   report_unit(unit, [&](Inputs& inputs, int descriptor) {
     if (inputs.may_place()) inputs.left_open().placing(descriptor);
@@ -98,15 +153,23 @@ void before_inquire(const Statement& statement) {
 
 BELLOWS_WRAPS(_gfortran_st_open, void, (Statement * what), {
   const fence::MayOnlyRead deck((what->flags & kHasAction) == 0);
-  real(what);
+  open_unit(*what, [&] { real(what); });
 })
+BELLOWS_WRAPS(_gfortran_st_close, void, (Statement * what), before_close(what->unit); real(what);)
 BELLOWS_WRAPS(_gfortran_st_read, void, (Statement * what), before_read(*what); real(what);)
 BELLOWS_WRAPS(_gfortran_st_write, void, (Statement * what), {
   if ((what->flags & kHasInternalUnit) == 0) before_write(what->unit);
   ++depth_of_writes;
+  edit_open_units([&](OpenUnits& open) {
+    if (std::ranges::count(open.writes, what) == 0) open.writes.push_back(what);
+  });
   real(what);
 })
-BELLOWS_WRAPS(_gfortran_st_write_done, void, (Statement * what), real(what); --depth_of_writes;)
+BELLOWS_WRAPS(_gfortran_st_write_done, void, (Statement * what), {
+  real(what);
+  --depth_of_writes;
+  edit_open_units([&](OpenUnits& open) { std::erase(open.writes, what); });
+})
 BELLOWS_WRAPS(_gfortran_st_endfile, void, (Statement * what), before_write(what->unit); real(what);)
 BELLOWS_WRAPS(_gfortran_st_rewind, void, (Statement * what), {
   before_move(what->unit, /*is_to_start=*/true);

@@ -18,7 +18,9 @@
 #include "node/computation/file_names.hpp"
 #include "node/computation/libraries.hpp"
 #include "node/computation/main_files.hpp"
+#include "node/computation/private_files.hpp"
 #include "node/computation/private_folder.hpp"
+#include "node/computation/scratch_claims.hpp"
 
 namespace bellows::node {
 namespace {
@@ -30,6 +32,8 @@ constexpr Seconds kWeedingGap = 1;
 constexpr const char* kChangedInUse = "has changed while the program was using it";
 constexpr const char* kChangedSinceCreate = "has changed since the job was created";
 constexpr const char* kChangedSinceUse = "has changed since the job first used it";
+
+thread_local std::uint64_t failures_before_call = 0;
 
 std::string explain_failure(const Ingredient& ingredient, std::string_view how) {
   const bool is_input = ingredient.kind() == Ingredient::INPUT;
@@ -70,6 +74,8 @@ InputWatch::InputWatch(Inputs& inputs, const std::shared_ptr<store::Disk>& job,
 }
 
 void InputWatch::begin() {
+  scratch_claims::begin_call();
+  failures_before_call = private_files::failures();
   // The first thread goes on to run the protocol, and to start the runtime's other threads.
   if (!fence::watches_reads() && grid::own_call()->tile && gettid() != getpid())
     fence::watch_reads();
@@ -79,7 +85,10 @@ void InputWatch::end() {
   if (__fpending(stdout) > 0) std::fflush(stdout);  // A node may be killed at any time.
   fence::heed_children();
   const Inside inside;
+  scratch_claims::end_call();
   FileUses uses = inputs_.take_uses_by_call();
+  if (private_files::failures() != failures_before_call)
+    throw Error("{}", private_files::explain_failure("a draft or a scratch file"));
   // Whoever takes the threads' uses has cleared `is_at_ease_` before, so that is read later.
   if (!uses.empty() || inputs_.may_have_uses_by_threads() || inputs_.has_unreadable() ||
       library_loadings() != loadings_seen_ || !is_at_ease_ || has_watched_changed())

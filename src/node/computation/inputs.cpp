@@ -15,6 +15,7 @@
 #include "node/computation/fence.hpp"
 #include "node/computation/file_names.hpp"
 #include "node/computation/placing.hpp"
+#include "node/computation/private_files.hpp"
 #include "node/computation/private_folder.hpp"
 
 namespace bellows::node {
@@ -242,14 +243,30 @@ void Inputs::changed(const fence::Change& change, bool existed, long outcome) {
   if (descriptor >= 0) note_open_scratch(descriptor, *name);
   if (is_nameless || is_in_main_) return;
 
-  const bool is_afresh = !existed || (change.flags & O_TRUNC) != 0 ||
-                         change.deed == fence::Deed::kRename || change.deed == fence::Deed::kRemove;
+  const bool is_afresh =
+      !existed || (change.flags & O_TRUNC) != 0 || change.deed == fence::Deed::kRemove;
   if (own.made_scratch.size() >= kMaxNames) own.made_scratch.erase(own.made_scratch.begin());
   if (is_afresh) own.made_scratch.insert(*name);
   note(*name, [&](FileUse& use) {
     use.is_changed = true;
     use.is_made |= is_afresh;
   });
+}
+
+/// To hand on an earlier call's scratch is to read it, though that shows only under its new name.
+void Inputs::named_anew(const fence::Change& source, const fence::Change& change) {
+  bool is_earlier = false;
+  {
+    const Reporting reporting;
+    const auto from = is_in_main_ ? std::nullopt : counted_name(source.folder, source.path);
+    const std::string to = name_of(change.folder, change.path);
+    is_earlier = from && is_scratch(*from) && !own.made_scratch.contains(*from) &&
+                 !is_mains_scratch(*from);
+    if (is_earlier && (is_draft(to) || own.made_scratch.contains(to)))
+      note(*from, [](FileUse& use) { note_read(use, kAbsent, false); });
+  }
+  changed(change, /*existed=*/is_earlier, 0);
+  if (change.deed == fence::Deed::kRename) changed(source, /*existed=*/false, 0);
 }
 
 const RealName* Inputs::real_name(int folder, const char* path) const {
@@ -328,6 +345,8 @@ void Inputs::end_main() {
   is_in_main_ = false;
   set_own_work(Work::kRuntime);
   lock.unlock();
+  if (private_files::failures() > 0)
+    throw Error("{}", private_files::explain_failure("a scratch file of main()"));
   if (open_scratch.empty()) return;
   throw Error(
       "main() leaves the scratch file {} open for writing, and no save would hold what is written "

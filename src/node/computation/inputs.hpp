@@ -64,6 +64,8 @@ class Inputs {
   void caught(fence::ReadingCall::Kind kind, int folder, const char* path);
   /// The fence has let that through, and it has worked. `outcome` is what the call gave.
   void changed(const fence::Change& change, bool existed, long outcome);
+  /// The same for a renaming or a hard link.
+  void named_anew(const fence::Change& source, const fence::Change& change);
   /// Null unless the job has a copy, or main() has come to one by following this name.
   const RealName* real_name(int folder, const char* path) const;
   /// The program asks where a name leads.

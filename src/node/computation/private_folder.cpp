@@ -32,6 +32,7 @@ constexpr const char* kCaches = "program-caches";
 struct Own {
   pid_t process = getpid();
   std::string folder;
+  std::string scratch;
   int lock = -1;
   std::map<std::string, std::optional<std::string>> earlier;  ///< The variables that were set.
 
@@ -75,7 +76,7 @@ void enter_private_folder() {
        {variable(kScratchVariable), variable("TMPDIR"), std::string("/tmp")}) {
     const std::string folder = own == nullptr ? make_folder_in(place) : "";
     if (folder.empty()) continue;
-    own = new Own{.folder = folder + '/', .lock = open_folder(folder)};
+    own = new Own{.folder = folder + '/', .scratch = folder + '/' + kScratch, .lock = open_folder(folder)};
     flock(own->lock, LOCK_EX);
     for (const char* part : {kScratch, kCaches}) mkdirat(own->lock, part, S_IRWXU);
     fence::allow(own->folder + kCaches);
@@ -107,12 +108,18 @@ std::string machines_temporary_folder() {
   return own == nullptr ? variable("TMPDIR") : own->earlier.at("TMPDIR").value_or("");
 }
 
-bool is_scratch(const std::string& name) {
-  return own != nullptr && (name + '/').starts_with(own->folder + kScratch + '/');
+std::string_view scratch_folder() {
+  return own == nullptr ? std::string_view() : own->scratch;
+}
+
+bool is_scratch(std::string_view name) {
+  const std::string_view folder = scratch_folder();
+  return !folder.empty() && name.starts_with(folder) &&
+         (name.size() == folder.size() || name[folder.size()] == '/');
 }
 
 bool is_draft(std::string_view name) {
-  return name.find("/bellows-draft-") != std::string_view::npos;
+  return name.find(kDraftPrefix) != std::string_view::npos;
 }
 
 std::set<std::string> all_scratch() {

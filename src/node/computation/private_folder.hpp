@@ -24,8 +24,12 @@ void remove_private_folder();
 
 /// What TMPDIR was before.
 std::string machines_temporary_folder();
-/// Whether the name lies in the program's TMPDIR.
-bool is_scratch(const std::string& name);
+/// The program's TMPDIR. Empty if it has no scratch.
+std::string_view scratch_folder();
+/// Whether the name lies there. A signal handler may ask.
+bool is_scratch(std::string_view name);
+/// How the name of a draft's folder begins.
+inline constexpr std::string_view kDraftPrefix = "/bellows-draft-";
 /// Whether append() or replace() has given it out. A signal handler may ask.
 bool is_draft(std::string_view name);
 /// The names of all that lies there now.

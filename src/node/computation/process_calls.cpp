@@ -1,7 +1,9 @@
 // Stand-ins for the calls that block signals, since a trap kills a thread that has blocked it: see
 // file_calls.cpp and fence.hpp.
 
+#include <gnu/lib-names.h>
 #include <spawn.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -21,6 +23,16 @@ int mask_all_but_traps(int how, const sigset_t* signals, Call call) {
   return call(&others);
 }
 
+/// A program that runs alone keeps its filter after run(), but only for its own C library. A second
+/// copy of that library is elsewhere. Null if none is needed, or can be had.
+void* in_unfiltered_library(const char* name) {
+  if (!fence::has_filter_after_run()) return nullptr;
+  [[BELLOWS_OWN_DATA]] static void* const library = dlmopen(LM_ID_NEWLM, LIBC_SO, RTLD_NOW);
+  if (library == nullptr) return nullptr;
+  *static_cast<char***>(dlsym(library, "environ")) = environ;  // It looks for PATH there.
+  return dlsym(library, name);
+}
+
 }  // namespace
 
 #define BELLOWS_MASKS(name)                                                                  \
@@ -36,7 +48,9 @@ BELLOWS_MASKS(sigprocmask)
   BELLOWS_ALWAYS_STANDS_IN(name, int, pid_t* child, const char* path, const void* actions,         \
                            const void* attributes, char* const* words, char* const* environment) { \
     if (fence::holds_here()) return fence::refuse_command(path, words);                            \
-    return next_##name()(child, path, actions, attributes, words, environment);                    \
+    void* const other = actions == nullptr ? nullptr : in_unfiltered_library(#name); \
+    const auto spawn = other != nullptr ? reinterpret_cast<Call_##name*>(other) : next_##name(); \
+    return spawn(child, path, actions, attributes, words, environment);                    \
   }
 BELLOWS_SPAWNS(posix_spawn)
 BELLOWS_SPAWNS(posix_spawnp)

@@ -31,6 +31,7 @@
 #include "base/clock.hpp"
 #include "base/own_data.hpp"
 #include "node/computation/faked_world.hpp"
+#include "node/computation/watched_call.hpp"
 
 namespace bellows::node {
 namespace {
@@ -256,7 +257,7 @@ Sandbox::Sandbox(Seconds limit, const std::optional<Sight>& sight) {
       mmap(nullptr, sizeof(Answer), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (pages == MAP_FAILED) return;
   answer_ = new (pages) Answer;
-  child_ = fork();
+  child_ = pass_on(fork);
   if (!is_inside()) return;
   refusal_goes_to = answer_->refusal.data();
   confine(limit, answer_, sight);

@@ -80,8 +80,9 @@ wire::Traffic share_of(const wire::Traffic& all, int steps, bool is_last) {
 void refuse_clash_of_names(store::FileKinds& kinds, const std::vector<std::string>& output) {
   for (const std::string& line : output) {
     if (!wire::is_file_record(line)) continue;
-    if (const std::string why = kinds.admit(wire::event_of(line)); !why.empty())
-      throw grid::breach(why);
+    const wire::Event record = wire::event_of(line);
+    if (!wire::is_file_record(record)) continue;  // A warning about one.
+    if (const std::string why = kinds.admit(record); !why.empty()) throw grid::breach(why);
   }
 }
 

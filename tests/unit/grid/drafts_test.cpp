@@ -17,6 +17,7 @@ using ::testing::ElementsAre;
 struct File {
   Bytes bytes;
   bool is_open = true;
+  bool is_shared = false;
 };
 std::map<std::string, File> files;
 
@@ -29,14 +30,15 @@ class DraftInMemory final : public DraftFile {
   }
 
   const std::string& path() const override { return path_; }
-  Look look() override {
+  Look look(bool at_last) override {
     if (!files.contains(path_)) return {};
+    if (files[path_].is_shared && !at_last) return {.state = State::kShared};
     return {files[path_].is_open ? State::kOpen : State::kClosed, files[path_].bytes.size()};
   }
   Bytes read() override { return files.at(path_).bytes; }
   void stage(Step step, wire::Event& record) override { record.set_source(std::to_string(step)); }
-  void remove() override { files.erase(path_); }
-  std::optional<std::string> leftover() override { return std::nullopt; }
+  std::optional<std::string> remove() override { return std::nullopt; }
+  std::optional<std::string> stray() override { return std::nullopt; }
 
  private:
   std::string path_ = fmt::format("{}", fmt::ptr(this));

@@ -1,0 +1,110 @@
+#include "node/computation/draft_folders.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstdio>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/own_data.hpp"
+#include "grid/call.hpp"
+#include "node/computation/caller.hpp"
+#include "node/computation/fence.hpp"
+#include "node/computation/file_names.hpp"
+#include "node/computation/open_files.hpp"
+#include "node/computation/private_folder.hpp"
+
+namespace bellows::node::draft_folders {
+namespace {
+
+/// The mark is a folder beside the draft's, which any process can make, on any file system.
+constexpr const char* kMarkSuffix = ".shared";
+
+struct Folders {
+  std::mutex mutex;
+  /// By their last parts. Each has its whole name, and the tile whose kernel has asked for it.
+  std::map<std::string, std::pair<std::string, std::optional<TileId>>> live;
+  std::set<std::string> abandoned;  ///< Only the loop's, since a kernel's helpers end with it.
+};
+
+void before_fork();
+
+Folders& folders() {
+  [[BELLOWS_OWN_DATA]] static Folders* const all = [] {  // Never freed.
+    const auto unlock = [] { folders().mutex.unlock(); };
+    pthread_atfork(before_fork, unlock, unlock);
+    return new Folders;
+  }();
+  return *all;
+}
+
+std::string_view folder_of(std::string_view name) {
+  return name.substr(0, name.find('/', name.find(kDraftPrefix) + 1));
+}
+
+std::string last_part(std::string_view folder) {
+  return std::string(folder.substr(folder.rfind('/') + 1));
+}
+
+/// The child may write by a descriptor that it inherits, and exit without closing that.
+void before_fork() {
+  folders().mutex.lock();
+  const std::optional<grid::Call> call = Inside::flag() ? std::nullopt : grid::own_call();
+  if (!call) return;
+  const Inside inside;
+  for (const auto& [key, entry] : folders().live) {
+    if (entry.second == call->tile && is_written_here(target_of(entry.first))) mark_as_shared(entry.first);
+  }
+}
+
+}  // namespace
+
+void add(const std::string& folder) {
+  const std::optional<grid::Call> call = grid::own_call();
+  const std::lock_guard lock(folders().mutex);
+  folders().live[last_part(folder)] = {folder, call ? call->tile : std::nullopt};
+}
+
+void remove(const std::string& folder, bool was_abandoned) {
+  rmdir((folder + kMarkSuffix).c_str());
+  const std::lock_guard lock(folders().mutex);
+  const auto entry = folders().live.extract(last_part(folder));
+  if (was_abandoned && entry && !entry.mapped().second) folders().abandoned.insert(entry.key());
+}
+
+bool is_shared(const std::string& folder) {
+  return fence::status_of(folder + kMarkSuffix).has_value();
+}
+
+long mark_as_shared(std::string_view name) {
+  const std::string_view folder = folder_of(name);
+  std::array<char, PATH_MAX> mark{};
+  std::snprintf(mark.data(), mark.size(), "%.*s%s", static_cast<int>(folder.size()), folder.data(),
+                kMarkSuffix);
+  return syscall(SYS_mkdir, mark.data(), S_IRWXU, 0L, 0L, 0L, fence::kPass) == 0 ? 0 : -errno;
+}
+
+void refuse_if_spent(const std::string& name) {
+  const std::string key = last_part(folder_of(name));
+  {
+    const std::lock_guard lock(folders().mutex);
+    if (folders().live.contains(key) || folders().abandoned.contains(key)) return;
+  }
+  fence::refuse(
+      fmt::format("the program would write again to the path for '{}', after that file had been "
+                  "handed in: ask for a new path each time",
+                  last_part(name))
+          .c_str());
+}
+
+}  // namespace bellows::node::draft_folders

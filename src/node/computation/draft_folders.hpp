@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+// What the fence knows of drafts. Each has a folder of its own, whose name is never used again.
+//
+// A draft is *shared* once a thread of the program's own, or a child of fork(), has had a hand in
+// it. When such a one is closed is a matter of timing, which a replay does not repeat.
+namespace bellows::node::draft_folders {
+
+/// The call that this thread is in has asked for a draft in `folder`.
+void add(const std::string& folder);
+/// Its draft is gone. If it `was_abandoned`, as by a rollback, a helper may yet look for it.
+void remove(const std::string& folder, bool was_abandoned);
+bool is_shared(const std::string& folder);
+
+// `name` is that of a file in such a folder.
+
+/// Gives zero, or an error as its negative. It uses no heap.
+long mark_as_shared(std::string_view name);
+/// Stops the program if that folder's draft has been handed in.
+void refuse_if_spent(const std::string& name);
+
+}  // namespace bellows::node::draft_folders

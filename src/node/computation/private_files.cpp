@@ -1,0 +1,206 @@
+#include "node/computation/private_files.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <atomic>
+#include <bitset>
+#include <climits>
+#include <cstdio>
+#include <filesystem>
+#include <span>
+#include <system_error>
+
+#include "base/environment.hpp"
+#include "base/own_data.hpp"
+#include "base/protection_keys.hpp"
+#include "grid/call.hpp"
+#include "node/computation/caller.hpp"
+#include "node/computation/draft_folders.hpp"
+#include "node/computation/private_folder.hpp"
+
+namespace bellows::node::private_files {
+namespace {
+
+using fence::Deed;
+using Kind = fence::DescriptorCall::Kind;
+
+/// In memory that the program's children share.
+struct Failures {
+  std::atomic<std::uint64_t> count = 0;
+  std::atomic<int> last_error = 0;
+};
+
+struct State {
+  Failures* failures = nullptr;
+  pid_t process = 0;
+  bool is_alone = false;
+};
+[[BELLOWS_OWN_DATA]] constinit State state;
+
+/// Those below the range that have a filter of their own.
+thread_local std::bitset<fence::kMostFirstDescriptor> singled_out;
+
+/// It is the truth about the call, which every node would hear.
+bool is_programs(int error) {
+  constexpr std::array kErrors{EBADF,  EFAULT,     EINVAL, EISDIR,       ESPIPE,    ENOENT,
+                               ELOOP,  ENOTDIR,    EEXIST, ENAMETOOLONG, ENOTEMPTY, EXDEV,
+                               ENOSYS, EOPNOTSUPP, EINTR,  EAGAIN,       EPIPE};
+  return std::ranges::count(kErrors, error) > 0;
+}
+
+long noted(long outcome) {
+  if (outcome >= 0 || is_programs(static_cast<int>(-outcome))) return outcome;
+  state.failures->last_error = static_cast<int>(-outcome);
+  ++state.failures->count;
+  return outcome;
+}
+
+long make(long number, long first, long second = 0, long third = 0) {
+  const long outcome = syscall(number, first, second, third, 0L, 0L, fence::pass_with_flags(0));
+  return outcome < 0 ? -errno : outcome;
+}
+
+/// The name of a descriptor's file.
+class Name {
+ public:
+  explicit Name(int descriptor) {
+    std::array<char, 32> link{};
+    std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor);
+    bytes_ = std::max<long>(0, syscall(SYS_readlink, link.data(), text_.data(), text_.size()));
+  }
+
+  std::string_view text() const { return {text_.data(), bytes_}; }
+  bool is_private() const {
+    return is_draft(text()) || is_scratch(text()) || text().ends_with(" (deleted)");
+  }
+
+ private:
+  std::array<char, PATH_MAX> text_{};
+  std::size_t bytes_ = 0;
+};
+
+/// For a descriptor whose number the program has chosen, as for its standard output.
+long watch_in_place(int descriptor) {
+  const fence::Descriptors range = fence::range_for_private_files();
+  const bool is_low = descriptor < range.first;
+  // A child of vfork() shares the set, but not the filters.
+  const bool is_noted = is_low && getpid() == state.process;
+  if (range.contains(descriptor) || (is_noted && singled_out[descriptor])) return descriptor;
+  if (!fence::install_filter_for({descriptor, descriptor + 1}, state.is_alone)) noted(-EMFILE);
+  if (is_noted) singled_out[descriptor] = true;
+  return descriptor;
+}
+
+void allow_descriptors_below(int end) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= static_cast<rlim_t>(end)) return;
+  limit.rlim_cur = std::min<rlim_t>(end, limit.rlim_max);
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+/// Gives the descriptor that the program is to have in place of that new one.
+long watch(int descriptor) {
+  const fence::Descriptors range = fence::range_for_private_files();
+  if (descriptor <= STDERR_FILENO || descriptor >= range.first) return watch_in_place(descriptor);
+  allow_descriptors_below(range.end);
+  const bool closes_on_exec = (make(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) != 0;
+  const long moved =
+      make(SYS_fcntl, descriptor, closes_on_exec ? F_DUPFD_CLOEXEC : F_DUPFD, range.first);
+  if (moved < 0) return watch_in_place(descriptor);
+  make(SYS_close, descriptor);
+  return watch_in_place(static_cast<int>(moved));
+}
+
+bool is_by_helper() {
+  return !grid::own_call() || getpid() != state.process;
+}
+
+/// A disk that fills takes a part, and only the next write would say why.
+bool is_cut_short(const fence::Trapped& trapped, Kind kind, long outcome) {
+  constexpr long kMostAtOnce = INT_MAX & -4096;
+  if (outcome < 0 || outcome >= kMostAtOnce) return false;
+  if (kind == Kind::kWrite) return outcome < trapped.arguments[2];
+  if (kind != Kind::kWriteParts) return false;
+  const std::span parts(trapped.at<const iovec*>(1), static_cast<int>(trapped.arguments[2]));
+  for (const iovec& part : parts) outcome -= static_cast<long>(part.iov_len);
+  return outcome < 0;
+}
+
+}  // namespace
+
+void prepare(bool is_alone) {
+  void* const shared =
+      mmap(nullptr, sizeof(Failures), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (shared == MAP_FAILED) fence::refuse("there is no memory for the program to start");
+  state = {new (shared) Failures, getpid(), is_alone};
+}
+
+void adopt() {
+  state.process = getpid();
+}
+
+bool are_watched() {
+  return state.failures != nullptr;
+}
+
+std::uint64_t failures() {
+  return are_watched() ? state.failures->count.load() : 0;
+}
+
+int last_error() {
+  return state.failures->last_error;
+}
+
+std::string explain_failure(std::string_view what, int error) {
+  const bool is_full = error == ENOSPC || error == EDQUOT;
+  return fmt::format(
+      "the disk of {} {} ({}), so {} may have been cut short: {}, or choose another with TMPDIR or "
+      "--scratch",
+      variable("TMPDIR"), is_full ? "is full" : "has refused a write",
+      std::generic_category().message(error), what, is_full ? "make room there" : "mend that");
+}
+
+long change(const fence::Trapped& trapped, const fence::ChangingCall& call,
+            const std::string& name) {
+  const int flags = trapped.change(call, call.name).flags;
+  const bool is_private = is_draft(name) || is_scratch(name);
+  const bool is_nameless = (flags & O_TMPFILE) == O_TMPFILE;
+  if (call.deed == Deed::kAlter || !(is_private || is_nameless)) return trapped.make();
+  const bool may_make = call.deed == Deed::kOpen ? (flags & O_CREAT) != 0 : call.deed != Deed::kRemove;
+  if (is_draft(name) && may_make && getpid() == state.process) draft_folders::refuse_if_spent(name);
+  if (is_draft(name) && is_by_helper()) noted(draft_folders::mark_as_shared(name));
+  const long outcome = trapped.make();
+  // Some file systems have no links.
+  const bool is_link = call.deed == Deed::kLink || call.deed == Deed::kMake;
+  if (is_private && !(is_link && outcome == -EPERM)) noted(outcome);
+  return call.deed == Deed::kOpen && outcome >= 0 ? watch(static_cast<int>(outcome)) : outcome;
+}
+
+long use(const fence::Trapped& trapped, const fence::DescriptorCall& call, bool is_inherited) {
+  const auto descriptor = static_cast<int>(trapped.arguments[call.descriptor]);
+  if (call.kind == Kind::kClose) {
+    const Name name(descriptor);
+    if (is_draft(name.text()) && !grid::own_call() && getpid() == state.process)
+      noted(draft_folders::mark_as_shared(name.text()));
+    const long outcome = trapped.make();
+    return name.is_private() ? noted(outcome) : outcome;
+  }
+  claim_rights_in_handler();  // The bytes may be a tile's cells.
+  const long outcome = trapped.make();
+  const bool is_copy = outcome >= 0 && (call.kind == Kind::kCopy || call.kind == Kind::kCopyTo);
+  const bool is_short = is_cut_short(trapped, call.kind, outcome);
+  if (is_copy && (is_inherited || Name(descriptor).is_private())) {
+    const auto copy = static_cast<int>(outcome);
+    return call.kind == Kind::kCopy ? watch(copy) : watch_in_place(copy);
+  }
+  if ((outcome < 0 || is_short) && Name(descriptor).is_private())
+    noted(is_short ? -ENOSPC : outcome);
+  return outcome;
+}
+
+}  // namespace bellows::node::private_files
