@@ -267,6 +267,13 @@ if(TARGET Bellows::fortran)
   target_link_libraries(annalist-fortran Bellows::fortran)
 endif()
 
+add_executable(swallower swallower.cpp)
+target_link_libraries(swallower PRIVATE Bellows::bellows)
+if(TARGET Bellows::fortran)
+  add_executable(unit_holder unit_holder.f90)
+  target_link_libraries(unit_holder Bellows::fortran)
+endif()
+
 add_executable(closer closer.cpp)
 target_link_libraries(closer PRIVATE Bellows::bellows)
 add_executable(closer-c closer.c)

@@ -69,6 +69,24 @@ class Door : public TimeLoop {
     };
   }
 
+  /// A helper writes the iteration's number, and is done after so many of its three supersteps.
+  Body helped(int done_after) {
+    return [=, this](Loop<Globals>& loop) {
+      const std::string path = loop.append("log");
+      for (int stage = 0; stage <= 3; ++stage) {
+        if (stage == done_after) files[path] = {fmt::format("{};", loop.iteration()), false, true};
+        if (stage < 3) loop.run(add);
+      }
+      return loop.iteration() < 1;
+    };
+  }
+
+  static Bytes log_of(const Job& job) {
+    Bytes log;
+    for (const std::string& line : job.output) log += wire::event_of(line).data();
+    return log;
+  }
+
   static void expect_two_iterations(const Job& job) {
     std::map<std::string, Bytes> logs;
     for (const std::string& line : job.output)
@@ -101,6 +119,39 @@ TEST_F(Door, NorDoesAnAmendmentAnywhere) {
       expect_two_iterations(job);
     }
   }
+}
+
+TEST_F(Door, AHelpersDraftComesOnceHoweverAReplayIsTimed) {
+  for (int first = 0; first <= 3; ++first) {
+    for (int second = 0; second <= 3; ++second) {
+      for (Step moves_at = 1; moves_at < 6; ++moves_at) {
+        Job job(engine(helped(first)));
+        while (job.step < moves_at) job.advance();
+        job.engine = engine(helped(second));
+        job.finish();
+        EXPECT_EQ(log_of(job), "0;1;") << first << ' ' << second << ' ' << moves_at;
+      }
+    }
+  }
+}
+
+TEST_F(Door, AHelpersDraftIsHandedInAtAStopAndNotAgainAfterIt) {
+  program.stop_after(5);
+  Job job(engine(helped(1)));
+  job.finish();
+  EXPECT_EQ(log_of(job), "0;1;");
+  program.stop_after(1000);
+  job.amend(engine(helped(3)));
+  job.finish();
+  EXPECT_EQ(log_of(job), "0;1;");
+}
+
+TEST_F(Door, AHelpersReplacementDoesNotUndoALaterOne) {
+  Drafts drafts;
+  files[drafts.open(FileKind::kReplace, "name")] = {"old", false, true};
+  write(drafts.open(FileKind::kReplace, "name"), "new");
+  EXPECT_EQ(wire::event_of(drafts.collect(1, 100, Drafts::Occasion::kSuperstep).at(0)).data(), "new");
+  EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
 }
 
 TEST_F(Door, AnAmendedProgramReplacesWhatTheJobEndedWith) {
