@@ -57,8 +57,9 @@ inline constexpr std::size_t kMaxCarriedBytes = kMaxOutputBytes / 4;
 
 /// The drafts of one call of a kernel, or of one iteration. It owns no memory while there are none.
 ///
-/// The history drops a repeated superstep's records. So a repeat must hand in each draft at the same
-/// superstep as the first run did, whatever its timing. A shared draft therefore waits for the end.
+/// The history drops a repeated superstep's records. So a repeat must hand in each draft at the
+/// same superstep as the first run did, whatever its timing. A shared draft therefore waits for the
+/// end.
 class Drafts {
  public:
   enum class Occasion : std::uint8_t {
@@ -71,8 +72,8 @@ class Drafts {
   const std::string& open(FileKind kind, std::string_view name);
 
   /// Gives the records of those that have been closed since, in the order of their opening. They
-  /// carry `room` bytes of replacements at most. `step` is not beyond that of their events. Throws a
-  /// breach if anything that was written would be lost.
+  /// carry `room` bytes of replacements at most. `step` is not beyond that of their events. Throws
+  /// a breach if anything that was written would be lost.
   std::vector<std::string> collect(Step step, std::size_t room, Occasion occasion = Occasion::kEnd);
   /// The same for a repeat, whose records need no contents.
   std::vector<std::string> discard(Occasion occasion);

@@ -74,7 +74,8 @@ bool is_open(const std::string& path, bool is_shared) {
   const std::string real = fs::canonical(path);
   if (is_written_here(real)) return true;
   const Seconds give_up = steady_seconds() + kPatienceWithChildren;
-  for (; is_shared && !can_be_leased(path) && is_written_elsewhere(real); sleep_for(kBetweenLooks)) {
+  for (; is_shared && !can_be_leased(path) && is_written_elsewhere(real);
+       sleep_for(kBetweenLooks)) {
     if (steady_seconds() > give_up) return true;
   }
   return false;
@@ -199,11 +200,12 @@ class Draft final : public grid::DraftFile {
     return look;
   }
 
-  /// Pages that the disk has failed to take may have been dropped, and read back as zeros. This asks
-  /// for such an error, and starts no writing.
+  /// Pages that the disk has failed to take may have been dropped, and read back as zeros. This
+  /// asks for such an error, and starts no writing.
   void check_writeback() const {
     const int file = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
-    const bool is_sound = file >= 0 && sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE) == 0;
+    const bool is_sound =
+        file >= 0 && sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE) == 0;
     const int error = errno;
     if (file >= 0) close(file);
     if (!is_sound && error != ENOSYS && error != EINVAL) fail(error);

@@ -38,9 +38,9 @@ int complete(aiocb& request, ssize_t outcome) {
 
 int transfer(aiocb& request, bool writes) {
   void* const bytes = const_cast<void*>(request.aio_buf);
-  return complete(request,
-                  writes ? pwrite(request.aio_fildes, bytes, request.aio_nbytes, request.aio_offset)
-                         : pread(request.aio_fildes, bytes, request.aio_nbytes, request.aio_offset));
+  return complete(
+      request, writes ? pwrite(request.aio_fildes, bytes, request.aio_nbytes, request.aio_offset)
+                      : pread(request.aio_fildes, bytes, request.aio_nbytes, request.aio_offset));
 }
 
 int transfer_all(int mode, std::span<aiocb* const> requests, const sigevent* event) {
@@ -58,20 +58,20 @@ int transfer_all(int mode, std::span<aiocb* const> requests, const sigevent* eve
 
 }  // namespace
 
-#define BELLOWS_WRITES_LATER(suffix)                                                          \
-  BELLOWS_STANDS_IN(aio_write##suffix, int, aiocb* request) {                                 \
+#define BELLOWS_WRITES_LATER(suffix)                                                           \
+  BELLOWS_STANDS_IN(aio_write##suffix, int, aiocb* request) {                                  \
     return is_watched(request) ? transfer(*request, true) : next_aio_write##suffix()(request); \
-  }                                                                                           \
-  BELLOWS_STANDS_IN(aio_fsync##suffix, int, int how, aiocb* request) {                        \
-    return is_watched(request) ? complete(*request, fsync(request->aio_fildes))               \
-                               : next_aio_fsync##suffix()(how, request);                      \
-  }                                                                                           \
-  BELLOWS_STANDS_IN(lio_listio##suffix, int, int mode, aiocb* const* list, int count,         \
-                    sigevent* event) {                                                        \
-    const std::span requests(list, std::max(count, 0));                                       \
-    return std::ranges::any_of(requests, is_watched)                                          \
-               ? transfer_all(mode, requests, event)                                          \
-               : next_lio_listio##suffix()(mode, list, count, event);                         \
+  }                                                                                            \
+  BELLOWS_STANDS_IN(aio_fsync##suffix, int, int how, aiocb* request) {                         \
+    return is_watched(request) ? complete(*request, fsync(request->aio_fildes))                \
+                               : next_aio_fsync##suffix()(how, request);                       \
+  }                                                                                            \
+  BELLOWS_STANDS_IN(lio_listio##suffix, int, int mode, aiocb* const* list, int count,          \
+                    sigevent* event) {                                                         \
+    const std::span requests(list, std::max(count, 0));                                        \
+    return std::ranges::any_of(requests, is_watched)                                           \
+               ? transfer_all(mode, requests, event)                                           \
+               : next_lio_listio##suffix()(mode, list, count, event);                          \
   }
 BELLOWS_WRITES_LATER()
 BELLOWS_WRITES_LATER(64)

@@ -63,7 +63,8 @@ void before_fork() {
   if (!call) return;
   const Inside inside;
   for (const auto& [key, entry] : folders().live) {
-    if (entry.second == call->tile && is_written_here(target_of(entry.first))) mark_as_shared(entry.first);
+    if (entry.second == call->tile && is_written_here(target_of(entry.first)))
+      mark_as_shared(entry.first);
   }
 }
 

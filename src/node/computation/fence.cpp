@@ -214,7 +214,9 @@ void raise() {
   state.is_closed = true;
   if (std::exchange(has_filter, true)) return;
   take_traps();
-  const auto install_for = [](int one) { return install_filter_for({one, one + 1}, state.is_alone); };
+  const auto install_for = [](int one) {
+    return install_filter_for({one, one + 1}, state.is_alone);
+  };
   if (!install_filter(state.is_alone) ||
       !install_filter_for(range_for_private_files(), state.is_alone) ||
       !std::ranges::all_of(inherited::descriptors(), install_for)) {

@@ -17,6 +17,7 @@
 #include "node/computation/placing.hpp"
 #include "node/computation/private_files.hpp"
 #include "node/computation/private_folder.hpp"
+#include "node/computation/scratch_claims.hpp"
 
 namespace bellows::node {
 namespace {
@@ -64,7 +65,7 @@ std::optional<ForkedReads::Use> weightiest_of(const FileUse& use) {
 
 bool is_watched(const std::string& name) {
   return name.starts_with('/') && !is_the_machines(name) && !fence::is_allowed(name) &&
-         !is_draft(name);
+         !is_draft(name) && !scratch_claims::is_apart(name);
 }
 
 /// Another thread's next scratch may get the same descriptor, inode and name. So each opening is
@@ -260,8 +261,8 @@ void Inputs::named_anew(const fence::Change& source, const fence::Change& change
     const Reporting reporting;
     const auto from = is_in_main_ ? std::nullopt : counted_name(source.folder, source.path);
     const std::string to = name_of(change.folder, change.path);
-    is_earlier = from && is_scratch(*from) && !own.made_scratch.contains(*from) &&
-                 !is_mains_scratch(*from);
+    is_earlier =
+        from && is_scratch(*from) && !own.made_scratch.contains(*from) && !is_mains_scratch(*from);
     if (is_earlier && (is_draft(to) || own.made_scratch.contains(to)))
       note(*from, [](FileUse& use) { note_read(use, kAbsent, false); });
   }

@@ -171,7 +171,8 @@ long change(const fence::Trapped& trapped, const fence::ChangingCall& call,
   const bool is_private = is_draft(name) || is_scratch(name);
   const bool is_nameless = (flags & O_TMPFILE) == O_TMPFILE;
   if (call.deed == Deed::kAlter || !(is_private || is_nameless)) return trapped.make();
-  const bool may_make = call.deed == Deed::kOpen ? (flags & O_CREAT) != 0 : call.deed != Deed::kRemove;
+  const bool may_make =
+      call.deed == Deed::kOpen ? (flags & O_CREAT) != 0 : call.deed != Deed::kRemove;
   if (is_draft(name) && may_make && getpid() == state.process) draft_folders::refuse_if_spent(name);
   if (is_draft(name) && is_by_helper()) noted(draft_folders::mark_as_shared(name));
   const long outcome = trapped.make();

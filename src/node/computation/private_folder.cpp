@@ -76,7 +76,8 @@ void enter_private_folder() {
        {variable(kScratchVariable), variable("TMPDIR"), std::string("/tmp")}) {
     const std::string folder = own == nullptr ? make_folder_in(place) : "";
     if (folder.empty()) continue;
-    own = new Own{.folder = folder + '/', .scratch = folder + '/' + kScratch, .lock = open_folder(folder)};
+    own = new Own{
+        .folder = folder + '/', .scratch = folder + '/' + kScratch, .lock = open_folder(folder)};
     flock(own->lock, LOCK_EX);
     for (const char* part : {kScratch, kCaches}) mkdirat(own->lock, part, S_IRWXU);
     fence::allow(own->folder + kCaches);

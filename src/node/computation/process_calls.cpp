@@ -48,9 +48,9 @@ BELLOWS_MASKS(sigprocmask)
   BELLOWS_ALWAYS_STANDS_IN(name, int, pid_t* child, const char* path, const void* actions,         \
                            const void* attributes, char* const* words, char* const* environment) { \
     if (fence::holds_here()) return fence::refuse_command(path, words);                            \
-    void* const other = actions == nullptr ? nullptr : in_unfiltered_library(#name); \
-    const auto spawn = other != nullptr ? reinterpret_cast<Call_##name*>(other) : next_##name(); \
-    return spawn(child, path, actions, attributes, words, environment);                    \
+    void* const other = actions == nullptr ? nullptr : in_unfiltered_library(#name);               \
+    const auto spawn = other != nullptr ? reinterpret_cast<Call_##name*>(other) : next_##name();   \
+    return spawn(child, path, actions, attributes, words, environment);                            \
   }
 BELLOWS_SPAWNS(posix_spawn)
 BELLOWS_SPAWNS(posix_spawnp)

@@ -19,6 +19,8 @@
 namespace bellows::node::scratch_claims {
 namespace {
 
+constexpr std::string_view kApart = "/bellows-apart-";
+
 struct Claims {
   std::mutex mutex;
   std::set<std::string> names;
@@ -30,13 +32,12 @@ Claims& claims() {
   return *all;
 }
 
-[[BELLOWS_OWN_DATA]] std::atomic<bool> are_any = false;
 [[BELLOWS_OWN_DATA]] std::atomic<pid_t> process = 0;
 
 thread_local bool is_in_call = false;
 thread_local bool has_any = false;
-/// Of this thread's call: each name that it has claimed, with itself, and each for which it has been
-/// led elsewhere, with that place.
+/// Of this thread's call: each name that it has claimed, with itself, and each for which it has
+/// been led elsewhere, with that place.
 thread_local std::map<std::string, std::string> places;
 
 /// `name`, or the outermost of its folders, if `is_wanted`. Otherwise an empty one.
@@ -49,25 +50,23 @@ std::string find_on_way(const std::string& name, const Test& is_wanted) {
   return "";
 }
 
-/// A folder that is there already may hold what main() has left, and so is everybody's.
-bool is_folder(const std::string& name) {
+/// What is there already may be main()'s, and is everybody's to look at. So is a folder to use.
+bool calls_for_claim(const std::string& name, bool is_changed) {
   const auto status = fence::status_of(name);
-  return status && S_ISDIR(status->st_mode);
+  return !status || (is_changed && !S_ISDIR(status->st_mode));
 }
 
 /// Gives the part of `name` for which it has made an entry in `places`, if any.
 std::string settle(const std::string& name, bool is_changed) {
-  const bool may_claim = is_changed && !is_folder(name);
   const std::lock_guard lock(claims().mutex);
   std::string taken = find_on_way(name, [](auto& part) { return claims().names.contains(part); });
-  if (taken.empty() && !may_claim) return "";
+  if (taken.empty() && !calls_for_claim(name, is_changed)) return "";
   has_any = true;
   if (taken.empty()) {
     claims().names.insert(name);
-    are_any = true;
     return places[name] = name;
   }
-  places[taken] = fmt::format("{}/bellows-apart-{}", scratch_folder(), ++claims().places_made);
+  places[taken] = fmt::format("{}{}{}", scratch_folder(), kApart, ++claims().places_made);
   return taken;
 }
 
@@ -91,11 +90,14 @@ void end_call() {
   for (const auto& [name, place] : own) {
     if (place == name) claims().names.erase(name);
   }
-  are_any = !claims().names.empty();
+}
+
+bool is_apart(std::string_view name) {
+  return is_scratch(name) && name.substr(scratch_folder().size()).starts_with(kApart);
 }
 
 std::string place_of(int folder, const char* path, bool is_changed) {
-  if (!is_in_call || !(is_changed || are_any || has_any) || path[0] == '\0') return "";
+  if (!is_in_call || path[0] == '\0') return "";
   // An allocator reads other files with its lock held.
   if (path[0] == '/' && !is_scratch(path)) return "";
   const Inside inside;

@@ -39,7 +39,8 @@ class Trapped {
   /// For a DescriptorCall, whose sixth argument may be in use.
   void keep_sixth() { made_with_[5] = pass_with_flags(static_cast<unsigned>(arguments[5])); }
 
-  /// The call will be made on `path`, which must outlive that. It is judged by the name that it has.
+  /// The call will be made on `path`, which must outlive that. It is judged by the name that it
+  /// has.
   void lead(const ChangingCall::Name& name, const char* path) {
     made_with_[name.path] = reinterpret_cast<long>(path);
   }

@@ -150,7 +150,8 @@ TEST_F(Door, AHelpersReplacementDoesNotUndoALaterOne) {
   Drafts drafts;
   files[drafts.open(FileKind::kReplace, "name")] = {"old", false, true};
   write(drafts.open(FileKind::kReplace, "name"), "new");
-  EXPECT_EQ(wire::event_of(drafts.collect(1, 100, Drafts::Occasion::kSuperstep).at(0)).data(), "new");
+  EXPECT_EQ(wire::event_of(drafts.collect(1, 100, Drafts::Occasion::kSuperstep).at(0)).data(),
+            "new");
   EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
 }
 
