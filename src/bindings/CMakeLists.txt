@@ -28,9 +28,8 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
       CACHE INTERNAL "What every Fortran source of a program is compiled with")
   # See node/computation/fortran_calls.cpp. A weak reference brings in nothing from a static library.
   set(wraps -Wl,--undefined=_gfortran_st_open,--undefined=_gfortran_st_inquire)
-  string(APPEND wraps ,--undefined=_gfortran_st_flush,--undefined=_gfortran_st_close)
-  foreach(call st_open st_close st_inquire st_read st_write st_write_done st_rewind st_endfile
-               fseek_sub)
+  string(APPEND wraps ,--undefined=_gfortran_st_flush)
+  foreach(call st_open st_inquire st_read st_write st_write_done st_rewind st_endfile fseek_sub)
     string(APPEND wraps ,--wrap=_gfortran_${call})
   endforeach()
   set(BELLOWS_FORTRAN_LINK_FLAGS ${wraps} CACHE INTERNAL "What every Fortran program is linked with")

@@ -192,6 +192,14 @@ long answer(int call, const greg_t* all) {
     case SYS_pread64:
       return read_file(all[REG_RDI], {all[REG_RSI], all[REG_RDX]},
                        call == SYS_read ? -1 : all[REG_R10]);
+    case SYS_write:  // The fence traps these, for a draft that the original had open.
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_ftruncate:
+    case SYS_fsync:
+    case SYS_close:
+      return outcome_of(syscall(call, all[REG_RDI], all[REG_RSI], all[REG_RDX], all[REG_R10], 0L,
+                                fence::pass_with_flags(0)));
     case SYS_futex:
       return wait_for_thread(all);
     case SYS_clock_nanosleep:

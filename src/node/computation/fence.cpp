@@ -218,7 +218,6 @@ void raise() {
     return install_filter_for({one, one + 1}, state.is_alone);
   };
   if (!install_filter(state.is_alone) ||
-      !install_filter_for(range_for_private_files(), state.is_alone) ||
       !std::ranges::all_of(inherited::descriptors(), install_for)) {
     refuse(
         "this system refuses a seccomp filter, without which the program's files are not safe; "

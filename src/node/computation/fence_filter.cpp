@@ -188,6 +188,29 @@ Code trap_unless_passed() {
   return when(argument(5), BPF_JEQ, kPass, give(SECCOMP_RET_ALLOW)) + give(SECCOMP_RET_TRAP);
 }
 
+/// It must come last, since it allows all else.
+Code trap_calls_on(Descriptors descriptors, bool is_alone) {
+  const Code allow = give(SECCOMP_RET_ALLOW);
+  Code code;
+  for (const DescriptorCall& call : kDescriptorCalls) {
+    const std::uint32_t descriptor = argument(call.descriptor);
+    Code rule = when(descriptor, BPF_JGE, descriptors.first, allow, false) +
+                when(descriptor, BPF_JGE, descriptors.end, allow);
+    if (call.number == SYS_fcntl) {
+      rule = rule + when(argument(1), BPF_JEQ, F_DUPFD,
+                         when(argument(1), BPF_JEQ, F_DUPFD_CLOEXEC, allow, false), false);
+    }
+    // The end is common to all, and is reached by a jump whose length is filled in below.
+    code = code + when(kNumber, BPF_JEQ, call.number, rule + Code{BPF_STMT(BPF_JMP | BPF_JA, 0)});
+  }
+  code = code + allow;
+  for (std::size_t nth = 0; nth < code.size(); ++nth) {
+    if (code[nth].code == (BPF_JMP | BPF_JA)) code[nth].k = code.size() - nth - 1;
+  }
+  return code + (is_alone ? from_library("/libc.so", allow, {}) : Code()) +
+         when(argument(5) + sizeof(std::uint32_t), BPF_JEQ, kPass, allow) + give(SECCOMP_RET_TRAP);
+}
+
 bool install(Code code) {
   code = code + give(SECCOMP_RET_ALLOW);
   const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
@@ -246,30 +269,11 @@ bool install_filter(bool is_alone) {
       scope + when(argument(5), BPF_JEQ, kPass, give(SECCOMP_RET_ERRNO), /*outcome=*/false);
   add(SYS_rt_sigaction,
       when(argument(0), BPF_JEQ, SIGSYS, when(argument(1), BPF_JEQ, 0, ignored, false)));
-  return install(code);
+  return install(code + trap_calls_on(range_for_private_files(), is_alone));
 }
 
 bool install_filter_for(Descriptors descriptors, bool is_alone) {
-  const Code allow = give(SECCOMP_RET_ALLOW);
-  Code code;
-  for (const DescriptorCall& call : kDescriptorCalls) {
-    const std::uint32_t descriptor = argument(call.descriptor);
-    Code rule = when(descriptor, BPF_JGE, descriptors.first, allow, false) +
-                when(descriptor, BPF_JGE, descriptors.end, allow);
-    if (call.number == SYS_fcntl) {
-      rule = rule + when(argument(1), BPF_JEQ, F_DUPFD,
-                         when(argument(1), BPF_JEQ, F_DUPFD_CLOEXEC, allow, false), false);
-    }
-    // The end is common to all, and is reached by a jump whose length is filled in below.
-    code = code + when(kNumber, BPF_JEQ, call.number, rule + Code{BPF_STMT(BPF_JMP | BPF_JA, 0)});
-  }
-  code = code + allow;
-  for (std::size_t nth = 0; nth < code.size(); ++nth) {
-    if (code[nth].code == (BPF_JMP | BPF_JA)) code[nth].k = code.size() - nth - 1;
-  }
-  return install(code + (is_alone ? from_library("/libc.so", allow, {}) : Code()) +
-                 when(argument(5) + sizeof(std::uint32_t), BPF_JEQ, kPass, allow) +
-                 give(SECCOMP_RET_TRAP));
+  return install(trap_calls_on(descriptors, is_alone));
 }
 
 void install_filter_for_reads() {

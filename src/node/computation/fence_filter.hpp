@@ -69,7 +69,7 @@ Descriptors range_for_private_files();
 /// A command inherits a filter but no handler. So where commands may follow, as after run() in a
 /// program that `is_alone`, only the calls from this process's own C library are trapped.
 bool install_filter(bool is_alone);
-/// Another, for each DescriptorCall on those.
+/// That one traps each DescriptorCall on the range for private files. This does so for others.
 bool install_filter_for(Descriptors descriptors, bool is_alone);
 /// And one for the reading calls of all but the dynamic loader.
 void install_filter_for_reads();

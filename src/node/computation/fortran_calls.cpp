@@ -1,4 +1,4 @@
-// Stand-ins for gfortran's OPEN, CLOSE, READ, WRITE, and what moves a unit, since its library often
+// Stand-ins for gfortran's OPEN, READ, WRITE, and what moves a unit, since its library often
 // serves them from a buffer: see file_calls.cpp, LeftOpen and the fence. The linker takes this file
 // only for a program that has such a statement.
 
@@ -7,7 +7,10 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdint>
+#include <mutex>
+#include <shared_mutex>
 #include <utility>
 
 #include "grid/call.hpp"
@@ -19,6 +22,7 @@
 
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" int _gfortran_fnum_i4(const std::int32_t* unit);
+extern "C" void _gfortran_st_close(void* statement);
 extern "C" void _gfortran_st_flush(void* statement);
 extern "C" void _gfortran_flush_i4(std::int32_t* unit);
 // NOLINTEND(readability-identifier-naming)
@@ -31,10 +35,8 @@ struct Statement {
   std::int32_t unit;
 };
 
-// NOLINTBEGIN(readability-identifier-naming)
-void stand_in__gfortran_st_close(Statement* what) __asm__("_gfortran_st_close");
+// NOLINTNEXTLINE(readability-identifier-naming)
 void stand_in__gfortran_st_write_done(Statement* what) __asm__("_gfortran_st_write_done");
-// NOLINTEND(readability-identifier-naming)
 
 namespace {
 
@@ -85,13 +87,22 @@ void before_write(std::int32_t unit) {
   fence::refuse(line.c_str());
 }
 
+/// A unit that one call has closed may since have been opened by another, as NEWUNIT does at once.
+/// So each has its last opener, and none is closed here while any OPEN is under way.
+[[BELLOWS_OWN_DATA]] std::array<std::atomic<const OpenUnits*>, 4096> openers;
+[[BELLOWS_OWN_DATA]] std::shared_mutex opening;
+
+std::atomic<const OpenUnits*>& opener_of(std::int32_t unit) {
+  return openers[static_cast<std::uint32_t>(unit) % openers.size()];
+}
+
 void close_unit(std::int32_t unit) {
   constexpr std::uint32_t kHasErrorLabel = 1 << 2;  // So that it does not end the process.
   struct alignas(std::max_align_t) {
     Statement statement;
     std::array<char, 248> rest{};
   } whole{{kHasErrorLabel, unit}};
-  stand_in__gfortran_st_close(&whole.statement);
+  _gfortran_st_close(&whole.statement);
 }
 
 void end_all(OpenUnits& open) {
@@ -99,8 +110,10 @@ void end_all(OpenUnits& open) {
   for (auto write = writes.rbegin(); write != writes.rend(); ++write)
     stand_in__gfortran_st_write_done(static_cast<Statement*>(*write));
   depth_of_writes = 0;
-  for (const auto& [unit, descriptor] : std::exchange(open.units, {})) {
-    if (_gfortran_fnum_i4(&unit) == descriptor) close_unit(unit);
+  if (open.units.empty()) return;
+  const std::lock_guard lock(opening);
+  for (const std::int32_t unit : std::exchange(open.units, {})) {
+    if (opener_of(unit) == &open && _gfortran_fnum_i4(&unit) > STDERR_FILENO) close_unit(unit);
   }
 }
 
@@ -117,17 +130,13 @@ template <class Open>
 void open_unit(Statement& statement, Open open) {
   const int before = (statement.flags & kHasNewUnit) != 0 ? -1 : _gfortran_fnum_i4(&statement.unit);
   const auto file_before = before < 0 ? "" : pass_on([&] { return name_of(before, ""); });
+  const std::shared_lock lock(opening);
   open();
   const int descriptor = _gfortran_fnum_i4(&statement.unit);
   if (descriptor <= STDERR_FILENO) return;
   if (descriptor == before && file_before == pass_on([&] { return name_of(before, ""); })) return;
-  edit_open_units([&](OpenUnits& all) { all.units.push_back({statement.unit, descriptor}); });
-}
-
-void before_close(std::int32_t unit) {
-  edit_open_units([&](OpenUnits& open) {
-    std::erase_if(open.units, [&](const OpenUnits::Unit& one) { return one.number == unit; });
-  });
+  opener_of(statement.unit) = OpenUnits::current();
+  edit_open_units([&](OpenUnits& all) { all.units.insert(statement.unit); });
 }
 
 void before_move(std::int32_t unit, bool is_to_start) {
@@ -155,7 +164,6 @@ BELLOWS_WRAPS(_gfortran_st_open, void, (Statement * what), {
   const fence::MayOnlyRead deck((what->flags & kHasAction) == 0);
   open_unit(*what, [&] { real(what); });
 })
-BELLOWS_WRAPS(_gfortran_st_close, void, (Statement * what), before_close(what->unit); real(what);)
 BELLOWS_WRAPS(_gfortran_st_read, void, (Statement * what), before_read(*what); real(what);)
 BELLOWS_WRAPS(_gfortran_st_write, void, (Statement * what), {
   if ((what->flags & kHasInternalUnit) == 0) before_write(what->unit);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 namespace bellows::node {
@@ -9,12 +10,7 @@ namespace bellows::node {
 /// call that is left by a jump, as in a rollback, would leave them so for its repeat to find.
 /// fortran_calls.cpp fills this in.
 struct OpenUnits {
-  struct Unit {
-    std::int32_t number;
-    int descriptor;
-  };
-
-  std::vector<Unit> units;
+  std::set<std::int32_t> units;  ///< They may have been closed.
   std::vector<void*> writes;
   void (*end_all)(OpenUnits&) = nullptr;
 
