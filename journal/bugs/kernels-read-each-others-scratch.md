@@ -1,0 +1,11 @@
+# Kernels on two threads read each other's scratch
+
+**Found by** an independent tester of the rules for programs.
+
+**How it showed.** A kernel wrote `$TMPDIR/work.bin` and read it back. On four threads the job finished with a wrong digest.
+
+**Cause.** `TMPDIR` is private to a process, and nothing saw that another call had made the same name meanwhile.
+
+**Fix.** A name belongs to the first call that uses it, until that call ends. Another [is led to a file of its own](../watched-drafts.md#scratch-that-two-calls-give-one-name).
+
+**Test.** `test_kernels_that_give_their_scratch_one_name_are_kept_apart`, in `tests/e2e/test_watched_drafts.py`.
