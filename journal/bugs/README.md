@@ -579,6 +579,17 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The program's own files and commands
 
+- [A draft whose writes had failed was published](a-failed-write-was-published.md)
+- [A draft that a thread or a child wrote was cut short, or came twice](a-helpers-draft-was-cut-or-doubled.md)
+- [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)
+- [Kernels on two threads read each other's scratch](kernels-read-each-others-scratch.md)
+- [Lines that were gathered in scratch were lost when the loop moved](a-log-was-gathered-in-scratch.md)
+- [A mistake with a draft was refused only after its files were lost](a-wrong-draft-was-refused-late.md)
+- [`stop_after` dropped an open draft with no word](stop-after-dropped-an-open-draft.md)
+- [An inherited descriptor passed the fence](an-inherited-descriptor-passed-the-fence.md)
+- [The fence fell with a run that had been refused](the-fence-fell-with-a-refused-run.md)
+- [A loop that asked a draft for its length was called impure](a-drafts-length-stopped-a-correct-loop.md)
+- [Alone, a command that was spawned with a log was killed](a-spawned-command-with-a-log-was-killed.md)
 - [A replay kept a stream's passing format for good](a-replay-kept-a-passing-format.md)
 - [A heading's lines after a command's are written twice](a-heading-after-a-command-is-doubled.md)
 - [A dump that a kernel leaves open is added to, not replaced](a-kernels-unclosed-dump-counts-as-a-log.md)
