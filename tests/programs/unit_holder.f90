@@ -6,6 +6,7 @@ module holding
   implicit none
   type(bellows_field) :: u
   type(bellows_phase) :: grow
+  type(bellows_reduction) :: total
   character(400) :: input
   integer :: iterations
   interface
@@ -21,12 +22,13 @@ contains
     call usleep(1000)
     call t%write(u, cells)
     cells = cells + 1
+    call t%reduce(total, sum(cells))
   end subroutine
 
   integer function next_step(loop)
     type(bellows_loop), intent(in) :: loop
     call loop%run(grow)
-    next_step = int(loop%step())
+    next_step = nint(loop%result(total))/32**2
   end function
 
   logical function iterate(loop)
@@ -58,6 +60,7 @@ program unit_holder
   close (11)
   p = bellows_program([32, 32])
   u = p%field('u', 0d0)
-  grow = p%phase('grow', add, updates=[u])
+  total = p%sum()
+  grow = p%phase('grow', add, updates=[u], reduces=[total])
   call p%run(iterate)
 end program
