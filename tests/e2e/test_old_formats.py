@@ -89,6 +89,8 @@ def test_a_stored_job_is_exported_amended_and_finished(job, new_job, archive, na
     command = program(*SEQUELS[name.split("-")[0]])
     if name == "reef-finished":  # It cannot be extended, since its last superstep is a checksum.
         command = (*command[:-1], str(status["step"]))
+    if name == "flow-suspended":  # It must end beyond the step at which it was stored.
+        command = program("flow", 16, max(120, status["step"] + 20), 1000)
     # This format did not record which of two results is the sum, and which the maximum.
     is_ambiguous = (name, archive.name) == ("kestrel-finished", "format-0.tar.xz")
     job.command("amend", "--", *command, unchecked="reductions" if is_ambiguous else None)
@@ -157,6 +159,30 @@ def test_a_program_with_a_log_of_its_own_goes_on_through_the_door(job, new_job, 
     logged = (job.path / "files" / "diary.log").read_text().split()
     assert logged == [str(one) for one in range(step + 1, step + 21)]
     assert old_log.read_text() == written
+
+
+@pytest.mark.parametrize("archive", ARCHIVES[5:], ids=lambda path: path.name.split(".")[0])
+@pytest.mark.parametrize("name", ["counter_log.py", "chronicle.py"])
+def test_logs_and_staged_files_are_carried_over(job, new_job, monkeypatch, archive, name):
+    monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
+    unpack(archive, f"{name}-suspended", job, new_job())
+    before = files_in(job.path / "files")
+    command = ("/usr/bin/python3", ROOT / "tests/programs" / name, str(job.status()["step"] + 20))
+    job.command("amend", "--", *command)
+    assert before and files_in(job.path / "files") == before
+
+    assert job.run(2).wait() == 0, job.runner.stderr
+    alone = job.folder / "alone"
+    settings = ("env", "BELLOWS_TILE=8,8", f"BELLOWS_FILES={alone}")
+    said = subprocess.check_output((*settings, *command), text=True, cwd=job.folder)
+    assert job.status()["outcome"] == said.split()[-1]
+    assert files_in(job.path / "files") == files_in(alone)
+    job.command("verify")
+
+
+def files_in(folder):
+    files = (path for path in folder.rglob("*") if path.is_file())
+    return {path.relative_to(folder): path.read_bytes() for path in files}
 
 
 def contents(job):
