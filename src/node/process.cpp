@@ -256,6 +256,7 @@ class Process {
     info.set_name(options_.name);
     info.set_address(address);
     info.set_host(host_id_);
+    if (options_.host_id.empty()) info.set_boot_id(boot_id());
     info.set_rack(options_.rack);
     info.set_pid(getpid());
     info.set_pid_space(pid_space());

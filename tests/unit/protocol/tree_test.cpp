@@ -199,6 +199,22 @@ TEST(Roster, RemembersWhyEachLeftWhenAllLeaveAtOnce) {
   }
 }
 
+TEST(Roster, ContainersOfOneMachineAreOneHostWhateverTheyCallIt) {
+  wire::Record record;
+  const auto host_given_to = [&](const std::string& host, const std::string& boot_id) {
+    wire::NodeInfo node;
+    node.set_id(record.members_size() + 1);
+    node.set_host(host);
+    node.set_boot_id(boot_id);
+    return add_member(record, node).info().host();
+  };
+  EXPECT_EQ(host_given_to("box1", "one"), "box1");
+  EXPECT_EQ(host_given_to("box2", "one"), "box1");
+  EXPECT_EQ(host_given_to("far", "another"), "far");
+  EXPECT_EQ(host_given_to("chosen", ""), "chosen");
+  EXPECT_EQ(host_given_to("chosen too", ""), "chosen too");
+}
+
 TEST(Roster, StaysSmallHoweverManyComeAndGo) {
   auto record = record_of(2);
   wire::NodeInfo node;

@@ -40,8 +40,14 @@ wire::Member& add_member(wire::Record& record, const wire::NodeInfo& node) {
   // Only arrivals push out old departures, so however many leave at once, each can read why.
   const int limit = 128 + 4 * record.members_size();
   if (record.departures_size() > limit) record.mutable_departures()->DeleteSubrange(0, 2);
+  wire::NodeInfo info = node;
+  // Containers of one machine agree on its name by way of the job's folder, unless that is full.
+  for (const auto& other : record.members()) {
+    if (!node.boot_id().empty() && other.info().boot_id() == node.boot_id())
+      info.set_host(other.info().host());
+  }
   auto& member = *record.add_members();
-  *member.mutable_info() = node;
+  *member.mutable_info() = std::move(info);
   return member;
 }
 
