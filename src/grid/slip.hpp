@@ -39,7 +39,8 @@ inline bool is_slip(FaultKind kind) {
 
 /// Whether no fault of a node could have caused it.
 inline bool is_certain(FaultKind kind) {
-  return kind != wire::Fault::FAILURE && kind != wire::Fault::IMPURITY;
+  return kind != wire::Fault::FAILURE && kind != wire::Fault::IMPURITY &&
+         kind != wire::Fault::DAMAGE;
 }
 
 /// What is kept of an exception.

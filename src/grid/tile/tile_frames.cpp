@@ -78,14 +78,21 @@ void TileFrames::for_each_use(std::uint32_t phase, std::string_view globals, Ste
 // second copy is still part of the last save.
 void TileFrames::open(std::uint32_t phase, std::string_view globals, Step step,
                       std::span<FieldData> fields) const {
-  if (has_lost_one_) throw Error("a stored frame of tile {} is damaged on this node", tile_);
+  if (has_lost_one_) {
+    throw ProgramError(wire::Fault::DAMAGE,
+                       fmt::format("a stored frame of tile {} is damaged on this node", tile_));
+  }
   for_each_use(phase, globals, step, [&](const Blueprint::FrameUse& use, std::uint32_t piece) {
     const Blob& stored = *frames_[piece - first_piece_].blob;
     Buffer& cells = fields[use.field].cells;
     if (!use.loads || stored.size() == 0) {
       cells = Buffer::zeroed(bytes_of(use.field));
-    } else {
+      return;
+    }
+    try {
       cells = use.stores ? Buffer::copy_of(fetch_frame(stored).text()) : stored.fetch();
+    } catch (const Damage& damage) {
+      throw ProgramError(wire::Fault::DAMAGE, damage.what());
     }
   });
 }

@@ -89,7 +89,9 @@ void Context::set_view(std::shared_ptr<const View> view) {
     if (report_.has_leave_by()) fresh.set_leave_by(report_.leave_by());
     fresh.set_asked_at(report_.asked_at());
     fresh.set_memory_bytes(report_.memory_bytes());
-    if (report_.has_fault()) *fresh.mutable_fault() = report_.fault();
+    // A damaged frame goes with its tile.
+    if (report_.has_fault() && report_.fault().kind() != wire::Fault::DAMAGE)
+      *fresh.mutable_fault() = report_.fault();
     if (report_.has_difference()) *fresh.mutable_difference() = report_.difference();
     edit_report() = fresh;
   }

@@ -119,6 +119,12 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
     return heard_.contains(suspect.node.id()) || (known != nullptr && known->has_on_trial());
   });
   if (suspects.empty() || has_ended(record) || record.has_halt()) return;
+  const auto has_damaged_frame = [](const Suspect& suspect) {
+    return suspect.fault.kind() == wire::Fault::DAMAGE;
+  };
+  if (const auto damaged = std::ranges::find_if(suspects, has_damaged_frame);
+      damaged != suspects.end())
+    return hear_damage(*damaged);
   const auto blame = blame_program(suspects);
   // Once it is put out, nothing could show that it had spoilt the save before it failed.
   const auto is_checking_itself = [&](const Suspect& suspect) {
@@ -140,6 +146,25 @@ void Trials::hear_failures(std::vector<Suspect> suspects) {
     return stop_for(fmt::format("{} (on {}, and the job has no node to spare for a second try)",
                                 fault.what(), node.name()));
   }
+}
+
+/// A damaged copy is a loss, and says nothing of the program. Its node is put out like any that
+/// fails, if it is the only such. Otherwise the job goes back, to a checkpoint if no copy is sound.
+void Trials::hear_damage(const Suspect& suspect) {
+  const auto& [node, fault, is_working] = suspect;
+  state_.changes.announce("fault", node.name(), fault.what()).set_step(fault.step());
+  if ((!is_working || count_open_trials(state_.draft()) == 0) &&
+      put_on_trial(state_, node, fault)) {
+    heard_.insert(node.id());
+    return;
+  }
+  damaged_times_ = fault.step() > damaged_step_ ? 1 : damaged_times_ + 1;
+  damaged_step_ = std::max(damaged_step_, fault.step());
+  const auto why = fmt::format("{} (on {})", fault.what(), node.name());
+  if (damaged_times_ > tuning::kDamagedFramesInARow)
+    return stop_for(why + "; frames keep being damaged, so check the nodes' scratch disks");
+  state_.event_log.warn("rolling back, because of a bad copy: " + why);
+  recovery_.begin(why);
 }
 
 /// A scheme that blows up fails on many nodes, each on a tile of its own. So before a second is put
@@ -183,6 +208,7 @@ std::optional<std::string> Trials::blame_program(std::vector<Suspect> suspects) 
     for (const auto& first : record.retirements()) {
       // One that was only slow to return has not failed.
       if (!first.has_on_trial() || first.on_trial().running_s() > 0) continue;
+      if (first.on_trial().kind() == wire::Fault::DAMAGE) continue;
       if (!is_same_call(first.on_trial(), fault, ahead)) continue;
       if (is_back(record, first, node)) {
         if (has_another_host(record, node.host())) continue;

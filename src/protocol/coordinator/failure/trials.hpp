@@ -53,6 +53,7 @@ class Trials {
   std::optional<std::string> blame_program(std::vector<Suspect> suspects) const;
   bool have_others_room(const std::vector<Suspect>& suspects) const;
   void stop_for(const std::string& why);
+  void hear_damage(const Suspect& suspect);
   void hear_slip(const Suspect& suspect);
   void hear_long_calls(const std::vector<Suspect>& suspects);
   void suspend_without(const Suspect& suspect);
@@ -68,6 +69,8 @@ class Trials {
   CoordinatorState& state_;
   const Contacts& contacts_;
   Recovery& recovery_;
+  Step damaged_step_ = 0;  ///< The furthest at which a damaged frame has set the job back,
+  int damaged_times_ = 0;  ///< and how often that has happened since it first came so far.
   Tasks tasks_;
   std::optional<Step> furthest_;  ///< That the job is known to have got, in any era.
   std::set<NodeId> heard_;  ///< Whose failure has been logged. A trial or a halt follows each.

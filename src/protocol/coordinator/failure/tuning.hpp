@@ -12,6 +12,8 @@ inline constexpr double kTimeForRescue = 0.5;
 
 // ---- Counts.
 
+/// Rollbacks for damaged frames that the job does not get past. After more, it stops.
+inline constexpr int kDamagedFramesInARow = 4;
 /// Restores that only one node fails to read, before that node is blamed.
 inline constexpr int kReadsThatFailAlone = 3;
 /// A node that has been evicted so many times for a bad link may not join again.
