@@ -22,6 +22,7 @@
 #include "protocol/work/save/chapter_fetcher.hpp"
 #include "protocol/work/save/inventory_reporter.hpp"
 #include "protocol/work/save/requested_writer.hpp"
+#include "protocol/work/save/unasked_writer.hpp"
 #include "protocol/work/work.hpp"
 
 namespace bellows::protocol {
@@ -97,6 +98,7 @@ class Node::Parts {
   Exit exit_{context_, [this] { return copies_.inventory(); }};
   Beacon beacon_{context_, [this] { return copies_.inventory(); }};
   RequestedWriter requested_writer_{context_, copies_};
+  UnaskedWriter unasked_writer_{context_, copies_};
   std::optional<Work> work_;
   std::optional<Election> election_;
   std::optional<Coordinator> coordinator_;
@@ -305,6 +307,8 @@ void Node::Parts::advance_parts() {
   beacon_.advance(is_out_of_touch());
   requested_writer_.advance(beacon_.is_in_folder() ||
                             (context_.has_view() && context_.record().awaits_holders()));
+  unasked_writer_.advance(exit_.is_told_to_end() && context_.has_view() && !coordinator_ &&
+                          !exit_.is_holding() && is_out_of_touch());
   if (exit_.is_holding()) return hold_copies();
   exit_.advance(coordinator_ && !coordinator_->cannot_resume(),
                 election_ && election_->is_awaited());

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/types.hpp"
@@ -42,5 +43,11 @@ std::vector<TileId> tiles_of(const wire::Holding& holding, TileId tile_count);
 /// The saves of which every tile is in one of the inventories. A copy that could not be read
 /// counts, since a recovery tries it again before it gives the save up.
 std::set<Cut> whole_cuts(std::span<const wire::Inventory* const> stock, TileId tile_count);
+
+/// An id that a coordinator gives out, such as a cut's, is its term and a serial within that.
+inline constexpr int kTermShift = 40;
+inline std::pair<std::uint64_t, std::uint64_t> term_and_serial(std::uint64_t id) {
+  return {id >> kTermShift, id % (std::uint64_t{1} << kTermShift)};
+}
 
 }  // namespace bellows::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -28,5 +29,11 @@ void write_answer(store::Disk& job, const std::string& checkpoint, PartId part,
                   const wire::Holding& written);
 std::optional<wire::Holding> read_answer(store::Disk& job, const std::string& checkpoint,
                                          PartId part);
+std::map<PartId, wire::Holding> read_answers(store::Disk& job, const std::string& checkpoint);
+void remove_answers(store::Disk& job, const std::string& checkpoint);
+
+/// Of the request's extras that have answered, which must have every tile. This does not block.
+wire::Manifest manifest_of_answers(const Context& context, const wire::Writing& request,
+                                   const std::map<PartId, wire::Holding>& answers);
 
 }  // namespace bellows::protocol

@@ -24,6 +24,7 @@ class Exit {
 
   /// The scheduler wants this node back within so many seconds.
   void demand_release(Seconds within);
+  bool is_told_to_end() const { return leave_by_ != kNever; }
   /// `is_awaited`: it has asked to join, so the record may name it.
   void advance(bool is_coordinating, bool is_awaited);
   /// No release may come, if this node is cut off or the ledger is away. So at its deadline it goes

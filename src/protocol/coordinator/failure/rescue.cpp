@@ -169,23 +169,7 @@ void Rescue::collect_answers() {
 }
 
 wire::Manifest Rescue::manifest() const {
-  wire::Manifest manifest = manifest_of(state_.context, attempt_->request);
-  const auto tile_count = static_cast<int>(state_.context.tile_count());
-  manifest.mutable_writer_of_tile()->Resize(tile_count, 0);
-  for (const auto& extra : attempt_->request.extras()) {
-    if (!attempt_->answers.contains(extra.part())) continue;
-    const wire::Holding& answer = attempt_->answers.at(extra.part());
-    if (answer.has_cursor()) *manifest.mutable_cursor() = answer.cursor();
-    if (!answer.list_units().empty()) manifest.mutable_list_units()->Resize(tile_count, 0);
-    for (int nth = 0; nth < extra.tiles_size(); ++nth) {
-      const auto tile = static_cast<int>(extra.tiles(nth));
-      manifest.set_writer_of_tile(tile, manifest.writers_size());
-      if (nth < answer.list_units_size()) manifest.set_list_units(tile, answer.list_units(nth));
-    }
-    manifest.add_writers(extra.part());
-  }
-  BELLOWS_CHECK(manifest.cursor().step() == attempt_->request.step());
-  manifest.set_told_step(manifest.cursor().step());
+  auto manifest = manifest_of_answers(state_.context, attempt_->request, attempt_->answers);
   *manifest.mutable_phase_times() = state_.phase_times;
   return manifest;
 }

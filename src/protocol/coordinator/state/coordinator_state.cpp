@@ -58,7 +58,6 @@ std::optional<wire::Order> CoordinatorState::take_edited_order() {
 }
 
 std::uint64_t CoordinatorState::next_id() {
-  constexpr int kTermShift = 40;
   return (order_.term() << kTermShift) + context.unique_number();
 }
 

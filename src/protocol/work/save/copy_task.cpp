@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/hash.hpp"
 #include "grid/slip.hpp"
+#include "protocol/core/last_copies.hpp"
 #include "protocol/work/save/copy_errand.hpp"
 #include "protocol/work/save/reserves.hpp"
 #include "protocol/work/save/tuning.hpp"
@@ -23,11 +24,13 @@ void CopyTask::follow(const wire::Goal& goal, const wire::Writing& writing) {
   }
   goal_.set_purpose(goal.purpose());
   if (goal.revision() != goal_.revision() || goal.is_open() != goal_.is_open()) {
+    follow_last_copies(false);
     if (goal.is_met() && is_open() && error_.empty()) context_.tried_to(Chore::kSave, "");
     goal_ = goal;
     goal_.clear_cursor();
     take_share();
   }
+  follow_last_copies(goal.is_endangered());
   if (goal.is_moving()) follow_moves();
   follow_extras(writing);
 }
@@ -154,6 +157,32 @@ void CopyTask::follow_moves() {
   }
 }
 
+/// A tile that is awaited for a slower reason is asked for afresh.
+void CopyTask::follow_last_copies(bool are_wanted) {
+  const auto layout = context_.layout(context_.order().kept().layout());
+  const std::uint64_t version = are_wanted && layout ? context_.record().version() : 0;
+  if (std::exchange(last_copies_dealt_by_, version) == version) return;
+  const auto tiles = version != 0 ? last_copies_for(context_.self(), context_.view(), *layout)
+                                  : std::vector<TileId>();
+  std::set<TileId> unwanted;
+  for (const auto& [tile, need] : missing_) {
+    if (std::ranges::binary_search(tiles, tile) ? need == Need::kExtra || need == Need::kMoved
+                                                : need == Need::kLastCopy)
+      unwanted.insert(tile);
+  }
+  stop_getting(unwanted);
+  if (!unwanted.empty()) extras_from_.clear();
+  for (const TileId tile : tiles) {
+    if (awaits(tile) || troubles_.contains(tile) || copies_.find(cut_, tile) != nullptr) continue;
+    std::vector sources{owner_of(*layout, tile), keeper_of(*layout, tile)};
+    if (tile % 2 == 1) std::ranges::reverse(sources);
+    std::erase_if(sources, [&](NodeId node) { return context_.view().member(node) == nullptr; });
+    if (sources.empty()) continue;
+    want(tile, Need::kLastCopy);
+    pull(tile, std::move(sources));
+  }
+}
+
 void CopyTask::follow_extras(const wire::Writing& writing) {
   std::map<TileId, std::vector<NodeId>> from;
   for (const auto& extra : writing.extras()) {
@@ -221,9 +250,9 @@ void CopyTask::advance() {
 /// coordinator orders another. The clock runs only once the step has ended and no seeds are
 /// crossing, since until then a wait is no sign of anything.
 void CopyTask::limit_waiting() {
-  if (!error_.empty() || pulling_.size() <= missing_count_[Need::kExtra] +
-                                                missing_count_[Need::kMoved] +
-                                                missing_count_[Need::kReserve])
+  if (!error_.empty() ||
+      pulling_.size() <= missing_count_[Need::kExtra] + missing_count_[Need::kMoved] +
+                             missing_count_[Need::kLastCopy] + missing_count_[Need::kReserve])
     return;
   // Its own requests may be queued behind what it sends.
   const auto& meter = shared_.receiver.meter();
@@ -315,6 +344,7 @@ void CopyTask::pull_for_goal(TileId tile) {
 
 wire::Purpose CopyTask::purpose_of(TileId tile) const {
   if (missing_.at(tile) == Need::kExtra) return wire::SAVE;
+  if (missing_.at(tile) == Need::kLastCopy) return wire::REPAIR;
   return missing_.at(tile) == Need::kMoved && moves_.at(tile).is_urgent ? wire::RECLAIM
                                                                         : goal_.purpose();
 }
@@ -472,7 +502,7 @@ void CopyTask::hold(TileId tile, Result<store::Copy> copy) {
   if (need == Need::kMoved) {
     context_.tried_to(Chore::kSave, copy.error, copy.is_out_of_room);
     context_.edit_report().set_cannot_hold(cut_.id);
-  } else if (need != Need::kStandIn && need != Need::kReserve && need != Need::kExtra) {
+  } else if (need != Need::kStandIn && need < Need::kReserve) {
     fail(copy.error, copy.is_out_of_room);
   }
 }
@@ -494,7 +524,7 @@ void CopyTask::give_up(const std::string& error) {
 
 bool CopyTask::awaits_copies() const {
   return !is_snapshot() && error_.empty() && std::ranges::any_of(missing_count_, [](auto count) {
-    return count.first != Need::kReserve && count.first != Need::kExtra && count.second > 0;
+    return count.first < Need::kReserve && count.second > 0;
   });
 }
 

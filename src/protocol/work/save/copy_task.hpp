@@ -78,6 +78,7 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
     kFreesLeaver,  ///< It is the keeper, and the old owner stands in meanwhile.
     kMoved,        ///< It takes the place of a leaver.
     kReserve,      ///< It is a leaver, and the goal does not wait for it.
+    kLastCopy,     ///< Only leavers have it, and they may be killed. Nor does the goal wait for it.
     kExtra,        ///< Only to write it.
   };
 
@@ -95,6 +96,7 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
   void take_share();
   void choose_reserves();
   void follow_moves();
+  void follow_last_copies(bool are_wanted);
   void follow_extras(const wire::Writing& writing);
   void want(TileId tile, Need need);
   void cross_off(TileId tile);
@@ -136,6 +138,7 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
   std::vector<NodeId> reserves_;  ///< Who holds each tile's. Empty unless the cut is early.
   std::set<TileId> unproven_;     ///< Pinned from a shadow that had yet to match.
   std::map<TileId, Move> moves_;
+  std::uint64_t last_copies_dealt_by_ = 0;  ///< A version of the record. Zero if none are wanted.
   std::map<TileId, std::vector<NodeId>> extras_from_;  ///< For the tiles of this node's extras.
   std::map<TileId, std::vector<NodeId>>
       restored_from_;  ///< For a repair: the leavers that have a tile.

@@ -6,8 +6,7 @@
 
 #include "protocol/core/context.hpp"
 #include "protocol/core/tasks.hpp"
-#include "protocol/work/save/copies.hpp"
-#include "store/checkpoint/part.hpp"
+#include "protocol/work/save/loose_part.hpp"
 
 namespace bellows::protocol {
 
@@ -20,17 +19,10 @@ class RequestedWriter {
   void advance(bool may_be_asked_to_write);
 
  private:
-  struct Part {
-    std::string checkpoint;
-    std::uint64_t id;
-    store::PartWriter writer;
-    wire::Holding answer;
-  };
-
   void look();
   void obey(const wire::Writing& request);
   /// The next that the write request asks of this node. Null if there is none, or it lacks a tile.
-  std::shared_ptr<Part> part_in(const wire::Writing& request) const;
+  std::shared_ptr<LoosePart> part_in(const wire::Writing& request) const;
   void write_piece();
 
   Context& context_;
@@ -38,7 +30,7 @@ class RequestedWriter {
   Tasks tasks_;
   bool is_busy_ = false;
   Seconds next_look_ = kNever;
-  std::shared_ptr<Part> part_;
+  std::shared_ptr<LoosePart> part_;
   std::pair<std::string, std::uint64_t> answered_;  ///< The last checkpoint and part.
   std::string failure_;
 };

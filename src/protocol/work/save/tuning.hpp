@@ -66,4 +66,9 @@ inline constexpr std::size_t kTriesToFree = 5;
 /// For each node that stays: so many leavers are the last to be freed, and in no common order.
 inline constexpr double kLastLeavers = 1.5;
 
+// ---- A node that is told to end.
+
+/// With no coordinator for this long, it writes its saved copies unasked. An election is quicker.
+inline constexpr Seconds kWaitToBeAsked = 3;
+
 }  // namespace bellows::protocol::tuning
