@@ -98,6 +98,7 @@ The developers, testers and readers whom these pages mention were language model
 
 - [The catalog](catalog.md): one place that knows who holds which copy, and what it costs to fill.
 - [The reconciler](reconciler.md): three goals in place of one slot, and parts that any node can write.
+- [The disk as the second place](the-second-place.md): one rule for when a save may be reported, and what to do first when time is short.
 - [The ledger](ledger.md): a swap that a restored etcd cannot fool.
 - [A detour to the ledger](ledger-detour.md): a member makes the calls that the coordinator cannot.
 - [Four versions of etcd](etcd-versions.md): errors by their codes, logging in, why etcd stopped, and renewing TLS keys.

@@ -6,6 +6,10 @@ One page for each bug: how it showed, what caused it, how it was fixed, and whic
 
 The most harmful come first. Each has a test that is expected to fail, unless its line says otherwise.
 
+### A save can be lost
+
+- [Two silent holders that wake after the wait are not used](holders-that-wake-too-late.md).
+
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
@@ -16,7 +20,6 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md) for minutes.
 - [A crowded file server can cost a healthy node](a-crowded-file-server-cost-a-healthy-node.md).
 - [A full disk gets a healthy node blamed](a-full-disk-gets-a-writers-node-blamed.md), if its kernel writes a large file.
-- [Both copies stay on one rack or host while the other's nodes are on probation](copies-stay-off-nodes-on-probation.md).
 - [A firewall that refuses a node for a moment costs a rollback](a-refused-node-is-lost-at-once.md).
 - [A skewed stretch that has grown long holds a leaver](a-skewed-stretch-holds-the-job.md), if only some of its cells have slowed down.
 - [A member that becomes slow holds a leaver](a-slow-member-holds-a-leaver.md), and can cost a rollback.
@@ -180,6 +183,14 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Saves, and where their copies lie
 
+- [A save was reported though one rack, host or preemption could take it](a-save-was-reported-that-one-fault-could-take.md)
+- [Both copies stayed on one rack or host while the other's nodes were on probation](copies-stay-off-nodes-on-probation.md)
+- [A time loop that got its process killed took every node, and the save](a-killed-loop-takes-every-node.md)
+- [Late leavers spent their notice on seeds, and were killed with the save](late-leavers-were-killed-with-the-save.md)
+- [A cancelled job spent its last 30 s waiting for an iteration](a-cancelled-job-waited-for-an-iteration.md)
+- [Nodes with no coordinator ended with the save unwritten](nodes-ended-with-the-save-unwritten.md)
+- [A container that started beside a full JOB counted as a host of its own](a-full-folder-split-one-host-in-two.md)
+- [Two damaged copies of a frame were blamed on the program](two-damaged-frames-were-blamed-on-the-program.md)
 - [`timeout`'s one interrupt counted as two](timeouts-one-interrupt-counted-as-two.md)
 - [`run` ignored SIGTERM while nobody read its output](run-ignored-sigterm-while-it-printed.md)
 - [`status` showed a save that one loss would have taken](status-showed-a-save-with-one-copy.md)

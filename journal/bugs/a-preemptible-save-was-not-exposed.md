@@ -7,6 +7,6 @@
 **Fix.** While the job has a stable node and some tile of the kept save has no copy on one, `status` says `exposed`, and the history has a warning with the remedy. No placement can do better: the stable nodes lack the room.
 A job that has only preemptible nodes is not called exposed, since its user chose that, and nothing could end it.
 
-**Not built.** To write each such save to disk. That is a checkpoint every few minutes, which `--checkpoint-every` already gives to whoever can afford it.
+That was only a warning. Such a save is now [written to disk before it is reported](a-save-was-reported-that-one-fault-could-take.md).
 
 **Test.** `NearCopies.ASaveThatAPreemptionCouldTakeIsExposed` and `OneWithACopyOnAStableNodeIsNot`.

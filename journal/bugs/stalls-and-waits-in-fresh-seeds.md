@@ -23,3 +23,5 @@ In 5910027888, with `--skewing`, one stalls for 2.7 s in a long stretch. That ma
 **Still open.** To mend the waits, the record would have to carry their beginning, and a successor would have to trust that its predecessor could have heard the missing nodes.
 
 **Test.** The seeds in `tests/sim/known-failures.txt`. 724, 3515, 5607 and 5910017720 pass since [the early cut](../the-early-cut.md) changed their stories, which mends nothing. So do 297 and 5910006281, since newcomers [leave the ledger alone](newcomers-crowd-the-ledger.md).
+
+Seed 5910006367 has told another story since open orders began to wait for the disk, and is among the regressions. Its cause was not mended.

@@ -15,6 +15,10 @@ struct Apartness {
   Level level = kRacksApart;
   bool outlives_preemption = true;  ///< One of the two is on a node that is not preemptible.
 
+  bool outlives_all_of(const Apartness& other) const {
+    return level >= other.level && outlives_preemption >= other.outlives_preemption;
+  }
+
   bool operator==(const Apartness&) const = default;
   /// A preemption is likelier than the loss of a rack.
   auto operator<=>(const Apartness& other) const {

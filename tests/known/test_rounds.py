@@ -76,10 +76,3 @@ def test_no_node_is_blamed_for_a_file_that_waits_for_room(tmp_path):
     record = play("promise_check.py --scenes storewitness --seed 4201006", tmp_path)
     if blamed := record.events("sick"):
         pytest.fail(blamed[0]["why"])
-
-
-@open_at_times("copies-stay-off-nodes-on-probation.md")
-def test_copies_use_a_rack_that_is_on_probation(tmp_path):
-    record = play("promise_check.py --scenes rackedwitness --seed 4301010", tmp_path)
-    if breaches := [text for promise, text in strict.judge(record) if promise == "D10"]:
-        pytest.fail(breaches[0])

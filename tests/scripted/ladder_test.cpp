@@ -229,10 +229,12 @@ TEST_P(Ladder, ASuspensionThatMeetsNoBoundaryWritesTheSaveInTime) {
   run_for(5);
   scale_kernels(1000);
   run_for(2);
+  const auto steps = events("step").size();
   reclaim(0, nodes);
   EXPECT_LT(time_until_gone(0, nodes), 120);
   EXPECT_THAT(events("released"), SizeIs(nodes));
-  EXPECT_THAT(events("checkpoint"), SizeIs(1));
+  // A superstep that was nearly over may yet end in time. Its result is then written as well.
+  EXPECT_THAT(events("checkpoint"), SizeIs(events("step").size() > steps && nodes > 1 ? 2 : 1));
   EXPECT_EQ(cluster().record().state(), wire::SUSPENDED);
   EXPECT_FALSE(needs_mending(cluster().record()));
   scale_kernels(0.001);

@@ -55,6 +55,18 @@ TEST_P(OpenOrders, MostSuperstepsDoWithoutTheCoordinator) {
   EXPECT_LT(boundaries_in(1000), 200);
 }
 
+TEST_P(OpenOrders, ALoopThatKillsEveryOwnerTakesNoSaveThatWasReported) {
+  begin_quickly();
+  run_for(2 * GetParam());
+  run_until([&] { return order_.open_until() > 0; });
+  const Step promised = order_.saved_step();
+  ASSERT_GT(promised, 0U);
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 1}) start(number);
+  run_until_event("rollback");
+  EXPECT_GE(restored_step(), promised);
+}
+
 TEST_P(OpenOrders, TheyNeedNoChannels) {
   begin_quickly(1, [](Scenario& scenario) { scenario.has_channels = false; });
   EXPECT_LT(boundaries_in(1000), 250);

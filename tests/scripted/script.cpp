@@ -43,8 +43,8 @@ void Script::begin(int nodes, int spare_machines, int rack_size) {
       },
       std::getenv("BELLOWS_TELL_STORY") != nullptr ? Verbosity::kStory : Verbosity::kQuiet);
   client_ = std::make_unique<Client>(*cluster_);
-  for (const auto check :
-       {check_answer, check_saves, check_catalog, check_apartness, check_layouts, check_snapshots})
+  for (const auto check : {check_answer, check_saves, check_catalog, check_apartness,
+                           check_single_faults, check_layouts, check_snapshots})
     cluster_->add(*checks_.emplace_back(check(*cluster_)));
   if (checks_last_copy_) cluster_->add(*checks_.emplace_back(check_last_copy(*cluster_)));
   if (is_timed_) {

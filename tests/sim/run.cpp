@@ -42,7 +42,8 @@ Verdict run_seed(std::uint64_t seed, const Overrides& overrides, Verbosity verbo
                           check_releases(cluster, drains), check_stalls(cluster, drains),
                           check_evictions(cluster),        check_progress(cluster, quiet),
                           check_history(cluster),          check_snapshots(cluster),
-                          check_catalog(cluster),          check_apartness(cluster)};
+                          check_catalog(cluster),          check_apartness(cluster),
+                          check_single_faults(cluster)};
   for (const auto& check : checks) cluster.add(*check);
   const auto last_copy = check_last_copy(cluster);
   if (overrides.checks_last_copy) cluster.add(*last_copy);

@@ -4,6 +4,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "protocol/coordinator/save/single_faults.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/core/phase_times.hpp"
 
@@ -118,7 +119,7 @@ wire::JobStatus describe_job(const CoordinatorState& state, const Survey& survey
   status.set_step_s(order.step_s());
   status.set_expected_steps(state.context.engine().expected_steps());
   status.set_exposed(state.is_exposed() || state.has_flawed_save() || state.has_outgrown_save() ||
-                     state.could_preemption_take_save() ||
+                     state.could_preemption_take_save() || is_one_fault_from_loss(state) ||
                      (order.has_kept() && state.are_keepers_too_near) || lacks_a_copy(state, view));
   status.set_ledger_away(state.record_writer.is_ledger_away());
   for (const auto& dispute : record.disputes()) {

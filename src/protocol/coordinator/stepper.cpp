@@ -7,6 +7,7 @@
 #include "grid/skew/skewing.hpp"
 #include "grid/slip.hpp"
 #include "protocol/coordinator/leeway.hpp"
+#include "protocol/coordinator/save/single_faults.hpp"
 #include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/phase_times.hpp"
 #include "wire/output.hpp"
@@ -468,7 +469,7 @@ void Stepper::start_step(bool needs_every_boundary) {
   }
   const Leeway leeway = leeway_from(cursor, state_, {needs_every_boundary, is_resumed_});
   const bool would_open = leeway.may_open && !lookahead_.does_better(cursor.phase()) &&
-                          openings_.steps(leeway.steps) > 0;
+                          openings_.steps(leeway.steps) > 0 && ask_to_open(state_);
   waits_to_open_ = would_open && lookahead_.is_ahead();
   const std::size_t open_steps = would_open && !waits_to_open_ ? openings_.steps(leeway.steps) : 0;
   const std::size_t steps = lookahead_.stretch(cursor.phase(), leeway.steps);

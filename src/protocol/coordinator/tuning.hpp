@@ -68,6 +68,10 @@ inline constexpr Seconds kSavesWaitForFile = 45;
 inline constexpr double kLongestWaitForSave = 1.0 / 3;
 /// but no longer than this.
 inline constexpr Seconds kLongestWaitForCopies = 30;
+/// How long the last checkpoint of a job that is told to end waits for its boundary, before the
+/// kept save is written. Slurm kills a cancelled job after 30 s, unless the site has said
+/// otherwise.
+inline constexpr Seconds kLongestWaitToStop = 5;
 /// A snapshot gives way to a resize for this long, and no save is called late sooner.
 inline constexpr Seconds kGivesWay = 30;
 

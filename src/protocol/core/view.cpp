@@ -192,8 +192,7 @@ plan::Apartness apartness_of(const wire::Layout& layout) {
 }
 
 bool are_apart(const wire::NodeInfo& a, const wire::NodeInfo& b, plan::Apartness least) {
-  const auto found = apartness_between(a, b);
-  return found.level >= least.level && found.outlives_preemption >= least.outlives_preemption;
+  return apartness_between(a, b).outlives_all_of(least);
 }
 
 NodeId interim_holder(const View& view, const wire::Layout& source, const wire::Layout& target,

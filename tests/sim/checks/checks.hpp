@@ -15,6 +15,10 @@ std::unique_ptr<Watcher> check_answer(Cluster& cluster);
 /// A reported save survives any one loss, and any release.
 std::unique_ptr<Watcher> check_saves(Cluster& cluster);
 
+/// A reported save is on disk, or else no host, rack or preemption could take it from a job that
+/// would outlive that.
+std::unique_ptr<Watcher> check_single_faults(Cluster& cluster);
+
 /// Each reported save is on two hosts, in two racks and on a stable node, where the job has them.
 std::unique_ptr<Watcher> check_apartness(Cluster& cluster);
 /// The first of those, with spare nodes counted too. It must not last.

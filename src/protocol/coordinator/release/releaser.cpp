@@ -8,6 +8,7 @@
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/release/tuning.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
+#include "protocol/coordinator/save/single_faults.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/coordinator/state/drains.hpp"
@@ -79,7 +80,11 @@ void Releaser::prepare_last_resort() {
   provide_for_the_silent();
   provide_for_a_slow_repair();
   const Leavers leavers = working_leavers();
-  if (leavers.count == 0 || state_.context.record().suspending()) return;
+  if (leavers.count == 0) return;
+  if (state_.context.record().suspending()) {
+    if (!state_.is_save_on_disk()) checkpointer_.write_kept_if_last_waits();
+    return;
+  }
   const Seconds now = state_.context.job_time();
   const bool may_be_late = now + time_for_last_resort() > leavers.last_deadline;
   if (!state_.are_saves_on()) {
@@ -231,7 +236,8 @@ void Releaser::go_on_without_the_late() {
   // lost.
   const bool is_bounded =
       state_.are_saves_on()
-          ? order.kept().step() <= std::max(state_.saved_step, order.checkpoint_step())
+          ? order.kept().step() <= std::max(state_.saved_step, order.checkpoint_step()) ||
+                (order.kept().is_reported() && needs_disk(state_, order.kept().layout()))
           : state_.is_on_disk(order.cursor().step()) ||
                 has_fresh_checkpoint(order, state_.context.job_time());
   if (!is_anyone_late || !is_bounded) return;
@@ -239,7 +245,9 @@ void Releaser::go_on_without_the_late() {
     return works(node) && std::ranges::count(due, node) == 0;
   };
   const bool is_covered = state_.catalog.cover(kept_cut(state_), stays) == Cover::kTwo;
-  if (!is_covered && !state_.is_save_on_disk()) return;
+  if (!state_.is_save_on_disk() &&
+      !are_copies_apart(state_, kept_cut(state_), apartness_needed(state_), stays))
+    return;
   if (last_copy_.judge(due) != LastCopy::Verdict::kMayGo) return;
   if (state_.saved_step > 0 && !is_covered) report_exposed(state_, state_.saved_step);
   if (state_.draft().has_restore()) recovery_.begin("a leaver's deadline has come");

@@ -26,8 +26,8 @@ void Lateness::review_apartness() {
   const bool is_preemptible = state_.could_preemption_take_save();
   if (!std::exchange(is_preemptible_, is_preemptible) && is_preemptible) {
     state_.event_log.warn(
-        "some tiles are saved only on preemptible nodes, so preempting those without notice would "
-        "go back to a checkpoint; add nodes that are not preemptible, or give those more memory");
+        "some tiles are saved only on preemptible nodes, so a save counts only once it is on "
+        "disk; add nodes that are not preemptible, or give those more memory");
   }
   if (state_.context.settings().saves_within_rack()) return;
   if (std::exchange(reviewed_layout_, layout->number()) == layout->number()) return;
@@ -39,7 +39,7 @@ void Lateness::review_apartness() {
   if (std::exchange(shares_racks_, shares) || !shares) return;
   state_.event_log.warn(
       "some tiles are saved twice in one rack, as the other racks have too few nodes or too little "
-      "memory to keep them; the loss of that rack would go back to a checkpoint");
+      "memory to keep them, so a save counts only once it is on disk");
 }
 
 void Lateness::note(const char* topic, const std::string& sentence) {

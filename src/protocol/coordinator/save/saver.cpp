@@ -4,8 +4,10 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/save/endangerment.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/facts.hpp"
+#include "protocol/coordinator/save/single_faults.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/core/differences.hpp"
@@ -48,6 +50,7 @@ void Saver::new_era() {
   failed_.clear();
   in_catalog_.clear();
   retry_at_ = 0;
+  is_repair_unreported_ = false;
   state_.flaw.clear_cut();
 }
 
@@ -131,6 +134,10 @@ void Saver::reconcile_goals(bool may_wait) {
     if (goal->cut() == result.checkpoints_cut) checkpointer_.begin(*goal);
   }
   follow();
+  use_disk_as_second_place();
+  const bool is_endangered = is_kept_save_endangered(state_, survey_.rate_of_a_survivor());
+  if (is_endangered != order.kept().is_endangered())
+    edit(order.kept()).set_is_endangered(is_endangered);
 }
 
 /// If this node is lost in a deep drain, its successor has to judge how long the tiles will take to
@@ -325,8 +332,11 @@ void Saver::review_next(const wire::GoalTally& tally) {
   if (must_wait) return;
   pinned_ = next.cut();
   const bool has_copies = has_its_copies(next, tally);
-  if (has_copies && !awaits_checkpoint(state_, next.layout())) return accept_next(true);
-  if (one_copy_will_do_ == next.cut() && is_in_catalog(next, Cover::kOne))
+  // A save that was reported gives way to one that is less safe only once the disk has it.
+  const bool awaits_disk = !state_.is_save_on_disk() && needs_disk(state_, next.layout());
+  if (has_copies && !awaits_disk && !awaits_checkpoint(state_, next.layout()))
+    return accept_next(true);
+  if (one_copy_will_do_ == next.cut() && !awaits_disk && is_in_catalog(next, Cover::kOne))
     return accept_next(has_copies);
   if (state_.order().hurry()) vouch_for(next);
 }
@@ -390,26 +400,87 @@ void Saver::report_saved(const wire::Goal& goal) {
   is_repair(goal) ? schedule_.repaired() : schedule_.succeeded();
   edit(goal).set_is_reported(true);
   if (!is_on_two_nodes(state_, goal.layout())) return;
+  const bool awaits_disk = !state_.is_on_disk(goal.step()) && needs_disk(state_, goal.layout());
   if (goal.step() <= state_.saved_step) {
     if (!is_repair(goal)) return;
-    // A leaver that is cut off has no other way to learn that its copies can be spared.
-    auto event = state_.event_log.event("repaired");
-    event.set_step(goal.step());
-    return state_.event_log.log(std::move(event));
+    is_repair_unreported_ = true;
+    if (!awaits_disk) report_repaired();
+    return;
   }
   // One that was kept with one copy may get its second only after a grow. The next is due at once.
-  if (&goal == &state_.order().kept() && state_.has_outgrown_save()) return;
+  if (awaits_disk || (&goal == &state_.order().kept() && state_.has_outgrown_save())) return;
   BELLOWS_CHECK(goal.has_cursor() && goal.layout() <= state_.order().cursor().layout());
   BELLOWS_CHECK(is_in_catalog(goal, Cover::kTwo));
-  state_.saved_step = goal.step();
+  promise(goal, goal.step());
+}
+
+/// `goal` is that save, or a later one that is kept in its place.
+void Saver::promise(const wire::Goal& goal, Step step) {
+  BELLOWS_CHECK(state_.is_on_disk(step) || !needs_disk(state_, goal.layout()));
+  is_repair_unreported_ = false;
+  state_.saved_step = step;
   auto event = state_.event_log.event("saved");
-  event.set_step(goal.step());
+  event.set_step(step);
   state_.event_log.log(std::move(event));
   if (&goal != &state_.order().kept()) return;
-  state_.safekeeping.when_safe([this, step = goal.step()] {
-    if (state_.saved_step == step && state_.order().kept().step() == step)
+  state_.safekeeping.when_safe([this, step] {
+    if (state_.saved_step == step && state_.order().kept().step() >= step)
       state_.edit_order().set_saved_step(step);
   });
+}
+
+/// A leaver that is cut off has no other way to learn that its copies can be spared.
+void Saver::report_repaired() {
+  if (!std::exchange(is_repair_unreported_, false)) return;
+  auto event = state_.event_log.event("repaired");
+  event.set_step(state_.saved_step);
+  state_.event_log.log(std::move(event));
+}
+
+// ---- The disk as the second place.
+
+/// Saves that lie too near go on in memory at their own pace, since most faults spare them. The
+/// disk takes one after another, and only those are reported.
+void Saver::use_disk_as_second_place() {
+  const auto& order = state_.order();
+  const auto& kept = order.kept();
+  if (!order.has_kept() || state_.stage() != Stage::kRunning) return;
+  const bool awaits_disk = kept.is_reported() && needs_disk(state_, kept.layout());
+  if (state_.is_save_on_disk()) report_repaired();
+  const Step written = std::min(kept.step(), order.checkpoint_step());
+  // A better save is due at once, if this one is outgrown.
+  if (awaits_disk && written > state_.saved_step && !state_.is_exposed() &&
+      !state_.has_outgrown_save())
+    promise(kept, written);
+  if (state_.is_ending() || state_.is_kept_on_disk()) return;
+  if (!state_.is_save_on_disk() && (is_repair_unreported_ || is_about_to_lie_too_near())) {
+    checkpointer_.write_kept_in_turn(true);
+    return;
+  }
+  const bool is_unreported = awaits_disk && kept.step() > state_.saved_step;
+  const bool keeps_orders_closed = kept.is_met() && state_.are_saves_on() &&
+                                   is_on_two_nodes(state_, kept.layout()) &&
+                                   !state_.context.has_passed(state_.opening.wanted_until);
+  const bool is_owed = is_unreported && (lies_too_near(state_, kept.layout()) ||
+                                         state_.context.settings().has_save_every());
+  if (is_owed || ((is_unreported || keeps_orders_closed) && has_disk_rested()))
+    checkpointer_.write_kept_in_turn(false);
+}
+
+/// Jobs with short supersteps save twice a second, which no shared disk should have to bear.
+bool Saver::has_disk_rested() const {
+  const auto& order = state_.order();
+  const Seconds rest = std::clamp(tuning::kRestsInAWriting * order.checkpoint_s(),
+                                  tuning::kLeastRestFromWriting, tuning::kMostRestFromWriting);
+  return order.checkpoint_s() == 0 || state_.context.job_time() > order.checkpointed_at() + rest ||
+         order.checkpoint().is_of_kept_save();
+}
+
+/// The save under way does, or the one that the leavers will wait for.
+bool Saver::is_about_to_lie_too_near() const {
+  const auto& order = state_.order();
+  return lies_too_near(state_, order.next().layout()) ||
+         (order.release_by() > 0 && lies_too_near(state_, next_layout(state_.context.record())));
 }
 
 }  // namespace bellows::protocol

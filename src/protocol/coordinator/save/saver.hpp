@@ -14,7 +14,8 @@
 namespace bellows::protocol {
 
 /// Puts the reconciler's goals in the order, and follows them. The next cut becomes the kept one
-/// when the catalog knows of two copies of every tile.
+/// when the catalog knows of two copies of every tile. See single_faults.hpp for when it is
+/// reported.
 class Saver {
  public:
   Saver(CoordinatorState& state, const Survey& survey, Checkpointer& checkpointer)
@@ -78,6 +79,11 @@ class Saver {
   void offer_early_cut();
   void accept_next(bool has_its_copies);
   void report_saved(const wire::Goal& goal);
+  void promise(const wire::Goal& goal, Step step);
+  void report_repaired();
+  void use_disk_as_second_place();
+  bool has_disk_rested() const;
+  bool is_about_to_lie_too_near() const;
 
   CoordinatorState& state_;
   const Survey& survey_;
@@ -88,6 +94,7 @@ class Saver {
   std::optional<Seconds> held_back_until_;
   bool is_accepting_ =
       false;  ///< The next cut's events are being made safe, so that it can be kept.
+  bool is_repair_unreported_ = false;  ///< Its copies are made, but it waits for the disk.
   // Each of these five is a cut.
   std::uint64_t offered_ = 0;
   std::uint64_t held_up_ = 0;  ///< It waits for a snapshot, or for an audit.

@@ -44,6 +44,15 @@ inline constexpr double kRateWorthTelling = 0.2;
 /// In supersteps: the rate that a link is known to have counts as if it had been seen for so long.
 inline constexpr double kTrustInLinkRate = 0.5;
 
+// ---- Saves beside open orders.
+
+/// After so long with no open order, saves are reported from memory again.
+inline constexpr Seconds kBetweenOpenOrders = 2;
+/// From one checkpoint for their sake to the next: so many times what the last took, within these.
+inline constexpr double kRestsInAWriting = 50;
+inline constexpr Seconds kLeastRestFromWriting = 5;
+inline constexpr Seconds kMostRestFromWriting = 90;
+
 // ---- Saves.
 
 /// A loss goes back to the layout of the last save. A job that has grown by this factor saves at
@@ -58,6 +67,8 @@ inline constexpr Seconds kLongestGivingWay = 120;
 /// Of the time to a deadline: a tile's future holder is given the leaver's copy only while all that
 /// it has to fetch fits in this. Others take the rest.
 inline constexpr double kTimeToMoveCopies = 0.4;
+/// Of the time that the last copies should need to leave the leavers: they are given this much.
+inline constexpr double kTimeForLastCopies = 2;
 /// Of the nodes: while more are leaving, a save waits for them as long as it may.
 inline constexpr double kLeaversBesideANewSave = 0.2;
 /// Tiles' times on the wire, beside a failure timeout, in which some copy must have moved.

@@ -122,6 +122,12 @@ class CoordinatorState {
     std::uint64_t layout = 0;
     Seconds until = -kNever;
   } stopgap;
+  /// Under an open order every owner runs the loop, whose death is then one fault that takes them
+  /// all. Until when such orders are wanted, and until when that fault counts.
+  struct {
+    Seconds wanted_until = -kNever;
+    Seconds counts_until = -kNever;
+  } opening;
   /// Whether a member has just answered a ping. If not, it is sent one.
   std::function<bool(NodeId)> answers;
   /// Something has happened that the parts which look at every member should see.

@@ -25,9 +25,13 @@ Cut kept_cut(const CoordinatorState& state) {
 }
 
 bool are_copies_apart(const CoordinatorState& state, Cut cut, plan::Apartness least) {
-  const auto works = working_members(state.draft());
+  return are_copies_apart(state, cut, least, working_members(state.draft()));
+}
+
+bool are_copies_apart(const CoordinatorState& state, Cut cut, plan::Apartness least,
+                      const Catalog::Counts& counts) {
   return std::ranges::all_of(state.catalog.holders(cut), [&](const std::vector<NodeId>& holders) {
-    return are_two_apart(state.context.view(), holders, works, least);
+    return are_two_apart(state.context.view(), holders, counts, least);
   });
 }
 

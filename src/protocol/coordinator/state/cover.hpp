@@ -10,6 +10,8 @@ Cut kept_cut(const CoordinatorState& state);
 
 /// Whether each tile has two copies on working members that are at least that far apart.
 bool are_copies_apart(const CoordinatorState& state, Cut cut, plan::Apartness least);
+bool are_copies_apart(const CoordinatorState& state, Cut cut, plan::Apartness least,
+                      const Catalog::Counts& counts);
 
 /// The same for the tiles that this node holds, if it were gone.
 bool are_copies_apart_without(const CoordinatorState& state, Cut cut, plan::Apartness least,

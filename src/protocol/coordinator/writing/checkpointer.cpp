@@ -129,6 +129,7 @@ void Checkpointer::request(Done done, bool between_iterations) {
 
 void Checkpointer::request_last(Step least, Done done) {
   const auto& order = state_.order().checkpoint();
+  last_requested_at_ = state_.context.now();
   if (std::exchange(reported_last_in_, std::nullopt) == state_.draft().era() &&
       last_published() >= least) {
     state_.event_log.after_writing(true, [step = last_published(), done] { done(step, ""); });
@@ -233,6 +234,18 @@ void Checkpointer::write_kept(Seconds within) {
   order.set_is_of_kept_save(true);
   *state_.edit_order().mutable_checkpoint() = order;
   attempt_.emplace(state_, order);
+}
+
+void Checkpointer::write_kept_in_turn(bool is_urgent) {
+  kept_wanted_at_ = state_.context.now();
+  if (attempt_ || is_due() || awaits_room() || (!exports_.empty() && !is_urgent)) return;
+  write_kept(is_urgent ? state_.last_moments() : tuning::kLeastWritingTime * time_allowed());
+}
+
+void Checkpointer::write_kept_if_last_waits() {
+  const bool waits = attempt_ ? !attempt_->manifest.has_cursor() : awaits_end_of_iteration();
+  if (waits && state_.context.has_passed(last_requested_at_ + tuning::kLongestWaitToStop))
+    write_kept(tuning::kExitMargin);
 }
 
 void Checkpointer::begin(const wire::Goal& goal) {

@@ -42,6 +42,11 @@ class Checkpointer {
   /// Has the kept save written, by those who hold it, unless a checkpoint is under way that can
   /// end. That needs no superstep and no new save. To be called for as long as it is wanted.
   void write_kept(Seconds within);
+  /// The same, but any other checkpoint that is under way or waited for goes first.
+  void write_kept_in_turn(bool is_urgent);
+  /// For a job that is told to end. Its nodes may be killed long before their deadline, so it does
+  /// not wait long for a boundary with its save unwritten.
+  void write_kept_if_last_waits();
 
   /// Begins the one that is wanted.
   void begin(const wire::Goal& goal);
@@ -119,6 +124,7 @@ class Checkpointer {
   bool has_last_failed_ = false;
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
+  Seconds last_requested_at_ = kNever;
   Seconds kept_wanted_at_ = state_.context.now();
   std::optional<Attempt> attempt_;
   std::optional<Step> reported_;  ///< The last, in this term.
