@@ -17,6 +17,7 @@ using ::testing::ElementsAre;
 struct File {
   Bytes bytes;
   bool is_open = true;
+  bool is_shared = false;
 };
 std::map<std::string, File> files;
 
@@ -29,14 +30,15 @@ class DraftInMemory final : public DraftFile {
   }
 
   const std::string& path() const override { return path_; }
-  Look look() override {
+  Look look(bool at_last) override {
     if (!files.contains(path_)) return {};
+    if (files[path_].is_shared && !at_last) return {.state = State::kShared};
     return {files[path_].is_open ? State::kOpen : State::kClosed, files[path_].bytes.size()};
   }
   Bytes read() override { return files.at(path_).bytes; }
   void stage(Step step, wire::Event& record) override { record.set_source(std::to_string(step)); }
-  void remove() override { files.erase(path_); }
-  std::optional<std::string> leftover() override { return std::nullopt; }
+  std::optional<std::string> remove() override { return std::nullopt; }
+  std::optional<std::string> stray() override { return std::nullopt; }
 
  private:
   std::string path_ = fmt::format("{}", fmt::ptr(this));
@@ -65,6 +67,24 @@ class Door : public TimeLoop {
       files[open].is_open = false;
       return loop.iteration() + 1 < iterations;
     };
+  }
+
+  /// A helper writes the iteration's number, and is done after so many of its three supersteps.
+  Body helped(int done_after) {
+    return [=, this](Loop<Globals>& loop) {
+      const std::string path = loop.append("log");
+      for (int stage = 0; stage <= 3; ++stage) {
+        if (stage == done_after) files[path] = {fmt::format("{};", loop.iteration()), false, true};
+        if (stage < 3) loop.run(add);
+      }
+      return loop.iteration() < 1;
+    };
+  }
+
+  static Bytes log_of(const Job& job) {
+    Bytes log;
+    for (const std::string& line : job.output) log += wire::event_of(line).data();
+    return log;
   }
 
   static void expect_two_iterations(const Job& job) {
@@ -99,6 +119,40 @@ TEST_F(Door, NorDoesAnAmendmentAnywhere) {
       expect_two_iterations(job);
     }
   }
+}
+
+TEST_F(Door, AHelpersDraftComesOnceHoweverAReplayIsTimed) {
+  for (int first = 0; first <= 3; ++first) {
+    for (int second = 0; second <= 3; ++second) {
+      for (Step moves_at = 1; moves_at < 6; ++moves_at) {
+        Job job(engine(helped(first)));
+        while (job.step < moves_at) job.advance();
+        job.engine = engine(helped(second));
+        job.finish();
+        EXPECT_EQ(log_of(job), "0;1;") << first << ' ' << second << ' ' << moves_at;
+      }
+    }
+  }
+}
+
+TEST_F(Door, AHelpersDraftIsHandedInAtAStopAndNotAgainAfterIt) {
+  program.stop_after(5);
+  Job job(engine(helped(1)));
+  job.finish();
+  EXPECT_EQ(log_of(job), "0;1;");
+  program.stop_after(1000);
+  job.amend(engine(helped(3)));
+  job.finish();
+  EXPECT_EQ(log_of(job), "0;1;");
+}
+
+TEST_F(Door, AHelpersReplacementDoesNotUndoALaterOne) {
+  Drafts drafts;
+  files[drafts.open(FileKind::kReplace, "name")] = {"old", false, true};
+  write(drafts.open(FileKind::kReplace, "name"), "new");
+  EXPECT_EQ(wire::event_of(drafts.collect(1, 100, Drafts::Occasion::kSuperstep).at(0)).data(),
+            "new");
+  EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
 }
 
 TEST_F(Door, AnAmendedProgramReplacesWhatTheJobEndedWith) {
