@@ -55,7 +55,8 @@ The table gives the echo's amplitude from 8 cells, computed from the discrete op
 | And the sixth and eighth | 0.007 | 0.007 | 0.009 | 0.012 |
 
 We guessed that the profile was the whole cause. But the layer shrinks the second difference of a long wave thirtyfold, and left the stencil's higher terms as they were.
-The stencil is a sum of squares of differences, so each can take a gain of its own, and the operator stays symmetric and stable. The profile is a formula fitted to the third row, and gives 0.01 to 0.03 up to 300 cells.
+The stencil is a sum of squares of differences, so each can take a gain of its own, and the operator stays symmetric and stable. The profile is a formula fitted to the third row.
+The best fit doubled the echo of a broad pulse of short waves, so the layer is a little weaker than that.
 
 ## Three cells a wave
 

@@ -244,7 +244,8 @@ void Inversion::renew_traces(Loop& loop) const {
   globals.premise = premise_.fingerprint();
   if (survey_.is_synthetic()) {
     const Globals before = globals;
-    for (globals.band = 0; globals.band < std::ssize(bands_); ++globals.band) {
+    for (std::size_t band = 0; band < bands_.size(); ++band) {
+      globals.band = static_cast<std::int16_t>(band);
       for (globals.shot = 0; globals.shot < fields_.shots;
            globals.shot += static_cast<std::int32_t>(fields_.members)) {
         run_pass(loop, observe_);

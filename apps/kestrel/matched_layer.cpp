@@ -12,19 +12,18 @@ namespace {
 
 // Sigma at the outer face, in typical crossings of a cell, and at most of the layer. Weaker lets an
 // echo back from that face, and stronger one from the layer's own steps.
-constexpr double kStrengthPerCell = 1.8;
+constexpr double kStrengthPerCell = 1.4;
 constexpr double kStrength = 24;
 // Alpha there, as a share of the source's peak. Without it a steady pressure would stay.
 constexpr double kShift = 0.05;
-// Of the profile: the share of the layer in which sigma rises, and how late in it.
-constexpr double kRisingShare = 0.85;
-constexpr double kLateness = 2.8;
+// How late sigma rises.
+constexpr double kLateness = 2.4;
 
 /// Sigma's share of its largest value, at so many thicknesses into the layer. A wave is shortened
 /// while alpha is above its frequency, and damped only after that. So the longer the waves, the
 /// sooner alpha must fall. `peak` is the source's, as a share of the largest sigma.
 double profile(double depth, double peak) {
-  const double rest = std::max(0.0, 1 - depth / kRisingShare);
+  const double rest = 1 - depth;
   const double rise = depth * std::sqrt(std::sqrt(depth));
   return rise / (rise + kLateness * peak * rest * std::sqrt(rest));
 }
