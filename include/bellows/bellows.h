@@ -144,11 +144,13 @@ bellows_field bellows_add_frames(bellows_program* program, const char* name, bel
 void bellows_set_units(bellows_program* program, bellows_field field, const char* units);
 void bellows_name_component(bellows_program* program, bellows_field field, const char* name);
 
-/* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. If it has
- * padding, assign its members one by one and not the whole, so that the padding stays zero. The
- * same goes for the globals. */
+/* Each item is `width` values of `type`. For a struct, give BELLOWS_BYTE and its size. GCC clears
+ * its padding if you write that size as `sizeof(...)` in the call. Otherwise assign its members one
+ * by one and not the whole, so that the padding stays zero. The same goes for the globals. */
 bellows_field bellows_add_list(bellows_program* program, const char* name, bellows_type type,
                                int64_t width);
+
+#include "bellows/detail/c_padding.h"
 
 /* `type` is BELLOWS_DOUBLE or BELLOWS_INT64. */
 bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combine combine,

@@ -4,7 +4,10 @@
 
 **Cause.** Such a copy brings whatever the stack held in the struct's padding. Bellows clears that in C++, and [in Fortran that has debugging information](a-sent-item-carries-padding.md). From C it hears only a size.
 
-**Still open.** A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. No call names the type, so such a list is also exported as bytes. A macro could pass the text of the `sizeof`, to be looked up in the debugging information. That has not been tried: Fortran's types are found by an address, but `sizeof *item` would need a parser of C's expressions and scopes.
+**Fix, for GCC.** In C, `bellows_add_globals` and `bellows_add_list` are macros too (`detail/c_padding.h`). If the size is written `sizeof(T)`, pasting a prefix to it makes a macro's call, which gives T. `__builtin_clear_padding` then makes a mask of its members' bits, bit-fields included, and the runtime applies that as it does in C++.
+Debugging information was the first idea, but programs are often linked without it. Digests change only where padding was not zero. A size that begins with `*` cannot be pasted, and now needs brackets.
+
+**Still open** under clang, and for a size that is written in another way, such as `sizeof item` or a variable. A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. No call names the type, so such a list is also exported as bytes.
 
 Fortran that is built with `-gsplit-dwarf` or `-g1` was seen to be like a stripped program. Its `.dwo` files are not read, since a job keeps no copy of them, and nodes could then differ.
 With `-fpack-derived` the test program aborts and gives no digest. That flag also changes the module's own types.
@@ -13,4 +16,4 @@ With `-fpack-derived` the test program aborts and gives no digest. That flag als
 
 **What to do.** Give the struct no padding. Or assign its members one by one, and `memset` a local one first.
 
-**Test.** `test_a_struct_that_c_assigns_whole_carries_nothing_in_its_padding` is expected to fail. `Padding.StaysOutOfTheDigestInCIfMembersAreAssignedOneByOne` passes.
+**Test.** `test_padding_in_c_is_cleared_and_values_are_not` in `tests/e2e/test_strays.py`. For a size without brackets, `test_a_struct_that_c_assigns_whole_carries_nothing_in_its_padding` is expected to fail. `Padding.StaysOutOfTheDigestInCIfMembersAreAssignedOneByOne` passes.

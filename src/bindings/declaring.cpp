@@ -216,6 +216,19 @@ extern "C" void bellows_note_type(bellows_program* program, const void* const* m
   program->definition.fields[list->id].clear_padding = Padding(*type);
 }
 
+void bellows_note_padding(bellows_program* program, const bellows_field* list, const void* mask,
+                          size_t bytes) {
+  const Padding padding(std::span(static_cast<const std::byte*>(mask), bytes));
+  if (list == nullptr) {
+    program->padding_of_globals = padding;
+  } else if (auto* spec = find(program, *list);
+             spec && spec->value_bytes() == 1 && padding.exists()) {
+    spec->clear_padding = [=](std::byte* items, std::size_t count) {
+      padding(items, count / bytes);
+    };
+  }
+}
+
 bellows_reduction bellows_add_reduction(bellows_program* program, bellows_combine combine,
                                         bellows_type type, int64_t size) {
   return bellows_add_named_reduction(program, nullptr, combine, type, size);

@@ -53,7 +53,8 @@ std::string bytes_of(const KernelCall& call, bellows_field list, const void* ite
   if (list.id >= fields.size()) throw Error("it used a field that this program did not declare");
   const grid::FieldSpec& spec = fields[list.id];
   std::string bytes(static_cast<const char*>(item), spec.element_bytes);
-  if (spec.clear_padding) spec.clear_padding(reinterpret_cast<std::byte*>(bytes.data()), 1);
+  if (spec.clear_padding)
+    spec.clear_padding(reinterpret_cast<std::byte*>(bytes.data()), spec.width);
   return bytes;
 }
 

@@ -1,0 +1,64 @@
+/* Part of bellows.h. A copy of a struct brings stray bytes in its padding, which must not be
+ * hashed. C passes only a size. But if that is written `sizeof(T)`, the preprocessor can find T,
+ * and GCC knows its padding. See journal/bugs/padding-in-c-is-hashed.md. */
+#ifndef BELLOWS_DETAIL_C_PADDING_H
+#define BELLOWS_DETAIL_C_PADDING_H
+/* NOLINTBEGIN: this is C. */
+
+/* `mask` is an item of `list`, or without that the globals, in which just the members' bits are
+ * set. */
+void bellows_note_padding(bellows_program* program, const bellows_field* list, const void* mask,
+                          size_t bytes);
+
+#if !defined(__cplusplus) && !defined(__clang__) && defined(__GNUC__) && __GNUC__ >= 11
+#pragma GCC system_header
+
+#define BELLOWS_SECOND_OF(first, second, ...) second
+#define BELLOWS_SECOND(...) BELLOWS_SECOND_OF(__VA_ARGS__, ~)
+#define BELLOWS_IF_sizeof(...) ~, __typeof__(__VA_ARGS__),
+#define BELLOWS_IF_BRACKET(...) ~, BELLOWS_NO_TYPE,
+#define BELLOWS_NO_TYPE(...) char
+#define BELLOWS_PASTED_TYPE(...) BELLOWS_SECOND(BELLOWS_IF_##__VA_ARGS__, char)
+/* The T of an expression that begins with `sizeof(T)`, or else char. */
+#define BELLOWS_FIRST_TYPE(...) \
+  BELLOWS_SECOND(BELLOWS_IF_BRACKET __VA_ARGS__, BELLOWS_PASTED_TYPE)(__VA_ARGS__)
+/* The same, but char if the expression is more than that. */
+#define BELLOWS_WHOLE_TYPE(...)                                              \
+  __typeof__(*__builtin_choose_expr(                                         \
+      __builtin_constant_p(__VA_ARGS__)                                      \
+          ? (size_t)(__VA_ARGS__) == sizeof(BELLOWS_FIRST_TYPE(__VA_ARGS__)) \
+          : 0,                                                               \
+      (BELLOWS_FIRST_TYPE(__VA_ARGS__)*)0, (char*)0))
+
+/* The struct around it drops a `const`. */
+#define BELLOWS_NOTE_PADDING(program, list, ...)                                   \
+  struct {                                                                         \
+    BELLOWS_WHOLE_TYPE(__VA_ARGS__) value;                                         \
+  }* const bellows_mask_ =                                                         \
+      __builtin_aligned_alloc(__alignof__(*bellows_mask_), sizeof *bellows_mask_); \
+  if (bellows_mask_ && sizeof *bellows_mask_ > 1) {                                \
+    __builtin_memset(bellows_mask_, 0xff, sizeof *bellows_mask_);                  \
+    __builtin_clear_padding(bellows_mask_);                                        \
+    bellows_note_padding(program, list, bellows_mask_, sizeof *bellows_mask_);     \
+  }                                                                                \
+  __builtin_free(bellows_mask_)
+
+#define bellows_add_globals(program, ...)                                          \
+  __extension__({                                                                  \
+    bellows_program* const bellows_own_ = (program);                               \
+    void* const bellows_first_ = (bellows_add_globals)(bellows_own_, __VA_ARGS__); \
+    BELLOWS_NOTE_PADDING(bellows_own_, NULL, __VA_ARGS__);                         \
+    bellows_first_;                                                                \
+  })
+
+#define bellows_add_list(program, name, type, ...)                                                 \
+  __extension__({                                                                                  \
+    bellows_program* const bellows_own_ = (program);                                               \
+    const bellows_field bellows_list_ = (bellows_add_list)(bellows_own_, name, type, __VA_ARGS__); \
+    BELLOWS_NOTE_PADDING(bellows_own_, &bellows_list_, __VA_ARGS__);                               \
+    bellows_list_;                                                                                 \
+  })
+
+#endif
+/* NOLINTEND */
+#endif
