@@ -130,6 +130,8 @@ run = _bind("run", c_int, P, Body, P, library=_UNLOCKED)
 must_return = _bind("must_return", c_bool)
 fail = _bind("fail", None, c_char_p, library=_UNLOCKED)
 note_state = _bind("note_state", None, c_char_p, library=_UNLOCKED)
+note_object = _bind("note_object", None, c_char_p, P, ctypes.c_size_t)
+is_vouched_for = _bind("is_vouched_for", c_bool, c_char_p)
 
 read = _bind("read", View, P, Handle, c_int)
 write = _bind("write", View, P, Handle, c_int)

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from bellows import buffers, calls, fence, launch, native, pyplot, read_only, records, state
+from bellows import buffers, calls, fence, launch, maps, native, pyplot, read_only, records, state
 from bellows.handles import Box, Edge, Field, Halo, Phase, Reduction, TileList, box_of
 from bellows.loop import Loop
 from bellows.modes import Modes
@@ -305,7 +305,7 @@ class Program:
         native.keep_with_loop(program, calls.thread_state_key())
         callback = native.Body(lambda loop, _: calls.serve_body(lambda: self._iterate(body, loop)))
         no_pyplot = pyplot.refused_within(Program._serve.__code__)
-        with calls.sources_in_memory(), read_only.enforced(), no_pyplot:
+        with calls.sources_in_memory(), read_only.enforced(), maps.followed(), no_pyplot:
             self._watch = state.Watch(state.roots_of([*self._functions, body]))
             try:
                 if self._watch.compiled:

@@ -33,7 +33,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from bellows import native, read_only, tables
+from bellows import maps, native, read_only, tables
 
 _ATOMS = frozenset({int, float, complex, bool, str, bytes, type(None)})
 _CONSTANT = (
@@ -69,6 +69,10 @@ _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState, np.ran
 _BYTES = (bytearray, array.array, np.void, ctypes.Array, ctypes.Structure, ctypes._SimpleCData)
 # The standard library keeps these in a program's classes, and works them out when first asked.
 _CACHES = frozenset({"__slotnames__", "__annotations__", "_value2member_map_", "_inverted_"})
+_LOCKS = (type(threading.Lock()), type(threading.RLock()), threading.Condition)
+_LONGEST_WAIT_FOR_LOCK_S = 60
+# The ends of each are compared after every call.
+_MOST_FROZEN_ARRAYS = 256
 _BORDER = [object()]
 _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep)
 
@@ -78,7 +82,41 @@ def _is_own(module: object) -> bool:
     if module is sys.modules["__main__"]:
         return True
     path = vars(module).get("__file__") if isinstance(module, types.ModuleType) else None
-    return isinstance(path, str) and not path.startswith(_LIBRARIES) and "-packages/" not in path
+    return isinstance(path, str) and not _is_installed(path)
+
+
+def _is_installed(path: str) -> bool:
+    return path.startswith(_LIBRARIES) or "-packages/" in path
+
+
+def _is_own_function(function: object) -> bool:
+    """Also if it is of no module that was imported, as after exec() or runpy."""
+    if not (_has_class(function) and isinstance(function, types.FunctionType)):
+        return False
+    module = sys.modules.get(function.__globals__.get("__name__", ""))
+    if getattr(module, "__dict__", None) is function.__globals__:
+        return _is_own(module)
+    path = function.__code__.co_filename
+    return path == "<string>" or not (path.startswith("<") or _is_installed(path))
+
+
+def _is_own_class(kind: type) -> bool:
+    module = sys.modules.get(kind.__module__)
+    if module is None or kind.__module__ == "builtins":
+        return any(map(_is_own_function, vars(kind).values()))
+    return _is_own(module)
+
+
+def _has_class(value: object) -> bool:
+    """Some objects answer only for their own attributes, and would make isinstance() raise."""
+    try:
+        return isinstance(value.__class__, type)
+    except Exception:
+        return False
+
+
+def _owner_of(cells: NDArray[Any]) -> NDArray[Any]:
+    return _owner_of(cells.base) if isinstance(cells.base, np.ndarray) else cells
 
 
 def is_compiled(function: object) -> bool:
@@ -109,13 +147,6 @@ def _short(name: str) -> str:
     return name.removeprefix("__main__.")
 
 
-def _refuse(names: Iterable[str]) -> None:
-    """Raises for the first that the user has not vouched for."""
-    for name in names:
-        native.note_state(_short(name).encode())
-        native.check()
-
-
 class Watch:
     """From its making until release(). Libraries' modules and classes are not watched."""
 
@@ -129,6 +160,9 @@ class Watch:
         self._containers: list[Any] = []
         self._namespaces: dict[int, dict[str, Any]] = {}  # Copies, by the originals' ids.
         self._arrays: list[tuple[str, NDArray[Any]]] = []
+        self._of_packages: list[NDArray[Any]] = []
+        self._locks: list[Any] = []
+        self._maps: dict[mmap.mmap, str] = {}
         self._gauges: list[tuple[str, Callable[[], Any], Any]] = []
         # A kernel that draws is found by spot checks, at less cost.
         self._of_loop = [
@@ -144,9 +178,10 @@ class Watch:
         seen: dict[int, Any] = {}
         while todo:
             name, value = todo.popleft()
-            if id(value) not in seen:
+            if id(value) not in seen and _has_class(value):
                 seen[id(value)] = value
                 todo.extend(part for part in self._add(name, value) if type(part[1]) not in _ATOMS)
+        self._tell_runtime()
         if any(map(read_only.evades, seen.values())):
             for name, cells in self._arrays:
                 self._gauges.append(self._gauge(name, functools.partial(_checksum, cells)))
@@ -158,6 +193,8 @@ class Watch:
 
     def enter_thread(self) -> None:
         """Before a call. A new thread gets the plain values that main() gave a threading.local."""
+        if self._maps:
+            maps.begin_call(list(self._maps))
         if hasattr(self._thread, "gauges"):
             return
         self._thread.gauges = []
@@ -167,17 +204,59 @@ class Watch:
 
     def check(self, is_loop: bool = False) -> None:
         """Fails the calling kernel or loop, if anything has changed."""
-        if not _are_same(now := self._read_all(), self._all_contents):
-            _refuse(self._find_changes())
-            self._all_contents = now
-        gauges = self._gauges + getattr(self._thread, "gauges", [])
-        gauges += self._of_loop if is_loop else []
-        _refuse(name for name, read, first in gauges if read() != first)
+        changed = self._find_breaches(is_loop)
+        # A call on another thread may be about to put back what it has changed under a lock.
+        for lock in self._locks:
+            if changed and lock.acquire(timeout=_LONGEST_WAIT_FOR_LOCK_S):
+                try:
+                    again = self._find_breaches(is_loop)
+                finally:
+                    lock.release()
+                changed = [name for name in changed if name in again]
+        if changed:
+            native.note_state(changed[0].encode())
+            native.check()
 
     def release(self) -> None:
         for _, frozen in sorted(self._arrays, key=lambda one: one[1].base is not None):
             with contextlib.suppress(ValueError):  # Its base was read-only from the start.
                 frozen.flags.writeable = True
+
+    def _tell_runtime(self) -> None:
+        """Compiled code heeds no array's flag, so the runtime freezes the cells too. It often asks
+        for a writable array that it only reads, so one within a package's object stays so."""
+        for name in vars(sys.modules["__main__"]):
+            native.note_object(str(name).encode(errors="replace"), None, 0)
+        needed = {id(_owner_of(cells)) for cells in self._of_packages}
+        owners = [
+            one for one in self._arrays if one[1].flags.owndata and not one[1].dtype.hasobject
+        ]
+        owners.sort(key=lambda one: id(one[1]) not in needed)
+        frozen = set()
+        for name, cells in owners[:_MOST_FROZEN_ARRAYS]:
+            if cells.flags.forc:
+                frozen.add(id(cells))
+                word = _short(name).encode(errors="replace")
+                native.note_object(word, cells.ctypes.data, cells.nbytes)
+        were_writable = {id(cells) for _, cells in self._arrays}
+        for cells in self._of_packages:
+            if id(cells) in were_writable and id(owner := _owner_of(cells)) in frozen:
+                was_writable = owner.flags.writeable
+                owner.flags.writeable = cells.flags.writeable = True
+                owner.flags.writeable = was_writable or owner is cells
+
+    def _find_breaches(self, is_loop: bool) -> list[str]:
+        """The names of what has changed, unless the user has vouched for it."""
+        now = self._read_all()
+        names = [] if _are_same(now, self._all_contents) else list(self._find_changes())
+        gauges = self._gauges + getattr(self._thread, "gauges", [])
+        gauges += self._of_loop if is_loop else []
+        names += [name for name, read, first in gauges if read() != first]
+        names += [name for mapped, name in self._maps.items() if maps.has_read_on(mapped)]
+        breaches = [name for name in map(_short, names) if not native.is_vouched_for(name.encode())]
+        if not breaches:
+            self._all_contents = now
+        return breaches
 
     def _read_all(self) -> list[Any]:
         contents = gc.get_referents(*self._bordered)
@@ -216,18 +295,27 @@ class Watch:
 
     def _add_function(self, function: types.FunctionType) -> Iterator[tuple[str, Any]]:
         yield function.__name__, vars(function).get("__wrapped__")
-        if not _is_own(sys.modules.get(function.__globals__.get("__name__", ""))):
+        if not _is_own_function(function):
             return
+        function.__globals__.setdefault("__warningregistry__", {})
+        home = function.__globals__.get("__name__") or function.__name__
+        yield from self._add_namespace(home, function.__globals__)
         yield from zip(function.__code__.co_freevars, function.__closure__ or ())
         for defaults in (function.__defaults__, function.__kwdefaults__):
             yield f"a default of {function.__name__}", defaults
         yield from self._add_namespace(function.__name__, vars(function))
 
     def _add_object(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
-        is_own = _is_own(sys.modules.get(type(value).__module__))
+        is_own = _is_own_class(type(value))
         package = str(type(value).__module__).partition(".")[0]
+        if isinstance(value, _LOCKS) and "._" not in name:
+            self._locks.append(value)
         if not is_own and (isinstance(value, _UNWATCHED) or package in ("bellows", "numba")):
             return
+        if not is_own and package not in sys.stdlib_module_names:
+            parts = gc.get_referents(value)  # Its slots, and its attributes or their dictionary.
+            parts += gc.get_referents(*(one for one in parts if type(one) is dict))
+            self._of_packages += [one for one in parts if type(one) is np.ndarray]
         has_slots = any("__slots__" in vars(base) for base in type(value).__mro__)
         if type(value).__dictoffset__ != 0 and isinstance(getattr(value, "__dict__", None), dict):
             yield from self._add_namespace(name, vars(value))
@@ -243,7 +331,7 @@ class Watch:
                 vars(value).setdefault("__warningregistry__", {})
                 yield from self._add_namespace(value.__name__, vars(value))
         elif isinstance(value, type):
-            if _is_own(sys.modules.get(value.__module__)):
+            if _is_own_class(value):
                 yield from self._add_namespace(value.__name__, gc.get_referents(vars(value))[0])
                 yield from ((name, base) for base in value.__bases__)
         elif isinstance(value, types.FunctionType):
@@ -276,6 +364,8 @@ class Watch:
             if isinstance(value, threading.local):
                 self._locals.append((name, value, dict(vars(value))))
                 return
+            if isinstance(value, mmap.mmap):
+                self._maps[value] = name
             if (read := _reader_of(value)) is not None:
                 self._gauges.append(self._gauge(name, read))
             yield from self._add_object(name, value)
@@ -335,7 +425,7 @@ def _reader_of(value: Any) -> Callable[[], Any] | None:
     if isinstance(value, mmap.mmap) and not value.closed:
         with memoryview(value) as view:
             is_fixed = view.readonly
-        return lambda: (value.tell(), is_fixed or zlib.crc32(value))
+        return None if is_fixed else functools.partial(zlib.crc32, value)
     if isinstance(value, queue.SimpleQueue):
         return value.qsize
     if isinstance(value, threading.local):

@@ -49,6 +49,15 @@ void bellows_note_state(const char* variable) {
     call->serve([&] { bellows::node::refuse_change(variable); });
 }
 
+/// For the Python module alone, as is the next.
+extern "C" void bellows_note_object(const char* name, const void* place, size_t bytes) {
+  bellows::node::note_object(name, place, bytes);
+}
+
+extern "C" bool bellows_is_vouched_for(const char* variable) {
+  return bellows::node::is_vouched_for(variable);
+}
+
 void bellows_unchecked_environment(const char* name) {
   bellows::node::unchecked_environment().insert(name);
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstddef>
 #include <exception>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -29,6 +30,9 @@ class CallWatch {
   virtual void end() = 0;
   /// Within a call of the loop. Another node may be the one to run what follows.
   virtual void begin_iteration(Step first_step) = 0;
+  /// No call on another thread runs while the result lives, or if this thread is in a call, until
+  /// that ends. A thread may have only one such result.
+  virtual std::shared_ptr<void> keep_calls_away() { return nullptr; }
 
  protected:
   ~CallWatch() = default;

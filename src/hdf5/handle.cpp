@@ -3,11 +3,21 @@
 #include <string>
 
 #include "base/check.hpp"
+#include "grid/user_code.hpp"
+#include "hdf5/sharing.hpp"
 
 namespace bellows::hdf5 {
 
+namespace {
+
+thread_local int own_locks = 0;
+
+}  // namespace
+
 LibraryLock::LibraryLock() {
   static std::recursive_mutex mutex;
+  grid::CallWatch* const watch = grid::memory_watch;
+  if (own_locks++ == 0 && watch != nullptr && must_be_alone) solitude_ = watch->keep_calls_away();
   lock_ = std::unique_lock(mutex);
   void* data = nullptr;
 #ifndef H5_NO_DEPRECATED_SYMBOLS
@@ -28,6 +38,12 @@ LibraryLock::LibraryLock() {
 
 LibraryLock::~LibraryLock() {
   restore_printing_();
+  --own_locks;
+}
+
+bool is_thread_safe() {
+  hbool_t answer = false;
+  return H5is_library_threadsafe(&answer) >= 0 && answer;
 }
 
 void throw_last_error() {

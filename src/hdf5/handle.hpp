@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <utility>
@@ -11,7 +12,8 @@
 namespace bellows::hdf5 {
 
 /// To be held while HDF5 is used: not every site's is built thread-safe. The program may use HDF5
-/// too, so HDF5 is kept from printing its errors only meanwhile. A thread may hold several.
+/// too, so HDF5 is kept from printing its errors only meanwhile, and where the two could disturb
+/// each other, none of the program's calls runs. A thread may hold several.
 class LibraryLock {
  public:
   LibraryLock();
@@ -20,6 +22,7 @@ class LibraryLock {
   ~LibraryLock();
 
  private:
+  std::shared_ptr<void> solitude_;
   std::unique_lock<std::recursive_mutex> lock_;
   std::function<void()> restore_printing_;
 };

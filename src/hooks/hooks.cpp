@@ -2,17 +2,22 @@
 // allocates, where its locks are, and where main() begins. They are weak, so a sanitizer or an
 // allocator that is linked into the program takes their place.
 
+#include <linux/futex.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdarg>
 #include <cstddef>
+#include <cstdint>
+#include <cstdlib>
 #include <cstring>
 #include <memory>
+#include <new>
 #include <utility>
 
 #include "node/computation/watched_call.hpp"
@@ -29,12 +34,15 @@ namespace bellows::node {
 // NOLINTBEGIN(readability-redundant-declaration)
 [[gnu::weak]] void begin_main(const void* top);
 [[gnu::weak]] void note_lock(const void* place, std::size_t bytes);
+[[gnu::weak]] void note_futex(const void* place);
 namespace heap {
-[[gnu::weak]] void* allocate(std::size_t bytes, std::size_t alignment, const void* caller);
+[[gnu::weak]] void* allocate(std::size_t bytes, std::size_t alignment, const void* caller,
+                             bool is_object);
 [[gnu::weak]] void release(void* block);
 [[gnu::weak]] std::size_t size_of(const void* block);
 [[gnu::weak]] void note_mapping(const void* place, std::size_t bytes, bool is_mapped,
                                 const void* caller);
+[[gnu::weak]] void note_stack(const void* place, std::size_t bytes);
 }  // namespace heap
 // NOLINTEND(readability-redundant-declaration)
 
@@ -46,6 +54,8 @@ using Main = int(int, char**, char**);
 [[gnu::section(".tdata.kept"), gnu::used, gnu::retain]] thread_local char filling = 1;
 /// That section must begin with something other than zeros, or GNU ld lays it over .tbss.
 [[gnu::used, gnu::retain]] thread_local char own_filling = 1;
+/// Makes that section of the script's writable, as its neighbours are.
+[[gnu::section("bellows_gap"), gnu::used]] char gap = 1;
 
 /// Addresses that constructors have left there would pass for pointers in the frame of main().
 [[gnu::noinline]] void wipe_stack() {
@@ -83,10 +93,15 @@ constexpr std::size_t kUsualAlignment = alignof(std::max_align_t);
 /// The C++ library's call of malloc() would otherwise pass for the program's.
 thread_local bool is_in_new = false;
 
-void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller) {
+/// While one form of operator new calls another: who has called the first, and if for an array.
+thread_local const void* first_caller = nullptr;
+thread_local bool is_for_array = false;
+
+void* from_heap(std::size_t bytes, std::size_t alignment, const void* caller,
+                bool is_object = false) {
   const bool is_served = heap::serves.load(std::memory_order_relaxed) && heap::allocate != nullptr;
   return is_served && !is_in_new && std::has_single_bit(alignment)
-             ? heap::allocate(bytes, alignment, caller)
+             ? heap::allocate(bytes, alignment, caller, is_object)
              : nullptr;
 }
 
@@ -113,10 +128,33 @@ int adopt_unless_failed(int outcome, char** text, const void* caller) {
   return outcome;
 }
 
+std::size_t in_whole_pages(std::size_t bytes) {
+  return (bytes + kPageBytes - 1) & -kPageBytes;
+}
+
 void* note(void* place, std::size_t bytes, bool is_mapped, const void* caller) {
   if (place != MAP_FAILED && heap::note_mapping != nullptr)
-    heap::note_mapping(place, bytes, is_mapped, caller);
+    heap::note_mapping(place, in_whole_pages(bytes), is_mapped, caller);
   return place;
+}
+
+template <class Next>
+void* new_block(std::size_t bytes, std::size_t alignment, const void* caller, Next next) {
+  if (!heap::serves.load(std::memory_order_relaxed)) return next();
+  if (first_caller != nullptr) caller = first_caller;
+  if (void* const block = from_heap(bytes, alignment, caller, !is_for_array)) return block;
+  is_in_new = true;
+  const std::unique_ptr<bool, decltype([](bool* flag) { *flag = false; })> reset(&is_in_new);
+  return next();
+}
+
+template <class Plainer>
+void* new_by(const void* caller, bool is_array, Plainer plainer) {
+  if (!heap::serves.load(std::memory_order_relaxed) || first_caller != nullptr) return plainer();
+  first_caller = caller, is_for_array = is_array;
+  const auto forget = [](bool* flag) { first_caller = nullptr, *flag = false; };
+  const std::unique_ptr<bool, decltype(forget)> reset(&is_for_array, forget);
+  return plainer();
 }
 
 }  // namespace
@@ -200,6 +238,18 @@ BELLOWS_STANDS_IN(valloc, void*, std::size_t bytes) {
   return next_valloc()(bytes);
 }
 
+BELLOWS_STANDS_IN(pvalloc, void*, std::size_t bytes) {
+  BELLOWS_TRY_HEAP(std::max(in_whole_pages(bytes), bytes), kPageBytes);
+  return next_pvalloc()(bytes);
+}
+
+BELLOWS_STANDS_IN(sbrk, void*, std::intptr_t more) {
+  char* const old = static_cast<char*>(next_sbrk()(more));
+  if (old != MAP_FAILED && more != 0 && heap::note_mapping != nullptr)
+    heap::note_mapping(std::min(old, old + more), std::abs(more), more > 0, BELLOWS_CALLER);
+  return old;
+}
+
 BELLOWS_STANDS_IN(getcwd, char*, char* to, std::size_t bytes) {
   char* const name = next_getcwd()(to, bytes);
   return to == nullptr ? adopt(name, BELLOWS_CALLER) : name;
@@ -256,13 +306,18 @@ BELLOWS_STANDS_IN(mremap, void*, void* old, std::size_t was, std::size_t bytes, 
   return note(place, bytes, true, BELLOWS_CALLER);
 }
 
-// These are operator new, and operator delete without and with a size.
+// These are operator new and operator delete, the first of each without and with an alignment.
 BELLOWS_STANDS_IN(_Znwm, void*, std::size_t bytes) {
-  BELLOWS_TRY_HEAP(bytes, kUsualAlignment);
-  if (!heap::serves.load(std::memory_order_relaxed)) return next__Znwm()(bytes);
-  is_in_new = true;
-  const std::unique_ptr<bool, decltype([](bool* flag) { *flag = false; })> reset(&is_in_new);
-  return next__Znwm()(bytes);
+  return new_block(bytes, kUsualAlignment, BELLOWS_CALLER, [=] { return next__Znwm()(bytes); });
+}
+
+BELLOWS_STANDS_IN(_ZnwmSt11align_val_t, void*, std::size_t bytes, std::size_t alignment) {
+  return new_block(bytes, alignment, BELLOWS_CALLER,
+                   [=] { return next__ZnwmSt11align_val_t()(bytes, alignment); });
+}
+
+BELLOWS_STANDS_IN(_ZdlPvSt11align_val_t, void, void* block, std::size_t alignment) {
+  if (!give_back(block)) next__ZdlPvSt11align_val_t()(block, alignment);
 }
 
 BELLOWS_STANDS_IN(_ZdlPv, void, void* block) {
@@ -273,10 +328,58 @@ BELLOWS_STANDS_IN(_ZdlPvm, void, void* block, std::size_t bytes) {
   if (!give_back(block)) next__ZdlPvm()(block, bytes);
 }
 
+// The other forms call a plainer one, as the standard has it. Those of a preloaded allocator do
+// not.
+using Alignment = std::align_val_t;
+using Nothrow = const std::nothrow_t&;
+#define BELLOWS_NEW(name, is_array, parameters, plainer)              \
+  BELLOWS_STANDS_IN(name, void*, BELLOWS_UNPACK parameters) {         \
+    return new_by(BELLOWS_CALLER, is_array, [=] { return plainer; }); \
+  }
+#define BELLOWS_NEW_OR_NULL(name, is_array, parameters, plainer)           \
+  BELLOWS_STANDS_IN(name, void*, BELLOWS_UNPACK parameters, Nothrow) try { \
+    return new_by(BELLOWS_CALLER, is_array, [=] { return plainer; });      \
+  } catch (const std::bad_alloc&) {                                        \
+    return nullptr;                                                        \
+  }
+#define BELLOWS_DELETE(name, parameters, plainer)            \
+  BELLOWS_STANDS_IN(name, void, BELLOWS_UNPACK parameters) { \
+    plainer;                                                 \
+  }
+BELLOWS_NEW(_Znam, true, (std::size_t bytes), operator new(bytes))
+BELLOWS_NEW(_ZnamSt11align_val_t, true, (std::size_t bytes, Alignment to), operator new(bytes, to))
+BELLOWS_NEW_OR_NULL(_ZnwmRKSt9nothrow_t, false, (std::size_t bytes), operator new(bytes))
+BELLOWS_NEW_OR_NULL(_ZnamRKSt9nothrow_t, true, (std::size_t bytes), operator new[](bytes))
+BELLOWS_NEW_OR_NULL(_ZnwmSt11align_val_tRKSt9nothrow_t, false,
+                    (std::size_t bytes, Alignment to), operator new(bytes, to))
+BELLOWS_NEW_OR_NULL(_ZnamSt11align_val_tRKSt9nothrow_t, true,
+                    (std::size_t bytes, Alignment to), operator new[](bytes, to))
+BELLOWS_DELETE(_ZdaPv, (void* block), operator delete(block))
+BELLOWS_DELETE(_ZdaPvm, (void* block, std::size_t), operator delete[](block))
+BELLOWS_DELETE(_ZdlPvRKSt9nothrow_t, (void* block, Nothrow), operator delete(block))
+BELLOWS_DELETE(_ZdaPvRKSt9nothrow_t, (void* block, Nothrow), operator delete[](block))
+BELLOWS_DELETE(_ZdaPvSt11align_val_t, (void* block, Alignment to), operator delete(block, to))
+BELLOWS_DELETE(_ZdlPvmSt11align_val_t,
+               (void* block, std::size_t, Alignment to), operator delete(block, to))
+BELLOWS_DELETE(_ZdaPvmSt11align_val_t,
+               (void* block, std::size_t, Alignment to), operator delete[](block, to))
+BELLOWS_DELETE(_ZdlPvSt11align_val_tRKSt9nothrow_t,
+               (void* block, Alignment to, Nothrow), operator delete(block, to))
+BELLOWS_DELETE(_ZdaPvSt11align_val_tRKSt9nothrow_t,
+               (void* block, Alignment to, Nothrow), operator delete[](block, to))
+
 // It may hand the buffer straight to the system, by no call that has a stand-in.
 BELLOWS_STANDS_IN(fread, std::size_t, void* to, std::size_t each, std::size_t count, void* file) {
   before_writing(to, each * count);
   return next_fread()(to, each, count, file);
+}
+
+// Linux refuses a futex on a protected page, unless it is private. That of std::atomic is not.
+BELLOWS_STANDS_IN(syscall, long, long number, long first, long second, long third, long fourth,
+                  long fifth, long sixth) {
+  if (number == SYS_futex && (second & FUTEX_PRIVATE_FLAG) == 0 && note_futex != nullptr)
+    note_futex(reinterpret_cast<const void*>(first));
+  return next_syscall()(number, first, second, third, fourth, fifth, sixth);
 }
 
 // An allocator may take a mutex, so the search for that call must not fail, which allocates.
@@ -285,7 +388,21 @@ BELLOWS_STANDS_IN(pthread_mutex_lock, int, pthread_mutex_t* lock) {
   return next_pthread_mutex_lock()(lock);
 }
 
+#define BELLOWS_TRIES_LOCK(name, Pointer)                    \
+  BELLOWS_STANDS_IN(name, int, Pointer lock) {               \
+    if (note_lock != nullptr) note_lock(lock, sizeof *lock); \
+    return next_##name()(lock);                              \
+  }
+BELLOWS_TRIES_LOCK(pthread_mutex_trylock, pthread_mutex_t*)
+BELLOWS_TRIES_LOCK(pthread_rwlock_tryrdlock, pthread_rwlock_t*)
+BELLOWS_TRIES_LOCK(pthread_rwlock_trywrlock, pthread_rwlock_t*)
+
 #endif
+
+BELLOWS_STANDS_IN(pthread_attr_setstack, int, pthread_attr_t* how, void* stack, std::size_t bytes) {
+  if (heap::note_stack != nullptr) heap::note_stack(stack, bytes);
+  return next_pthread_attr_setstack()(how, stack, bytes);
+}
 
 // One of these does not come back to the same bytes, so it must be noted under a sanitizer too.
 BELLOWS_ALWAYS_STANDS_IN(pthread_rwlock_rdlock, int, pthread_rwlock_t* lock) {

@@ -141,8 +141,8 @@ void report_refusal(const char* line) {
   first_crash = fault;
 }
 
-void on_fatal_signal(int number, siginfo_t* info, void* /*context*/) {
-  if (number == SIGSEGV && info->si_code == SEGV_ACCERR && take_fault(info->si_addr)) return;
+void on_fatal_signal(int number, siginfo_t* info, void* context) {
+  if (number == SIGSEGV && take_fault(*info, context)) return;
   const bool is_from_outside = info->si_code <= 0 && info->si_pid != getpid();
   if (!is_from_outside && getpid() == watched_process) {
     Line cause;

@@ -1,5 +1,6 @@
 #include "node/entry.hpp"
 
+#include <alloca.h>
 #include <link.h>
 #include <pthread.h>
 #include <sys/resource.h>
@@ -28,6 +29,7 @@
 #include "node/closing.hpp"
 #include "node/computation/computation.hpp"
 #include "node/computation/fence.hpp"
+#include "node/computation/fence_rules.hpp"
 #include "node/computation/file_calls.hpp"
 #include "node/computation/inherited.hpp"
 #include "node/computation/libraries.hpp"
@@ -44,6 +46,8 @@
 #include "node/solo.hpp"
 #include "node/state/freeze.hpp"
 #include "node/state/guard.hpp"
+#include "node/state/heap.hpp"
+#include "node/state/vouching.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/settings.hpp"
 
@@ -137,6 +141,10 @@ int describe_self(const grid::Definition& definition, const std::string& tile) t
   wire::Settings answer;
   answer.set_format(store::kFormat);
   for (const std::string& name : unchecked_environment()) answer.add_unchecked(name);
+  for (const std::string& word : words_for_variables(fence::unchecked_words())) {
+    if (!unchecked_environment().contains(word))
+      answer.add_unchecked(std::string(kOfVariable) + word);
+  }
   // Before the preflights, which no node runs.
   Inputs* const inputs = watched_inputs();
   const auto sought = inputs != nullptr ? sought_by_main(*inputs) : std::vector<std::string>();
@@ -213,7 +221,7 @@ int be_node(const std::shared_ptr<const grid::Definition>& definition, const Opt
 }
 
 /// Gives the final globals. Of a job's processes, it returns only in the closing one.
-std::string play_part(const std::shared_ptr<const grid::Definition>& definition) {
+[[gnu::noinline]] std::string play_part(const std::shared_ptr<const grid::Definition>& definition) {
   if (const auto tile = take_variable(kDescribeVariable))
     exit_without_returning(describe_self(*definition, *tile));
   Inputs* const inputs = watched_inputs();
@@ -274,6 +282,9 @@ int run_program(std::shared_ptr<grid::Definition> definition,
   fence::heed_children();
   watched_inputs();  // It reads that variable.
   const bool is_of_job = take_variable(kKeptInputsVariable).has_value();
+  // The freeze protects the whole page on which this frame begins, so no live one may lie there.
+  const void* volatile gap = alloca(kPageBytes);
+  static_cast<void>(gap);
   try {
     // The runtime's own follow the program's.
     final_globals = play_part(end_main(definition, __builtin_frame_address(0)))

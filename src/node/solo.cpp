@@ -20,6 +20,7 @@
 #include "grid/validate.hpp"
 #include "hdf5/skeleton.hpp"
 #include "node/bystander.hpp"
+#include "node/computation/fence_rules.hpp"
 #include "node/computation/private_files.hpp"
 #include "node/computation/probe.hpp"
 #include "node/computation/sandbox.hpp"
@@ -102,6 +103,8 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
   if (!most.empty() && std::from_chars(most.data(), end, max_nodes).ptr != end) {
     throw Error("{} is '{}': give a number of nodes", kMaxNodesVariable, most);
   }
+  std::optional<Freeze> freeze;  // No node runs them, so none would see what they had changed.
+  if (!definition.preflights.empty()) freeze.emplace(fence::unchecked_words());
   return grid::describe(definition,
                         tile.empty() ? std::nullopt : std::optional(grid::parse_tile_shape(tile)),
                         max_nodes);
@@ -109,6 +112,8 @@ wire::Schema cut_into_tiles(const grid::Definition& definition, const std::strin
 
 std::string run_solo(std::shared_ptr<const grid::Definition> definition) {
   grid::validate(*definition);
+  for (const std::string& word : words_for_variables(fence::unchecked_words()))
+    fence::forget_pattern(word);
   grid::check_in_copy = check_in_sandbox;
   const auto guard = std::make_shared<StateGuard>(definition);
   // BELLOWS_CHECK=1 finds impure kernels, reads beyond the halo and unwritten cells in every tile

@@ -14,12 +14,14 @@
 #include "cli/local/environment.hpp"
 #include "cli/local/opening.hpp"
 #include "cli/local/program.hpp"
+#include "cli/local/unchecked.hpp"
 #include "cli/show/text.hpp"
 #include "cli/slurm/queue.hpp"
 #include "grid/schema.hpp"
 #include "node/computation/contents.hpp"
 #include "node/computation/premise.hpp"
 #include "node/computation/probe.hpp"
+#include "node/state/vouching.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -57,7 +59,10 @@ constexpr std::array<std::string_view, 8> kWords{kPremise, kIteration,  kAudits,
                                                  kHistory, kOldGlobals, kNewGlobals, kReductions};
 
 bool has_word(const JobOptions& options, const char* word) {
-  return std::ranges::count(options.settings.unchecked(), word) > 0;
+  const auto& given = options.settings.unchecked();
+  return std::ranges::count(given, word) +
+             std::ranges::count(given, std::string(node::kOfAmend) + word) >
+         0;
 }
 
 bool have_same_arguments(const wire::Settings& before, const wire::Settings& after) {
@@ -293,12 +298,16 @@ wire::Settings describe_amendment(const Job& job, const JobOptions& options,
     leave_ledger_behind(job, amended);
   *amended.mutable_command() = options.settings.command();
   for (const std::string& pattern : options.settings.unchecked()) {
-    if (std::ranges::count(kWords, pattern) == 0) amended.add_unchecked(pattern);
+    if (std::ranges::count(kWords, pattern) > 0) {
+      refuse_ambiguous_waiver(amended, pattern);
+    } else if (!pattern.starts_with(node::kOfAmend)) {
+      amended.add_unchecked(pattern);
+    }
   }
   if (options.settings.portable_math()) amended.set_portable_math(true);
   amended.set_amendments(amended.amendments() + 1);
   amended.set_identity(store::amended_identity(amended.identity(), unique_name()));
-  adopt_program(amended, {});
+  adopt_program(amended, {}, 0, amended_environment(job.folder, job.settings));
   programs = amended.schema();
   *amended.mutable_schema() = grid::as_stored(amended.schema(), job.settings.schema());
   check_state_fits(job.settings, amended);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <sstream>
@@ -11,6 +12,7 @@
 #include "cli/client/ownership.hpp"
 #include "cli/os/process.hpp"
 #include "node/options.hpp"
+#include "node/state/vouching.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 
@@ -18,6 +20,7 @@ namespace bellows::cli {
 namespace {
 
 constexpr std::uint32_t kFirstFormatWithRecord = 5;
+constexpr std::array kOfLoading{"LD_", "PYTHON", "BELLOWS_"};
 
 std::string record_path(const wire::Settings& settings) {
   return settings.computation().folder() + "/environment";
@@ -31,7 +34,8 @@ std::string name_of(const std::string& entry) {
 /// the node's own disk.
 bool may_differ(const std::string& entry, const wire::Settings& settings) {
   const std::string name = name_of(entry);
-  return name == "TMPDIR" || std::ranges::count(settings.unchecked(), name) > 0;
+  return name == "TMPDIR" || std::ranges::count(settings.unchecked(), name) > 0 ||
+         std::ranges::count(settings.unchecked(), std::string(node::kOfEnvironment) + name) > 0;
 }
 
 std::vector<std::string> read_record(const store::Folder& job, const wire::Settings& settings) try {
@@ -49,9 +53,25 @@ std::vector<std::string> read_record(const store::Folder& job, const wire::Setti
 
 }  // namespace
 
-void record_environment(const store::Folder& job, const wire::Settings& settings) {
+std::vector<std::string> amended_environment(const store::Folder& job,
+                                             const wire::Settings& settings) try {
+  std::vector<std::string> entries = own_environment();
+  if (settings.computation().folder().empty()) return entries;
+  for (const std::string& entry : read_record(job, settings)) {
+    const auto begins_it = [&](const char* start) { return entry.starts_with(start); };
+    if (std::ranges::none_of(kOfLoading, begins_it) &&
+        std::ranges::count(entries, name_of(entry), name_of) == 0)
+      entries.push_back(entry);
+  }
+  return entries;
+} catch (const Error&) {
+  return own_environment();  // See changed_variables().
+}
+
+void record_environment(const store::Folder& job, const wire::Settings& settings,
+                        const std::vector<std::string>& entries) {
   std::string text;
-  for (const std::string& entry : own_environment()) {
+  for (const std::string& entry : entries) {
     const bool is_runtimes = std::ranges::count(node::kRuntimesVariables, name_of(entry)) > 0;
     if (!is_runtimes && !may_differ(entry, settings)) text += entry + '\0';
   }

@@ -19,6 +19,7 @@
 #include "cli/local/describe.hpp"
 #include "cli/local/environment.hpp"
 #include "cli/local/inventory.hpp"
+#include "cli/local/unchecked.hpp"
 #include "node/after_run.hpp"
 #include "node/computation/arithmetic.hpp"
 #include "node/computation/computation.hpp"
@@ -205,10 +206,9 @@ void hash_large_inputs(const fs::path& job, const wire::Computation& computation
 
 /// As it runs by itself, with one more variable: where it lies, and with its own input files.
 Launch plain_launch(const wire::Settings& settings, const Preloads& preloads,
-                    const std::string& name, const std::string& value) {
-  Launch launch{{settings.command().begin(), settings.command().end()},
-                environment_with(name, value),
-                settings.directory()};
+                    const std::vector<std::string>& environment) {
+  Launch launch{
+      {settings.command().begin(), settings.command().end()}, environment, settings.directory()};
   launch.set(node::kKeptInputsVariable, "");
   set_runtimes_variables(launch, settings);
   if (settings.portable_math())
@@ -219,16 +219,18 @@ Launch plain_launch(const wire::Settings& settings, const Preloads& preloads,
 
 /// What a node has not repeated may differ from one run to the next anyway, as when the first has
 /// left a cache. But if one process does repeat it, the job would compute something else than that.
-void check_node_is_like_one_process(const wire::Computation& as_node, wire::Candidacy asked) {
+void check_node_is_like_one_process(const store::Folder& job, const wire::Computation& as_node,
+                                    wire::Candidacy asked) {
   const wire::Settings& settings = asked.settings();
   const auto counts = [&](const Ingredient& result) { return !node::is_exempt(result, settings); };
   if (as_node.sought_size() == settings.computation().sought_size() &&
       std::ranges::none_of(as_node.probe().unlike(), counts))
     return;
   asked.set_is_plain(true);
-  const wire::Computation plain = verify_program(
-      plain_launch(settings, preloads_of(settings.computation()), node::kVerifyVariable, ""),
-      asked);
+  Launch launch = plain_launch(settings, preloads_of(settings.computation()),
+                               program_environment(job, settings));
+  launch.set(node::kVerifyVariable, "");
+  const wire::Computation plain = verify_program(launch, asked);
   for (const std::string& name : plain.sought()) {
     if (std::ranges::count(as_node.sought(), name) == 0)
       throw Error("main() finds {} as one process, but not when it is started as a node", name);
@@ -251,7 +253,7 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
   asked.set_wants_repeat(true);
   wire::Computation repeated =
       verify_program(program_launch(job, settings, node::kVerifyVariable, job.way()), asked);
-  check_node_is_like_one_process(repeated, asked);
+  check_node_is_like_one_process(job, repeated, asked);
   repeated.mutable_probe()->clear_unlike();
   *settings.mutable_computation()->mutable_probe() = repeated.probe();
   *settings.mutable_computation()->mutable_sought() = repeated.sought();
@@ -260,20 +262,19 @@ void try_as_node(const store::Folder& job, wire::Settings& settings) {
 }  // namespace
 
 void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
-                   std::uint32_t max_nodes) {
+                   std::uint32_t max_nodes, const std::vector<std::string>& environment) {
   if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
   const Preloads preloads = admit_command(settings);
+  drop_words_that_are_said_plainer(settings);
   settings.set_directory(fs::current_path());
-  Launch launch = plain_launch(settings, preloads, node::kDescribeVariable,
-                               fmt::format("{}", fmt::join(tile, ",")));
+  Launch launch = plain_launch(settings, preloads, environment);
+  launch.set(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
   settings.set_binary_hash(answer.binary_hash());
   settings.set_format(answer.format());
-  for (const std::string& name : answer.unchecked()) {
-    if (std::ranges::count(settings.unchecked(), name) == 0) settings.add_unchecked(name);
-  }
+  settle_words(settings, answer);
 
   wire::Computation& computation = *settings.mutable_computation();
   const std::string earlier_folder = computation.folder();
@@ -301,13 +302,14 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
 
 void keep_program(const store::Folder& job, wire::Settings& settings) {
   wire::Computation& computation = *settings.mutable_computation();
+  const std::vector<std::string> environment = amended_environment(job, settings);
   computation.set_schema_hash(node::hash_of(settings.schema()));
   // Nodes know the job's folder by this name: see node::JobFolder. Nobody else can guess it.
   computation.set_folder(fmt::format("{}/{}-{}", kFolder, settings.amendments(), unique_name()));
   const fs::path folder = computation.folder();
   mkdir((job.way() / kFolder).c_str(), 0700);
   copy_into(job, settings.command(0), binary_in(settings));
-  record_environment(job, settings);
+  record_environment(job, settings, environment);
   node::AfterRun(job.way(), settings).prepare();
   for (const Ingredient& ingredient : computation.ingredients()) {
     const fs::path name = ingredient.name();

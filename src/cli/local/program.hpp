@@ -17,7 +17,8 @@ namespace bellows::cli {
 /// Runs the command in `settings` in this folder, and fills in the schema and the computation.
 /// `tile` overrides the extent of a tile, and may be empty. `max_nodes` is zero if unknown.
 void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& tile,
-                   std::uint32_t max_nodes = 0);
+                   std::uint32_t max_nodes,
+                   const std::vector<std::string>& environment = own_environment());
 
 /// Makes the copies for an adopted program, and tries them. Those of an earlier one stay.
 void keep_program(const store::Folder& job, wire::Settings& settings);

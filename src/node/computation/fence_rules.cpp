@@ -30,6 +30,7 @@ constexpr std::array kProfiles{"*.gcda", "gmon.out*", "*.profraw"};
 
 struct Rules {
   std::vector<std::string> patterns{kProfiles.begin(), kProfiles.end()};
+  std::vector<std::string> words;
   std::string reason;                ///< In place of the usual ones.
   std::vector<std::string> reports;  ///< How the paths of the sanitizers' logs begin.
 };
@@ -91,7 +92,7 @@ bool read_rules(bool is_alone) {
   auto* const found = new Rules;
   std::istringstream words(variable(is_alone ? "BELLOWS_UNCHECKED" : kUncheckedVariable));
   for (std::string word; std::getline(words, word, is_alone ? ',' : '\n');)
-    found->patterns.push_back(word);
+    found->patterns.push_back(found->words.emplace_back(word));
   for (const char* name : {"ASAN_OPTIONS", "LSAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"}) {
     constexpr std::string_view kKey = "log_path=";
     const std::string options = variable(name);
@@ -105,6 +106,14 @@ bool read_rules(bool is_alone) {
   // as a job would then refuse what has worked alone. Turn it on for a mode of the program that
   // only makes files, and under valgrind. See journal/fence.md.
   return !is_alone || std::ranges::count(found->patterns, "fence") == 0;
+}
+
+std::vector<std::string> unchecked_words() {
+  return rules != nullptr ? rules->words : list_in_variable("BELLOWS_UNCHECKED");
+}
+
+void forget_pattern(const std::string& word) {
+  if (rules != nullptr) std::erase(rules->patterns, word);
 }
 
 void set_reason(std::string reason) {
@@ -161,10 +170,11 @@ std::string explain_change(std::string_view verb, const std::string& name) {
   if (!rules->reason.empty())
     return fmt::format("the program would {} {}, but {}", verb, name, rules->reason);
   return fmt::format(
-      "the program would {} {}, but a job repeats its code; write to the path that append() or "
-      "replace() gives, keep scratch in $TMPDIR, do it after run(), or pass `--unchecked {}` if no "
+      "the program would {0} {1}, but a job repeats its code; write to the path that append() or "
+      "replace() gives, keep scratch in $TMPDIR, do it after run(), or pass `--unchecked {1}` if "
+      "no "
       "result depends on it",
-      verb, name, fs::path(name).filename().native());
+      verb, name);
 }
 
 bool is_inquiry(const char* const* words) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "node/computation/fence_filter.hpp"
 
@@ -16,6 +17,10 @@ inline constexpr const char* kUncheckedVariable = "BELLOWS_JOB_UNCHECKED";
 
 /// Reads those variables. Gives false if a program that `is_alone` is to have no fence.
 bool read_rules(bool is_alone);
+/// The words that they had.
+std::vector<std::string> unchecked_words();
+/// That one names a variable, and so no file.
+void forget_pattern(const std::string& word);
 
 /// From now on a refusal ends in that.
 void set_reason(std::string reason);

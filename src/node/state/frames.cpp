@@ -73,7 +73,11 @@ struct Search {
     if (name != nullptr && begin && *begin >= stack_pointer && *begin < top &&
         dwarf_formref_die(dwarf_attr_integrate(&variable, DW_AT_type, &attribute), &type) &&
         dwarf_aggregate_size(&type, &bytes) == 0)
-      found.push_back({Variable::Kind::kOfMain, name, *begin, *begin + bytes});
+      found.push_back({.kind = Variable::Kind::kOfMain,
+                       .name = name,
+                       .begin = *begin,
+                       .end = *begin + bytes,
+                       .full_name = std::string("main::") + name});
   }
 
   void look_in(Dwarf_Die& scope) {

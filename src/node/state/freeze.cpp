@@ -1,17 +1,14 @@
 #include "node/state/freeze.hpp"
 
-#include <dlfcn.h>
 #include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cctype>
 #include <cerrno>
-#include <csignal>
+#include <iterator>
 #include <list>
-#include <mutex>
-#include <optional>
-#include <string_view>
 #include <utility>
 
 #include "base/check.hpp"
@@ -21,8 +18,10 @@
 #include "node/computation/caller.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/watched_call.hpp"
-#include "node/state/program_memory.hpp"
+#include "node/state/memory_watch.hpp"
+#include "node/state/shared_hdf5.hpp"
 #include "node/state/verdicts.hpp"
+#include "node/state/vouching.hpp"
 
 namespace bellows::node {
 namespace {
@@ -30,176 +29,33 @@ namespace {
 /// Of processor time for one trial, and of waiting after which no more are begun.
 constexpr Seconds kLongestTrial = 1;
 constexpr Seconds kLongestTrials = 4;
-constexpr Seconds kPollGap = 20e-6;
 
 Address top_of_main = 0;
 Address frame_of_run = 0;
+bool is_on_main = true;
 const grid::Definition* programs_definition = nullptr;
 
-/// What one thread needs for its calls.
-struct Seat {
-  alignas(64) std::atomic<bool> is_in_call = false;
-  int depth = 0;
-  std::optional<FrozenMemory> thread_locals;
-};
-
-thread_local Seat* own_seat = nullptr;
-
-/// Whether the word at `address` holds the two counts of a std::shared_ptr. Before them comes the
-/// address of a virtual table, which leads to the name of its class.
-bool is_count_of_references(Address address) {
-  const auto follow = [](Address place) -> Address {
-    Dl_info module;
-    return dladdr(reinterpret_cast<void*>(place), &module) != 0 ? word_at(place) : 0;
-  };
-  constexpr Address kWord = sizeof(Address);
-  if (address % kPageBytes < kWord) return false;
-  const Address name = follow(follow(word_at(address - kWord) - kWord) + kWord);
-  return follow(name) != 0 &&
-         std::string_view(reinterpret_cast<const char*>(name)).find("_Sp_counted_") <= 5;
-}
-
-/// It is never destroyed, since threads may outlive run().
-class Watch final : public grid::CallWatch {
- public:
-  explicit Watch(std::span<const std::string> unchecked)
-      : unchecked_(unchecked.begin(), unchecked.end()),
-        program_(*programs_definition, frame_of_run,
-                 gettid() == getpid() ? std::max(top_of_main, frame_of_run) : frame_of_run,
-                 unchecked),
-        shared_(program_.find_ranges()) {}
-
-  FrozenMemory& shared() { return shared_; }
-
-  /// An object's name stands for its attributes too.
-  bool is_vouched_for(const std::string& name) const {
-    return std::ranges::any_of(unchecked_, [&](const std::string& one) {
-      return name == one || name.starts_with(one + '.');
-    });
-  }
-
-  std::optional<Address> find_change() {
-    for (;;) {
-      const std::optional<Address> changed = shared_.find_change();
-      const Address word = changed.value_or(0) & -sizeof(Address);
-      if (!changed || !is_count_of_references(word)) return changed;
-      shared_.exempt(word, word + sizeof(Address));
-      if (shared_.find_change() == changed) return changed;
-    }
-  }
-
-  std::string explain(Address changed) const {
-    return program_.explain(changed, shared_.range_at(changed));
-  }
-
-  void begin() override {
-    Seat& seat = own_seat != nullptr ? *own_seat : take_seat();
-    if (seat.depth++ > 0) return;
-    errno = 0;
-    while (seat.is_in_call = true, must_wait_) {
-      seat.is_in_call = false;
-      const std::lock_guard wait(gate_);
-    }
-  }
-
-  void end() override {
-    Seat& seat = *own_seat;
-    if (--seat.depth > 0) return;
-    seat.is_in_call.store(false, std::memory_order_release);
-    const bool has_met_frozen_page = errno == EFAULT;
-    const auto own = seat.thread_locals ? seat.thread_locals->find_change() : std::nullopt;
-    if (!own && !has_failed_ && !has_met_frozen_page && !find_change()) return;
-    const std::lock_guard lock(gate_);
-    if (!has_failed_) {
-      const auto changed = own ? program_.on_main_thread(*own) : find_lasting_change();
-      if (!changed && !has_met_frozen_page) return;
-      refusal_ = changed ? explain(*changed) : explain_bad_address();
-      has_failed_ = true;
-    }
-    throw grid::breach(refusal_);
-  }
-
-  // Another node may be the one to run the next iteration.
-  void begin_iteration(Step /*first_step*/) override {
-    const std::unique_ptr<Watch, decltype([](Watch* self) { self->begin(); })> go_on(this);
-    end();
-  }
-
- private:
-  Seat& take_seat() {
-    struct Lease {
-      Watch& watch;
-      ~Lease() {
-        const std::lock_guard lock(watch.gate_);
-        own_seat->thread_locals.reset();
-        watch.seats_.remove_if([](const Seat& seat) { return &seat == own_seat; });
-        own_seat = nullptr;
-      }
-    };
-    const Inside inside;
-    const std::lock_guard lock(gate_);
-    own_seat = &seats_.emplace_back();
-    if (pthread_equal(pthread_self(), main_thread_) != 0) return *own_seat;
-    thread_local const Lease lease{*this};
-    if (std::vector<Range> ranges = program_.find_thread_locals(); !ranges.empty())
-      own_seat->thread_locals.emplace(std::move(ranges)).freeze();
-    return *own_seat;
-  }
-
-  /// A call that is still running may put back what it has changed. So no new ones begin, until
-  /// either the change has gone or none is running.
-  std::optional<Address> find_lasting_change() {
-    must_wait_ = true;
-    for (;; sleep_for(kPollGap)) {
-      const bool is_still =
-          std::ranges::none_of(seats_, [](const Seat& seat) { return seat.is_in_call.load(); });
-      const std::optional<Address> changed = find_change();
-      if (changed && !is_still) continue;
-      must_wait_ = false;
-      return changed;
-    }
-  }
-
-  const std::vector<std::string> unchecked_;
-  const pthread_t main_thread_ = pthread_self();
-  const ProgramMemory program_;
-  FrozenMemory shared_;
-  std::atomic<bool> must_wait_ = false;
-  std::atomic<bool> has_failed_ = false;
-  std::mutex gate_;
-  std::list<Seat> seats_;
-  std::string refusal_;
-};
-
-Watch* prepared = nullptr;
+MemoryWatch* prepared = nullptr;
 /// It stays after a thaw, for faults that are on their way.
-std::atomic<Watch*> in_force = nullptr;
+std::atomic<MemoryWatch*> in_force = nullptr;
 struct sigaction earlier_handler{};
 
 void on_fault(int number, siginfo_t* info, void* context) {
-  if (info->si_code == SEGV_ACCERR && take_fault(info->si_addr)) return;
+  if (take_fault(*info, context)) return;
   if ((earlier_handler.sa_flags & SA_SIGINFO) != 0)
     return earlier_handler.sa_sigaction(number, info, context);
   sigaction(number, &earlier_handler, nullptr);
   if (info->si_code <= 0) std::raise(number);  // A true fault comes again by itself.
 }
 
-/// Gives whether `act` holds for the memory that all threads share, or for this thread's own.
-template <class Act>
-bool for_frozen(const void* place, std::size_t bytes, const Act& act) {
-  Watch* const watch = in_force.load(std::memory_order_acquire);
-  if (watch == nullptr) return false;
-  const Address begin = address_of(place);
-  return act(watch->shared(), begin, begin + bytes) ||
-         (own_seat != nullptr && own_seat->thread_locals &&
-          act(*own_seat->thread_locals, begin, begin + bytes));
-}
-
 void prepare(std::span<const std::string> unchecked) {
   BELLOWS_CHECK(programs_definition != nullptr);
   const Inside inside;
-  own_seat = nullptr;
-  prepared = new Watch(unchecked);
+  if (top_of_main != 0 && !is_on_main && std::ranges::count(unchecked, kUncheckedMain) == 0)
+    throw Error("{}", explain_other_thread());
+  const Address top = is_on_main ? std::max(top_of_main, frame_of_run) : frame_of_run;
+  static auto* const all = new std::list<MemoryWatch>;  // Preflights have one of their own.
+  prepared = &all->emplace_back(*programs_definition, frame_of_run, top, unchecked);
 }
 
 void protect() {
@@ -211,16 +67,15 @@ void protect() {
   if (earlier.sa_sigaction != on_fault) earlier_handler = earlier;
   in_force = prepared;
   writing_watch = [](const void* place, std::size_t bytes) {
-    for_frozen(place, bytes, std::mem_fn(&FrozenMemory::open));
+    if (MemoryWatch* const watch = in_force.load(std::memory_order_acquire))
+      watch->before_writing(address_of(place), address_of(place) + bytes);
   };
-  prepared->shared().freeze();
+  prepared->freeze();
 }
 
 void thaw() {
   grid::memory_watch = nullptr;
-  if (in_force == nullptr) return;
-  prepared->shared().thaw();
-  if (own_seat != nullptr && own_seat->thread_locals) own_seat->thread_locals->thaw();
+  if (in_force != nullptr) prepared->thaw();
 }
 
 /// Another thread may have held a lock.
@@ -239,6 +94,7 @@ std::shared_ptr<const grid::Definition> end_main(std::shared_ptr<const grid::Def
                                                  const void* frame) {
   heap::close();
   frame_of_run = address_of(frame);
+  is_on_main = gettid() == getpid();
   programs_definition = definition.get();
   auto* const same = new grid::Definition(*definition);
   const auto refer = [](auto& function, const auto& original) {
@@ -256,6 +112,7 @@ std::shared_ptr<const grid::Definition> end_main(std::shared_ptr<const grid::Def
 
 Freeze::Freeze(std::span<const std::string> unchecked) {
   prepare(unchecked);
+  keep_hdf5_apart();
   pthread_atfork(nullptr, nullptr, thaw_in_fork);
   protect();
   grid::memory_watch = prepared;
@@ -295,21 +152,54 @@ void try_freeze(std::span<const std::string> unchecked, std::span<const Trial> t
 }
 
 void refuse_change(const std::string& variable) {
-  const Watch* const watch = in_force;
-  if (watch != nullptr && !watch->is_vouched_for(variable))
-    throw grid::breach(explain_change({.kind = Variable::Kind::kObject, .name = variable}, false));
+  const MemoryWatch* const watch = in_force;
+  if (watch == nullptr || watch->is_vouched_for(variable)) return;
+  const Variable object{.kind = Variable::Kind::kObject, .name = variable};
+  throw grid::breach(explain_change(object, word_for(object, {}), false));
+}
+
+bool is_vouched_for(const std::string& variable) {
+  const MemoryWatch* const watch = in_force;
+  return watch == nullptr || watch->is_vouched_for(variable);
+}
+
+void note_object(const std::string& name, const void* place, std::size_t bytes) {
+  lent_objects().push_back(
+      {Variable::Kind::kObject, name, address_of(place), address_of(place) + bytes});
+}
+
+// A word in capitals is most likely also meant for the environment.
+std::vector<std::string> words_for_variables(std::span<const std::string> unchecked) {
+  std::vector<std::string> words;
+  std::ranges::copy_if(unchecked, std::back_inserter(words), [](const std::string& word) {
+    return variable_in(word) == word && is_name_of_variable(word) &&
+           std::ranges::any_of(word, [](unsigned char one) { return std::islower(one) != 0; });
+  });
+  if (words.empty()) return words;
+  const Inside inside;
+  std::vector<Variable> all = Frames(frame_of_run, is_on_main ? top_of_main : 0).variables();
+  std::ranges::move(find_variables(), std::back_inserter(all));
+  std::ranges::copy(lent_objects(), std::back_inserter(all));
+  std::erase_if(words, [&](const std::string& word) {
+    return std::ranges::none_of(all, [&](const Variable& one) { return is_called(one, word); });
+  });
+  return words;
 }
 
 void note_lock(const void* place, std::size_t bytes) {
-  for_frozen(place, bytes, [](FrozenMemory& memory, Address begin, Address end) {
-    memory.exempt(begin, end);
-    return false;
-  });
+  if (MemoryWatch* const watch = in_force.load(std::memory_order_acquire))
+    watch->note_lock(address_of(place), address_of(place) + bytes);
 }
 
-bool take_fault(const void* place) {
+void note_futex(const void* place) {
+  if (MemoryWatch* const watch = in_force.load(std::memory_order_acquire))
+    watch->keep_open(address_of(place));
+}
+
+bool take_fault(const siginfo_t& info, const void* context) {
   const int error = errno;
-  const bool is_taken = for_frozen(place, 1, std::mem_fn(&FrozenMemory::open));
+  MemoryWatch* const watch = in_force.load(std::memory_order_acquire);
+  const bool is_taken = watch != nullptr && watch->take_signal(info, context);
   errno = error;
   return is_taken;
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <csignal>
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "bellows/detail/definition.hpp"
 #include "node/computation/probe.hpp"
@@ -39,10 +41,18 @@ void try_freeze(std::span<const std::string> unchecked, std::span<const Trial> t
 
 /// For a change that an interpreter has seen. Throws, unless the user has vouched for `variable`.
 void refuse_change(const std::string& variable);
+bool is_vouched_for(const std::string& variable);
+/// Before run(). An interpreter has an object of that name, whose bytes, if any, are to be frozen.
+void note_object(const std::string& name, const void* place, std::size_t bytes);
+
+/// Those of these words that say no kind, and name a variable of the program's. Within run().
+std::vector<std::string> words_for_variables(std::span<const std::string> unchecked);
 
 /// A lock lies there, which may change.
 void note_lock(const void* place, std::size_t bytes);
-/// For a handler of SIGSEGV. True if that was a write to a frozen page, which may now go ahead.
-bool take_fault(const void* place);
+/// Threads wait on that word, so its page must be writable. It may still not change.
+void note_futex(const void* place);
+/// For a handler of SIGSEGV. True if that signal was the freeze's, and the thread may go on.
+bool take_fault(const siginfo_t& info, const void* context);
 
 }  // namespace bellows::node

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
+#include <iterator>
 #include <mutex>
 #include <utility>
 
@@ -24,6 +25,8 @@ constexpr std::size_t kWordsAtOnce = 4;
 
 /// Every call compares the open pages, which takes about 0.15 ms if there are so many.
 constexpr std::size_t kMostOpenedPages = 1024;
+/// The loader writes beside a library's variables only for a while, and a counter does so for ever.
+constexpr int kMostIdleOpenings = 16;
 /// Between variables lies padding. The heap's pages hold nothing that a write there would upset.
 constexpr Address kLongestGap = 64;
 constexpr Address kLongestGapInHeap = Address{1} << 18;
@@ -60,11 +63,14 @@ BELLOWS_UNSANITIZED std::uint64_t word_at(Address address) {
   return *reinterpret_cast<const volatile Word*>(address);
 }
 
-FrozenMemory::FrozenMemory(std::vector<Range> ranges) : ranges_(std::move(ranges)) {
+FrozenMemory::FrozenMemory(std::vector<Range> ranges, const std::set<Address>& edges)
+    : ranges_(std::move(ranges)) {
   std::ranges::sort(ranges_, {}, &Range::begin);
+  std::ranges::copy_if(ranges_, std::back_inserter(scratch_), &Range::is_scratch);
   for (const Range& range : ranges_) {
     const Address gap = heap::owns(range.begin) ? kLongestGapInHeap : kLongestGap;
-    if (runs_.empty() || range.begin > runs_.back().end + gap) runs_.push_back({range.begin});
+    if (runs_.empty() || range.stands_alone || range.begin > runs_.back().end + gap)
+      runs_.push_back({range.begin});
     runs_.back().end = range.end;
   }
   // Fortran's internal procedures may need a stack that can be run.
@@ -72,16 +78,18 @@ FrozenMemory::FrozenMemory(std::vector<Range> ranges) : ranges_(std::move(ranges
   std::erase_if(runnable, [](const Mapping& one) { return !one.rights.starts_with("rwx"); });
   std::size_t protected_pages = 0;
   for (Run& run : runs_) {
-    const bool is_heap = heap::owns(run.begin);
-    run.first_page = is_heap ? page_of(run.begin) : page_from(run.begin);
-    run.end_of_pages = std::max(run.first_page, is_heap ? page_from(run.end) : page_of(run.end));
+    const auto is_whole = [&](Address at) { return heap::owns(at) || edges.contains(page_of(at)); };
+    run.first_page = is_whole(run.begin) ? page_of(run.begin) : page_from(run.begin);
+    run.end_of_pages =
+        std::max(run.first_page, is_whole(run.end - 1) ? page_from(run.end) : page_of(run.end));
     run.rights = PROT_READ | (within(runnable, run.begin, run.end).empty() ? 0 : PROT_EXEC);
     protected_pages += (run.end_of_pages - run.first_page) / kPageBytes;
-    if (run.begin < run.first_page) unprotected_.push_back(page_of(run.begin));
-    if (run.end > run.end_of_pages) unprotected_.push_back(page_of(run.end - 1));
+    if (heap::owns(run.begin)) continue;
+    if (run.begin % kPageBytes != 0) ends_.push_back(page_of(run.begin));
+    if (run.end % kPageBytes != 0) ends_.push_back(page_of(run.end));
   }
-  unprotected_.erase(std::unique(unprotected_.begin(), unprotected_.end()), unprotected_.end());
-  most_pages_ = unprotected_.size() + std::min(protected_pages, kMostOpenedPages);
+  ends_.erase(std::unique(ends_.begin(), ends_.end()), ends_.end());
+  most_pages_ = ends_.size() + std::min(protected_pages, kMostOpenedPages);
 }
 
 FrozenMemory::~FrozenMemory() {
@@ -97,26 +105,51 @@ void FrozenMemory::freeze() {
   };
   if (room != MAP_FAILED) {
     pages_ = static_cast<OpenPage*>(room);
-    for (const Address page : unprotected_) keep_copy(page);
+    for (const Address page : ends_) {
+      const Run& run = within(runs_, page, page + kPageBytes).front();
+      if (OpenPage* const copy = keep_copy(page))
+        copy->stays_open = copy->is_compared = page < run.first_page || page >= run.end_of_pages;
+    }
   }
   if (room == MAP_FAILED || !std::ranges::all_of(runs_, protect_run))
     throw Error("cannot write-protect the program's memory: {}", std::strerror(errno));
 }
 
-void FrozenMemory::thaw() const {
+void FrozenMemory::thaw() {
+  is_thawed_ = true;
   for (const Run& run : runs_) protect(run.first_page, run.end_of_pages, run.rights | PROT_WRITE);
 }
 
-bool FrozenMemory::open(Address begin, Address end) {
+bool FrozenMemory::guards(Address begin, Address end) const {
+  for (const Run& run : within(runs_, page_of(begin), page_from(end))) {
+    const Address last = std::min(page_from(end), run.end_of_pages);
+    for (Address page = std::max(page_of(begin), run.first_page); page < last; page += kPageBytes) {
+      const OpenPage* const copy = find_page(page);
+      if (copy != nullptr ? !copy->stays_open : !within(ranges_, page, page + kPageBytes).empty())
+        return !is_thawed_;
+    }
+  }
+  return false;
+}
+
+bool FrozenMemory::open(Address begin, Address end, Opening opening) {
   bool was_protected = false;
   for (const Run& run : within(runs_, page_of(begin), page_from(end))) {
     const Address first = std::max(page_of(begin), run.first_page);
     const Address last = std::min(page_from(end), run.end_of_pages);
     if (first >= last) continue;
     was_protected = true;
+    const bool is_idle = opening != Opening::kInTurn || within(ranges_, begin, end).empty();
     const std::lock_guard held(lock_);
     for (Address page = first; page < last && overflow_ == 0; page += kPageBytes) {
-      if (find_page(page) == nullptr) keep_copy(page);
+      OpenPage* copy = find_page(page);
+      if (copy == nullptr) copy = keep_copy(page);
+      if (copy == nullptr) continue;
+      copy->rights = run.rights;
+      copy->is_compared = may_close_ = true;
+      if (opening == Opening::kForGood ||
+          (is_idle && !copy->has_scratch && ++copy->idle_openings > kMostIdleOpenings))
+        copy->stays_open = true;
     }
     if (!protect(first, last, run.rights | PROT_WRITE)) overflow_ = run.begin;
     if (overflow_ != 0) thaw();
@@ -124,26 +157,70 @@ bool FrozenMemory::open(Address begin, Address end) {
   return was_protected;
 }
 
-void FrozenMemory::exempt(Address begin, Address end) {
-  if (within(runs_, begin, end).empty()) return;
-  for (Address page = page_of(begin); page < end; page += kPageBytes) {
-    if (find_page(page) == nullptr && !within(ranges_, begin, end).empty()) open(page, page + 1);
-    if (OpenPage* const copy = find_page(page)) fill(copy->mask.data(), page, begin, end, 0);
+// A page that has changed is still compared.
+void FrozenMemory::close() {
+  if (!may_close_) return;
+  const std::lock_guard held(lock_);
+  may_close_ = false;
+  for (OpenPage& page : std::span(pages_, page_count_)) {
+    if (page.is_compared && !page.stays_open && !is_thawed_ &&
+        protect(page.address, page.address + kPageBytes, page.rights))
+      page.is_compared = find_change(page) != 0;
   }
+}
+
+void FrozenMemory::exempt(Address begin, Address end) {
+  if (within(ranges_, begin, end).empty()) return;
+  for (Address page = page_of(begin); page < end; page += kPageBytes) {
+    OpenPage* copy = find_page(page);
+    if (copy == nullptr) {
+      const std::lock_guard held(lock_);
+      if (copy = find_page(page); copy == nullptr) copy = keep_copy(page);
+    }
+    if (copy == nullptr) continue;
+    fill(copy->mask.data(), page, begin, end, 0);
+    if (!copy->stays_open && !copy->has_scratch) open(page, page + 1, Opening::kForGood);
+  }
+}
+
+BELLOWS_UNSANITIZED bool FrozenMemory::is_frozen(Address address) const {
+  if (range_at(address) == nullptr) return false;
+  const OpenPage* const copy = find_page(page_of(address));
+  return copy == nullptr ||
+         reinterpret_cast<const volatile char*>(&copy->mask)[address % kPageBytes] != 0;
 }
 
 std::optional<Address> FrozenMemory::find_change() const {
   for (const OpenPage& page : std::span(pages_, page_count_)) {
-    if (const Address changed = find_change(page)) return changed;
+    if (const Address changed = page.is_compared ? find_change(page) : 0) return changed;
   }
   const Address overflow = overflow_;
   return overflow != 0 ? std::optional(overflow) : std::nullopt;
 }
 
-const Range& FrozenMemory::range_at(Address address) const {
+const Range* FrozenMemory::range_at(Address address) const {
   const auto found = within(ranges_, address, address + 1);
-  BELLOWS_CHECK(!found.empty());
-  return found.front();
+  return found.empty() ? nullptr : &found.front();
+}
+
+void FrozenMemory::save_scratch(std::span<char> room) const {
+  auto to = room.begin();
+  for (const Range& one : scratch_)
+    to = std::copy(reinterpret_cast<char*>(one.begin), reinterpret_cast<char*>(one.end), to);
+}
+
+void FrozenMemory::restore_scratch(std::span<const char> room) {
+  for (const Range& one : scratch_) {
+    open(one.begin, one.end, Opening::kInTurn);
+    std::copy_n(room.begin(), one.end - one.begin, reinterpret_cast<char*>(one.begin));
+    room = room.subspan(one.end - one.begin);
+  }
+}
+
+std::size_t FrozenMemory::scratch_bytes() const {
+  std::size_t bytes = 0;
+  for (const Range& one : scratch_) bytes += one.end - one.begin;
+  return bytes;
 }
 
 FrozenMemory::OpenPage* FrozenMemory::find_page(Address page) const {
@@ -152,14 +229,14 @@ FrozenMemory::OpenPage* FrozenMemory::find_page(Address page) const {
   return found == all.end() ? nullptr : &*found;
 }
 
-void FrozenMemory::keep_copy(Address page) {
+FrozenMemory::OpenPage* FrozenMemory::keep_copy(Address page) {
   const auto ranges = within(ranges_, page, page + kPageBytes);
-  if (ranges.empty()) return;
+  if (ranges.empty()) return nullptr;
   const Address begin = std::max(ranges.front().begin, page);
   const Address end = std::min(ranges.back().end, page + kPageBytes);
   if (page_count_ == most_pages_) {
     overflow_ = begin;
-    return;
+    return nullptr;
   }
   constexpr std::size_t kBytesAtOnce = kWordsAtOnce * sizeof(Word);
   OpenPage& copy = pages_[page_count_];
@@ -168,8 +245,12 @@ void FrozenMemory::keep_copy(Address page) {
   copy.end_word = (end - page + kBytesAtOnce - 1) / kBytesAtOnce * kWordsAtOnce;
   for (std::size_t word = copy.first_word; word < copy.end_word; ++word)
     copy.before[word] = word_at(page + word * sizeof(Word));
-  for (const Range& range : ranges) fill(copy.mask.data(), page, range.begin, range.end, -1);
+  for (const Range& range : ranges) {
+    if (!range.is_scratch) fill(copy.mask.data(), page, range.begin, range.end, -1);
+  }
+  copy.has_scratch = std::ranges::any_of(ranges, &Range::is_scratch);
   ++page_count_;
+  return &copy;
 }
 
 // It calls nothing, since a sanitizer would see what a callee reads.

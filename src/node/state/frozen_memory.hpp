@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -17,15 +18,20 @@ struct Range {
   Address begin = 0;
   Address end = 0;
   Address pointer = 0;  ///< For a block of the heap: the place in a variable that leads to it.
+  /// These may change, since no call reads what another has left. But calls must not share them.
+  bool is_scratch = false;
+  bool stands_alone = false;  ///< What lies just before it cannot be protected.
 };
 
 /// Tells whether any of some ranges has changed, at a cost that does not grow with their size.
-/// Whole pages are write-protected. The others are *open*: they have a copy, and are compared with
-/// it. A write opens a page, since it may be harmless, as a lock's is. Thread-safe.
+/// Pages are write-protected where they can be. The others are *open*: they have a copy, and are
+/// compared with it. A write opens a page until close(), or for good if it keeps being written to
+/// beside the ranges, as for a lock. Thread-safe.
 class FrozenMemory {
  public:
-  /// The ranges must not overlap.
-  explicit FrozenMemory(std::vector<Range> ranges);
+  /// The ranges must not overlap. `edges` are pages that may be protected though the ranges fill
+  /// them only in part.
+  explicit FrozenMemory(std::vector<Range> ranges, const std::set<Address>& edges = {});
   FrozenMemory(const FrozenMemory&) = delete;
   FrozenMemory& operator=(const FrozenMemory&) = delete;
   ~FrozenMemory();
@@ -33,16 +39,29 @@ class FrozenMemory {
   /// Once. The caller must handle SIGSEGV by open(). Throws Error.
   void freeze();
   /// For good. It takes no lock.
-  void thaw() const;
+  void thaw();
 
+  enum class Opening : std::uint8_t { kInTurn, kOutOfTurn, kForGood };
+  /// Whether a write there would open a page that has some of the ranges, and may be closed again.
+  bool guards(Address begin, Address end) const;
   /// Makes those bytes writable. False if none was ever protected. A signal handler may call it.
-  bool open(Address begin, Address end);
+  bool open(Address begin, Address end, Opening opening);
+  /// Protects the pages that are not open for good. A signal handler may call it.
+  void close();
   /// Those bytes may change from now on.
   void exempt(Address begin, Address end);
+  /// Whether that byte is of the ranges, and not exempt.
+  bool is_frozen(Address address) const;
 
   /// The address of a changed byte.
   std::optional<Address> find_change() const;
-  const Range& range_at(Address address) const;
+  /// Null if there is none.
+  const Range* range_at(Address address) const;
+
+  /// For a call that stands aside while it may be using the scratch. `room` has scratch_bytes().
+  void save_scratch(std::span<char> room) const;
+  void restore_scratch(std::span<const char> room);
+  std::size_t scratch_bytes() const;
 
  private:
   using Words = std::array<std::uint64_t, kPageBytes / sizeof(std::uint64_t)>;
@@ -60,22 +79,32 @@ class FrozenMemory {
     Address address;
     std::size_t first_word;
     std::size_t end_word;
+    int rights;
+    int idle_openings;  ///< Those that had no turn, or were for other bytes than the ranges'.
+    bool has_scratch;
+    std::atomic<bool> stays_open;
+    std::atomic<bool> is_compared;
     alignas(64) Words before;
     Words mask;  ///< Of the bits that are frozen.
   };
 
   OpenPage* find_page(Address page) const;
-  void keep_copy(Address page);
+  OpenPage* keep_copy(Address page);
   static Address find_change(const OpenPage& page);
 
   std::vector<Range> ranges_;
+  std::vector<Range> scratch_;
   std::vector<Run> runs_;
-  std::vector<Address> unprotected_;
+  /// Pages that the runs fill only in part. Their copies come first, so a refusal names a small
+  /// variable, such as a flag, sooner than the table that was built with it.
+  std::vector<Address> ends_;
   std::size_t most_pages_ = 0;
   OpenPage* pages_ = nullptr;
   std::atomic<std::size_t> page_count_ = 0;
   /// Where the write came that opened one page too many. That counts as a change.
   std::atomic<Address> overflow_ = 0;
+  std::atomic<bool> may_close_ = false;
+  std::atomic<bool> is_thawed_ = false;
   SpinLock lock_;
 };
 

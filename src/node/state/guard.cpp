@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "node/state/verdicts.hpp"
+#include "node/state/vouching.hpp"
 
 namespace bellows::node {
 namespace {

@@ -50,9 +50,10 @@ struct Zone {
   Address used = 0;
   Address mapped = 0;
   void* freed = nullptr;  ///< Such a block is all zeros, but for the address of the next.
+  std::vector<bool>* is_freed = nullptr;  ///< In place of that list, after close().
 };
 
-enum class Code : std::uint8_t { kProgram, kFortran, kAllocator, kOther };
+enum class Code : std::uint8_t { kProgram, kHelper, kFortran, kAllocator, kOther };
 
 struct Segment {
   Address begin = 0;
@@ -67,7 +68,9 @@ constinit std::array<Segment, 256> segments;
 constinit std::atomic<std::size_t> segment_count = 0;
 /// The ends of mappings, or under a sanitizer of blocks, by their beginnings.
 constinit std::map<Address, Address>* listed = nullptr;
+constinit std::vector<Block>* given_stacks = nullptr;
 constinit std::atomic<bool> is_listing = false;
+constinit thread_local bool is_on_main = false;
 
 Address base_of(std::size_t zone) {
   return kFirstZone + zone * kZoneBytes;
@@ -80,10 +83,10 @@ std::size_t zone_of(Address address) {
 /// The C++ library makes the program's strings, and FFTW its aligned arrays.
 Code code_of_module(const char* path) {
   const auto has = [&](const char* part) { return std::strstr(path, part) != nullptr; };
-  if (has("san.so") || has("libclang_rt")) return Code::kAllocator;
+  if (is_sanitizer(path)) return Code::kAllocator;
+  if (!is_foreign_library(path)) return Code::kProgram;
   if (has("libgfortran")) return Code::kFortran;
-  const bool is_helper = has("libstdc++") || has("libfftw");
-  return is_helper || !is_foreign_library(path) ? Code::kProgram : Code::kOther;
+  return has("libstdc++") || has("libfftw") ? Code::kHelper : Code::kOther;
 }
 
 Code code_at(Address address) {
@@ -137,7 +140,7 @@ void list_block(const volatile void* block, std::size_t bytes) {
   };
   Code caller = Code::kOther;
   _Unwind_Backtrace(look, &caller);
-  if (caller != Code::kProgram) return;
+  if (caller != Code::kProgram && caller != Code::kHelper) return;
   const std::lock_guard held(lock);
   const Address begin = address_of(const_cast<const void*>(block));
   if (is_listing) (*listed)[begin] = begin + bytes;
@@ -151,12 +154,26 @@ void unlist_block(const volatile void* block) {
   is_here = false;
 }
 
+void return_freed(std::size_t zone) {
+  const Address base = base_of(zone), bytes = kBlockBytes[zone];
+  auto& is_freed = *(zones[zone].is_freed = new std::vector<bool>(zones[zone].used / bytes));
+  for (void*& block = zones[zone].freed; block != nullptr; block = *static_cast<void**>(block))
+    is_freed[(address_of(block) - base) / bytes] = true;
+  for (std::size_t first = 0, end = 0; first < is_freed.size(); first = end + 1) {
+    for (end = first; end < is_freed.size() && is_freed[end];) ++end;
+    const Address from = (base + first * bytes + kPageBytes - 1) & -kPageBytes;
+    const Address to = (base + end * bytes) & -kPageBytes;
+    if (from < to) madvise(reinterpret_cast<void*>(from), to - from, MADV_DONTNEED);
+  }
+}
+
 }  // namespace
 
 void open() {
   const auto unlock = [] { lock.unlock(), lock_of_mappings.unlock(); };
   pthread_atfork([] { lock_of_mappings.lock(), lock.lock(); }, unlock, unlock);
-  serves = __sanitizer_install_malloc_and_free_hooks == nullptr;
+  serves = !has_sanitizer();
+  is_on_main = true;
   listed = new std::map<Address, Address>;
   if (serves) return;
   is_listing = true;
@@ -164,19 +181,25 @@ void open() {
 }
 
 void close() {
-  const std::lock_guard held(lock);
-  serves = is_listing = false;
+  {
+    const std::lock_guard held(lock);
+    serves = is_listing = false;
+  }
+  for (std::size_t zone = 0; zone < kZones; ++zone) {
+    if (zones[zone].freed != nullptr) return_freed(zone);
+  }
 }
 
-void* allocate(std::size_t bytes, std::size_t alignment, const void* caller) {
+void* allocate(std::size_t bytes, std::size_t alignment, const void* caller, bool is_object) {
   const Code code = Inside::flag() ? Code::kOther : code_at(address_of(caller));
-  if (code != Code::kProgram && code != Code::kFortran) return nullptr;
+  if (code == Code::kAllocator || code == Code::kOther) return nullptr;
   std::size_t nth =
       std::lower_bound(kBlockBytes.begin(), &kBlockBytes[kSizes], bytes) - kBlockBytes.begin();
   while (nth < kSizes && kBlockBytes[nth] % alignment != 0) ++nth;
   const std::lock_guard held(lock);
   if (nth == kSizes || !serves) return nullptr;
   if (code == Code::kFortran) nth += kSizes;
+  if (code == Code::kProgram && !is_object && is_on_main) nth += 2 * kSizes;
   Zone& zone = zones[nth];
   if (void* const block = zone.freed) {
     zone.freed = std::exchange(*static_cast<void**>(block), nullptr);
@@ -203,10 +226,11 @@ std::size_t size_of(const void* block) {
 
 // An allocator maps memory too, with its lock held. Nothing is allocated or freed for such a call.
 void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const void* caller) {
-  if (!serves || Inside::flag() || code_at(address_of(caller)) != Code::kProgram || is_displaced())
-    return;
+  if (!serves || Inside::flag()) return;
+  const Code code = code_at(address_of(caller));
+  if ((code != Code::kProgram && code != Code::kHelper) || is_displaced()) return;
   const Inside inside;
-  const Address begin = address_of(place), end = (begin + bytes + kPageBytes - 1) & -kPageBytes;
+  const Address begin = address_of(place), end = begin + bytes;
   const std::lock_guard held(lock_of_mappings);
   for (auto at = listed->lower_bound(end); at != listed->begin();) {
     if (--at; at->second <= begin) break;
@@ -217,19 +241,48 @@ void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const vo
   if (is_mapped) (*listed)[begin] = end;
 }
 
+void note_stack(const void* place, std::size_t bytes) {
+  const Inside inside;
+  const std::lock_guard held(lock_of_mappings);
+  if (!serves && !is_listing) return;
+  if (given_stacks == nullptr) given_stacks = new std::vector<Block>;
+  given_stacks->push_back({address_of(place), address_of(place) + bytes});
+}
+
+std::vector<Block> stacks() {
+  const std::lock_guard held(lock_of_mappings);
+  return given_stacks != nullptr ? *given_stacks : std::vector<Block>();
+}
+
+bool has_sanitizer() {
+  return __sanitizer_install_malloc_and_free_hooks != nullptr;
+}
+
 bool is_displaced() {
-  return listed != nullptr && __sanitizer_install_malloc_and_free_hooks == nullptr &&
+  return listed != nullptr && !has_sanitizer() &&
          code_at(reinterpret_cast<Address>(&malloc)) != Code::kAllocator;
 }
 
 Census::Census() {
-  for (std::size_t zone = 0; zone < kZones; ++zone)
+  for (std::size_t zone = 0; zone < kZones; ++zone) {
+    if (zones[zone].is_freed != nullptr) is_claimed_[zone] = *zones[zone].is_freed;
     is_claimed_[zone].resize(zones[zone].used / kBlockBytes[zone]);
+  }
   const std::lock_guard held(lock_of_mappings);
   if (listed == nullptr || listed->empty()) return;
   listed_ = *listed;
   lowest_ = std::min(lowest_, listed_.begin()->first);
   highest_ = std::max(highest_, listed_.rbegin()->second);
+}
+
+std::vector<Address> Census::strays() const {
+  std::vector<Address> blocks;
+  for (std::size_t zone = 2 * kSizes; zone < kZones; ++zone) {
+    for (std::size_t nth = 0; nth < is_claimed_[zone].size(); ++nth) {
+      if (!is_claimed_[zone][nth]) blocks.push_back(base_of(zone) + nth * kBlockBytes[zone]);
+    }
+  }
+  return blocks;
 }
 
 std::optional<Block> Census::claim_within(Address address) {

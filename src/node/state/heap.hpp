@@ -23,30 +23,32 @@ inline Address address_of(const void* pointer) {
 
 namespace heap {
 
-/// Each size of block has two zones of addresses, far from where Linux puts anything by itself. The
-/// second is for Fortran's library, which allocates both its own units and the results of
-/// intrinsics.
-inline constexpr Address kFirstZone = Address{0x2c} << 40;
+/// Each size of block has three zones of addresses, far from where Linux puts anything by itself.
+/// The second is for Fortran's library, which allocates both its own units and the results of
+/// intrinsics. The third is for blocks that can only be the program's: see Census::strays().
+inline constexpr Address kFirstZone = Address{0x1c} << 40;
 inline constexpr Address kZoneBytes = Address{1} << 37;
 inline constexpr std::size_t kSizes = 128;
-inline constexpr std::size_t kZones = 2 * kSizes;
+inline constexpr std::size_t kZones = 3 * kSizes;
 
 inline bool owns(Address address) {
   return address - kFirstZone < kZones * kZoneBytes;
 }
 
 inline bool is_by_fortran(Address address) {
-  return owns(address) && !owns(address + kSizes * kZoneBytes);
+  return (address - kFirstZone) / (kSizes * kZoneBytes) == 1;
 }
 
 /// From before the libraries' constructors until run().
 void open();
+/// It gives the pages of freed blocks back to the system.
 void close();
 /// True meanwhile, unless there is a sanitizer.
 inline std::atomic<bool> serves = false;
 
 /// Gives zeros. Gives null if the code at `caller` is not the program's, or there is no room.
-void* allocate(std::size_t bytes, std::size_t alignment, const void* caller);
+/// `is_object` for the plain operator new, which the runtime calls too.
+void* allocate(std::size_t bytes, std::size_t alignment, const void* caller, bool is_object);
 /// After close(), a block stays as it is, and is never used again.
 void release(void* block);
 std::size_t size_of(const void* block);
@@ -54,11 +56,16 @@ std::size_t size_of(const void* block);
 void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const void* caller);
 /// Whether the program has a malloc() of its own, of whose blocks nothing is known.
 bool is_displaced();
+bool has_sanitizer();
 
 struct Block {
   Address begin = 0;
   Address end = 0;
 };
+
+/// The program has given those bytes to a thread, as its stack.
+void note_stack(const void* place, std::size_t bytes);
+std::vector<Block> stacks();
 
 /// Hands out each block once. For after close().
 class Census {
@@ -68,6 +75,9 @@ class Census {
   std::optional<Block> claim(Address address) {
     return address < lowest_ || address >= highest_ ? std::nullopt : claim_within(address);
   }
+  /// The unclaimed blocks that the program's own code has got on the thread of main(), by malloc()
+  /// and its kin or as arrays.
+  std::vector<Address> strays() const;
 
  private:
   std::optional<Block> claim_within(Address address);

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "node/state/verdicts.hpp"
+#include "node/state/vouching.hpp"
 #include "wire/trail.pb.h"
 
 namespace bellows::node {

@@ -1,8 +1,13 @@
 #include "node/state/program_memory.hpp"
 
+#include <fcntl.h>
+#include <link.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <cstring>
-#include <fstream>
 #include <iterator>
 #include <optional>
 #include <thread>
@@ -10,11 +15,39 @@
 #include "base/check.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/state/verdicts.hpp"
+#include "node/state/vouching.hpp"
 
 namespace bellows::node {
 namespace {
 
 constexpr Address kWordBytes = sizeof(Address);
+
+/// Whether the address that lies at `at` begins the descriptor of one of gfortran's arrays.
+bool is_descriptor(Address at, Address end) {
+  constexpr std::uint64_t kMostRank = 15;
+  if (at + 4 * kWordBytes > end) return false;
+  const std::uint64_t type = word_at(at + 3 * kWordBytes), rank = (type >> 32) & 0xff;
+  return (type & 0xffffffff) == 0 && rank >= 1 && rank <= kMostRank && type >> 40 != 0 &&
+         type >> 48 == 0;
+}
+
+/// The static and thread-local variables of all code, the runtime's and the system's too.
+std::vector<Range> find_all_roots() {
+  const auto add = [](dl_phdr_info* module, std::size_t, void* all) {
+    for (const auto& part : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
+      const bool is_data = part.p_type == PT_LOAD && (part.p_flags & PF_W) != 0;
+      const Address begin = is_data                 ? module->dlpi_addr + part.p_vaddr
+                            : part.p_type == PT_TLS ? address_of(module->dlpi_tls_data)
+                                                    : 0;
+      if (begin != 0)
+        static_cast<std::vector<Range>*>(all)->push_back({begin, begin + part.p_memsz});
+    }
+    return 0;
+  };
+  std::vector<Range> roots;
+  dl_iterate_phdr(add, &roots);
+  return roots;
+}
 
 /// Finds the blocks that variables lead to. Any word that holds an address within one is taken for
 /// a pointer to it. But Fortran's statements leave the addresses of their units in frames.
@@ -29,6 +62,21 @@ class Search {
     }
   }
 
+  /// Takes in the program's blocks to which no plain pointer leads, as when an array is indexed
+  /// from 1. But one that only a library points to has been handed to that, as by setvbuf().
+  void add_strays() {
+    if (census_.strays().empty()) return;
+    const std::size_t programs = found.size();
+    for (const Range& root : find_all_roots()) follow({.begin = root.begin, .end = root.end});
+    found.resize(programs);
+    for (const Address stray : census_.strays()) {
+      const auto block = census_.claim(stray);
+      if (!block) continue;
+      found.push_back({block->begin, block->end, block->begin});
+      follow({.begin = block->begin, .end = block->end});
+    }
+  }
+
   std::vector<Range> found;
 
  private:
@@ -36,7 +84,8 @@ class Search {
     for (Address at = (range.begin + kWordBytes - 1) & -kWordBytes; at + kWordBytes <= range.end;
          at += kWordBytes) {
       const Address word = word_at(at);
-      const auto block = is_frame && heap::is_by_fortran(word) ? std::nullopt : census_.claim(word);
+      const bool is_unit = is_frame && heap::is_by_fortran(word) && !is_descriptor(at, range.end);
+      const auto block = is_unit ? std::nullopt : census_.claim(word);
       if (block) add({block->begin, block->end, range.pointer != 0 ? range.pointer : at});
     }
   }
@@ -55,16 +104,20 @@ class Search {
     }
   }
 
+  /// Linux gives only whole entries, which a stream would not ask for.
   void add_touched(const Range& part) {
     constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
-    std::ifstream pages("/proc/self/pagemap", std::ios::binary);
-    pages.seekg(static_cast<std::streamoff>(part.begin / kPageBytes * sizeof(std::uint64_t)));
-    for (Address page = part.begin; page < part.end; page += kPageBytes) {
-      std::uint64_t bits = kPresentOrSwapped;
-      pages.read(reinterpret_cast<char*>(&bits), sizeof bits);
-      if ((bits & kPresentOrSwapped) != 0)
+    constexpr Address kPagesAtOnce = 512;
+    const int file = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
+    std::array<std::uint64_t, kPagesAtOnce> entries{};
+    for (Address page = part.begin, nth = 0; page < part.end; page += kPageBytes, ++nth) {
+      const auto from = static_cast<off_t>(page / kPageBytes * sizeof(std::uint64_t));
+      if (nth % kPagesAtOnce == 0 && pread(file, entries.data(), sizeof entries, from) <= 0)
+        entries.fill(kPresentOrSwapped);
+      if ((entries[nth % kPagesAtOnce] & kPresentOrSwapped) != 0)
         to_scan_.push_back({page, std::min(page + kPageBytes, part.end), part.pointer});
     }
+    if (file >= 0) close(file);
   }
 
   heap::Census census_;
@@ -81,6 +134,28 @@ void remove_overlaps(std::vector<Range>& ranges) {
     reached = std::max(reached, range.end);
   }
   std::erase_if(ranges, [](const Range& range) { return range.begin >= range.end; });
+}
+
+/// The stacks that the program has given to threads, and to this one's handlers of signals.
+std::vector<heap::Block> find_stacks() {
+  std::vector<heap::Block> stacks = heap::stacks();
+  if (stack_t own{}; sigaltstack(nullptr, &own) == 0 && (own.ss_flags & SS_DISABLE) == 0)
+    stacks.push_back({address_of(own.ss_sp), address_of(own.ss_sp) + own.ss_size});
+  return stacks;
+}
+
+/// No page of it may be protected, since a fault there could not be handled. `ranges` are in order.
+void leave_out(std::vector<Range>& ranges, heap::Block stack) {
+  if (heap::owns(stack.begin))
+    stack = {stack.begin & -kPageBytes, (stack.end + kPageBytes - 1) & -kPageBytes};
+  const auto first = std::ranges::upper_bound(ranges, stack.begin, {}, &Range::end);
+  const auto end = std::ranges::lower_bound(ranges, stack.end, {}, &Range::begin);
+  std::vector<Range> rest;
+  if (first < end && first->begin < stack.begin) rest.emplace_back(*first).end = stack.begin;
+  if (first < end && end[-1].end > stack.end) rest.emplace_back(end[-1]).begin = stack.end;
+  ranges.insert(ranges.erase(first, end), rest.begin(), rest.end());
+  const auto after = std::ranges::lower_bound(ranges, stack.end, {}, &Range::begin);
+  if (after != ranges.end()) after->stands_alone = true;
 }
 
 /// What is left of `variable` without the bytes of `hole`.
@@ -100,25 +175,33 @@ std::vector<Variable> cut_out(const std::vector<Variable>& variables, const Vari
 
 ProgramMemory::ProgramMemory(const grid::Definition& definition, Address frame, Address top,
                              std::span<const std::string> unchecked)
-    : definition_(definition), frames_(frame, top) {
+    : definition_(definition),
+      frames_(frame, top),
+      trusts_blocks_(std::ranges::count(unchecked, kUncheckedMalloc) > 0) {
   const auto is_vouched_for = [&](const Variable& variable) {
     return variable.kind == Variable::Kind::kUnchecked ||
-           std::ranges::any_of(unchecked, [&](const std::string& name) {
-             return !name.empty() && (name == variable.name || name == variable.library);
+           std::ranges::any_of(unchecked, [&](const std::string& word) {
+             return is_called(variable, variable_in(word));
            });
   };
+  const auto may_be_of_main = [](const std::string& word) {
+    return is_name_of_variable(variable_in(word));
+  };
   std::vector<Variable> frames{{.kind = Variable::Kind::kOfMain, .begin = frame, .end = top}};
-  if (std::ranges::any_of(unchecked, is_name_of_variable)) {
-    std::ranges::copy_if(frames_.variables(), std::back_inserter(vouched_), is_vouched_for);
+  std::vector<Variable> named;
+  if (std::ranges::any_of(unchecked, may_be_of_main)) {
+    named = frames_.variables();
+    std::ranges::copy_if(named, std::back_inserter(vouched_), is_vouched_for);
     for (const Variable& hole : vouched_) frames = cut_out(frames, hole);
   }
   for (const Variable& variable : find_variables())
-    (is_vouched_for(variable) ? vouched_ : frozen_).push_back(variable);
+    (is_vouched_for(variable) ? vouched_ : frozen_).push_back(named.emplace_back(variable));
+  for (const std::string& word : unchecked) refuse_namesakes(word, named);
   std::ranges::copy_if(frozen_, std::back_inserter(thread_locals_), &Variable::is_thread_local);
   frozen_.insert(frozen_.end(), frames.begin(), frames.end());
   refuse_values_of_main();
-  if (heap::is_displaced() && std::ranges::count(unchecked, "malloc") == 0)
-    throw Error("{}", explain_own_allocator());
+  frozen_.insert(frozen_.end(), lent_objects().begin(), lent_objects().end());
+  if (heap::is_displaced() && !trusts_blocks_) throw Error("{}", explain_own_allocator());
 }
 
 // To copy such a value to the other threads would not do. It may say which thread this is, or that
@@ -132,7 +215,7 @@ void ProgramMemory::refuse_values_of_main() const {
   };
   auto set = thread_locals_.end();
   std::thread([&] { set = std::ranges::find_if(thread_locals_, is_set); }).join();
-  if (set != thread_locals_.end()) throw Error("{}", explain_value_of_main(*set));
+  if (set != thread_locals_.end()) throw Error("{}", explain_value_of_main(*set, word_for(*set)));
 }
 
 std::vector<Range> ProgramMemory::find_ranges() const {
@@ -140,12 +223,42 @@ std::vector<Range> ProgramMemory::find_ranges() const {
   for (const Variable& one : vouched_) search.follow(one);
   search.found.clear();
   for (const Variable& one : frozen_) {
-    search.follow(one);
-    search.found.push_back({one.begin, one.end});
+    const bool is_object = one.kind == Variable::Kind::kObject;
+    if (!is_object) search.follow(one);
+    search.found.push_back({.begin = one.begin,
+                            .end = one.end,
+                            .is_scratch = one.kind == Variable::Kind::kScratch,
+                            .stands_alone = is_object});
   }
   search.follow({.begin = address_of(&definition_), .end = address_of(&definition_ + 1)});
+  if (!trusts_blocks_) search.add_strays();
   remove_overlaps(search.found);
+  for (const heap::Block& stack : find_stacks()) leave_out(search.found, stack);
   return std::move(search.found);
+}
+
+// The system may write to a variable that is vouched for, and a sanitizer to anything beside one.
+std::set<Address> ProgramMemory::find_edges() const {
+  std::set<Address> edges;
+  if (heap::has_sanitizer()) return edges;
+  const auto ends_of = [](const Variable& one) {
+    return std::array{one.begin & -kPageBytes, (one.end - 1) & -kPageBytes};
+  };
+  for (const Variable& one : frozen_) {
+    if (one.is_thread_local() || one.begin >= one.end || one.kind == Variable::Kind::kObject)
+      continue;
+    for (const Address page : ends_of(one)) edges.insert(page);
+  }
+  for (const Variable& one : vouched_) {
+    for (const Address page : ends_of(one)) edges.erase(page);
+  }
+  for (const Variable& one : frozen_) {
+    if (one.kind == Variable::Kind::kScratch) edges.insert(one.begin & -kPageBytes);
+  }
+  for (const heap::Block& stack : find_stacks()) {
+    for (const Address page : ends_of({.begin = stack.begin, .end = stack.end})) edges.erase(page);
+  }
+  return edges;
 }
 
 std::vector<Range> ProgramMemory::find_thread_locals() const {
@@ -164,18 +277,30 @@ Address ProgramMemory::on_main_thread(Address address) const {
   return address;
 }
 
-std::string ProgramMemory::explain(Address address, const Range& range) const {
+Variable ProgramMemory::owner_of(Address address, const Range& range) const {
   const Address place = range.pointer != 0 ? range.pointer : address;
   const auto find = [&](const std::vector<Variable>& all) -> std::optional<Variable> {
     const auto found = std::ranges::find_if(
         all, [&](const Variable& one) { return one.begin <= place && place < one.end; });
     return found != all.end() ? std::optional(*found) : std::nullopt;
   };
+  if (heap::owns(place)) return {.kind = Variable::Kind::kBlock};
   std::optional<Variable> variable = find(frozen_);
   if (variable && variable->kind == Variable::Kind::kOfMain)
     variable = find(frames_.variables()).value_or(*variable);
-  return explain_change(variable.value_or(Variable{.kind = Variable::Kind::kCaptured}),
-                        range.pointer != 0);
+  return variable.value_or(Variable{.kind = Variable::Kind::kCaptured});
+}
+
+std::string ProgramMemory::word_for(const Variable& variable) const {
+  std::vector<Variable> all = frames_.variables();
+  all.insert(all.end(), frozen_.begin(), frozen_.end());
+  all.insert(all.end(), vouched_.begin(), vouched_.end());
+  return node::word_for(variable, all);
+}
+
+std::vector<Variable>& lent_objects() {
+  static auto* const objects = new std::vector<Variable>;
+  return *objects;
 }
 
 }  // namespace bellows::node

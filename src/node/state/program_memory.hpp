@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -23,14 +24,18 @@ class ProgramMemory {
 
   /// With the thread-local variables of that thread. It reads all of them once.
   std::vector<Range> find_ranges() const;
+  /// The pages at the ends of variables that may be write-protected, whatever else lies there.
+  std::set<Address> find_edges() const;
 
   /// Those of the calling thread.
   std::vector<Range> find_thread_locals() const;
   /// The counterpart, on the thread of main(), of an address in one of those.
   Address on_main_thread(Address address) const;
 
-  /// The line that refuses a change at `address`, which lies in `range`.
-  std::string explain(Address address, const Range& range) const;
+  /// The variable that has `address`, which lies in `range`, or that leads to it.
+  Variable owner_of(Address address, const Range& range) const;
+  /// See vouching.hpp.
+  std::string word_for(const Variable& variable) const;
 
  private:
   void refuse_values_of_main() const;
@@ -40,6 +45,11 @@ class ProgramMemory {
   std::vector<Variable> vouched_;
   std::vector<Variable> thread_locals_;
   const Frames frames_;
+  const bool trusts_blocks_;
 };
+
+/// What an interpreter has said of its objects, before run(). The bytes of those that have any are
+/// part of the program's memory.
+std::vector<Variable>& lent_objects();
 
 }  // namespace bellows::node

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "node/state/heap.hpp"
@@ -15,8 +16,10 @@ struct Variable {
     kStatic,  ///< Or thread-local.
     kOfMain,
     kCaptured,   ///< By one of the program's functions.
+    kBlock,      ///< Of the heap, to which no variable is known to point.
     kObject,     ///< An interpreter's.
     kUnchecked,  ///< By the word of the source.
+    kScratch,    ///< The compiler's, which holds something only within one statement.
   };
 
   Kind kind = Kind::kStatic;
@@ -26,6 +29,10 @@ struct Variable {
   std::string library{};  ///< The file's name, unless that is the program's.
   std::size_t tls_module = 0;
   std::size_t tls_offset = 0;
+  std::string
+      full_name{};  ///< After its namespaces, function or module, as far as those are known.
+  std::string symbol{};
+  bool is_guard = false;  ///< It says whether the variable of that symbol has been set.
 
   bool is_thread_local() const { return tls_module != 0; }
   /// Where one that is thread-local begins.
@@ -37,10 +44,15 @@ struct Variable {
 /// nothing of Bellows. Throws Error.
 std::vector<Variable> find_variables();
 
+/// Whether the file of that program has one of that name.
+bool has_static_variable(const std::string& program, const std::string& name);
+
+/// Whether it is a sanitizer's runtime.
+bool is_sanitizer(const char* path);
 /// Whether it is the system's, or a language's runtime.
 bool is_foreign_library(const char* path);
 
 /// As opposed to a file's name, or a pattern.
-bool is_name_of_variable(const std::string& text);
+bool is_name_of_variable(std::string_view text);
 
 }  // namespace bellows::node
