@@ -75,6 +75,8 @@ The developers, testers and readers whom these pages mention were language model
 - [Particles](particles.md): items and ghost sums in the faces, and when they are delivered.
 - [Stored frames](frames.md): one blob for the live tile and its saves, and what that costs when it is damaged.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
+- [Calls take turns](calls-take-turns.md): how a call that writes to shared memory is kept apart from the others.
+- [One word, one meaning](one-word-one-meaning.md): what a word of `--unchecked` frees.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
 - [How a program is started](launching.md): no launch scripts, wrapped nodes, one environment, and the code after `run()`.

@@ -29,7 +29,9 @@ The scan also gives each block a name, that of the variable which leads to it, a
 Whole pages are write-protected once. The others, and any that a call writes to, are compared with a copy after every call, under a mask of the frozen bytes.
 A difference may be a running call's, which it will put back. So new calls wait until either the difference has gone or no call is running. Only then is it a refusal.
 
-That standstill is exact but slow, and a lock or a count of references would bring it about in every call. So those two are masked out by their addresses: a mutex when it is locked, and a count when the virtual table before it names `_Sp_counted_`.
+Other calls may have computed with that difference, so [a call that writes now takes turns](calls-take-turns.md) with them.
+
+That standstill is slow, and a lock or a count of references would bring it about in every call. So those two are masked out by their addresses: a mutex when it is locked, and a count when the virtual table before it names `_Sp_counted_`.
 A count needed that in any case, since the loop may hold a `shared_ptr` across a superstep. It was not enough to learn the words that had once gone back: a latch that is first set and cleared within one call would then pass.
 
 A system call cannot write to a protected page, and fails with `EFAULT`, which a program may swallow. `read`, `pread` and `fread` open their pages first. For the others, a call that ends with that `errno` is refused.

@@ -49,6 +49,7 @@ Nothing is lost.
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
+- [A change that a kernel put back reached other threads](a-change-that-was-put-back-reached-other-threads.md), if its page cannot be protected.
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.
@@ -528,6 +529,15 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 - [With short supersteps, a C++ loop leaked what it held across them](an-open-order-abandons-bodies.md)
 - [A program that only read a pandas table was refused](reading-a-pandas-table-is-refused.md)
+- [Fortran kernels raced for the length of a function's text](kernels-raced-for-the-length-of-a-text.md)
+- [`amend` dropped the variables that its shell lacked](amend-dropped-what-its-shell-lacked.md)
+- [The freeze passed memory that it did not recognise](memory-that-the-freeze-did-not-recognise.md)
+- [One word of `--unchecked` waived several checks](one-word-waived-several-checks.md)
+- [Python's watch missed a plugin's globals, and writes through pointers](python-missed-plugins-and-pointers.md)
+- [The freeze refused an archive, a spline, a lock and `--coverage`](correct-programs-that-the-freeze-refused.md)
+- [Memory that `main()` had freed stayed resident](freed-memory-of-main-stayed.md)
+- [Snapshots raced with the program's own HDF5](snapshots-raced-with-the-programs-hdf5.md)
+- [The freeze of mappings crashed correct programs](the-freeze-of-mappings-crashed-correct-programs.md)
 - [A string from `strdup`, and a program's own mapping, escaped the freeze](two-kinds-of-memory-escape-the-freeze.md)
 - [A library's constructor ran before the fence was up](a-librarys-constructor-runs-before-the-fence.md)
 - [A kernel's state on the heap, in many variables or in a library could be missed](a-kernels-state-can-be-missed.md)

@@ -73,16 +73,19 @@ def test_slurms_nodes_get_it_too(job, site, monkeypatch):  # noqa: F811
     assert first == second and first["SAME"] == "at first" and "SLURM_JOB_ID" not in first
 
 
-def test_amend_records_it_anew_and_names_what_differs(job, monkeypatch):
-    monkeypatch.setenv("DROPPED", "a secret")
+def test_amend_names_what_differs_and_keeps_what_its_shell_lacks(job, monkeypatch):
+    for name in ("MISSED", "EMPTIED", "PYTHON_DROPPED"):
+        monkeypatch.setenv(name, "a secret")
     job.create(1, ENDLESS)
     assert "nothing is new" in job.command("amend", "--", *ENDLESS)
-    monkeypatch.delenv("DROPPED"), monkeypatch.setenv("ADDED", "a secret")
+    monkeypatch.delenv("MISSED"), monkeypatch.delenv("PYTHON_DROPPED")
+    monkeypatch.setenv("ADDED", "a secret"), monkeypatch.setenv("EMPTIED", "")
     said = job.command("amend", "--", *ENDLESS)
-    assert "other variables: ADDED, DROPPED" in said and "secret" not in said
+    assert "other variables: ADDED, EMPTIED, PYTHON_DROPPED" in said and "secret" not in said
     job.run(1)
     variables = environment_of(job.wait_steady(1)["nodes"][0]["pid"])
-    assert "ADDED" in variables and "DROPPED" not in variables
+    assert "ADDED" in variables and "PYTHON_DROPPED" not in variables
+    assert (variables["MISSED"], variables["EMPTIED"]) == ("a secret", "")
 
 
 def test_no_other_file_holds_it_and_only_the_owner_may_read_that(job, monkeypatch):

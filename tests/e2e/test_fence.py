@@ -2,6 +2,7 @@
 
 import os
 import py_compile
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -274,7 +275,7 @@ def test_gprof_gets_its_file_though_run_does_not_return(job):
 def test_the_user_may_then_vouch_for_that_file_alone(job):
     command = trespasser("late-loop", "ofstream")
     job.create(2, command, unchecked="h*")  # As the name of the folder above it begins.
-    assert "`--unchecked log`" in stop(job)
+    assert re.search("`--unchecked /.+/log`", stop(job))
     job.command("amend", "--", *command, unchecked="log")
     job.run(2)
     assert job.digest() == digest_alone(command, BELLOWS_UNCHECKED="other,log")

@@ -160,7 +160,7 @@ CORRECT = [
 ]
 # Each is refused unless these are vouched for, and has a port that keeps the rule.
 PORTED = [
-    ("keeper", "static-table", "table"),
+    ("keeper", "static-table", "*::table"),
     ("keeper", "if-first", "libkeeper_library.so"),
     ("keeper", "scratch-vector", "scratch"),
     ("keeper", "scratch-arrays", "small,large"),
@@ -285,7 +285,7 @@ def test_scratch_in_c_is_as_a_local_array(job):
 )
 def test_a_name_vouches_for_one_variable_and_what_belongs_to_it(way, name):
     assert digest_alone(program("keeper", way, STEPS), BELLOWS_UNCHECKED=name)
-    for other in ("calls", "*", "statics", "loop"):
+    for other in ("*::calls", "*", "statics", "loop"):
         assert REFUSAL in alone(program("keeper", way, STEPS), BELLOWS_UNCHECKED=other).stderr
 
 

@@ -119,7 +119,9 @@ def test_a_program_whose_copy_computes_otherwise_runs_in_place(job):
 
 
 def test_a_program_that_a_node_would_compute_otherwise_is_refused(job):
-    assert "preflights" in job.refused("create", "--", *homebody("preflight"), nodes=1)
+    command = ["--", *homebody("preflight")]
+    assert "has changed 'rate'" in job.refused("create", *command, nodes=1)
+    assert "preflights" in job.refused("create", *command, nodes=1, unchecked="rate")
 
 
 @pytest.mark.parametrize("is_cleared_away", [False, True])

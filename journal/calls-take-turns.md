@@ -1,0 +1,34 @@
+# Calls take turns
+
+No result may count that was computed while another call could disturb it.
+
+## The problem
+
+[The freeze](the-freeze.md) lets a call change shared memory and put it back. It compared memory only as calls ended, so calls on other threads computed with the changed value: [seven jobs of eight were wrong](bugs/a-change-that-was-put-back-reached-other-threads.md). gfortran does the same [behind the program's back](bugs/kernels-raced-for-the-length-of-a-text.md).
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Refuse a change that an ending call sees | That is a sample. A change that comes and goes within another's call passes, and a correct program is stopped |
+| Compute the disturbed calls again | A kernel that updates in place has lost its input, and the sample is the same |
+| After the first such change, run one call at a time for good | The first is already wrong, and a source that fires once would cost a node all but one thread |
+| Stop the other threads by a signal | One may hold the allocator's lock, which the writer then needs |
+| **Protect the pages, and make the writer wait in its fault** | Chosen. The write has not happened yet, so nothing needs repeating, and a program that never writes pays nothing |
+
+## How it works
+
+The first write faults. The handler waits until every other call has ended, or waits in a fault of its own, and then opens the page. As the call ends, the page is compared and protected again.
+
+That needs small variables to be protected too, which used to share their pages with the loader's tables, `std::cout` and the runtime. The linker script now gives them pages of their own, and `run()` leaves a gap below the frame of `main()`. So a call that keeps the rule compares fewer pages than before.
+
+A write beside the variables takes the turn as well, since the page is open meanwhile. After 16 of those the page stays open, or a vouched counter would cost a node its threads. A mutex opens its page at once.
+On an open page the old sample is all that is left. A change that it sees is refused, unless one of the program's locks is held: the looking thread takes them all, and looks again.
+
+## Wrong guesses
+
+That only writes mind a protected page. `std::atomic::wait` uses a futex that is not private, which Linux refuses there, and a thread of `main()` ended the program. Such a wait now opens its page.
+
+That a writer can simply wait for the others. One may be waiting for a lock that the writer holds, as in `print *, str(i)`, where the unit is locked before the length is stored. No stand-in sees all locks, but all wait in `futex`.
+So the waiting thread asks `/proc` which calls are there, and nudges them by a signal, whose handler queues for the turn. If the holder of the turn is the one that waits, it stands aside, but only if it has put everything back. It takes gfortran's lengths with it.
+A time limit in place of that would have let the woken thread run beside the writer.

@@ -1,0 +1,100 @@
+// Kernels that change a rate, compute with it, and put it back. Usage: borrower WAY STEPS
+
+#include <algorithm>
+#include <atomic>
+#include <bellows/bellows.hpp>
+#include <chrono>
+#include <cstdio>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#ifdef WITH_HDF5
+#include <hdf5.h>
+#endif
+
+namespace {
+
+/// These share a page, wherever the linker puts them.
+struct alignas(256) {
+  std::mutex mutex;
+  double rate = 1;
+} shared;
+
+double slowly(const double& rate) {
+  std::this_thread::sleep_for(std::chrono::microseconds(300));
+  const double seen = static_cast<const volatile double&>(rate);
+  std::this_thread::sleep_for(std::chrono::microseconds(300));
+  return seen;
+}
+
+/// No call ends while the rate differs: the first tile's change lies within the others' calls.
+double briefly(double& rate, bool is_first) {
+  const std::atomic_ref own(rate);
+  const auto until = std::chrono::steady_clock::now() + std::chrono::milliseconds(200);
+  double least = 1;
+  if (is_first) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    own = 0.5, slowly(rate), own = 1;
+  }
+  while (std::chrono::steady_clock::now() < until) least = std::min(least, own.load());
+  return least;
+}
+
+double borrow(double& rate) {
+  rate /= 2;
+  const double sum = slowly(rate) + 3 * slowly(rate);
+  rate *= 2;
+  return sum;
+}
+
+/// The runtime does not know that lock. Some take it before they write, and some afterwards.
+double beside_stream(double& rate, bool is_first) {
+  const double before = is_first ? borrow(rate) : 0;
+  flockfile(stderr);
+  const double within = is_first ? slowly(rate) : borrow(rate);
+  funlockfile(stderr);
+  return before + within;
+}
+
+#ifdef WITH_HDF5
+/// As a routine does that tidies up after itself. It would close what the runtime has open.
+void use_hdf5_and_close_it() {
+  for (int round = 0; round < 5; ++round) {
+    H5Sclose(H5Screate(H5S_SCALAR));
+    H5close();
+  }
+}
+#endif
+
+}  // namespace
+
+int main(int, char** words) {
+  const std::string way = words[1];
+  const auto steps = std::stoul(words[2]);
+  double of_main = 1;
+  const auto on_heap = std::make_unique<double>(1);
+  double& rate = way == "main" ? of_main : way == "heap" ? *on_heap : shared.rate;
+  bellows::Program program({.extent = {32, 32}});
+  const auto u = program.field<double>("u");
+  const auto add = program.phase("add").updates(u).kernel([&](auto& tile) {
+    const bellows::Index x = tile.box().lower[0], y = tile.box().lower[1];
+    std::unique_lock lock(shared.mutex, std::defer_lock);
+    if (way == "guarded" || way == "beside-mutex" || way == "brief") lock.lock();
+    if (lock && way != "guarded") lock.unlock();
+    tile.write(u)(x, y) += way == "brief"    ? briefly(rate, x + y == 0)
+                           : way == "stream" ? beside_stream(rate, x == 0)
+                           : x + y == 0      ? borrow(rate)
+                                             : slowly(rate);
+  });
+  program.loop([&](auto& loop) {
+    loop.run(add);
+#ifdef WITH_HDF5
+    loop.snapshot(u);
+    use_hdf5_and_close_it();
+#endif
+    return loop.step() < steps;
+  });
+  return program.run();
+}

@@ -1,0 +1,68 @@
+"""Objects that are hard to watch, or easy to refuse wrongly. Usage: stray.py WAY"""
+
+import ctypes
+import io
+import mmap
+import sys
+import threading
+import time
+
+import bellows
+import numpy as np
+
+way = sys.argv[1]
+snow = np.zeros(4000)
+settings, lock = {"order": 2}, threading.Lock()
+results = 0
+with open(__file__, "rb") as file:
+    mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+
+if way == "archive":
+    packed = io.BytesIO()
+    np.savez(packed, snow=snow)
+    archive = np.load(io.BytesIO(packed.getvalue()))
+if way == "spline":
+    from scipy.interpolate import CubicSpline
+
+    knots = np.linspace(0, 100, 9)
+    spline = CubicSpline(knots, np.sin(knots))
+
+
+def load_plugin():
+    names = {}
+    exec("calls = 0\ndef count():\n    global calls\n    calls += 1", names)
+    return names["count"]
+
+
+plugin = load_plugin()
+program = bellows.Program((32, 32))
+u = program.field("u")
+
+
+@program.phase(updates=u)
+def add(tile):
+    if way == "spline":
+        tile.write(u)[...] += spline(tile.step)
+    if way == "guarded":
+        with lock:
+            usual, settings["order"] = settings["order"], 1
+            time.sleep(0.002)
+            settings["order"] = usual
+        time.sleep(0.001)
+    if way == "plugin" and tile.step == 20:
+        plugin()
+    if way == "pointer" and tile.step == 20:
+        ctypes.memset(snow.ctypes.data + 16000, 1, 8)
+    if way == "writes" and tile.step == 20:
+        open("results", "w").close()
+
+
+def iterate(loop):
+    if way == "seeks" or (way == "reads-on" and loop.iteration == 0):
+        mapped.seek(loop.iteration)
+    if way in ("seeks", "reads-on"):
+        mapped.read(1)
+    return loop.run(add).step < 30
+
+
+program.run(iterate)
