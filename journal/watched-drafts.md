@@ -17,7 +17,7 @@ The range begins at 8,192, or at half the hard limit, and the soft limit is rais
 The pass for these calls is in the upper half of the sixth argument, since `splice` and `copy_file_range` use the lower.
 
 Failures are only counted, in a page that children share. To know which file had failed would need a table that a handler in any process can write. They all lie on one disk, so any draft or call that was under way fails, as a fault of the node.
-A write that takes only a part counts too. After a draft has been read, `sync_file_range` asks whether the disk has refused any of its pages meanwhile.
+A write that takes only a part counts too, and so does a draft that the program has made and something else has removed. After a draft has been read, `sync_file_range` asks whether the disk has refused any of its pages meanwhile.
 
 ## When a helper's draft is handed in
 
@@ -50,6 +50,7 @@ A lease cannot tell the program's child from any other fork, so for a shared dra
 
 - That a name needs claiming only when it is changed. One call found a folder that another was just making, skipped its `mkdir`, and was then led to a place that had none. A name that is found absent is claimed too.
 - That a copy of the process has no descriptor in the range. In check mode it inherits the loop's, and ended as Fortran closed it.
+- That `dup2` could always be trapped. Python's `subprocess` makes it in a child that has blocked all signals, which then died in silence where it used to be refused. A script that runs alone has no stand-in to prevent that, so there `dup2` passes, and its copy is not watched.
 - That `CLOSE` could have a stand-in, as `OPEN` has. It kept the real one out of a static libgfortran.
 
 Two traps were seen before they bit. A signal handler has no rights to the protection keys of tiles, so a `write` of cells would have failed. And the C library's `aio_write` uses a thread that blocks all signals, so on these files it is now done at once.

@@ -130,6 +130,7 @@ class Draft final : public grid::DraftFile {
     if (!exists && errno != ENOENT) throw Error("cannot read {}: {}", path_, last_error());
     is_shared_ = draft_folders::is_shared(folder_);
     if (is_shared_ && !at_last) return checked({.state = State::kShared});
+    if (!exists && draft_folders::has_lost(path_)) throw Error("{} has been removed", path_);
     if (!exists) return checked({});
     if (!S_ISREG(file.st_mode))
       throw grid::breach(fmt::format("it made '{}' a folder or a link: write a plain file", name_));

@@ -4,6 +4,7 @@ import os
 import resource
 import signal
 import subprocess
+import sys
 
 import pytest
 from harness import program, wait_until
@@ -63,6 +64,15 @@ def test_a_disk_that_was_full_for_a_moment_is_the_nodes_fault(job, small_disk):
     job.digest()
     assert job.events.all("fault", why=lambda why: "may have been cut short" in why)
     assert list(files_in(job.path / "files").values()) == [LARGE[: len(LARGE) // 100]] * 8
+
+
+def test_a_draft_that_a_cleaner_has_taken_is_missed():
+    assert alone("withdrawn", 1).returncode == 0
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen(program("swallower", "cleaned", 1), text=True, **pipes) as run:
+        os.remove(run.stdout.readline().strip())
+        assert "/log has been removed" in run.communicate()[1]
+    assert run.returncode == 1
 
 
 def test_a_kernel_can_write_its_cells_with_no_buffer_between(job):
@@ -155,3 +165,18 @@ def test_an_inherited_descriptor_meets_the_fence(job, home):  # noqa: F811
 def test_alone_a_command_after_run_may_have_a_log(home):  # noqa: F811
     assert alone("spawn", 1).returncode == 0
     assert (home / "plot.log").read_text() == "plotted\n"
+
+
+def test_alone_a_scripts_command_that_would_write_a_draft_is_refused(home):  # noqa: F811
+    (home / "script.py").write_text(
+        "import subprocess, bellows\n"
+        "program = bellows.Program((8, 8))\n"
+        "program.field('u')\n"
+        "def iterate(loop):\n"
+        "    with open(loop.append('log'), 'w') as log:\n"
+        "        subprocess.run(['echo', 'line'], stdout=log)\n"
+        "    return False\n"
+        "program.run(iterate)\n"
+    )
+    run = subprocess.run((sys.executable, "script.py"), capture_output=True, text=True)
+    assert run.returncode == 1 and "would start the command `echo`" in run.stderr

@@ -148,6 +148,18 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
   loop.run(phase);
   if (habit.starts_with("by-")) write_large(habit.substr(3), loop.replace("large"));
   if (habit == "inherited") std::ignore = write(7, "line\n", 5);
+  if (habit == "withdrawn") {
+    const std::string path = loop.append("log");
+    std::ofstream(path) << "line\n";
+    fs::remove(path);
+  }
+  if (habit == "cleaned") {
+    const std::string path = loop.append("log");
+    std::ofstream(path) << "line\n";
+    std::printf("%s\n", path.c_str());
+    std::fflush(stdout);
+    std::getchar();
+  }
   if (habit == "tell") {
     std::ofstream log(loop.append("log"));
     log << "line\n" << std::flush;

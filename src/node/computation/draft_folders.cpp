@@ -30,11 +30,16 @@ namespace {
 /// The mark is a folder beside the draft's, which any process can make, on any file system.
 constexpr const char* kMarkSuffix = ".shared";
 
+struct Folder {
+  std::string name;
+  std::optional<TileId> tile;        ///< Whose kernel has asked for it.
+  std::set<std::string> files = {};  ///< By their paths within it.
+};
+
 struct Folders {
   std::mutex mutex;
-  /// By their last parts. Each has its whole name, and the tile whose kernel has asked for it.
-  std::map<std::string, std::pair<std::string, std::optional<TileId>>> live;
-  std::set<std::string> abandoned;  ///< Only the loop's, since a kernel's helpers end with it.
+  std::map<std::string, Folder> live;  ///< By the last parts of their names.
+  std::set<std::string> abandoned;     ///< Only the loop's, since a kernel's helpers end with it.
 };
 
 void before_fork();
@@ -63,8 +68,8 @@ void before_fork() {
   if (!call) return;
   const Inside inside;
   for (const auto& [key, entry] : folders().live) {
-    if (entry.second == call->tile && is_written_here(target_of(entry.first)))
-      mark_as_shared(entry.first);
+    if (entry.tile == call->tile && is_written_here(target_of(entry.name)))
+      mark_as_shared(entry.name);
   }
 }
 
@@ -80,7 +85,7 @@ void remove(const std::string& folder, bool was_abandoned) {
   rmdir((folder + kMarkSuffix).c_str());
   const std::lock_guard lock(folders().mutex);
   const auto entry = folders().live.extract(last_part(folder));
-  if (was_abandoned && entry && !entry.mapped().second) folders().abandoned.insert(entry.key());
+  if (was_abandoned && entry && !entry.mapped().tile) folders().abandoned.insert(entry.key());
 }
 
 bool is_shared(const std::string& folder) {
@@ -93,6 +98,26 @@ long mark_as_shared(std::string_view name) {
   std::snprintf(mark.data(), mark.size(), "%.*s%s", static_cast<int>(folder.size()), folder.data(),
                 kMarkSuffix);
   return syscall(SYS_mkdir, mark.data(), S_IRWXU, 0L, 0L, 0L, fence::kPass) == 0 ? 0 : -errno;
+}
+
+void note_file(const std::string& name, bool exists) {
+  const std::lock_guard lock(folders().mutex);
+  const auto folder = folders().live.find(last_part(folder_of(name)));
+  if (folder == folders().live.end()) return;
+  const std::string file = name.substr(folder_of(name).size());
+  if (exists) folder->second.files.insert(file);
+  if (!exists) folder->second.files.erase(file);
+}
+
+bool has_lost(const std::string& name) {
+  const std::string folder(folder_of(name));
+  {
+    const std::lock_guard lock(folders().mutex);
+    const auto found = folders().live.find(last_part(folder));
+    if (found == folders().live.end() || !found->second.files.contains(name.substr(folder.size())))
+      return false;
+  }
+  return !fence::status_of(name) && !is_shared(folder);
 }
 
 void refuse_if_spent(const std::string& name) {

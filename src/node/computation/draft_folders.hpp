@@ -19,6 +19,10 @@ bool is_shared(const std::string& folder);
 
 /// Gives zero, or an error as its negative. It uses no heap.
 long mark_as_shared(std::string_view name);
+/// The program has made that file, or has removed it. Only this process's doings are known.
+void note_file(const std::string& name, bool exists);
+/// Whether it ought to be there, and is not: a cleaner of /tmp has taken it.
+bool has_lost(const std::string& name);
 /// Stops the program if that folder's draft has been handed in.
 void refuse_if_spent(const std::string& name);
 

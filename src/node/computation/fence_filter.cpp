@@ -193,6 +193,9 @@ Code trap_calls_on(Descriptors descriptors, bool is_alone) {
   const Code allow = give(SECCOMP_RET_ALLOW);
   Code code;
   for (const DescriptorCall& call : kDescriptorCalls) {
+    // An interpreter that runs alone has no stand-ins. Its child would redirect a command's output
+    // with all signals blocked, and so die in silence where it should be refused.
+    if (call.kind == Use::kCopyTo && is_alone && bellows_runtime_code == nullptr) continue;
     const std::uint32_t descriptor = argument(call.descriptor);
     Code rule = when(descriptor, BPF_JGE, descriptors.first, allow, false) +
                 when(descriptor, BPF_JGE, descriptors.end, allow);

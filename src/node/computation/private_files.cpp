@@ -21,6 +21,7 @@
 #include "grid/call.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/draft_folders.hpp"
+#include "node/computation/file_names.hpp"
 #include "node/computation/private_folder.hpp"
 
 namespace bellows::node::private_files {
@@ -53,10 +54,14 @@ bool is_programs(int error) {
   return std::ranges::count(kErrors, error) > 0;
 }
 
-long noted(long outcome) {
-  if (outcome >= 0 || is_programs(static_cast<int>(-outcome))) return outcome;
-  state.failures->last_error = static_cast<int>(-outcome);
+void count_failure(int error) {
+  state.failures->last_error = error;
   ++state.failures->count;
+}
+
+long noted(long outcome) {
+  if (outcome < 0 && !is_programs(static_cast<int>(-outcome)))
+    count_failure(static_cast<int>(-outcome));
   return outcome;
 }
 
@@ -120,6 +125,41 @@ bool is_by_helper() {
   return !grid::own_call() || getpid() != state.process;
 }
 
+/// Some streams give up at an interruption, as of a call to a file server.
+long make_to_the_end(const fence::Trapped& trapped) {
+  long outcome = trapped.make();
+  while (outcome == -EINTR) outcome = trapped.make();
+  return outcome;
+}
+
+/// The program has not been told the truth about a name that it has chosen.
+bool is_disks_refusal(const fence::Change& change, const std::string& name, long outcome) {
+  if (outcome == -ENOENT)
+    return is_scratch(name) && !fence::status_of(std::string(scratch_folder()));
+  const bool is_plain = (change.flags & (O_CREAT | O_DIRECT)) == O_CREAT;
+  return is_draft(name) && is_plain && (outcome == -ENAMETOOLONG || outcome == -EINVAL);
+}
+
+void before_change_of_draft(const fence::Change& change, const std::string& name) {
+  const bool may_make =
+      change.deed == Deed::kOpen ? (change.flags & O_CREAT) != 0 : change.deed != Deed::kRemove;
+  if (may_make && getpid() == state.process) {
+    draft_folders::refuse_if_spent(name);
+    if (draft_folders::has_lost(name)) count_failure(ENOENT);
+  }
+  if (is_by_helper()) noted(draft_folders::mark_as_shared(name));
+}
+
+void note_files(const fence::Trapped& trapped, const fence::ChangingCall& call,
+                const std::string& name) {
+  if (getpid() != state.process) return;
+  if (call.deed == Deed::kRename) {
+    const std::string source = name_of(trapped.folder(call.source), trapped.path(call.source));
+    if (is_draft(source)) draft_folders::note_file(source, false);
+  }
+  if (is_draft(name)) draft_folders::note_file(name, call.deed != Deed::kRemove);
+}
+
 /// A disk that fills takes a part, and only the next write would say why.
 bool is_cut_short(const fence::Trapped& trapped, Kind kind, long outcome) {
   constexpr long kMostAtOnce = INT_MAX & -4096;
@@ -167,18 +207,18 @@ std::string explain_failure(std::string_view what, int error) {
 
 long change(const fence::Trapped& trapped, const fence::ChangingCall& call,
             const std::string& name) {
-  const int flags = trapped.change(call, call.name).flags;
+  const fence::Change change = trapped.change(call, call.name);
   const bool is_private = is_draft(name) || is_scratch(name);
-  const bool is_nameless = (flags & O_TMPFILE) == O_TMPFILE;
+  const bool is_nameless = (change.flags & O_TMPFILE) == O_TMPFILE;
   if (call.deed == Deed::kAlter || !(is_private || is_nameless)) return trapped.make();
-  const bool may_make =
-      call.deed == Deed::kOpen ? (flags & O_CREAT) != 0 : call.deed != Deed::kRemove;
-  if (is_draft(name) && may_make && getpid() == state.process) draft_folders::refuse_if_spent(name);
-  if (is_draft(name) && is_by_helper()) noted(draft_folders::mark_as_shared(name));
-  const long outcome = trapped.make();
+  if (is_draft(name)) before_change_of_draft(change, name);
+  const long outcome = make_to_the_end(trapped);
+  if (outcome >= 0 && !is_nameless) note_files(trapped, call, name);
   // Some file systems have no links.
   const bool is_link = call.deed == Deed::kLink || call.deed == Deed::kMake;
   if (is_private && !(is_link && outcome == -EPERM)) noted(outcome);
+  if (is_private && is_disks_refusal(change, name, outcome))
+    count_failure(static_cast<int>(-outcome));
   return call.deed == Deed::kOpen && outcome >= 0 ? watch(static_cast<int>(outcome)) : outcome;
 }
 
@@ -192,7 +232,8 @@ long use(const fence::Trapped& trapped, const fence::DescriptorCall& call, bool 
     return name.is_private() ? noted(outcome) : outcome;
   }
   claim_rights_in_handler();  // The bytes may be a tile's cells.
-  const long outcome = trapped.make();
+  long outcome = trapped.make();
+  if (outcome == -EINTR && Name(descriptor).is_private()) outcome = make_to_the_end(trapped);
   const bool is_copy = outcome >= 0 && (call.kind == Kind::kCopy || call.kind == Kind::kCopyTo);
   const bool is_short = is_cut_short(trapped, call.kind, outcome);
   if (is_copy && (is_inherited || Name(descriptor).is_private())) {
