@@ -171,7 +171,7 @@ def test_alone_a_scripts_command_that_would_write_a_draft_is_refused(home):  # n
     (home / "script.py").write_text(
         "import subprocess, bellows\n"
         "program = bellows.Program((8, 8))\n"
-        "program.field('u')\n"
+        "program.phase(updates=program.field('u'))(lambda tile: None)\n"
         "def iterate(loop):\n"
         "    with open(loop.append('log'), 'w') as log:\n"
         "        subprocess.run(['echo', 'line'], stdout=log)\n"
