@@ -66,7 +66,7 @@ def checksum(setup: Setup, job: Job, field: str) -> int:
     import numpy
 
     path = job.folder.parent / "export.h5"
-    run([setup.bin / "bellows", "export", job.folder, path, "--fields", field])
+    run([setup.bin / "bellows", "export", job.folder, path, "--replace", "--fields", field])
     total = 0
     with h5py.File(path) as file:
         for k, plane in enumerate(file[field]):

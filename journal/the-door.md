@@ -26,7 +26,7 @@ forks on another thread, and the copy holds the descriptor for a moment, and NFS
 **The publisher's note.** The first design noted only a count of records, and worked out the logs' offsets from the history. But readers pass over a damaged batch, so one bad bit would have shifted every later
 offset and overwritten a sound log. The note therefore has the logs' lengths. It is still only a cache: without it everything is published again, to the same result.
 
-**A deposed coordinator** may wake and finish a round. Its appends are the same bytes at the same offsets. Its replacements go through a temporary file that a successor removes first, and it looks for a successor between writing and renaming.
+**A deposed coordinator** may wake and finish a round. Its appends are the same bytes at the same offsets. Its replacements go through a temporary file that a successor removes first, and it looks for a successor between writing and renaming. The first of those claims [proved false](whose-bytes.md).
 
 ## What failed
 

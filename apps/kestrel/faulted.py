@@ -92,7 +92,8 @@ def invert(shots: str, iterations: int) -> None:
             sys.exit("The job has failed.")
     finally:
         job.terminate()
-    subprocess.check_call("bellows export job recovered.h5 --fields velocity --member 0".split())
+    export = "bellows export job recovered.h5 --replace --fields velocity --member 0"
+    subprocess.check_call(export.split())
 
 
 def misfits_of(model: str, shots: str) -> list[float]:

@@ -604,6 +604,19 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The program's own files and commands
 
+- [A first append or replacement destroyed the file that was there](a-first-write-destroyed-what-was-there.md)
+- [A log was judged by its length](a-log-was-judged-by-its-length.md)
+- [Setting aside destroyed what it said it had moved](setting-aside-destroyed-a-users-remarks.md)
+- [A copy made of hard links rewrote the original's log](a-hard-linked-copy-rewrote-the-originals-log.md)
+- [A coordinator that woke from a pause wrote into superseded logs](a-woken-coordinator-tore-superseded-logs.md)
+- [An older or damaged version passed for a staged file](a-staged-file-was-judged-by-its-size.md)
+- [A replay's staged files were thrown away, and old versions kept for ever without saves](a-replays-staged-files-were-thrown-away.md)
+- [A backup's files were taken on trust](a-backups-files-were-taken-on-trust.md)
+- [`suspend` and `verify` succeeded while the files were far behind](a-suspension-hid-unpublished-files.md)
+- [A faulty node's lines stood if the history could not be read during the replay](a-wrong-line-outlived-an-unreadable-history.md)
+- [The code after `run()` was skipped in a backup, repeated on NFS, and let loose in a copy](the-marks-of-the-code-after-run-misled.md)
+- [`export` replaced another job's input](export-replaced-another-jobs-input.md)
+- [The upgrade from format 4 emptied `--unchecked` outputs](the-upgrade-emptied-unchecked-outputs.md)
 - [A draft whose writes had failed was published](a-failed-write-was-published.md)
 - [A draft that a thread or a child wrote was cut short, or came twice](a-helpers-draft-was-cut-or-doubled.md)
 - [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)

@@ -155,8 +155,8 @@ std::optional<double> write_draft(store::CheckpointReader& checkpoint,
   const auto by_others = leader.fill();
   if (!by_others) return std::nullopt;
   store::check_skeleton(*store::posix_disk(path), store::ExportFolder::kDraft, skeleton);
-  store::write_seal(*store::posix_disk(draft), store::ExportFolder::kDraft, skeleton,
-                    leader.crcs());
+  store::write_seal(*store::posix_disk(draft), store::ExportFolder::kDraft, skeleton, leader.crcs(),
+                    options.maker);
   return by_others;
 }
 

@@ -20,6 +20,7 @@ struct ExportOptions {
   /// long as they are of use.
   std::function<std::shared_ptr<void>(const std::filesystem::path& folder)> invite;
   std::function<bool()> is_interrupted = [] { return false; };
+  std::string maker{};  ///< The job's identity, for the file's seal.
 };
 
 /// Writes a checkpoint to `path`, as skeleton.hpp describes. An index for ParaView goes beside it,

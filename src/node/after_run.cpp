@@ -25,6 +25,15 @@ bool make_mark(const fs::path& mark) {
   return true;
 }
 
+/// NFS remembers for a minute that a name was absent, unless its folder is opened.
+std::vector<std::string> marks_in(const fs::path& folder) {
+  return store::posix_disk(folder)->list("");
+}
+
+std::string name_of(std::uint32_t attempt) {
+  return fmt::format("attempt-{}", attempt);
+}
+
 }  // namespace
 
 AfterRun::AfterRun(const fs::path& job, const wire::Settings& settings)
@@ -42,21 +51,30 @@ std::string AfterRun::original() const {
   return store::read_file(*store::posix_disk(folder_), kOriginal).value_or("");
 }
 
-fs::path AfterRun::mark_of(std::uint32_t attempt) const {
-  return folder_ / fmt::format("attempt-{}", attempt);
-}
-
-bool AfterRun::is_owed() const {
+bool AfterRun::is_owed() const try {
   constexpr std::uint32_t kFirstFormatWithMarks = 5;
-  std::error_code unknown;
   return settings_.format() >= kFirstFormatWithMarks &&
-         !fs::exists(folder_ / kSucceeded, unknown) && !unknown;
+         std::ranges::count(marks_in(folder_), kSucceeded) == 0;
+} catch (const Error&) {
+  return false;
 }
 
-std::uint32_t AfterRun::attempts() const {
+std::uint32_t AfterRun::attempts() const try {
+  const std::vector<std::string> marks = marks_in(folder_);
   std::uint32_t count = 0;
-  for (std::error_code unknown; fs::exists(mark_of(count + 1), unknown);) ++count;
+  while (std::ranges::binary_search(marks, name_of(count + 1))) ++count;
   return count;
+} catch (const Error&) {
+  return 0;
+}
+
+void AfterRun::forget_attempts() const {
+  const auto disk = store::posix_disk(folder_);
+  const std::uint32_t count = attempts();
+  if (count == 0 && !disk->size(kSucceeded)) return;
+  disk->remove(kSucceeded);
+  for (std::uint32_t attempt = count; attempt > 0; --attempt) disk->remove(name_of(attempt));
+  disk->sync_folder("");
 }
 
 bool AfterRun::wait_until_idle(const std::function<bool()>& gives_up) const {
@@ -79,7 +97,7 @@ bool AfterRun::wait_until_idle(const std::function<bool()>& gives_up) const {
 void AfterRun::make_attempt(std::uint32_t number, const std::function<bool()>& attempt) const {
   if (!fs::exists(folder_.parent_path()) || !is_owed()) return;
   const Presence presence(folder_ / kAtWork, settings_, Presence::IfAbsent::kStayAbsent);
-  if (make_mark(mark_of(number)) && attempt()) make_mark(folder_ / kSucceeded);
+  if (make_mark(folder_ / name_of(number)) && attempt()) make_mark(folder_ / kSucceeded);
 }
 
 }  // namespace bellows::node

@@ -28,6 +28,8 @@ class AfterRun {
   /// Whether no attempt has succeeded yet. False for an older program, or if JOB cannot be read.
   bool is_owed() const;
   std::uint32_t attempts() const;
+  /// For a backup that has not finished, but has the marks of an original that did. Throws Error.
+  void forget_attempts() const;
 
   /// Waits until no attempt is under way, and gives true, or until `gives_up` does. Throws Error.
   bool wait_until_idle(const std::function<bool()>& gives_up) const;
@@ -37,8 +39,6 @@ class AfterRun {
   void make_attempt(std::uint32_t number, const std::function<bool()>& attempt) const;
 
  private:
-  std::filesystem::path mark_of(std::uint32_t attempt) const;
-
   std::filesystem::path folder_;
   wire::Settings settings_;
 };

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <string>
+#include <unordered_set>
 
 #include "node/drafts.hpp"
 #include "store/disk/disk.hpp"
@@ -30,7 +30,8 @@ class SoloFiles {
   DraftStage stage_;
   store::OutputFolder folder_;
   store::FileKinds kinds_;
-  std::set<std::string> logs_;
+  bool is_a_jobs_;
+  std::unordered_set<std::uint64_t> names_;  ///< The hashes of those that this run has written.
 };
 
 }  // namespace bellows::node

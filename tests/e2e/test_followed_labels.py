@@ -487,7 +487,7 @@ def test_every_array_of_an_export_in_several_shares_has_its_checksum(job, path):
         arrays = [file[name].id for name in file if name != "per_tile"]
         places = {(one.get_offset(), one.get_offset() + one.get_storage_size()) for one in arrays}
         last = file["velocity"].id.get_offset() + file["velocity"].nbytes - 4
-    entries = np.frombuffer(contents[-40 * (len(places) + 1) :], "u8").reshape(-1, 5)
+    entries = np.frombuffer(contents[-40 * (len(places) + 2) :], "u8").reshape(-1, 5)
     assert places <= {(begin, end) for begin, end, *_ in entries.tolist()}
     command = "kestrel", "--model", path, "--spacing", 10, "--steps", 1
     output_of(*command)

@@ -161,6 +161,20 @@ def test_a_program_with_a_log_of_its_own_goes_on_through_the_door(job, new_job, 
     assert old_log.read_text() == written
 
 
+def test_an_unchecked_output_of_an_older_job_is_not_emptied(job, new_job, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
+    monkeypatch.chdir(job.folder)
+    unpack(ARCHIVES[4], "diary.py-suspended", job, new_job())
+    Path("jobs").mkdir()
+    written = Path("stored/diary.log").read_text()
+    Path("jobs/diary.log").write_text(written)
+    old = ("/usr/bin/python3", job.folder / "stored" / "diary.py", "1000")
+    assert "move that file to safety" in job.refused("amend", "--", *old, unchecked="diary.log")
+    assert Path("jobs/diary.log").read_text() == written
+    Path("jobs/diary.log").rename("safe.log")
+    job.command("amend", "--", *old, unchecked="diary.log")
+
+
 @pytest.mark.parametrize("archive", ARCHIVES[5:], ids=lambda path: path.name.split(".")[0])
 @pytest.mark.parametrize("name", ["counter_log.py", "chronicle.py"])
 def test_logs_and_staged_files_are_carried_over(job, new_job, monkeypatch, archive, name):

@@ -269,7 +269,7 @@ def test_a_read_that_fails_does_not_export_an_older_checkpoint(job, file):
     out, disk = job.folder / "out.h5", FlakyDisk(job.folder)
     out.write_text("precious")
     disk.spoil("open", "fail", f"{max(job.path.glob('checkpoints/*')).name}/{file}")
-    export = job.spawn("export", out, env=disk.env)
+    export = job.spawn("export", out, "--replace", env=disk.env)
     assert export.wait() == 1 and "try again" in export.stderr
     assert out.read_text() == "precious"
 

@@ -21,7 +21,7 @@ std::vector<Bytes> seeds() {
       R"({"t":1,"event":"amended","step":2})"
       "\n";
   const Bytes note =
-      store::without_checksum(store::encode({.logs = {{"a/log", 1}}}), store::kProgressFile);
+      store::without_checksum(store::encode({.logs = {{"a/log", {1}}}}), store::kProgressFile);
   return {events, events + '\0' + note};
 }
 
@@ -37,8 +37,9 @@ void decode(std::string_view input) {
   disk->create(store::kProgressFile)
       ->append(store::with_checksum(Bytes(input), store::kProgressFile));
 
-  store::inspect_files(*disk, true, [] {});
+  store::inspect_files(*disk, {.is_restored = true});
   store::Publisher(disk, 1).catch_up();
+  store::Publisher(disk, 1).mend_restored();
   BELLOWS_CHECK(store::read_file(*disk, path) == segment);
   for (const std::string& name : disk->list(""))
     BELLOWS_CHECK(name == "events" || name == "files" || name == "staged" ||

@@ -1144,6 +1144,24 @@ TEST_P(MissedErrors, NorIfTheCoordinatorDiesBeforeItHasWrittenThat) {
   expect_right_lines();
 }
 
+TEST_P(MissedErrors, NorIfAnOldFileOfTheHistoryCannotBeRead) {
+  adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
+  begin_with(1, 3, 0);
+  checkpoint();
+  run_for(1);
+  errors_ = kAlways;
+  run_for(20);
+  for (Process* process : cluster().alive()) process->crash();
+  for (const int number : {0, 2}) start(number);
+  run_until([&] { return events("coordinator").size() > 1; });
+  cluster().job_volume()->set_failing("events/0000000001");
+  run_for(40);
+  EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("cannot be compared")));
+  cluster().job_volume()->set_failing(std::nullopt);
+  run_for(40);
+  expect_right_lines();
+}
+
 TEST_P(MissedErrors, AnOldFileOfTheHistoryThatCannotBeReadHoldsUpNoNewEvent) {
   adjust_ = [](Scenario& scenario) { scenario.workload.emit_in_each_superstep(20); };
   begin_with(1, 3, 0);
@@ -1158,6 +1176,7 @@ TEST_P(MissedErrors, AnOldFileOfTheHistoryThatCannotBeReadHoldsUpNoNewEvent) {
   EXPECT_GT(events("step").size(), steps + 10);
   EXPECT_THAT(warnings(), ::testing::Contains(::testing::HasSubstr("cannot be compared")));
   cluster().job_volume()->set_failing(std::nullopt);
+  expect_right_lines();
 }
 
 TEST_P(MissedErrors, ASecondRunShowsThoseOfANodeThatDiesWithinOneKernelOfTheSave) {

@@ -28,6 +28,7 @@ class FakeDisk : public store::Disk {
   bool refuses_at_close = false;
   /// As an NFS client does, until it lists the folder that the name is in.
   bool remembers_absences = false;
+  bool has_hard_links = true;
   std::optional<std::string> unreadable_folder;  ///< No name can be looked up in it.
   std::function<void(Bytes&)> on_read;           ///< May spoil what a read gives.
   std::function<void(Bytes&)> on_write;          ///< Or what an append writes.
@@ -110,13 +111,25 @@ class FakeDisk : public store::Disk {
 
   void rename(const std::string& from, const std::string& to) override {
     announce();
+    if (!parent(to).empty()) existing(parent(to));
     live_[to] = existing(from);
     live_.erase(from);
   }
 
   void link(const std::string& from, const std::string& to) override {
     announce();
+    if (!has_hard_links) throw store::OtherDisk("cannot link {}", from);
     live_[to] = existing(from);
+  }
+
+  std::optional<Status> status(const std::string& path) override {
+    const std::optional<std::uint64_t> bytes = size(path);
+    if (!bytes) return std::nullopt;
+    const auto within = live_.lower_bound(path + '/');
+    const auto names = std::ranges::count(live_, live_[path], &Entries::value_type::second);
+    return Status{.size = *bytes,
+                  .is_folder = within != live_.end() && within->first.starts_with(path + '/'),
+                  .has_other_names = names > 1};
   }
 
   void make_folder(const std::string& folder) override {

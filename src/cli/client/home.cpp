@@ -7,16 +7,19 @@
 #include <algorithm>
 #include <cerrno>
 #include <random>
+#include <ranges>
 #include <vector>
 
 #include "base/check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/program_files.hpp"
 #include "cli/client/results.hpp"
 #include "ledger/members.hpp"
 #include "net/credentials.hpp"
 #include "protocol/coordinator/history/event_log.hpp"
 #include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/history/history_reader.hpp"
 #include "store/history/segment.hpp"
 #include "store/settings.hpp"
@@ -147,11 +150,66 @@ bool are_one_folder(const fs::path& one, const fs::path& other) {
   return shows ? *shows : does_mark_show(other, one).value_or(false);
 }
 
+/// Another job may have been given the inode of one that was deleted.
+bool is_original(const Job& copy, const fs::path& folder) try {
+  if (status_of(folder).st_ino != copy.settings.home().inode()) return false;
+  const std::optional<wire::Settings> settings = store::read_settings(*store::posix_disk(folder));
+  const std::string& own = copy.settings.identity();
+  return settings && settings->identity().starts_with(own.substr(0, own.find('/')));
+} catch (const Error&) {
+  return false;
+}
+
+/// Among the folders in `folder`, and in those down to `depth`.
+std::optional<fs::path> seek_original(const Job& copy, const fs::path& folder, int depth,
+                                      int& entries_left) {
+  std::error_code error;
+  for (fs::directory_iterator at(folder, error), end; !error && at != end && entries_left-- > 0;
+       at.increment(error)) {
+    std::error_code unknown;
+    if (at->is_symlink(unknown) || !at->is_directory(unknown) || at->path() == copy.path) continue;
+    if (fs::exists(at->path() / kKey, unknown)) {
+      if (is_original(copy, at->path())) return at->path();
+    } else if (depth > 0) {
+      if (auto found = seek_original(copy, at->path(), depth - 1, entries_left)) return found;
+    }
+  }
+  return std::nullopt;
+}
+
+/// A job keeps its inode when it is renamed, or put away in a folder nearby.
+std::optional<fs::path> find_original(const Job& copy) {
+  const fs::path home = copy.settings.home().path();
+  if (is_original_there(copy)) return home;
+  int entries_left = 20'000;
+  for (int depth = 0; depth <= 2; ++depth) {
+    for (const fs::path& near :
+         {home.parent_path(), copy.path.parent_path(), fs::path(copy.settings.directory())}) {
+      if (auto found = seek_original(copy, near, depth, entries_left)) return found;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_original_there(const Job& copy) {
   const wire::Home& home = copy.settings.home();
   return copy.path != home.path() && status_of(home.path()).st_ino == home.inode();
+}
+
+void go_on_sparing_original(const Job& job, const Job& amended) {
+  const auto arguments = [](const Job& one) {
+    return one.settings.command() | std::views::drop(1);
+  };
+  if (job.settings.directory() != amended.settings.directory() ||
+      !std::ranges::equal(arguments(job), arguments(amended)))
+    return;
+  const fs::path original =
+      job.is_copy ? find_original(job).value_or("") : fs::path(job.after_run().original());
+  std::error_code absent;
+  if (!original.empty() && fs::exists(original / kKey, absent))
+    amended.after_run().note_original(original);
 }
 
 void check_may_become_own(const Job& copy) {
@@ -161,7 +219,8 @@ void check_may_become_own(const Job& copy) {
     throw Error("{} is the running job {}, seen another way: {}; name it by that path", copy.name,
                 original, *runner);
   }
-  if (chmod(copy.folder.way().c_str(), 0700) != 0) {
+  const mode_t group_bit = status_of(copy.folder.way()).st_mode & S_ISGID;
+  if (chmod(copy.folder.way().c_str(), S_IRWXU | group_bit) != 0) {
     throw Error("{} is a copy of {}, and not yours to change; copy it to a folder of your own",
                 copy.name, original);
   }
@@ -171,7 +230,7 @@ void make_own(Job& copy, const JobLock& lock) {
   const std::string original = copy.settings.home().path();
   check_may_become_own(copy);
   remember_restore(copy);
-  if (is_original_there(copy)) copy.after_run().note_original(original);
+  if (const auto now = find_original(copy)) copy.after_run().note_original(*now);
   fs::remove_all(ledger::ledger_folder(copy.folder.way()));
   fs::remove_all(copy.folder.way() /
                  "credentials");  // In a copy made of hard links, they are shared.
@@ -254,7 +313,11 @@ void part_from_any_later_ledger(Job& job) {
 void settle_restore(Job& job) {
   refuse_missing_results(job);
   set_aside_revived_snapshots(job);
-  if (may_be_restored(job)) set_aside_later_snapshots(job);
+  if (may_be_restored(job)) {
+    set_aside_later_snapshots(job);
+    mend_files(job);
+    job.after_run().forget_attempts();
+  }
   part_from_any_later_ledger(job);
   job.disk->remove(kRestoredMark);
   job.settings.mutable_home()->set_key_changed_ns(home_of(job.path).key_changed_ns());

@@ -43,6 +43,10 @@ std::string unique_name();
 /// Whether the job that it was copied from is still where it was.
 bool is_original_there(const Job& copy);
 
+/// An amendment that keeps a copy's working folder and arguments leaves its code after run() behind
+/// the fence. Throws Error.
+void go_on_sparing_original(const Job& job, const Job& amended);
+
 /// Throws Error if the copy shares a folder, or turns out to be the running original.
 void check_may_become_own(const Job& copy);
 

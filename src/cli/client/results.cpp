@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "cli/client/home.hpp"
+#include "cli/client/program_files.hpp"
 #include "cli/show/text.hpp"
 #include "hdf5/array_file.hpp"
 #include "node/presence.hpp"
@@ -159,6 +160,14 @@ bool is_later_programs(const Job& job, const std::string& file) {
   return !stamp.empty() && store::has_branched_off(stamp, job.settings.identity());
 }
 
+/// Whether a later run has written another snapshot in the place of that one. A stamp only spares
+/// reading it.
+bool is_anothers(const Job& job, const wire::Event& snapshot) {
+  const std::string stamp = dynamic_cast<store::Stamps&>(*job.disk).stamp_of(snapshot.file());
+  if (!stamp.empty()) return is_later_programs(job, snapshot.file());
+  return snapshot.has_crc32() && !has_reported_crc(job, snapshot);
+}
+
 Results find_missing(const Job& job) {
   Results missing = apply_history(
       job, {.unfinished = find_unfinished(job), .damage = store::find_damage(*job.disk)});
@@ -167,7 +176,7 @@ Results find_missing(const Job& job) {
   std::erase_if(missing.snapshots, [&](const auto& reported) {
     const auto& [file, event] = reported;
     return has_reported_size(job, event) &&
-           !(is_restored && is_behind_link(job, series_of(file)) && is_later_programs(job, file));
+           !(is_restored && is_behind_link(job, series_of(file)) && is_anothers(job, event));
   });
   std::erase_if(missing.unfinished,
                 [&](const auto& file) { return job.disk->size(file.first) > 0U; });
@@ -401,12 +410,13 @@ std::vector<std::string> find_unreported_losses(const Job& job) {
 }
 
 std::optional<std::string> find_missing_results(const Job& job) {
-  const std::string what = describe(find_missing(job));
-  if (what.empty()) return std::nullopt;
+  std::vector<std::string> parts{describe(find_missing(job)), describe_lost_files(job)};
+  std::erase(parts, "");
+  if (parts.empty()) return std::nullopt;
   return fmt::format(
       "{0}; the job will not make them again, so put them back in {1}, or if you moved or changed "
       "them yourself or can do without, run `bellows accept-losses {1}`",
-      what, job.name);
+      fmt::join(parts, ", and "), job.name);
 }
 
 void refuse_missing_results(const Job& job) {

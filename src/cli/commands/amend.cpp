@@ -8,6 +8,7 @@
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/program_files.hpp"
 #include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
@@ -27,7 +28,6 @@
 #include "store/disk/files.hpp"
 #include "store/disk/identity.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/publish/publisher.hpp"
 #include "store/snapshot/snapshots.hpp"
 #include "wire/record_codec.hpp"
 
@@ -453,11 +453,7 @@ void set_aside_snapshots(const Job& job) try {
       error.what()));
 }
 
-void set_aside_files(const Job& job) try {
-  if (!store::summarise(*job.disk).has_files) return;
-  const auto report = store::Publisher(job.disk, job.last_term()).catch_up();
-  for (const std::string& note : report.notes) print_line(note);
-} catch (const Error& error) {
+void set_aside_files(const Job& job) try { mend_files(job); } catch (const Error& error) {
   complain(fmt::format(
       "warning: the program's files will be brought up to date when the job is resumed: {}",
       error.what()));

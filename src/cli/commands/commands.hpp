@@ -27,6 +27,7 @@ struct ExportOptions {
   std::vector<std::string> fields;
   std::optional<std::uint32_t> member;
   bool anywhere = false;
+  bool replaces = false;  ///< Whatever is there.
   std::string launcher;
 };
 

@@ -24,8 +24,12 @@
 #include "node/machine.hpp"
 #include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "store/disk/files.hpp"
+#include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
 #include "store/history/history.hpp"
+#include "store/snapshot/seal.hpp"
+#include "store/snapshot/xdmf.hpp"
 #include "wire/trail.pb.h"
 
 namespace bellows::cli {
@@ -206,7 +210,7 @@ void tell_of_trouble(const wire::Manifest& exported, const std::vector<std::stri
     throw Error("the export is of step {}, since a newer checkpoint is damaged: {}",
                 exported.cursor().step(), fmt::join(warnings, "; "));
   }
-  for (const std::string& line : warnings) fmt::print(stderr, "bellows: warning: {}\n", line);
+  for (const std::string& line : warnings) complain("warning: " + line);
 }
 
 /// The export takes the place of what is there, so that must be a plain file, and no job's.
@@ -225,19 +229,51 @@ std::string destination_of(const Job& job, const std::string& out) {
   return file == named ? out : file.native();
 }
 
+/// The oldest jobs have no identity.
+std::string maker_of(const Job& job) {
+  return job.settings.identity().empty() ? job.settings.job_id() : job.settings.identity();
+}
+
+/// Any other file may be the only one of its kind, such as another job's input.
+void refuse_to_replace_others(const Job& job, const std::filesystem::path& file) {
+  namespace fs = std::filesystem;
+  const auto has_bytes = [](const fs::path& path) {
+    std::error_code absent;
+    return fs::is_regular_file(fs::symlink_status(path, absent)) && !fs::is_empty(path, absent);
+  };
+  const auto refusal = [&](const fs::path& path) {
+    return Error("{} is not as an export of {} left it; choose another name, or pass --replace",
+                 path.native(), job.name);
+  };
+  const fs::path index = fs::path(file).replace_extension(".xdmf");
+  if (file.empty() || file == index) return;  // That is refused as a name.
+  const auto disk = store::posix_disk(fs::absolute(file).parent_path());
+  if (has_bytes(file) && !store::is_sealed_by(*disk, file.filename(), maker_of(job)))
+    throw refusal(file);
+  if (has_bytes(index) && !store::is_xdmf_of_one(store::read_text(*disk, index.filename())))
+    throw refusal(index);
+}
+
+/// Both must outlive it.
+hdf5::ExportOptions how_to_export(const Job& job, const ExportOptions& options) {
+  return {
+      .fields = fields_named(job, options.fields),
+      .member = checked_member(job, options.member),
+      .threads = writing_threads(),
+      .invite = [&](const auto& folder) { return invite_writers(job, folder, options.launcher); },
+      .is_interrupted = [] { return stop_signal() != 0; },
+      .maker = maker_of(job)};
+}
+
 }  // namespace
 
 void export_job(const Job& job, const std::string& out, const ExportOptions& options) {
   const std::string file = destination_of(job, out);
   const bool anywhere = options.anywhere;
-  const hdf5::ExportOptions how{
-      .fields = fields_named(job, options.fields),
-      .member = checked_member(job, options.member),
-      .threads = writing_threads(),
-      .invite = [&](const auto& folder) { return invite_writers(job, folder, options.launcher); },
-      .is_interrupted = [] { return stop_signal() != 0; }};
+  const hdf5::ExportOptions how = how_to_export(job, options);
   refuse_foreign_checkpoints(job);
   if (const auto what = find_later_program(job)) throw Error("{}", *what);
+  if (!options.replaces) refuse_to_replace_others(job, file);
   const std::optional<std::string> silence = checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
   auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.

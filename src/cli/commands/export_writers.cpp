@@ -12,6 +12,7 @@
 #include "base/clock.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/os/process.hpp"
+#include "cli/show/text.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -33,7 +34,7 @@ void invite_nodes(const Job& job, const fs::path& folder, const std::stop_token&
     client.ask({node.info().id(), node.info().address()}, request, kTimeout);
   }
 } catch (const Error& error) {
-  fmt::print(stderr, "bellows: warning: the job's nodes cannot write: {}\n", error.what());
+  complain(fmt::format("warning: the job's nodes cannot write: {}", error.what()));
 }
 
 Launch launch_of(const Job& job, const fs::path& folder, const std::string& launcher) {
@@ -59,7 +60,7 @@ class Writers {
     constexpr Seconds kBetweenLooks = 0.01;
     if (!launcher_) return;
     if (launcher_->gave_up())
-      fmt::print(stderr, "bellows: warning: --with failed: {}\n", launcher_->last_words());
+      complain(fmt::format("warning: --with failed: {}", launcher_->last_words()));
     if (launcher_->running()) ::kill(-launcher_->pid(), SIGTERM);
     const Seconds deadline = steady_seconds() + kToWithdraw;
     while (launcher_->running() && steady_seconds() < deadline) sleep_for(kBetweenLooks);

@@ -323,6 +323,7 @@ void run_job(const std::string& folder, JobOptions options, const node::Options&
     set_aside_snapshots_beyond_end(job = reopen(job, lock));
   }
   if (last && is_over(*last)) {
+    if (last->state() == wire::FINISHED) see_to_files_of_backup(job);
     report_end(job, *last);
     if (job.after_run().is_owed())
       see_to_code_after_run(open_as_own(folder), node, /*may_repeat=*/true);

@@ -12,6 +12,7 @@
 #include "cli/client/checkpoint_check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/lost_end.hpp"
+#include "cli/client/program_files.hpp"
 #include "cli/client/repeated_release.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/client/writer.hpp"
@@ -358,6 +359,7 @@ void suspend_job(const Job& job) {
   while (!has_heard(last) && job.is_of_this_format() && !hold(job, last))
     last = suspend_and_wait(job);
   if (before) require_checkpoint(job, last.checkpoint_step());
+  if (last.state() == wire::SUSPENDED) require_published_files(job);
   print_line(job.explain_end(last));
 }
 

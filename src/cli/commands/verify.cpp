@@ -9,6 +9,7 @@
 #include "cli/client/home.hpp"
 #include "cli/client/lost_end.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/program_files.hpp"
 #include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
@@ -20,7 +21,6 @@
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/history/history_reader.hpp"
-#include "store/publish/inspection.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -109,15 +109,13 @@ class Verifier {
     return snapshots.size();
   }
 
-  /// Those that are gone are no problem, as the code after run() may have tidied them away.
   void verify_files() {
-    const auto [changed, missing] = store::inspect_files(
-        *job_.disk, job_.final_status().has_value(), node::watchdog::note_sign_of_life);
-    for (const std::string& path : changed) report(path + " has been damaged or changed");
-    if (missing.empty()) return;
+    const auto [problems, removed] = check_files(job_);
+    for (const std::string& problem : problems) report(problem);
+    if (removed.empty()) return;
     complain(
         fmt::format("warning: did not check {} of the program's that no longer exist, such as {}",
-                    counted(missing.size(), "file"), missing.front()));
+                    counted(removed.size(), "file"), removed.front()));
   }
 
   std::size_t problems() const { return problems_; }
@@ -189,8 +187,10 @@ void accept_losses(const std::string& folder) {
     lock.write_settings(job);
   }
   lock.check_held();
-  std::vector<std::string> losses{give_up_lost_end(job), give_up_missing_results(job)};
+  std::vector<std::string> losses{give_up_lost_end(job), give_up_missing_results(job),
+                                  give_up_lost_files(job)};
   std::erase(losses, "");
+  if (job.is_of_this_format()) finish_publishing(job);
   print_line(losses.empty() ? "nothing is missing from the snapshots or output"
                             : fmt::format("accepted: {}", fmt::join(losses, ", and ")));
 }

@@ -2,7 +2,10 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "cli/client/home.hpp"
+#include "cli/client/program_files.hpp"
 #include "cli/local/nodes.hpp"
+#include "cli/local/opening.hpp"
 #include "cli/show/text.hpp"
 
 namespace bellows::cli {
@@ -15,6 +18,22 @@ bool is_stopped() {
 }
 
 }  // namespace
+
+void see_to_files_of_backup(const Job& job) {
+  if (!job.is_of_this_format() || !may_be_restored(job)) return;
+  const std::vector<std::string> problems = check_files(job).problems;
+  if (problems.empty()) return;
+  // That code may have changed them on purpose.
+  if (!job.after_run().is_owed() || job.after_run().attempts() > 0 ||
+      !describe_lost_files(job).empty()) {
+    throw Error(
+        "{0} is a copy of a finished job, and {1}; put back what `bellows verify {0}` names, or to "
+        "make again what the history has and do without the rest, run `bellows accept-losses {0}`",
+        job.name, problems.front());
+  }
+  const JobLock lock(job);
+  mend_files(reopen(job, lock));
+}
 
 void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) {
   const node::AfterRun record = job.after_run();
@@ -40,7 +59,8 @@ void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) 
   if (const std::string original = record.original(); !original.empty()) {
     throw Error(
         "the job has finished, but the program's code after run() has not; see {0}/logs. In a copy "
-        "of {1} that code may change no file outside {0}/files, until you `bellows amend {0}`",
+        "of {1} that code may change no file outside {0}/files, until you `bellows amend {0}` "
+        "in another folder, or with other names for its outputs",
         job.name, original);
   }
   throw Error(

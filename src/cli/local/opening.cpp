@@ -166,6 +166,7 @@ Job reopen_to_amend(const Job& job, const JobLock& lock) {
 
 void write_amendment(const Job& job, Job& amended, const JobLock& lock) {
   remember_restore(job);
+  go_on_sparing_original(job, amended);
   if (job.is_copy) {
     Job own = job;
     make_own(own, lock);

@@ -270,6 +270,9 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
   Launch launch = plain_launch(settings, preloads, environment);
   launch.set(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));
   launch.set(node::kMaxNodesVariable, std::to_string(max_nodes));
+  constexpr std::uint32_t kFirstFormatWithFence = 5;
+  if (settings.amendments() > 0 && settings.format() < kFirstFormatWithFence)
+    launch.set(node::fence::kUpgradeVariable, "1");
   const wire::Settings answer = describe_program(launch);
   *settings.mutable_schema() = answer.schema();
   settings.set_binary_hash(answer.binary_hash());

@@ -211,6 +211,9 @@ Examples:
   // or if no other checkpoint is left. See journal/time-loop.md.
   out.add_flag("--anywhere", args.exporting.anywhere,
                "Even from inside one of the program's iterations");
+  // Off, as only an export of the same job can be made again. See journal/whose-bytes.md.
+  out.add_flag("--replace", args.exporting.replaces,
+               "Even in the place of a file that is no export of this job");
   // --with adds writers on other machines: 8, each held to 100 MB/s, wrote 780 MB/s. It was not
   // measured on a parallel filesystem. Off, as it needs the site's launcher, and gains little on
   // one disk. Give it for a large job that is not running. See journal/snapshots.md.

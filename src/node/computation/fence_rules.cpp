@@ -33,6 +33,7 @@ struct Rules {
   std::vector<std::string> words;
   std::string reason;                ///< In place of the usual ones.
   std::vector<std::string> reports;  ///< How the paths of the sanitizers' logs begin.
+  bool is_upgrade = false;
 };
 struct Folder {
   std::string name;  ///< It ends in a slash.
@@ -86,6 +87,25 @@ bool is_unchecked(const Change& change, const std::string& name) {
   });
 }
 
+/// A file that holds nothing yet is the new program's from now on.
+std::string refusal_in_upgrade(const Change& change, const std::string& real) {
+  const bool only_adds =
+      change.deed == kMakeFolder ||
+      (change.deed == kOpen && (change.flags & (O_APPEND | O_TRUNC)) == O_APPEND);
+  const auto is_it = [&](const char* profile) { return matches(profile, real); };
+  if (only_adds || std::ranges::any_of(kProfiles, is_it)) return "";
+  std::error_code absent;
+  if (fs::is_empty(real, absent) || absent) {
+    allow(real);
+    return "";
+  }
+  return fmt::format(
+      "the program would change {}, which may hold the older job's results, and with `--unchecked` "
+      "every start of main() would now do so; move that file to safety first, and write results to "
+      "the path that append() or replace() gives",
+      real);
+}
+
 }  // namespace
 
 bool read_rules(bool is_alone) {
@@ -101,6 +121,7 @@ bool read_rules(bool is_alone) {
       found->reports.push_back(rest.substr(0, rest.find_first_of(" :,")) + '.');
     }
   }
+  found->is_upgrade = !is_alone && !variable(kUpgradeVariable).empty();
   rules = found;
   // BELLOWS_UNCHECKED=fence lets a program that is in no job write and start what it likes. Off,
   // as a job would then refuse what has worked alone. Turn it on for a mode of the program that
@@ -155,8 +176,10 @@ std::string refusal_of(const Change& change) {
   if (holds_no_data(change, name)) return "";
   const std::string real = real_name_of(change, name);
   if (is_allowed(real) || is_scratch(real) || real.starts_with("/proc/") ||
-      is_shared_memory(change, real) || is_unchecked(change, name) || is_unchecked(change, real))
+      is_shared_memory(change, real))
     return "";
+  if (is_unchecked(change, name) || is_unchecked(change, real))
+    return rules->is_upgrade ? refusal_in_upgrade(change, real) : "";
   constexpr std::array kVerbs{"write", "cut",  "make the folder", "make", "remove", "rename",
                               "link",  "alter"};
   const bool may_only_read = change.deed == kOpen && (change.flags & O_ACCMODE) == O_RDWR &&

@@ -15,6 +15,10 @@ namespace bellows::node::fence {
 /// alone has BELLOWS_UNCHECKED, with commas.
 inline constexpr const char* kUncheckedVariable = "BELLOWS_JOB_UNCHECKED";
 
+/// Set while `amend` first runs the program of a job from before the fence. Only the first main()
+/// of that job could empty an `--unchecked` file, and now each would.
+inline constexpr const char* kUpgradeVariable = "BELLOWS_JOB_UPGRADE";
+
 /// Reads those variables. Gives false if a program that `is_alone` is to have no fence.
 bool read_rules(bool is_alone);
 /// The words that they had.

@@ -24,6 +24,9 @@ class OtherDisk : public Error {
   using Error::Error;
 };
 
+/// As nanoseconds, it still fits in 63 bits.
+inline constexpr std::int64_t kLatestUnixSeconds = 9'000'000'000;
+
 /// A folder, real or simulated. Paths are relative to it. Every call may block, is thread-safe, and
 /// throws Error, naming the file, when it fails. The folder itself is "". An absent folder lists as
 /// empty, and a rename replaces its target.
@@ -58,6 +61,13 @@ class Disk {
     virtual void sync() = 0;
   };
 
+  struct Status {
+    std::uint64_t size = 0;
+    bool is_folder = false;
+    bool has_other_names = false;
+    std::optional<std::int64_t> modified_ns{};  ///< Since 1970.
+  };
+
   virtual ~Disk() = default;
 
   /// Makes a new file, and the folders above it. Gives null if the file exists already.
@@ -79,6 +89,14 @@ class Disk {
   virtual std::vector<std::string> list(const std::string& folder) = 0;    ///< Sorted names.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& path) = 0;  ///< With all that is in it, if it exists.
+
+  /// None if absent.
+  virtual std::optional<Status> status(const std::string& path) {
+    const std::optional<std::uint64_t> bytes = size(path);
+    return bytes ? std::optional(Status{.size = *bytes}) : std::nullopt;
+  }
+  /// Sets the time of a file's last modification, where that can be done.
+  virtual void set_modified(const std::string& /*path*/, std::int64_t /*unix_seconds*/) {}
 
   /// Gives a file a second name, which must be free. Throws OtherDisk if that cannot be done there.
   virtual void link(const std::string& from, const std::string& /*to*/) {

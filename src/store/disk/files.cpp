@@ -71,6 +71,29 @@ std::string crc_of(Disk& disk, const std::string& path, std::uint64_t size,
   return crc.text(size);
 }
 
+void copy_bytes(Disk& disk, const std::string& path, std::uint64_t begin, std::uint64_t end,
+                Disk::Writer& to) {
+  constexpr std::uint64_t kCopiedAtOnce = 4 << 20;
+  while (begin < end) {
+    const Bytes bytes = disk.read(path, begin, std::min(kCopiedAtOnce, end - begin));
+    if (bytes.empty()) return;
+    to.append(bytes);
+    begin += bytes.size();
+  }
+}
+
+bool try_link(Disk& disk, const std::string& from, const std::string& to) try {
+  disk.link(from, to);
+  return true;
+} catch (const OtherDisk&) {
+  return false;
+}
+
+std::string folder_above(const std::string& path) {
+  const std::size_t slash = path.rfind('/');
+  return path.substr(0, slash == std::string::npos ? 0 : slash);
+}
+
 Draft::Draft(Disk& disk, std::string path, std::string_view tag)
     : disk_(&disk),
       path_(std::move(path)),

@@ -37,6 +37,18 @@ std::string crc_of(
     Disk& disk, const std::string& path, std::uint64_t size,
     const std::function<void()>& on_headway = [] {});
 
+inline constexpr std::uint64_t kToTheEnd = ~std::uint64_t{0};
+
+/// Appends a file's bytes from `begin` up to `end`, or as many as it has.
+void copy_bytes(Disk& disk, const std::string& path, std::uint64_t begin, std::uint64_t end,
+                Disk::Writer& to);
+
+/// False where there are no hard links, or `to` is on another disk.
+bool try_link(Disk& disk, const std::string& from, const std::string& to);
+
+/// Empty for a path without a slash.
+std::string folder_above(const std::string& path);
+
 /// A file in the making. It takes the place of `path`, atomically and durably, once committed.
 /// Writers that may work on one path at the same time must give different tags.
 class Draft {

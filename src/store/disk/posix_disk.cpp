@@ -211,16 +211,32 @@ class PosixDisk final : public Disk, public Stamps {
     return open_to_read(path).read(offset, size);
   }
 
-  // Opening the file, unlike a bare stat, makes NFS ask the server instead of its cache.
   std::optional<std::uint64_t> size(const std::string& path) override {
+    const std::optional<Status> found = status(path);
+    return found ? std::optional(found->size) : std::nullopt;
+  }
+
+  // Opening the file, unlike a bare stat, makes NFS ask the server instead of its cache.
+  std::optional<Status> status(const std::string& path) override {
+    constexpr std::int64_t kNanoseconds = 1'000'000'000;
     const fs::path file = root_ / path;
     const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0 && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
     if (descriptor < 0) fail("open", file);
     const File closer(descriptor, file);
-    struct stat status{};
-    if (::fstat(descriptor, &status) != 0) fail("read", file);
-    return status.st_size;
+    struct stat found{};
+    if (::fstat(descriptor, &found) != 0) fail("read", file);
+    const std::int64_t seconds =
+        std::clamp<std::int64_t>(found.st_mtim.tv_sec, 0, kLatestUnixSeconds);
+    return Status{.size = static_cast<std::uint64_t>(found.st_size),
+                  .is_folder = S_ISDIR(found.st_mode),
+                  .has_other_names = found.st_nlink > 1,
+                  .modified_ns = seconds * kNanoseconds + found.st_mtim.tv_nsec};
+  }
+
+  void set_modified(const std::string& path, std::int64_t unix_seconds) override {
+    const std::array<timespec, 2> times{{{.tv_nsec = UTIME_OMIT}, {.tv_sec = unix_seconds}}};
+    ::utimensat(AT_FDCWD, reach_to_change(path).c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
   }
 
   std::vector<std::string> list(const std::string& folder) override {
@@ -237,7 +253,8 @@ class PosixDisk final : public Disk, public Stamps {
 
   void link(const std::string& from, const std::string& to) override {
     if (::link(reach(from).c_str(), reach_to_change(to).c_str()) == 0) return;
-    if (errno == EXDEV || errno == EPERM || errno == EOPNOTSUPP)
+    if (errno == EXDEV || errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS ||
+        errno == EMLINK)
       throw OtherDisk("cannot link {}: {}", (root_ / from).string(), last_error().message());
     fail("link", root_ / from);
   }

@@ -14,6 +14,7 @@ namespace bellows::store {
 struct OutputDigests {
   Step after = 0;                         ///< Output up to this superstep is not compared.
   std::map<Step, std::uint64_t> by_step;  ///< One that had no output is left out.
+  bool is_unknown = false;                ///< Then no replay counts as the same.
 
   std::uint64_t of(Step step) const { return by_step.contains(step) ? by_step.at(step) : 0; }
 };

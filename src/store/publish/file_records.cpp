@@ -40,7 +40,10 @@ FileRecords::FileRecords(Disk& job, Bookmark from, const Bookmark& sought)
     const std::string_view kind = kind_of(line);
     const wire::Event event = parse_if_rare(kind, line).value_or(wire::Event());
     if (kind == "checkpoint") checkpoint_ = event.step();
+    if (kind == kFileLost) given_up_.emplace(event.file(), event.step());
+    has_lost_events_ |= kind == "events_lost";
     if (takes_back(event)) {
+      std::erase_if(given_up_, [&](const auto& version) { return version.second > event.step(); });
       rewinds_.push_back(event.step());
       checkpoint_ = 0;
     } else if (!is_of_record(kind)) {

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/types.hpp"
@@ -10,6 +13,8 @@
 #include "wire/record.pb.h"
 
 namespace bellows::store {
+
+inline constexpr const char* kFileLost = "file_lost";
 
 /// A part of the history, as far as the program's files go: their records, and the *rewinds*, which
 /// take back the records beyond some superstep. Every call may block, and throws Error when the
@@ -39,6 +44,10 @@ class FileRecords {
   bool has_sought() const { return has_sought_; }
   /// Of the last `checkpoint` event, unless a rewind has followed it.
   Step checkpoint() const { return checkpoint_; }
+  /// The versions that the user does without, by name and step.
+  const std::set<std::pair<std::string, Step>>& given_up() const { return given_up_; }
+  /// Whether the user does without a part of the history.
+  bool has_lost_events() const { return has_lost_events_; }
 
  private:
   Disk* job_;
@@ -48,6 +57,8 @@ class FileRecords {
   Bookmark last_place_;
   bool has_sought_ = false;
   Step checkpoint_ = 0;
+  std::set<std::pair<std::string, Step>> given_up_;
+  bool has_lost_events_ = false;
 };
 
 }  // namespace bellows::store

@@ -1,21 +1,14 @@
 #include "store/publish/output_folder.hpp"
 
+#include <array>
+#include <filesystem>
 #include <utility>
 
 #include "base/check.hpp"
+#include "store/disk/aside.hpp"
 #include "store/disk/files.hpp"
 
 namespace bellows::store {
-namespace {
-
-constexpr std::uint64_t kCopiedAtOnce = 4 << 20;
-
-std::string folder_of(const std::string& path) {
-  const std::size_t slash = path.rfind('/');
-  return path.substr(0, slash == path.npos ? 0 : slash);
-}
-
-}  // namespace
 
 OutputFolder OutputFolder::sibling(std::string folder) const {
   Options options = options_;
@@ -27,118 +20,118 @@ std::string OutputFolder::path_of(const std::string& name) const {
   return options_.folder.empty() ? name : options_.folder + '/' + name;
 }
 
-std::string OutputFolder::checked_path(const std::string& name) const {
-  for (std::string part = name; !part.empty(); part = folder_of(part))
+Sight OutputFolder::look_at(const std::string& name) const {
+  for (std::string part = name; !part.empty(); part = folder_above(part))
     disk_->refuse_link(path_of(part));
-  return path_of(name);
+  options_.on_headway();
+  return {*disk_, path_of(name), options_.on_headway};
 }
 
-std::optional<std::uint64_t> OutputFolder::size(const std::string& name) const {
-  return disk_->size(checked_path(name));
-}
-
-void OutputFolder::append(const std::string& name, std::uint64_t offset, std::string_view bytes) {
-  if (offset == 0) return replace(name, bytes);
-  const auto file = disk_->patch(checked_path(name));
+void OutputFolder::append(const Sight& log, std::uint64_t offset, std::string_view bytes) {
+  BELLOWS_CHECK(offset <= log.size());
+  if (!log.exists()) return replace(log, bytes);
+  if (log.has_other_names()) cut(log, log.size());
+  // Opened first: a successor that takes these bytes back gives the name to a new file.
+  const auto file = disk_->patch(log.path());
+  options_.before_changing();
+  if (disk_->size(log.path()) != log.size())
+    throw Error("{} is being changed by someone else", log.path());
   file->write_at(offset, bytes);
   if (options_.is_durable) file->sync();
+  // Whoever made it may have died before its name was durable.
+  if (offset == 0 || log.size() > offset) note_change(log.path());
 }
 
-void OutputFolder::replace(const std::string& name, std::string_view bytes) {
-  put(checked_path(name), bytes);
-}
-
-void OutputFolder::replace_by(const std::string& name, const std::string& staged) {
-  const std::string path = checked_path(name);
-  disk_->remove(options_.temporary);
-  std::string from = options_.temporary;
-  try {
-    disk_->link(staged, from);
-  } catch (const OtherDisk&) {
-    from = staged;
-  }
-  options_.before_renaming();
-  move(from, path);
-  disk_->remove(from);  // A rename does nothing if both names are of one file.
-}
-
-void OutputFolder::replace_other(const std::string& path, std::string_view bytes) {
-  put(path, bytes);
-  sync();
-}
-
-void OutputFolder::put(const std::string& path, std::string_view bytes) {
-  disk_->remove(options_.temporary);
-  {
-    const auto file = disk_->create(options_.temporary);
-    if (!file) throw Error("{} has another writer", options_.temporary);
-    file->append(bytes);
-    options_.is_durable ? file->sync() : file->close();
-  }
-  options_.before_renaming();
-  move(options_.temporary, path);
-}
-
-void OutputFolder::move(const std::string& from, const std::string& to) {
-  disk_->make_folder(folder_of(to));
-  try {
-    disk_->rename(from, to);
-  } catch (const OtherDisk&) {
-    // A user may have the folder on another file system.
-    copy(from, 0, to);
-    disk_->remove(from);
-  }
-  note_change(to);
-}
-
-void OutputFolder::copy(const std::string& from, std::uint64_t offset, const std::string& to) {
-  replace_file(*disk_, to, "bellows", [&](Disk::Writer& file) {
-    for (Bytes bytes; !(bytes = disk_->read(from, offset, kCopiedAtOnce)).empty();) {
-      file.append(bytes);
-      offset += bytes.size();
-    }
-    options_.before_renaming();
+void OutputFolder::cut(const Sight& log, std::uint64_t length) {
+  BELLOWS_CHECK(length <= log.size());
+  put(log, [&](const std::string& temporary) {
+    write(temporary, [&](Disk::Writer& file) { copy_bytes(*disk_, log.path(), 0, length, file); });
   });
 }
 
-bool OutputFolder::keep(const std::string& name, const std::string& path) {
-  if (!size(name)) return false;
-  try {
-    disk_->link(path_of(name), path);
-  } catch (const OtherDisk&) {
-    copy(path_of(name), 0, path);
-  }
-  return true;
+void OutputFolder::replace(const Sight& file, std::string_view bytes) {
+  put(file, [&](const std::string& temporary) {
+    write(temporary, [&](Disk::Writer& next) { next.append(bytes); });
+  });
 }
 
-bool OutputFolder::set_aside(const std::string& name, std::optional<std::uint64_t> length,
-                             const std::string& aside) {
-  const std::string path = checked_path(name);
-  const std::optional<std::uint64_t> size = disk_->size(path);
-  if (!size || size <= length) return false;
-  const bool is_kept = disk_->size(aside).has_value();
-  options_.before_renaming();
-  if (length) {
-    if (!is_kept) copy(path, *length, aside);
-    const auto file = disk_->patch(path);
-    file->extend(*length);
-    file->sync();
-  } else {
-    is_kept ? disk_->remove(path) : move(path, aside);
-    note_change(path);
+void OutputFolder::replace_by(const Sight& file, const std::string& staged,
+                              std::optional<std::int64_t> date) {
+  put(file, [&](const std::string& temporary) {
+    if (!try_link(*disk_, staged, temporary))
+      write(temporary, [&](Disk::Writer& next) { copy_bytes(*disk_, staged, 0, kToTheEnd, next); });
+    if (date) disk_->set_modified(temporary, *date);
+  });
+}
+
+void OutputFolder::remove(const Sight& file) {
+  BELLOWS_CHECK(file.exists());
+  with_temporary(file, [&](const std::string& temporary) {
+    disk_->make_folder(temporary);
+    options_.before_changing();
+    file.check_unchanged();
+    disk_->rename(file.path(), temporary + "/removed");
+  });
+}
+
+std::string OutputFolder::keep_aside(const Sight& file, std::uint64_t offset,
+                                     const std::string& place) {
+  options_.before_changing();
+  return store::keep_aside(*disk_, file.path(), offset, place);
+}
+
+void OutputFolder::put(const Sight& file, const WithPath& make) {
+  disk_->make_folder(folder_above(file.path()));
+  with_temporary(file, [&](const std::string& temporary) {
+    make(temporary);
+    options_.before_changing();
+    file.check_unchanged();
+    disk_->rename(temporary, file.path());
+  });
+}
+
+/// A user may have the folder on another file system, or mount one within it.
+void OutputFolder::with_temporary(const Sight& file, const WithPath& use) {
+  using std::filesystem::path;
+  const std::string nearby = std::string(kNearby) + path(options_.temporary).filename().native();
+  const std::array<std::string, 3> places{options_.temporary, path_of(nearby),
+                                          path(file.path()).replace_filename(nearby)};
+  for (std::size_t nth = is_on_other_disk_ ? 1 : 0;; ++nth) {
+    const std::string& temporary = places.at(nth);
+    try {
+      disk_->remove(temporary);
+      disk_->make_folder(folder_above(temporary));
+      use(temporary);
+      note_change(file.path());
+      disk_->remove(temporary);  // A rename does nothing if both names are of one file.
+      is_on_other_disk_ |= nth == 1;
+      return;
+    } catch (const Error& error) {
+      try_remove(*disk_, temporary);
+      if (dynamic_cast<const OtherDisk*>(&error) == nullptr || nth + 1 == places.size()) throw;
+    }
   }
-  return true;
+}
+
+void OutputFolder::write(const std::string& path, const std::function<void(Disk::Writer&)>& fill) {
+  const auto file = disk_->create(path);
+  if (!file) throw Error("{} has another writer", path);
+  fill(*file);
+  options_.is_durable ? file->sync() : file->close();
 }
 
 void OutputFolder::note_change(std::string path) {
   while (options_.is_durable && !path.empty()) {
-    path = folder_of(path);
+    path = folder_above(path);
     unsynced_folders_.insert(path);
   }
 }
 
 void OutputFolder::sync() {
-  for (const std::string& folder : std::exchange(unsynced_folders_, {})) disk_->sync_folder(folder);
+  for (const std::string& folder : unsynced_folders_) {
+    if (folder.empty() || disk_->size(folder)) disk_->sync_folder(folder);
+  }
+  unsynced_folders_.clear();
 }
 
 }  // namespace bellows::store

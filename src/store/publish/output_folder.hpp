@@ -9,20 +9,28 @@
 #include <string_view>
 
 #include "store/disk/disk.hpp"
+#include "store/publish/version.hpp"
 
 namespace bellows::store {
 
 /// The folder in which a program's files appear. A file is never seen half replaced, and no link
-/// within the folder is followed. Every call may block, and throws Error when the disk fails.
+/// within the folder is followed. A change is made to a file as the caller has seen it, or not at
+/// all. Every call may block, and throws Error when the disk fails.
+///
+/// Each change but an append is a rename from or into this writer's *temporary*. So whoever removes
+/// that has stopped the writer, at whatever instant it was paused.
 class OutputFolder {
  public:
   struct Options {
     std::string folder;     ///< On the disk. It may be empty.
-    std::string temporary;  ///< A file of this writer's own, in which others are put together.
+    std::string temporary;  ///< If the folder is on another disk, kNearby and its name stand in.
     bool is_durable = true;
-    /// Called between the writing of that file and its renaming, which it prevents by throwing.
-    std::function<void()> before_renaming = [] {};
+    /// Called just before each change, which it prevents by throwing.
+    std::function<void()> before_changing = [] {};
+    std::function<void()> on_headway = [] {};
   };
+
+  static constexpr std::string_view kNearby = ".bellows-";
 
   OutputFolder(std::shared_ptr<Disk> disk, Options options)
       : disk_(std::move(disk)), options_(std::move(options)) {}
@@ -31,37 +39,37 @@ class OutputFolder {
   OutputFolder sibling(std::string folder) const;
 
   std::string path_of(const std::string& name) const;
-  std::optional<std::uint64_t> size(const std::string& name) const;
+  Sight look_at(const std::string& name) const;
 
-  /// At an offset of zero the log begins anew. Otherwise it must be that long already.
-  void append(const std::string& name, std::uint64_t offset, std::string_view bytes);
-  void replace(const std::string& name, std::string_view bytes);
-  /// With a file that is synced. That keeps its own name too, if the disk has hard links.
-  void replace_by(const std::string& name, const std::string& staged);
+  /// The file must reach up to `offset`. Its other names keep what they have.
+  void append(const Sight& log, std::uint64_t offset, std::string_view bytes);
+  /// Makes a new file of the first bytes, so that nobody who has the old one open can change it.
+  void cut(const Sight& log, std::uint64_t length);
+  void replace(const Sight& file, std::string_view bytes);
+  /// With a file that is synced, and keeps its own name too.
+  void replace_by(const Sight& file, const std::string& staged,
+                  std::optional<std::int64_t> date = {});
+  void remove(const Sight& file);
 
-  /// Has `path` keep the file as it is now, if it exists.
-  bool keep(const std::string& name, const std::string& path);
+  /// See keep_aside().
+  std::string keep_aside(const Sight& file, std::uint64_t offset, const std::string& place);
 
-  /// Moves what lies beyond `length` to the path `aside`. With no length the file itself goes. A
-  /// second call leaves what the first has put there. Says whether there was anything.
-  bool set_aside(const std::string& name, std::optional<std::uint64_t> length,
-                 const std::string& aside);
-
+  /// Has the next sync() cover a file that an earlier try has put in place.
+  void adopt(const Sight& file) { note_change(file.path()); }
   /// Makes all changes so far durable.
   void sync();
 
-  /// Replaces any file on the disk as those in the folder are, and durably.
-  void replace_other(const std::string& path, std::string_view bytes);
-
  private:
-  std::string checked_path(const std::string& name) const;
-  void put(const std::string& path, std::string_view bytes);
-  void move(const std::string& from, const std::string& to);
-  void copy(const std::string& from, std::uint64_t offset, const std::string& to);
+  using WithPath = std::function<void(const std::string&)>;
+
+  void with_temporary(const Sight& file, const WithPath& use);
+  void put(const Sight& file, const WithPath& make);
+  void write(const std::string& path, const std::function<void(Disk::Writer&)>& fill);
   void note_change(std::string path);
 
   std::shared_ptr<Disk> disk_;
   Options options_;
+  bool is_on_other_disk_ = false;
   std::set<std::string> unsynced_folders_;
 };
 

@@ -1,31 +1,24 @@
 #include "store/publish/publisher.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <map>
-#include <set>
-#include <unordered_map>
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/file_crc.hpp"
 #include "base/hash.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/segment.hpp"
+#include "store/publish/logs.hpp"
 #include "store/publish/rewind.hpp"
 #include "store/publish/staging.hpp"
+#include "store/publish/strays.hpp"
 #include "wire/output.hpp"
 
 namespace bellows::store {
 namespace {
 
 using Entry = FileRecords::Entry;
-
-constexpr const char* kSupersededFolder = "superseded-files";
-constexpr std::size_t kMostBufferedBytes = 16 << 20;
-
-std::string temporary_of(std::uint64_t term) {
-  return fmt::format("{}/{}", kStagedFolder, term);
-}
 
 void check_in_office(Disk& job, std::uint64_t term) {
   const std::vector<Segment> segments = list_segments(job);
@@ -37,153 +30,161 @@ bool is_append(const wire::Event& record) {
   return record.event() == wire::kAppend;
 }
 
-bool is_staged(const wire::Event& record) {
-  return is_staged_path(record.source());
-}
-
-/// Gathers the appends to each log, so that it takes one write and one sync.
-class Appends {
- public:
-  Appends(OutputFolder& folder, std::map<std::string, std::uint64_t>& lengths)
-      : folder_(folder), lengths_(lengths) {}
-
-  void add(const wire::Event& record) {
-    waiting_[record.file()] += record.data();
-    bytes_ += record.data().size();
-    if (bytes_ > kMostBufferedBytes) write();
-  }
-
-  void write() {
-    for (const auto& [name, bytes] : std::exchange(waiting_, {})) {
-      folder_.append(name, lengths_[name], bytes);
-      lengths_[name] += bytes.size();
-    }
-    bytes_ = 0;
-  }
-
- private:
-  OutputFolder& folder_;
-  std::map<std::string, std::uint64_t>& lengths_;
-  std::map<std::string, Bytes> waiting_;
-  std::size_t bytes_ = 0;
-};
-
 }  // namespace
 
 struct Publisher::Plan {
-  /// How many replacements are still to be published, by the hash of the name.
-  std::unordered_map<std::uint64_t, std::uint64_t> replacements;
-  std::set<std::string> short_logs;  ///< They are written again from their start.
+  Replacements::Round replacements;
+  std::map<std::string, LogMark> logs;  ///< As they have been published.
+  std::set<std::string> spoilt_logs;    ///< They are not so now, and are written from their start.
 };
 
-Publisher::Publisher(std::shared_ptr<Disk> job, std::uint64_t term)
+Publisher::Publisher(std::shared_ptr<Disk> job, std::uint64_t term,
+                     std::function<void()> on_headway)
     : job_(std::move(job)),
       term_(term),
       folder_(job_, {.folder = kFilesFolder,
-                     .temporary = temporary_of(term),
-                     .before_renaming = [job = job_, term] { check_in_office(*job, term); }}) {}
+                     .temporary = fmt::format("{}/{}", kStagedFolder, term),
+                     .before_changing = [job = job_, term] { check_in_office(*job, term); },
+                     .on_headway = std::move(on_headway)}) {}
 
-Publisher::Report Publisher::catch_up(Round round) {
-  Report report;
-  std::optional<FileRecords> records;
-  Plan plan;
-  if (const auto from = std::exchange(read_to_, std::nullopt)) {
-    records.emplace(*job_, *from);
-    if (records->rewinds() == 0) plan = make_plan(*records, round != Round::kRoutine);
-    if (records->rewinds() > 0 || !plan.short_logs.empty()) records.reset();
+Publisher::Report Publisher::catch_up(Round round, Outlook outlook) {
+  outlook_ = std::move(outlook);
+  return run(round, false);
+}
+
+Publisher::Report Publisher::mend_restored() {
+  read_to_.reset();
+  return run(Round::kThorough, true);
+}
+
+Publisher::Report Publisher::run(Round round, bool is_restored) {
+  const bool is_thorough = round != Round::kRoutine;
+  const auto from = std::exchange(read_to_, std::nullopt);
+  std::optional<FileRecords> records = from ? publish_new(*from, is_thorough) : std::nullopt;
+  if (!records) records = publish_all(is_restored, {});
+  if (is_thorough) {
+    const std::set<std::string> differing = find_differing(is_restored);
+    if (!differing.empty()) records = publish_all(is_restored, differing);
   }
-  if (!records) {
-    records = read_from_start();
-    if (records->rewinds() > progress_.rewinds) rewind(*records, report);
-    plan = make_plan(*records, true);
-    round = std::max(round, Round::kThorough);
-  }
-  check_in_office(*job_, term_);  // So none of those records is a successor's.
-  publish(*records, std::move(plan), report);
-  if (round != Round::kRoutine) cut_foreign_ends(report);
-  versions_.tidy(round == Round::kLast);
-  const Step needed_from =
-      round == Round::kLast ? std::numeric_limits<Step>::max() : records->checkpoint();
-  if (needed_from > 0) {
-    check_in_office(*job_, term_);
-    drop_staged(*job_, needed_from);
-  }
+  if (is_restored) set_aside_strays(*records);
+  const bool is_over = round == Round::kLast && progress_.owed.empty();
+  stock_.tidy(is_over ? std::nullopt : std::optional(records->checkpoint()),
+              [this] { check_in_office(*job_, term_); });
   read_to_ = records->end();
-  report.refusal = progress_.refusal;
+
+  for (const std::string& name : progress_.owed) {
+    if (!told_of_.contains(name)) notes_.add(lack_of(name));
+  }
+  told_of_ = progress_.owed;
+  Report report{.refusal = progress_.refusal, .notes = notes_.take()};
+  if (is_thorough && !progress_.owed.empty()) {
+    report.shortfall = lack_of(*progress_.owed.begin()) +
+                       "; put it back, or do without it by `bellows accept-losses`";
+  }
   return report;
 }
 
-FileRecords Publisher::read_from_start() {
-  check_in_office(*job_, term_);
-  remove_predecessors_files();
-  kinds_ = {};
-  versions_ = {*job_, folder_};
-  progress_ = read_progress(*job_).value_or(Progress());
-  FileRecords records(*job_, {}, progress_.place);
-  // It is of another history, as when JOB has been put back from a copy.
-  if (progress_.place != FileRecords::Bookmark() && !records.has_sought()) progress_ = {};
+/// Gives nothing, and does nothing, if it takes the whole history.
+std::optional<FileRecords> Publisher::publish_new(const FileRecords::Bookmark& from,
+                                                  bool is_thorough) {
+  stock_.begin_round(outlook_);
+  FileRecords records(*job_, from);
+  // What a replay has staged goes once a checkpoint is beyond it.
+  const bool seeks_owed = !progress_.owed.empty() && (is_thorough || records.checkpoint() > 0);
+  if (records.rewinds() > 0 || seeks_owed) return std::nullopt;
+  Plan plan = make_plan(records, false, is_thorough);
+  if (!plan.spoilt_logs.empty()) return std::nullopt;
+  publish(records, std::move(plan), is_thorough);
   return records;
 }
 
+FileRecords Publisher::publish_all(bool is_restored, const std::set<std::string>& differing) {
+  check_in_office(*job_, term_);
+  remove_predecessors_files();
+  progress_ = read_progress(*job_).value_or(Progress());
+  FileRecords records(*job_, {}, progress_.place);
+  if (!fits(progress_, records, *job_)) progress_ = {};
+  progress_.rewinds = std::min(progress_.rewinds, records.rewinds());
+  has_lost_events_ = records.has_lost_events();
+  kinds_ = {};
+  stock_ = Stock(*job_);
+  stock_.begin_round(outlook_);
+  replacements_ = std::make_unique<Replacements>(folder_, stock_, notes_, records.given_up());
+  // Nothing more is published until that is noted, so it can be done again.
+  if (records.rewinds() > (is_restored ? 0 : progress_.rewinds))
+    note(rewind(records, progress_, is_restored, folder_, stock_, notes_));
+  Plan plan = make_plan(records, true, true);
+  plan.replacements.due.insert(progress_.owed.begin(), progress_.owed.end());
+  plan.replacements.due.insert(differing.begin(), differing.end());
+  publish(records, std::move(plan), true);
+  return records;
+}
+
+/// Where the history is damaged, a file may be of a record that cannot be read.
+std::set<std::string> Publisher::find_differing(bool is_restored) const {
+  auto [names, absent] = replacements_->find_differing();
+  if (!names.empty() && (has_lost_events_ || !find_damage(*job_).empty())) names.clear();
+  if (is_restored) names.merge(absent);
+  std::erase_if(names, [this](const std::string& name) { return progress_.owed.contains(name); });
+  return names;
+}
+
 void Publisher::remove_predecessors_files() {
-  for (const std::string& name : job_->list(kStagedFolder)) {
-    const auto numbers = numbers_in(name);
-    if (numbers.size() == 1 && numbers[0] < term_) job_->remove(temporary_of(numbers[0]));
+  for (const auto& [folder, start] : {std::pair{kStagedFolder, std::string_view()},
+                                      std::pair{kFilesFolder, OutputFolder::kNearby}}) {
+    for (const std::string& name : job_->list(folder)) {
+      if (!name.starts_with(start)) continue;
+      const auto numbers = numbers_in(name.substr(start.size()));
+      if (numbers.size() == 1 && numbers[0] < term_)
+        job_->remove(fmt::format("{}/{}", folder, name));
+    }
   }
 }
 
-/// Nothing more is published until this is noted, so it can be done again.
-void Publisher::rewind(const FileRecords& records, Report& report) {
-  Rewind rewind = plan_rewind(*job_, folder_, records, progress_);
-  const std::string aside = fmt::format("{}/{}", kSupersededFolder, rewind.after.rewinds);
-  // What is written before a program's first superstep is logged with that superstep. So the save
-  // that the job goes back to may still have its record, and log it again.
-  for (const auto& [name, record] : rewind.staged)
-    versions_.put_away(name, record.source(), record.step());
-  int moved = 0;
-  for (const std::string& name : rewind.cut_logs)
-    moved += folder_.set_aside(name, rewind.after.logs[name], aside + '/' + name) ? 1 : 0;
-  for (const std::string& name : rewind.gone) {
-    const auto restored = rewind.restored.find(name);
-    moved += folder_.set_aside(name, std::nullopt, aside + '/' + name) ? 1 : 0;
-    if (restored != rewind.restored.end()) replace(restored->second, report);
-  }
-  if (moved > 0) {
-    report.notes.push_back(fmt::format(
-        "what was written beyond the step that the job goes on from has been moved to {} ({} {})",
-        aside, moved, moved == 1 ? "file" : "files"));
-  }
-  note(std::move(rewind.after));
-}
-
-Publisher::Plan Publisher::make_plan(const FileRecords& records, bool is_thorough) const {
-  Plan plan;
+Publisher::Plan Publisher::make_plan(const FileRecords& records, bool is_whole_history,
+                                     bool is_thorough) const {
+  Plan plan{.replacements = {.owed = progress_.owed}, .logs = progress_.logs};
   std::set<std::string> growing;
+  std::map<std::string, std::pair<std::uint64_t, FileCrc>> told;
   records.for_each([&](const Entry& entry) {
-    if (entry.rewind > 0 || entry.place <= progress_.place) return;
-    if (is_append(entry.record)) {
-      growing.insert(entry.record.file());
-    } else {
-      ++plan.replacements[hash_bytes(entry.record.file())];
+    if (entry.rewind > 0) return;
+    const std::string& name = entry.record.file();
+    const bool is_new = entry.place > progress_.place;
+    if (!is_append(entry.record)) {
+      ++plan.replacements.to_come[hash_bytes(name)];
+      if (is_new) plan.replacements.due.insert(name);
+    } else if (is_new) {
+      growing.insert(name);
+    } else if (is_whole_history && plan.logs.contains(name)) {
+      auto& [length, crc] = told[name];
+      crc.add(length, entry.record.data());
+      length += entry.record.data().size();
     }
   });
-  for (const auto& [name, length] : progress_.logs) {
-    if ((is_thorough || growing.contains(name)) && folder_.size(name) < length)
-      plan.short_logs.insert(name);
+  for (auto& [name, log] : plan.logs) {
+    if (!is_thorough && !growing.contains(name)) continue;
+    if (!log.crc && is_whole_history && told[name].first == log.length)
+      log.crc = told[name].second.partial();
+    // Only the end is written, so a routine round need not read a log that has its length.
+    const Sight file = folder_.look_at(name);
+    const bool is_as_left = !is_thorough && file.exists() && file.size() == log.length;
+    if (!is_as_left && !begins_with(file, log)) plan.spoilt_logs.insert(name);
   }
   return plan;
 }
 
-void Publisher::publish(const FileRecords& records, Plan plan, Report& report) {
+void Publisher::publish(const FileRecords& records, Plan plan, bool is_thorough) {
+  check_in_office(*job_, term_);  // So none of those records is a successor's.
   Progress next = progress_;
   next.place = std::max(next.place, records.last_place());
-  for (const std::string& name : plan.short_logs) next.logs.erase(name);
-  std::vector<std::string> placed;
-  Appends appends(folder_, next.logs);
+  next.logs = std::move(plan.logs);
+  for (const std::string& name : plan.spoilt_logs) next.logs.erase(name);
+  Appends appends(folder_, next.logs, notes_);
   records.for_each([&](const Entry& entry) {
     const wire::Event& record = entry.record;
     if (entry.rewind > 0) return;
     const bool is_new = entry.place > progress_.place;
+    if (is_new) next.step = record.step();
     if (const std::string refusal = kinds_.admit(record); !refusal.empty()) {
       if (!is_new) return;
       keep_refused(record);
@@ -191,35 +192,25 @@ void Publisher::publish(const FileRecords& records, Plan plan, Report& report) {
         next.refusal = fmt::format(
             "{}, and amend the job; what it has written so from step {} on is in {}/refused",
             refusal, record.step(), kSupersededFolder);
-    } else if (is_append(record)) {
-      if (is_new || plan.short_logs.contains(record.file())) appends.add(record);
-    } else {
-      versions_.follow(record, is_new);
-      if (!is_new || --plan.replacements[hash_bytes(record.file())] > 0) return;
-      replace(record, report);
-      if (is_staged(record)) placed.push_back(record.source());
+    } else if (!is_append(record)) {
+      replacements_->follow(record, is_new, plan.replacements);
+    } else if (is_new || plan.spoilt_logs.contains(record.file())) {
+      appends.add(record);
     }
   });
-  appends.write();
-  for (const std::string& name : plan.short_logs) {
-    report.notes.push_back(fmt::format(
-        "{} was missing or cut short, and has been rebuilt{}", folder_.path_of(name),
-        next.logs[name] < progress_.logs.at(name) ? " from a history that lacks a part of it"
-                                                  : ""));
+  appends.finish(is_thorough);
+  for (const std::string& name : plan.spoilt_logs) {
+    const auto log = next.logs.find(name);
+    const bool is_short =
+        log == next.logs.end() || log->second.length < progress_.logs.at(name).length;
+    notes_.add(fmt::format("{} was missing, cut short or changed, and has been rebuilt{}",
+                           folder_.path_of(name),
+                           is_short ? " from a history that lacks a part of it" : ""));
   }
+  next.owed = std::move(plan.replacements.owed);
+  std::erase_if(next.owed, [this](const std::string& name) { return !replacements_->knows(name); });
   note(std::move(next));
-  for (const std::string& source : placed) try_remove(*job_, source);
-}
-
-/// A staged file that is gone has been published before, unless someone has removed it.
-void Publisher::replace(const wire::Event& record, Report& report) {
-  if (!is_staged(record)) return folder_.replace(record.file(), record.data());
-  if (job_->size(record.source()) == record.bytes())
-    return folder_.replace_by(record.file(), record.source());
-  if (const auto kept = versions_.find(record)) return folder_.replace_by(record.file(), *kept);
-  if (folder_.size(record.file()) == record.bytes()) return;
-  report.notes.push_back(fmt::format("{} lacks its version of step {}, of which no copy is left",
-                                     folder_.path_of(record.file()), record.step()));
+  for (const std::string& source : plan.replacements.sources) try_remove(*job_, source);
 }
 
 /// The job may have been saved beyond it by now, and would not write it again.
@@ -227,29 +218,38 @@ void Publisher::keep_refused(const wire::Event& record) {
   if (!wire::flaw_of_file_name(record.file()).empty()) return;
   OutputFolder refused = folder_.sibling(
       fmt::format("{}/refused/{}-{}", kSupersededFolder, record.step(), record.serial()));
-  if (!is_staged(record)) {
-    refused.replace(record.file(), record.data());
-  } else if (job_->size(record.source())) {
-    refused.replace_by(record.file(), record.source());
+  const Sight file = refused.look_at(record.file());
+  if (file.is(version_of(record))) {
+    refused.adopt(file);
+  } else {
+    put_in_place(record, file, refused, stock_, [&] {
+      if (file.exists()) refused.keep_aside(file, 0, file.path() + ".earlier");
+    });
   }
   refused.sync();
 }
 
-/// As the code after run() may have added, or a later run of a job that has since been restored.
-void Publisher::cut_foreign_ends(Report& report) {
-  for (const auto& [name, length] : progress_.logs) {
-    const std::string aside = fmt::format("{}/foreign/{}.{}", kSupersededFolder, name, length);
-    if (!folder_.set_aside(name, length, aside)) continue;
-    report.notes.push_back(
-        fmt::format("{} ended in bytes that the history lacks, which have been moved to {}",
-                    folder_.path_of(name), aside));
+void Publisher::set_aside_strays(const FileRecords& records) {
+  for (const std::string& name : find_strays(*job_, records)) {
+    const Sight file = folder_.look_at(name);
+    if (!file.exists()) continue;
+    notes_.add_foreign(file.path(), folder_.keep_aside(file, 0, foreign_place(name, 0)));
+    folder_.remove(file);
   }
+  folder_.sync();
+}
+
+std::string Publisher::lack_of(const std::string& name) const {
+  return fmt::format("{} lacks its version of step {}, of which no copy is left",
+                     folder_.path_of(name), replacements_->step_of(name));
 }
 
 void Publisher::note(Progress progress) {
   folder_.sync();
   if (progress == progress_) return;
-  folder_.replace_other(kProgressFile, encode(progress));
+  OutputFolder staged = folder_.sibling(kStagedFolder);
+  staged.replace(Sight(*job_, kProgressFile), encode(progress));
+  staged.sync();
   progress_ = std::move(progress);
 }
 

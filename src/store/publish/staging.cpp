@@ -36,12 +36,4 @@ bool is_staged_path(const std::string& path) {
   return path.starts_with(start) && numbers_in(path.substr(start.size())).size() == 2;
 }
 
-void drop_staged(Disk& job, Step before) {
-  for (const std::string& name : job.list(kStagedFolder)) {
-    const auto numbers = numbers_in(name);
-    if (numbers.size() == 2 && numbers[0] < before)
-      try_remove(job, fmt::format("{}/{}", kStagedFolder, name));
-  }
-}
-
 }  // namespace bellows::store

@@ -26,7 +26,4 @@ struct Staging {
 /// Whether a record's `source` is a name that stage() gives in a job.
 bool is_staged_path(const std::string& path);
 
-/// Removes what was staged before that superstep.
-void drop_staged(Disk& job, Step before);
-
 }  // namespace bellows::store

@@ -6,14 +6,17 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "base/hash.hpp"
+#include "store/disk/identity.hpp"
 
 namespace bellows::store {
 namespace {
 
 constexpr std::uint64_t kMagic = 0x314c'4145'5357'4c42;  // "BLWSEAL1"
+constexpr std::uint64_t kNoArray = ~std::uint64_t{0};
 constexpr std::uint64_t kBlockBytes = 4 << 20;
 
-/// A seal is one of these for each array.
+/// A seal is one of these for each array, and a last one that has the hash of its maker.
 struct Entry {
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
@@ -51,7 +54,7 @@ std::uint32_t crc_within(const Skeleton& skeleton, std::uint64_t begin, std::uin
 }  // namespace
 
 void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
-                const ArrayCrcs& crcs) {
+                const ArrayCrcs& crcs, const std::string& maker) {
   std::set<std::uint64_t> borders(skeleton.offsets.begin(), skeleton.offsets.end());
   borders.insert(skeleton.size);
   for (const auto& piece : skeleton.pieces) borders.insert(piece.first);
@@ -66,11 +69,24 @@ void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
   }
   for (const auto& [begin, end] : skeleton.coordinates)
     add(begin, end, crc_within(skeleton, begin, end));
+  add(kNoArray, 0, hash_bytes(maker));
   const auto file = disk.patch(path);
   file->write_at(skeleton.size, seal);
   file->sync();
   if (disk.read(path, skeleton.size, seal.size()) != seal)
     throw Error("{} does not read back as it was written", path);
+}
+
+bool is_sealed_by(Disk& disk, const std::string& path, std::string maker) {
+  const std::uint64_t size = disk.size(path).value_or(0);
+  if (size < sizeof(Entry)) return false;
+  const Bytes bytes = disk.read(path, size - sizeof(Entry), sizeof(Entry));
+  Entry last;
+  std::memcpy(&last, bytes.data(), bytes.size());
+  if (last.magic != kMagic || last.begin != kNoArray || last.own_offset != size - sizeof(Entry))
+    return false;
+  while (last.crc != hash_bytes(maker) && is_amended(maker)) maker.resize(maker.rfind('/'));
+  return last.crc == hash_bytes(maker);
 }
 
 void check_seal(std::istream& file, std::uint64_t end, std::uint64_t offset) {

@@ -13,7 +13,11 @@ namespace bellows::store {
 
 /// Adds it to a file that is whole, durably. Throws Error.
 void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
-                const ArrayCrcs& crcs);
+                const ArrayCrcs& crcs, const std::string& maker);
+
+/// Whether it is an export that nobody has edited, of the job with that identity, or of that job
+/// before an amendment. Throws Error.
+bool is_sealed_by(Disk& disk, const std::string& path, std::string maker);
 
 /// For a file of Bellows's own, which HDF5 takes to stop at `end`. If anything follows, reads all
 /// of the array that begins at `offset`. Throws Error if that or the seal has changed.

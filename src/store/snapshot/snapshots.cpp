@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "base/check.hpp"
+#include "store/disk/aside.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/identity.hpp"
 #include "store/disk/stamps.hpp"
@@ -65,13 +66,6 @@ void edit_movie(Disk& disk, const std::string& folder, NodeId writer,
     next.discard();
     throw;
   }
-}
-
-/// Replaces nothing that holds a byte: it may be the only copy, and `file` a link to it.
-std::string rename_beside(Disk& disk, const std::string& file, std::string place) {
-  while (disk.size(place) > 0U) place += ".again";
-  disk.rename(file, place);
-  return place;
 }
 
 }  // namespace
@@ -212,13 +206,13 @@ int Snapshots::set_aside_superseded(std::uint32_t amendments) const {
 }
 
 std::string Snapshots::move_aside(const std::string& file, const std::string& place) const try {
-  return rename_beside(*disk_, file, place);
+  return rename_aside(*disk_, file, place);
 } catch (const OtherDisk&) {
   const std::size_t aside = folder_.size();
   std::string near = file;
   near.insert(file.rfind('/'), place, aside, place.find('/', aside + 1) - aside);
   disk_->create(near);  // For the folder above it.
-  return rename_beside(*disk_, file, near);
+  return rename_aside(*disk_, file, near);
 }
 
 // At the top of a disk there is also `lost+found`, which only root can list.
@@ -266,9 +260,7 @@ void Snapshots::drop_frame(const std::string& file, Step step) const {
 std::string Snapshots::set_aside_damaged(const std::string& file, Step step) const {
   const std::string folder = file.substr(0, file.rfind('/'));
   drop_frame(file, step);
-  std::string to = file + ".damaged";
-  while (disk_->size(to)) to += ".damaged";
-  disk_->rename(file, to);
+  std::string to = rename_aside(*disk_, file, file + ".damaged");
   disk_->sync_folder(folder);
   return to;
 }

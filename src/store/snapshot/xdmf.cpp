@@ -232,6 +232,12 @@ std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_
   return fmt::format("{}{}{}", kHead, frame(manifest, file_name), kTail);
 }
 
+bool is_xdmf_of_one(std::string_view text) {
+  if (!text.starts_with(kHead) || !text.ends_with(kTail)) return false;
+  text.remove_prefix(kHead.size());
+  return text == kTail || text.starts_with(kFrame);
+}
+
 std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,
                             const std::string& file_name) {
   const std::string start = frame_start(manifest.cursor().step());

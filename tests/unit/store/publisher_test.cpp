@@ -2,8 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <map>
-
+#include "publishing_story.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/history.hpp"
 #include "store/history/segment.hpp"
@@ -12,122 +11,14 @@
 #include "support/fake_disk.hpp"
 #include "wire/output.hpp"
 
-namespace bellows::store {
+namespace bellows::store::story {
 namespace {
 
 using ::testing::ElementsAre;
 using testing::EveryPoint;
-using testing::FakeDisk;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-using DiskPtr = std::shared_ptr<FakeDisk>;
-using Files = std::map<std::string, Bytes>;
 using enum Publisher::Round;
-
-/// Writes a job's history, and stages its files.
-class Story {
- public:
-  explicit Story(DiskPtr disk) : disk_(std::move(disk)) { begin_term(); }
-
-  std::uint64_t begin_term() {
-    writer_ = open_history(disk_, {++term_, {1, "host:1"}});
-    return term_;
-  }
-
-  void tell(const char* kind, Step step, wire::Event event = {}) {
-    event.set_event(kind);
-    event.set_step(step);
-    event.set_serial(++serial_);
-    writer_->append({&event, 1}, true);
-  }
-
-  void append(Step step, const std::string& name, const Bytes& bytes) {
-    tell(wire::kAppend, step, carrying(name, bytes));
-  }
-
-  void replace(Step step, const std::string& name, const Bytes& bytes) {
-    tell(wire::kReplace, step, carrying(name, bytes));
-  }
-
-  wire::Event staged(Step step, const std::string& name, const Bytes& bytes) {
-    FakeDisk node;
-    node.create("draft")->append(bytes);
-    wire::Event record;
-    record.set_file(name);
-    Staging().stage(node, "draft", *disk_, step, ++tag_, record);
-    return record;
-  }
-
-  void stage(Step step, const std::string& name, const Bytes& bytes) {
-    tell(wire::kReplace, step, staged(step, name, bytes));
-  }
-
-  void begin() {
-    append(1, "log", "one\n");
-    replace(1, "small", "first");
-    stage(1, "dump/large", "FIRST");
-    replace(1, "mixed", "small");
-  }
-
-  void go_on() {
-    append(2, "log", Bytes("t\0o\xff\n", 5));
-    append(2, "logs/late", "two\n");
-    stage(2, "dump/large", "LATER");
-    stage(2, "mixed", "LARGE");
-    replace(3, "small", "third");
-    stage(3, "dump/large", "THIRD");
-    stage(3, "dump/3", "THREE");
-    append(3, "log", "three\n");
-  }
-
- private:
-  static wire::Event carrying(const std::string& name, const Bytes& bytes) {
-    wire::Event record;
-    record.set_file(name);
-    record.set_bytes(bytes.size());
-    record.set_data(bytes);
-    return record;
-  }
-
-  DiskPtr disk_;
-  std::unique_ptr<HistoryWriter> writer_;
-  std::uint64_t term_ = 0;
-  std::uint64_t tag_ = 0;
-  std::uint64_t serial_ = 0;
-};
-
-const Files kAtStepOne{
-    {"log", "one\n"}, {"small", "first"}, {"dump/large", "FIRST"}, {"mixed", "small"}};
-const Files kAtStepThree{{"log", Bytes("one\nt\0o\xff\nthree\n", 15)},
-                         {"logs/late", "two\n"},
-                         {"small", "third"},
-                         {"dump/large", "THIRD"},
-                         {"dump/3", "THREE"},
-                         {"mixed", "LARGE"}};
-
-/// No file of these tests is empty.
-Files files_in(FakeDisk& disk, const std::string& folder = "files", const std::string& above = "") {
-  Files files;
-  for (const std::string& name : disk.list(folder)) {
-    const std::string path = fmt::format("{}/{}", folder, name);
-    if (disk.size(path) > 0) files[above + name] = disk.contents(path);
-    files.merge(files_in(disk, path, above + name + '/'));
-  }
-  return files;
-}
-
-bool succeeds(Publisher& publisher) try {
-  publisher.catch_up();
-  return true;
-} catch (const Error&) {
-  return false;
-}
-
-Publisher::Report take_over(const DiskPtr& disk, Publisher::Round round = kRoutine) {
-  const std::uint64_t term = read_head(*disk).value().term + 1;
-  open_history(disk, {term, {1, "host:1"}});
-  return Publisher(disk, term).catch_up(round);
-}
 
 /// Fails `publisher` at the run's point. Then it goes on, or a successor does, after a power cut.
 void expect_all_ways_on(const DiskPtr& disk, EveryPoint& point, Publisher& publisher,
@@ -171,6 +62,35 @@ TEST(Publisher, ThatIsDeposedAtAnyStepSpoilsNothing) {
     succeeds(deposed);
     EXPECT_EQ(files_in(*disk), kAtStepThree);
   });
+}
+
+TEST(Publisher, NorIfItsSuccessorTakesBackWhatItWasPublishing) {
+  for (const bool is_rewinding : {false, true}) {
+    EveryPoint::play([=](const DiskPtr& disk, EveryPoint& point) {
+      Story story(disk);
+      Publisher deposed(disk, 1);
+      story.begin();
+      deposed.catch_up();
+      story.go_on();
+      if (is_rewinding) {
+        deposed.catch_up();
+        story.tell("superseded", 1);
+      }
+      point.once([&] {
+        const std::uint64_t term = story.begin_term();
+        story.tell("superseded", 1);
+        story.append(2, "log", "another line\n");
+        story.stage(3, "dump/3", "OTHER");
+        Publisher(disk, term).catch_up();
+      });
+      succeeds(deposed);
+      if (!point.stop()) return;
+      Files wanted = kAtStepOne;
+      wanted["log"] += "another line\n";
+      wanted["dump/3"] = "OTHER";
+      EXPECT_EQ(files_in(*disk), wanted);
+    });
+  }
 }
 
 TEST(Publisher, AnAmendmentLeavesTheFilesAsTheyWereAtItsStep) {
@@ -311,23 +231,175 @@ TEST_F(Published, ANameKeepsItsKindUntilTheJobIsAmended) {
       (Files{{"4-13/log", "x"}, {"4-14/small", "x"}, {"4-15/dump", "x"}, {"4-16/log/below", "x"}}));
   EXPECT_THAT(take_over(disk).refusal, HasSubstr("'log'"));
   story.begin_term();
-  story.begin_term();
   story.tell("amended", 4);
   EXPECT_THAT(take_over(disk).refusal, IsEmpty());
   EXPECT_EQ(files_in(*disk), kAtStepThree);
 }
 
-TEST_F(Published, AnInspectionFindsEachChangedFile) {
-  EXPECT_THAT(inspect_files(*disk, true, [] {}).changed, IsEmpty());
+Files flaws_of(FakeDisk& disk, const InspectionTerms& terms = {}) {
+  constexpr std::array kNames{"behind", "longer", "changed", "removed", "lacking", "stray"};
+  Files flaws;
+  for (const Flaw& flaw : inspect_files(disk, terms))
+    flaws[flaw.name] = kNames.at(static_cast<std::size_t>(flaw.kind));
+  return flaws;
+}
+
+TEST_F(Published, AnInspectionFindsEachChangedFileWithOrWithoutTheNote) {
+  EXPECT_THAT(flaws_of(*disk), IsEmpty());
   for (const char* path : {"files/log", "files/small", "files/dump/3"})
     disk->contents(path)[1] ^= 1;
   disk->contents("files/logs/late") += "more";
   disk->remove("files/mixed");
-  const Inspection found = inspect_files(*disk, true, [] {});
-  EXPECT_THAT(found.changed, ElementsAre("files/dump/3", "files/log", "files/small"));
-  EXPECT_THAT(found.missing, ElementsAre("files/mixed"));
-  EXPECT_THAT(inspect_files(*disk, false, [] {}).changed, ElementsAre("files/log"));
+  Files wanted{{"dump/3", "changed"},
+               {"log", "changed"},
+               {"small", "changed"},
+               {"logs/late", "longer"},
+               {"mixed", "removed"}};
+  EXPECT_EQ(flaws_of(*disk), wanted);
+  EXPECT_EQ(flaws_of(*disk, {.is_running = true}), wanted);
+  disk->remove(kProgressFile);
+  wanted["mixed"] = "lacking";
+  EXPECT_EQ(flaws_of(*disk), wanted);
+}
+
+TEST_F(Published, AnInspectionFindsWhatIsNotPublishedYet) {
+  story.append(4, "log", "four\n");
+  story.stage(4, "dump/large", "FOURTH");
+  story.stage(4, "dump/4", "FOUR");
+  disk->remove("staged/4-7");
+  EXPECT_EQ(flaws_of(*disk),
+            (Files{{"log", "behind"}, {"dump/large", "behind"}, {"dump/4", "lacking"}}));
+}
+
+TEST_F(Published, AFileThatIsInTheWayIsSetAside) {
+  for (const std::string name : {"new-log", "new-small", "new-large"})
+    disk->create("files/" + name)->append("the user's");
+  story.append(4, "new-log", "the");
+  story.replace(4, "new-small", "small");
+  story.stage(4, "new-large", "LARGE");
+  publisher.catch_up();
+  EXPECT_EQ(disk->contents("files/new-log"), "the");
+  EXPECT_EQ(files_in(*disk, "superseded-files/foreign"), (Files{{"new-log.0", "the user's"},
+                                                                {"new-small.0", "the user's"},
+                                                                {"new-large.0", "the user's"}}));
+}
+
+TEST_F(Published, SettingAsideTakesAFreeName) {
+  for (const char* remark : {"first", "second", "third"}) {
+    disk->contents("files/log") += remark;
+    publisher.catch_up(kThorough);
+  }
+  EXPECT_EQ(files_in(*disk, "superseded-files/foreign"),
+            (Files{{"log.15", "first"}, {"log.15.again", "second"}, {"log.15.again-2", "third"}}));
+}
+
+TEST_F(Published, AStopMendsWhatHasBeenChangedInPlace) {
+  disk->contents("files/log")[0] = '\0';
+  disk->contents("files/small") = "THIRD";
+  EXPECT_THAT(publisher.catch_up(kThorough).shortfall, IsEmpty());
+  EXPECT_EQ(files_in(*disk), kAtStepThree);
+  EXPECT_EQ(disk->contents("superseded-files/foreign/small.0"), "THIRD");
+  disk->contents("files/dump/3") = "three";
+  EXPECT_THAT(publisher.catch_up(kLast).shortfall, HasSubstr("files/dump/3 lacks"));
+  EXPECT_EQ(disk->contents("files/dump/3"), "three");
+}
+
+TEST_F(Published, ALogsOtherNameKeepsWhatItHas) {
+  disk->link("files/log", "backup");
+  story.append(4, "log", "four\n");
+  publisher.catch_up();
+  EXPECT_EQ(disk->contents("backup"), kAtStepThree.at("log"));
+  EXPECT_EQ(disk->contents("files/log"), kAtStepThree.at("log") + "four\n");
+}
+
+TEST_F(Published, ADamagedVersionIsOwedUntilAReplayStagesIt) {
+  story.stage(4, "mixed", "LATER");
+  disk->contents("staged/4-6")[0] ^= 1;
+  EXPECT_THAT(publisher.catch_up().notes, ElementsAre(HasSubstr("files/mixed lacks")));
+  EXPECT_THAT(take_over(disk, kLast).shortfall, HasSubstr("its version of step 4"));
+  EXPECT_EQ(files_in(*disk), kAtStepThree);
+  story.staged(4, "mixed", "LATER");
+  EXPECT_THAT(take_over(disk, kLast).shortfall, IsEmpty());
+  EXPECT_EQ(disk->contents("files/mixed"), "LATER");
+}
+
+TEST_F(Published, OrUntilTheUserDoesWithoutIt) {
+  story.stage(4, "dump/4", "FOUR");
+  disk->remove("staged/4-6");
+  EXPECT_THAT(publisher.catch_up(kLast).shortfall, HasSubstr("files/dump/4"));
+  wire::Event loss;
+  loss.set_file("dump/4");
+  story.tell(kFileLost, 4, loss);
+  EXPECT_THAT(take_over(disk, kLast).shortfall, IsEmpty());
+  EXPECT_THAT(flaws_of(*disk), IsEmpty());
+}
+
+TEST_F(Published, WithoutSavesACheckpointEndsTheNeedForEarlierVersions) {
+  story.tell("step", 3);
+  story.tell("checkpoint", 3);
+  publisher.catch_up();
+  EXPECT_THAT(disk->list("staged"), ElementsAre("progress"));
+}
+
+TEST_F(Published, SoDoesTheCoordinatorsWordThatNoneWillBeMade) {
+  publisher.catch_up(kRoutine, {.points = {2}, .settled = 3});
+  EXPECT_THAT(disk->list("staged"), ElementsAre("2-2-3", "progress"));
+  publisher.catch_up(kRoutine, {.settled = 3});
+  EXPECT_THAT(disk->list("staged"), ElementsAre("progress"));
+}
+
+TEST_F(Published, AVersionThatAReplayHasStagedServesItsCheckpoint) {
+  story.stage(9, "mixed", "NINTH");
+  story.tell("saved", 9);
+  publisher.catch_up();
+  story.tell("rollback", 0);
+  story.staged(2, "mixed", "LARGE");
+  disk->create("checkpoints/5-1-1/manifest");
+  story.tell("checkpoint", 5);
+  publisher.catch_up();
+  story.tell("amended", 5);
+  EXPECT_THAT(publisher.catch_up(kThorough).shortfall, IsEmpty());
+  EXPECT_EQ(files_in(*disk), kAtStepThree);
+}
+
+TEST_F(Published, ARestoredJobGetsWhatTheCopyMissedAndLosesWhatCameLater) {
+  disk->remove("files/small");
+  disk->remove("files/dump/3");
+  disk->create("files/dump/40")->append("later");
+  disk->create("files/dump/notes")->append("the user's");
+  EXPECT_THAT(publisher.mend_restored().shortfall, HasSubstr("files/dump/3 lacks"));
+  Files wanted = kAtStepThree;
+  wanted.erase("dump/3");
+  wanted["dump/notes"] = "the user's";
+  EXPECT_EQ(files_in(*disk), wanted);
+  EXPECT_EQ(disk->contents("superseded-files/foreign/dump/40.0"), "later");
+}
+
+TEST_F(Published, DamageToItsLastRecordsChangesNoFile) {
+  story.tell("step", 4);
+  story.append(4, "log", "four\n");
+  story.replace(4, "small", "fourth");
+  publisher.catch_up();
+  story.tell("step", 5);
+  const Files before = files_in(*disk);
+  Bytes& history = disk->contents(list_segments(*disk).front().path());
+  history[history.rfind("replace")] ^= 1;
+  EXPECT_THAT(take_over(disk, kThorough).notes, IsEmpty());
+  EXPECT_EQ(files_in(*disk), before);
+}
+
+TEST_F(Published, ANoteOfFormatFiveChangesNoFile) {
+  const Progress now = read_progress(*disk).value();
+  disk->contents(kProgressFile) =
+      with_checksum(fmt::format(R"({{"segment":"{}","offset":{},"rewinds":0,"refusal":"",)"
+                                R"("logs":{{"log":15,"logs/late":4}}}})",
+                                now.place.segment, now.place.offset),
+                    kProgressFile);
+  disk->remove("files/dump/3");
+  const Publisher::Report report = take_over(disk, kThorough);
+  EXPECT_THAT(report.notes, IsEmpty());
+  EXPECT_EQ(read_progress(*disk).value().logs, now.logs);
 }
 
 }  // namespace
-}  // namespace bellows::store
+}  // namespace bellows::store::story

@@ -394,8 +394,8 @@ void EventLog::read_first_output() {
       next_try_ = context_.after(1);
     } else {
       // An old file that cannot be read must not keep new events from the disk.
-      first_output_ = {.after = kNoStep};
-      warn("the replay's output cannot be compared with the first run's, which therefore stands: " +
+      first_output_ = {.after = inherited_.checkpoint, .is_unknown = has_output_};
+      warn("the replay's output cannot be compared with the first run's, and takes its place: " +
            digests.error);
     }
   });
@@ -409,7 +409,7 @@ std::vector<wire::Event>::const_iterator EventLog::find_other_output() const {
     std::uint64_t digest = 0;
     for (auto line = next + 1; line != pending_.end() && wire::is_output(*line); ++line)
       digest = store::digest_with(digest, *line);
-    if (digest != first_output_->of(next->step())) return next;
+    if (first_output_->is_unknown || digest != first_output_->of(next->step())) return next;
   }
   return pending_.end();
 }
@@ -477,7 +477,10 @@ void EventLog::write() {
   drop_repeats();
   const auto events = std::make_shared<std::vector<wire::Event>>(std::exchange(pending_, {}));
   vetted_ = 0;
-  is_writing_files_ = std::ranges::any_of(*events, is_of_file);
+  // A rewind is nothing to a program that has written no file.
+  is_writing_files_ = std::ranges::any_of(*events, [this](const wire::Event& event) {
+    return files_.has_begun() ? is_of_file(event) : wire::is_file_record(event);
+  });
   const bool sync = std::exchange(wants_sync_, false);
   const auto left = std::make_shared<std::pair<std::vector<Extra>, std::string>>();
   const auto work = [writer = writer_, events, sync, left, extras = std::exchange(extras_, {})] {

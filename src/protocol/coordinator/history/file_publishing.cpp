@@ -5,8 +5,22 @@
 
 #include "base/check.hpp"
 #include "protocol/coordinator/history/tuning.hpp"
+#include "protocol/copies/goal.hpp"
 
 namespace bellows::protocol {
+namespace {
+
+store::Outlook outlook_of(const wire::Order& order) {
+  if (!order.has_cursor()) return {};
+  store::Outlook outlook{.settled = order.cursor().step()};
+  if (order.has_checkpoint()) outlook.points.push_back(order.checkpoint().step());
+  for (const wire::Goal* goal : goals_of(order)) {
+    if (goal->cut() != 0) outlook.points.push_back(goal->step());
+  }
+  return outlook;
+}
+
+}  // namespace
 
 void FilePublishing::wake() {
   if (!publisher_)
@@ -32,21 +46,27 @@ void FilePublishing::advance() {
   began_at_ = context_.now();
   tasks_.run(
       Pool::kPublish, "publish files", {},
-      [publisher = publisher_, round] { return publisher->catch_up(round); },
+      [publisher = publisher_, round, outlook = outlook_of(context_.order())] {
+        return publisher->catch_up(round, outlook);
+      },
       [this, round](auto result) { end_round(round, std::move(result)); });
 }
 
 void FilePublishing::end_round(Round round, Result<store::Publisher::Report> result) {
   BELLOWS_CHECK(is_busy_);
   is_busy_ = is_slow_ = false;
-  // A round that is slow leaves the disk to others for as long.
-  const Seconds pause =
-      std::max(result.took, result.value ? tuning::kBetweenPublishings : tuning::kRetry);
-  const bool is_awaited = result.value && wanted_ > Round::kRoutine;
-  next_round_ = is_awaited ? 0 : context_.after(pause);
   if (result.value) {
     for (std::string& note : result.value->notes) warn_(std::move(note));
     refusal_ = std::move(result.value->refusal);
+    result.error = std::move(result.value->shortfall);
+  }
+  const bool has_succeeded = result.value && result.error.empty();
+  // A round that is slow leaves the disk to others for as long.
+  const Seconds pause =
+      std::max(result.took, has_succeeded ? tuning::kBetweenPublishings : tuning::kRetry);
+  const bool is_awaited = has_succeeded && wanted_ > Round::kRoutine;
+  next_round_ = is_awaited ? 0 : context_.after(pause);
+  if (has_succeeded) {
     error_.clear();
     failing_since_ = kNever;
     return;

@@ -28,6 +28,7 @@ class FilePublishing {
   void insist_on(Round round);
   void advance();
 
+  bool has_begun() const { return publisher_ != nullptr; }
   bool is_idle() const { return !wanted_ && !is_busy_; }
   /// The round under way has taken very long, as on a disk that hangs.
   bool is_slow() const { return is_slow_; }
