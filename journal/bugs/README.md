@@ -41,6 +41,7 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 Nothing is lost.
 
+- [A long call of the time loop holds up a recovery](a-long-call-of-the-loop-holds-a-recovery.md), on nodes of one thread. It has no test.
 - [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
 - [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).
 - [A newcomer that loses large packets towards one rack joins again and again](an-mtu-is-tested-on-one-path.md).
@@ -464,6 +465,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The ledger
 
+- [The record of a job with the most tiles could be written, but not read](the-largest-record-could-not-be-read.md)
 - [Hundreds of newcomers crowded the coordinator out of the ledger](newcomers-crowd-the-ledger.md)
 - [A member that was gone for good kept the ledger from being founded a third time](a-departed-member-blocks-a-second-refounding.md)
 - [The ledger did not return after all its machines had restarted](a-restarted-ledger-did-not-return.md)

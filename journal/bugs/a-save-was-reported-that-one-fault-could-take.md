@@ -12,6 +12,6 @@
 
 **Fix.** [One rule](../the-second-place.md) judges a save's places against the members that stay. A save that lies too near is written to disk, and is reported only then. It takes the place of a reported save only once that is on disk.
 
-**Cost.** Such a job writes checkpoints one after another, as often as it saves, and reports saves no faster than its disk takes them. A release that leaves the copies too near waits for one checkpoint. Other jobs pay nothing.
+**Cost.** Such a job writes checkpoints one after another, as often as it saves, and reports saves no faster than its disk takes them. A release that leaves the copies too near waits for one checkpoint, which its estimate does not count. Other jobs pay nothing.
 
 **Test.** `SingleFaults.*` in `tests/scripted`. The simulator's checker `single_faults` holds every report of every seed against what the machines hold.

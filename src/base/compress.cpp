@@ -47,6 +47,8 @@ std::optional<Bytes> decompress(std::string_view packed, std::size_t max_bytes,
   auto* const context = context_of_thread<ZSTD_createDCtx, ZSTD_freeDCtx>();
   const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > max_bytes) return std::nullopt;  // Its error values are huge too.
+  // A block takes at least four bytes, so a few damaged ones cannot ask for all that memory.
+  if (size / ZSTD_BLOCKSIZE_MAX > packed.size() / 4) return std::nullopt;
   ZSTD_DCtx_reset(context, ZSTD_reset_session_and_parameters);
   unless_out_of_memory(ZSTD_DCtx_refPrefix(context, base.data(), base.size()));
   Bytes plain(size, '\0');

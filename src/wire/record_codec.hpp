@@ -11,7 +11,9 @@
 
 namespace bellows::wire {
 
-inline constexpr std::size_t kMaxRecordBytes = std::size_t{64} << 20;
+/// For the most tiles that a job may have, 2^24, this is 64 bytes each. Two layouts, a resize and
+/// the moves of two copies take about half of that.
+inline constexpr std::size_t kMaxRecordBytes = std::size_t{1} << 30;
 
 inline constexpr const char* kAmendedSince =
     "the job was amended after this node or its coordinator had started; start the node again";

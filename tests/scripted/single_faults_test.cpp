@@ -37,13 +37,27 @@ TEST_P(SingleFaults, ARackThatALossHasLeftTooLarge) {
   expect_to_outlive({0, 1, 2, 3, 4, 5, 6});
 }
 
+TEST_P(SingleFaults, ASuccessorWritesTheSaveThatARepairHasLeftTooNear) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_save_every(100'000); };
+  begin(9, 0, 7);
+  cluster().job_volume()->set_failing("checkpoints");
+  node(8).crash();
+  run_for(30);
+  ASSERT_THAT(events("repaired"), IsEmpty());
+  node(0).demand_release(120);
+  run_until_event("coordinator");
+  cluster().job_volume()->set_failing(std::nullopt);
+  run_until_event("repaired");
+  EXPECT_THAT(events("checkpoint"), SizeIs(1));
+}
+
 TEST_P(SingleFaults, ARackThatAReleaseLeavesTooLarge) {
   adjust_ = [](Scenario& scenario) { scenario.part_s = 10; };
   begin(9, 0, 7);
   node(8).demand_release(120);
   run_until_event("released");
   ASSERT_EQ(cluster().record().layout().separation(), wire::SAME_RACK);
-  run_for(GetParam() - 1);
+  run_for(2 * GetParam());
   expect_to_outlive({0, 1, 2, 3, 4, 5, 6});
 }
 

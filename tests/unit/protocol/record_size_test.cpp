@@ -102,5 +102,17 @@ TEST(RecordSize, EvenWithEveryTileApartItCanBeReadBack) {
   EXPECT_TRUE(read->SerializeAsString() == job.record().SerializeAsString());
 }
 
+TEST(RecordSize, TheMostTilesThatAJobMayHaveCanBeReadBack) {
+  constexpr int kMostTiles = 1 << 24;
+  wire::Record record;
+  auto& layout = *record.mutable_layout();
+  layout.mutable_nodes()->Resize(200, 1);
+  layout.mutable_owners()->Resize(kMostTiles, 198);
+  layout.mutable_keepers()->Resize(kMostTiles, 199);
+  const auto read = wire::unpack_record(wire::pack_record(record));
+  ASSERT_TRUE(read);
+  EXPECT_EQ(read->layout().keepers_size(), kMostTiles);
+}
+
 }  // namespace
 }  // namespace bellows::protocol

@@ -68,6 +68,8 @@ void Saver::keep_restored(const wire::Cursor& cursor) {
 }
 
 void Saver::inherit() {
+  const auto& kept = state_.order().kept();
+  is_repair_unreported_ = is_repair(kept) && kept.is_reported() && is_one_fault_from_loss(state_);
   if (state_.order().next().is_reported()) accept_next(true);
 }
 
