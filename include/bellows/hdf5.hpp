@@ -65,6 +65,9 @@ class InputArray {
   /// The unit that the file states, or nothing.
   const std::string& stated_units() const;
 
+  /// Whether Bellows wrote its file, as an export or a snapshot.
+  bool is_export() const;
+
   /// Throws if it is part of an export, and has been damaged since. It reads every cell, so call it
   /// in a preflight.
   void verify() const;

@@ -8,4 +8,4 @@
 
 **Cost.** A pass of `./run invert` has a fifth more supersteps, and one of only four periods up to twice as many. A node reads the shots twice at its start if their ends are loud.
 
-**Test.** `test_the_gradient_agrees_with_finite_differences`, `test_the_true_model_stays_put` and `test_so_does_that_of_a_synthetic_shot_that_is_cut_short`.
+**Test.** `test_the_gradient_agrees_with_finite_differences`, `test_the_true_model_stays_put` and `test_so_does_that_of_a_synthetic_shot_that_is_cut_short`. `test_kestrel_stored.py` carries older jobs over.

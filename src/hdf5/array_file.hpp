@@ -65,6 +65,8 @@ class ArrayFile {
   /// Throws unless all of its cells are there.
   virtual void check_whole(const std::string& name) const = 0;
 
+  virtual bool is_export() const { return false; }
+
   /// Throws if it has a checksum that its cells do not fit. That may read them all.
   virtual void verify(const std::string& /*name*/) const {}
 

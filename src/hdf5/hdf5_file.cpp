@@ -46,14 +46,17 @@ void check_filters(hid_t data) {
   }
 }
 
+bool is_from_bellows(hid_t file) {
+  return H5Aexists(file, "globals") > 0 && H5Aexists(file, "tiles") > 0;
+}
+
 /// Only then can nothing but a seal follow the file's end. Other writers may leave anything there.
 bool is_as_bellows_left_it(hid_t file) {
   unsigned intent = 0;
   checked(H5Fget_intent(file, &intent));
   hsize_t start = 0;
   checked(H5Pget_userblock(*Handle(H5Fget_create_plist(file)), &start));
-  const auto has = [&](const char* name) { return H5Aexists(file, name) > 0; };
-  return (intent & H5F_ACC_RDWR) == 0 && start == 0 && has("globals") && has("tiles");
+  return (intent & H5F_ACC_RDWR) == 0 && start == 0 && is_from_bellows(file);
 }
 
 class Hdf5File : public ArrayFile {
@@ -128,6 +131,11 @@ class Hdf5File : public ArrayFile {
     check_filters(*data);
     check_sources(*data);
     check_records(*data);
+  }
+
+  bool is_export() const override {
+    const LibraryLock lock;
+    return is_from_bellows(file_);
   }
 
   void verify(const std::string& name) const override {

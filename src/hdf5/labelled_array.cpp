@@ -201,6 +201,10 @@ const std::string& InputArray::stated_units() const {
   return array_->stated_units();
 }
 
+bool InputArray::is_export() const {
+  return array_->is_export();
+}
+
 void InputArray::verify() const {
   hdf5::about(array_->dataset(), [&] { array_->verify(); });
 }

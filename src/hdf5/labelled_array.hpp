@@ -42,6 +42,7 @@ class LabelledArray {
   /// Throws unless all of its cells are there. Reads them only if its labels leave a doubt.
   void check_whole() const;
   void verify() const;
+  bool is_export() const { return file_->is_export(); }
 
   /// With x varying fastest. Throws for a missing cell that nothing is to replace.
   std::vector<Number> read(const Box& box) const;

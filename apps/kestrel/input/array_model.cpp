@@ -69,9 +69,10 @@ ArrayModel::ArrayModel(const bellows::DatasetShapes& datasets, const Options& op
     : path_(options.model_path),
       is_spacing_given_(options.is_spacing_given),
       array_(open_velocities(datasets, options)) {
-  // An export from before format 5 has no coordinates. The defaults may not be those of the job
-  // that made it, which can have had them from its model.
-  const bool is_export = datasets.contains("spectrum0_re") && datasets.contains("gradient");
+  // The export of a job from before format 6 has no coordinates. The defaults may not be those of
+  // that job, which can have had them from its model. A copy of its datasets is no better.
+  const bool is_export =
+      array_.is_export() || (datasets.contains("spectrum0_re") && datasets.contains("gradient"));
   const bool lacks_origin = !options.is_origin_given && !options.observed_path.empty();
   if (is_export && array_.axes()[0].coordinates.empty() && (!is_spacing_given_ || lacks_origin)) {
     throw std::runtime_error(
