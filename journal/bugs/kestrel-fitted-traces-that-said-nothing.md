@@ -4,6 +4,6 @@
 
 **Cause.** Every trace was believed, and every shot was scaled to the same energy, whatever it held. A shot's own signature fits one trace exactly.
 
-**Fix.** A trace counts only if something in it stands out from its noise. A shot needs traces from two places, and counts by how strongly it is heard. The job prints what it leaves out, and a survey of which nothing is left is refused.
+**Fix.** A trace counts only if something in it stands out from its noise. A shot needs traces from two places, and counts by how strongly it is heard. The job prints what it leaves out, and a survey of which nothing is left is refused. So is one that lies deep in the sponge, which muffles it.
 
 **Test.** `test_a_dead_channel_is_as_good_as_none`, `test_a_shot_out_of_earshot_has_no_say_and_is_named` and `test_a_survey_that_fits_any_model_is_refused_but_can_be_modelled`.

@@ -113,6 +113,14 @@ def test_a_survey_that_fits_any_model_is_refused_but_can_be_modelled(job, tmp_pa
     assert len(list(tmp_path.glob("traces/*.h5"))) == 2
 
 
+def test_a_survey_in_the_sponge_is_refused(tmp_path):
+    options = line(free_surface=False).options(tmp_path)
+    at = options.index("--pml")
+    options = *options[:at], *options[at + 2 :], "--iterations", 0
+    assert "in the sponge of 6 cells, at 400,0,17 m" in refusal_of("kestrel", *options)
+    output(*options, "--free-surface")
+
+
 def test_a_thin_pml_absorbs_waves_of_200_cells(tmp_path):
     source, receiver = pairs([(133, 0, 17)], [(x, 0, 26) for x in np.arange(125, 1500, 62.5)])
     survey = Survey((58, 1, 166), 3500, 10, source, receiver, 6, 1.4, (3,), (1450, 4700))

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numbers>
 #include <stdexcept>
 #include <utility>
 
@@ -22,7 +21,7 @@ constexpr double kOlderFadingPerShot = 2;
 // sees, but the more it matters what a record lacks. See journal/kestrel-awkward-surveys.md.
 constexpr int kLeastFading = 4;
 constexpr int kMostFading = 8;
-// Of the energy. What the taper takes falls by about e with each power.
+// Of the energy. What the taper takes falls to about half with each power.
 constexpr double kTolerableTaper = 1e-5;
 
 // Less is taken for a rounding in the file, as of feet. It turns the shortest wave by half a
@@ -56,6 +55,17 @@ Place place_of(const ShotFile::Position& position, const Options& options, const
            "pad the model, or lower --pml");
   }
   return place;
+}
+
+/// A wave loses under 2% in the first quarter of a sponge.
+bool is_muffled(const Place& place, const Scheme& scheme) {
+  const Box& inner = scheme.interior();
+  for (int axis = 0; axis < 3; ++axis) {
+    const Index cell = place.cell[axis];
+    const Index depth = std::max(inner.lower[axis] - cell, cell + 1 - inner.upper[axis]);
+    if (4 * depth > scheme.edge_cells()) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -103,6 +113,23 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
   }
   gathers_.weigh();
   fingerprint_ = all.value();
+}
+
+void RecordedSurvey::check_fit_to_invert() const {
+  if (!gathers_.arrival_time()) throw std::runtime_error(path_ + " " + gathers_.complaint());
+  const Scheme& scheme = bands_.front();
+  for (std::size_t shot = 0; shot < sources_.size(); ++shot) {
+    for (const auto& [place, trace] : receivers_[shot]) {
+      const bool is_source = is_muffled(sources_[shot], scheme);
+      if (!is_source && !is_muffled(place, scheme)) continue;
+      const ShotFile::Geometry& at = file_.geometry()[trace];
+      throw std::runtime_error(fmt::format(
+          "{} has a source or receiver deep in the sponge of {} cells, at {} m, where no model "
+          "fits "
+          "it; pad the model, lower --sponge, or give --free-surface if the top reflects",
+          path_, scheme.edge_cells(), with_commas(is_source ? at.source : at.receiver)));
+    }
+  }
 }
 
 Fingerprint RecordedSurvey::fingerprint_places() const {
@@ -189,15 +216,14 @@ std::unique_ptr<Survey> read_survey(const ShotFile& file, const Options& options
   auto survey = read(fading);
   for (double share = survey->gathers().tapered_share();
        share > kTolerableTaper && fading < kMostFading; ++fading)
-    share /= std::numbers::e;
+    share /= 2;
   if (fading > kLeastFading) survey = read(fading);
 
   const std::optional<double> arrival = survey->gathers().arrival_time();
   const bool ends_in_first_pass =
       options.steps && std::cmp_less_equal(*options.steps, bands.front().shot_steps());
   const bool only_models = options.traces && options.iterations.value_or(0) == 0;
-  if (!arrival && !ends_in_first_pass && !only_models)
-    throw std::runtime_error(options.observed_path + " " + survey->gathers().complaint());
+  if (!ends_in_first_pass && !only_models) survey->check_fit_to_invert();
   for (Scheme& band : bands)
     arrival ? band.expect_arrivals_at(*arrival) : band.end_pass_with_shot();
   return survey;

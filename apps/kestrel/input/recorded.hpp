@@ -32,6 +32,9 @@ class RecordedSurvey : public Survey {
 
   const Gathers& gathers() const { return gathers_; }
 
+  /// Throws if no shot can tell one model from another, or if the sponge would falsify one.
+  void check_fit_to_invert() const;
+
  private:
   std::vector<float> samples_of(Index trace) const;
   Fingerprint fingerprint_places() const;
@@ -48,7 +51,7 @@ class RecordedSurvey : public Survey {
 };
 
 /// Also fits the bands' fading, and the length of their passes, to the records. Throws if the job
-/// is to compute a misfit, and no shot can tell one model from another.
+/// is to compute a misfit, and the survey is not fit for that.
 std::unique_ptr<Survey> read_survey(const ShotFile& file, const Options& options, Bands& bands);
 
 }  // namespace kestrel
