@@ -131,7 +131,10 @@ def test_through_a_join_a_handover_crashes_a_resume_and_an_amendment(job, langua
     suspend(job)
     iterations = end_soon(job, language)
     assert_has(job.path / "files", annals(iterations))
-    assert os.listdir(job.path / "staged") == ["progress"]
+    checkpoints = [int(path.name.split("-")[0]) for path in job.path.glob("checkpoints/*-*")]
+    for name in set(os.listdir(job.path / "staged")) - {"progress"}:
+        first, _, until = map(int, name.split("-"))
+        assert any(first <= step < until for step in checkpoints), name
     assert not job.events.all("sick") + job.events.all("fault")
     assert not job.events.all("warning", why=lambda why: "files/" in why)
 

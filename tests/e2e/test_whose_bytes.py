@@ -52,6 +52,14 @@ def test_an_edited_log_is_set_aside_whole(finished):
     assert foreign(finished) == [edited]
 
 
+def test_a_damaged_note_is_named_and_made_again(finished):
+    (finished.path / "staged/progress").write_text("rotten")
+    assert "staged/progress is damaged" in finished.attempt("verify").stdout
+    finished.command("accept-losses")
+    finished.command("verify")
+    assert_has(finished.path / "files", annals(14))
+
+
 def test_a_copy_of_hard_links_leaves_the_original_alone(finished, new_job):
     copy = new_job()
     subprocess.check_call(["cp", "-al", finished.path, copy.path])
@@ -125,7 +133,9 @@ def test_a_copy_spares_the_results_of_an_original_that_was_renamed(job, new_job,
     shutil.copytree(job.path, copy.path)
     (home / "totals").write_text("the original's")
     job.path.rename(job.folder / "renamed")
-    assert f"a copy of {job.folder / 'renamed'}" in copy.refused("run", nodes=1, threads=1)
+    for _ in range(2):
+        assert f"a copy of {job.folder / 'renamed'}" in copy.refused("run", nodes=1, threads=1)
+        copy.command("amend", "--", *program("closer", 10, "echo once >>done"))
     assert (home / "totals").read_text() == "the original's"
 
 

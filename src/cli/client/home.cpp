@@ -209,7 +209,7 @@ void go_on_sparing_original(const Job& job, const Job& amended) {
       job.is_copy ? find_original(job).value_or("") : fs::path(job.after_run().original());
   std::error_code absent;
   if (!original.empty() && fs::exists(original / kKey, absent))
-    amended.after_run().note_original(original);
+    node::AfterRun(job.folder.way(), amended.settings).note_original(original);
 }
 
 void check_may_become_own(const Job& copy) {

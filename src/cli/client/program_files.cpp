@@ -81,6 +81,8 @@ FileCheck check_files(const Job& job) {
       !has_stopped && !job.is_copy &&
       node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess();
   FileCheck check;
+  if (job.disk->size(store::kProgressFile) && !store::read_progress(*job.disk))
+    check.problems.push_back(fmt::format("{} is damaged", store::kProgressFile));
   const auto report = [&](const Flaw& flaw, std::string_view what) {
     check.problems.push_back(fmt::format("{} {}", path_of(flaw), what));
   };

@@ -254,7 +254,7 @@ class PosixDisk final : public Disk, public Stamps {
   void link(const std::string& from, const std::string& to) override {
     if (::link(reach(from).c_str(), reach_to_change(to).c_str()) == 0) return;
     if (errno == EXDEV || errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS ||
-        errno == EMLINK)
+        errno == EMLINK || errno == EACCES)
       throw OtherDisk("cannot link {}: {}", (root_ / from).string(), last_error().message());
     fail("link", root_ / from);
   }

@@ -186,6 +186,7 @@ void Publisher::publish(const FileRecords& records, Plan plan, bool is_thorough)
     const bool is_new = entry.place > progress_.place;
     if (is_new) next.step = record.step();
     if (const std::string refusal = kinds_.admit(record); !refusal.empty()) {
+      if (!is_append(record)) --plan.replacements.to_come[hash_bytes(record.file())];
       if (!is_new) return;
       keep_refused(record);
       if (next.refusal.empty())
@@ -198,6 +199,9 @@ void Publisher::publish(const FileRecords& records, Plan plan, bool is_thorough)
       appends.add(record);
     }
   });
+  const auto is_counted_out = [](const auto& name) { return name.second == 0; };
+  if (!std::ranges::all_of(plan.replacements.to_come, is_counted_out))
+    throw Error("the history does not read the same twice");
   appends.finish(is_thorough);
   for (const std::string& name : plan.spoilt_logs) {
     const auto log = next.logs.find(name);

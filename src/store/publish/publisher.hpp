@@ -33,7 +33,7 @@ class Publisher {
   enum class Round : std::uint8_t {
     kRoutine,
     kThorough,  ///< Also mends the files that have no new record.
-    kLast,      ///< So does this. The job has finished, so nothing that is staged is needed.
+    kLast,      ///< So does this. The job has finished, so only its checkpoints need versions.
   };
 
   struct Report {

@@ -1,6 +1,5 @@
 #include "store/publish/replacements.hpp"
 
-#include "base/check.hpp"
 #include "base/hash.hpp"
 
 namespace bellows::store {
@@ -59,7 +58,6 @@ void Replacements::settle(const wire::Event& record, const Found& found, Round& 
 }
 
 Replacements::Differing Replacements::find_differing() const {
-  BELLOWS_CHECK(found_.empty());
   Differing found;
   for (const auto& [name, last] : last_) {
     if (given_up_.contains({name, last.version.step})) continue;

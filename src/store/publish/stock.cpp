@@ -1,6 +1,7 @@
 #include "store/publish/stock.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/disk/files.hpp"
@@ -99,7 +100,9 @@ void Stock::tidy(std::optional<Step> checkpoint, const std::function<void()>& ch
     return numbers.size() == 3 || (numbers.size() == 2 && (!checkpoint || numbers[0] < checkpoint));
   };
   if (std::ranges::none_of(names, is_due, numbers_in)) return;
-  const Outlook& now = needs();
+  const Outlook now = checkpoint
+                          ? needs()
+                          : Outlook{Checkpoints::steps_in(*job_), std::numeric_limits<Step>::max()};
   check();  // So none of those is a successor's.
   for (const std::string& name : names) {
     const auto numbers = numbers_in(name);
@@ -108,7 +111,7 @@ void Stock::tidy(std::optional<Step> checkpoint, const std::function<void()>& ch
     const bool is_kept = numbers.size() == 3;
     const auto end = is_kept ? ends_.end() : ends_.find({numbers[0], job_->size(path).value_or(0)});
     const Step until = is_kept ? numbers[2] : (end != ends_.end() ? end->second : 0);
-    if (!checkpoint || !now.covers(numbers[0], until)) {
+    if (!now.covers(numbers[0], until)) {
       try_remove(*job_, path);
     } else if (!is_kept) {
       job_->rename(path, kept_path(path, until));

@@ -170,6 +170,12 @@ TEST_F(Published, AnEarlierVersionStaysOnlyWhileTheJobMayGoBackToIt) {
   EXPECT_THAT(disk->list("staged"), ElementsAre("progress"));
 }
 
+TEST_F(Published, AFinishedJobKeepsThoseOfItsOlderCheckpoints) {
+  disk->create("checkpoints/1-1-1/manifest");
+  publisher.catch_up(kLast);
+  EXPECT_THAT(disk->list("staged"), ElementsAre("1-1-2", "progress"));
+}
+
 TEST_F(Published, WhatARepeatHasStagedGoesOnceACheckpointIsBeyondIt) {
   for (const char* name : {"staged/2-90", "staged/3-91"}) disk->create(name);
   story.tell("saved", 3);
