@@ -43,7 +43,7 @@ While the first is written, no later save is reported, or the disk would never c
 ## The cost
 
 Nothing, where copies lie apart. Otherwise one checkpoint for each save that is reported: the state is written and read back, as often as the job saves or the disk allows. That was not timed.
-Those checkpoints are of any superstep, so in a program with long iterations they displace the ones that can be exported. A `bellows checkpoint` or an `export` goes before them.
+At first those checkpoints were of any superstep, and [displaced all that could be exported](bugs/five-gaps-in-the-second-place.md). A `bellows checkpoint` goes before them.
 
 ## When time is short
 

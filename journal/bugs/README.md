@@ -188,6 +188,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [A save was reported though one rack, host or preemption could take it](a-save-was-reported-that-one-fault-could-take.md)
 - [Both copies stayed on one rack or host while the other's nodes were on probation](copies-stay-off-nodes-on-probation.md)
 - [A time loop that got its process killed took every node, and the save](a-killed-loop-takes-every-node.md)
+- [Five gaps in the rule of the second place](five-gaps-in-the-second-place.md)
 - [Late leavers spent their notice on seeds, and were killed with the save](late-leavers-were-killed-with-the-save.md)
 - [A cancelled job spent its last 30 s waiting for an iteration](a-cancelled-job-waited-for-an-iteration.md)
 - [Nodes with no coordinator ended with the save unwritten](nodes-ended-with-the-save-unwritten.md)

@@ -67,6 +67,18 @@ TEST_P(OpenOrders, ALoopThatKillsEveryOwnerTakesNoSaveThatWasReported) {
   EXPECT_GE(restored_step(), promised);
 }
 
+TEST_P(OpenOrders, ARollbackReportsNoSaveFromMemoryWhileOwnersMayStillBeInTheLoop) {
+  begin_quickly();
+  run_until([&] { return order_.open_until() > 0 && order_.kept().step() > order_.saved_step(); });
+  const Step horizon = order_.open_until();
+  node(GetParam() - 1).crash();
+  run_until_event("rollback");
+  run_until([&] {
+    require(order_.saved_step() <= order_.checkpoint_step(), "a save was reported from memory");
+    return order_.cursor().step() >= horizon;
+  });
+}
+
 TEST_P(OpenOrders, TheyNeedNoChannels) {
   begin_quickly(1, [](Scenario& scenario) { scenario.has_channels = false; });
   EXPECT_LT(boundaries_in(1000), 250);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "promise_script.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::sim {
 namespace {
@@ -71,6 +72,20 @@ TEST_P(ShortOfTime, AJobThatIsToldToEndDoesNotAwaitALongSuperstepWithItsSaveUnwr
   expect_to_go_on_from(promised);
 }
 
+TEST_P(ShortOfTime, ACoordinatorWithNoLedgerHasTheSaveWrittenOnceAllAreToldToEnd) {
+  begin(4);
+  take_ledger_away(32);
+  if (GetParam() == 3) node(2).pause(40);
+  run_for(1);
+  for (Process* process : cluster().alive()) process->demand_release(120);
+  run_for(30);
+  const Step promised = saved_step();
+  kill_all();
+  run_for(2);
+  for (const int number : {0, 1, 2}) start(number);
+  expect_to_go_on_from(promised);
+}
+
 TEST_P(ShortOfTime, NodesWithNoCoordinatorAndNoLedgerWriteTheSaveUnasked) {
   begin(3 + GetParam());
   run_until_event("saved");
@@ -85,6 +100,22 @@ TEST_P(ShortOfTime, NodesWithNoCoordinatorAndNoLedgerWriteTheSaveUnasked) {
   for (const int number : {0, 1, 2}) start(number);
   expect_to_go_on_from(promised);
   EXPECT_EQ(restored_from(), wire::Restore::CHECKPOINT);
+}
+
+TEST_P(ShortOfTime, TheyWriteASaveThatWasReportedBeforeTheyHeardToKeepIt) {
+  adjust_ = [](Scenario& scenario) { scenario.disk_latency = 0.2; };
+  begin(4);
+  const auto reported = [&] { return store::summarise(cluster().job_disk()).saved.value_or(0); };
+  run_until([&, before = reported()] { return reported() > before; });
+  const Step promised = reported();
+  take_ledger_away(31);
+  node(0).crash();
+  for (Process* process : cluster().alive()) process->demand_release(120);
+  run_for(30);
+  kill_all();
+  run_for(2);
+  for (const int number : {0, 1, 2}) start(number);
+  expect_to_go_on_from(promised);
 }
 
 }  // namespace

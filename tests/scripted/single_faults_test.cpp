@@ -1,5 +1,8 @@
 // A save that has been reported outlives any one fault, wherever its copies have to lie.
 
+#include <set>
+#include <string>
+
 #include "promise_script.hpp"
 
 namespace bellows::sim {
@@ -18,6 +21,16 @@ class SingleFaults : public PromiseScript {
   void run_until_a_new_save() {
     run_until([&, now = cluster().scenario().workload.furthest()] { return saved_step() > now; });
   }
+
+  /// The checkpoints that are no writing of the kept save.
+  struct FreshCuts : sim::Watcher {
+    void on_message(const wire::Message& sent) override {
+      const auto& checkpoint = sent.order().checkpoint();
+      if (sent.order().has_checkpoint() && !checkpoint.is_of_kept_save())
+        names.insert(checkpoint.name());
+    }
+    std::set<std::string> names;
+  } fresh_cuts_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleFaults, ::testing::Range(1, 4));
 
@@ -108,6 +121,14 @@ TEST_P(SingleFaults, ASlowDiskHoldsNoLeaverOnceItHasTheSave) {
   node(3).demand_release(120);
   run_for(30);
   EXPECT_THAT(events("released"), SizeIs(1));
+}
+
+TEST_P(SingleFaults, WritingsOfTheSaveDoNotPutOffThePeriodicCheckpoint) {
+  adjust_ = [](Scenario& scenario) { scenario.settings.set_checkpoint_every_s(10); };
+  begin(8, 0, 7);
+  cluster().add(fresh_cuts_);
+  run_for(45);
+  EXPECT_GE(fresh_cuts_.names.size(), 3U);
 }
 
 TEST_P(SingleFaults, CopiesThatLieApartNeedNoDisk) {

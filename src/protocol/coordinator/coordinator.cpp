@@ -89,6 +89,7 @@ Coordinator::Coordinator(Context& context, Tree tree, wire::Record record,
     lateness_.inherit(succession->timers());
     trials_.inherit(succession->timers());
   }
+  if (!inherits_order_) state_.broken_off_at = context.order().open_until();
   checkpointer_.inherit();
   snapshotter_.inherit();
   auto event = state_.event_log.event("coordinator");
@@ -185,6 +186,7 @@ void Coordinator::hand_over(wire::Record record) {
 void Coordinator::publish(wire::Record record) {
   if (record.coordinator() != context_.self()) return hand_over(std::move(record));
   if (record.era() != state_.order().era()) {
+    state_.broken_off_at = std::max(state_.broken_off_at, state_.order().open_until());
     checkpointer_.new_era();
     snapshotter_.new_era();
     saver_.new_era();

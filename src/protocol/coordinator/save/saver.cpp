@@ -454,7 +454,9 @@ void Saver::use_disk_as_second_place() {
   if (awaits_disk && written > state_.saved_step && !state_.is_exposed() &&
       !state_.has_outgrown_save())
     promise(kept, written);
-  if (state_.is_ending() || state_.is_kept_on_disk()) return;
+  if (state_.is_kept_on_disk()) return;
+  if (ends_without_ledger(state_)) return checkpointer_.write_kept(tuning::kExitMargin);
+  if (state_.is_ending()) return;
   if (!state_.is_save_on_disk() && (is_repair_unreported_ || is_about_to_lie_too_near())) {
     checkpointer_.write_kept_in_turn(true);
     return;
@@ -465,7 +467,10 @@ void Saver::use_disk_as_second_place() {
                                    !state_.context.has_passed(state_.opening.wanted_until);
   const bool is_owed = is_unreported && (lies_too_near(state_, kept.layout()) ||
                                          state_.context.settings().has_save_every());
-  if (is_owed || ((is_unreported || keeps_orders_closed) && has_disk_rested()))
+  if (!is_owed && !((is_unreported || keeps_orders_closed) && has_disk_rested())) return;
+  // These displace all other checkpoints, so they should be fit for an export too.
+  const bool may_wait = state_.is_save_on_disk() && !state_.context.settings().has_save_every();
+  if (!may_wait || !checkpointer_.request_between_iterations())
     checkpointer_.write_kept_in_turn(false);
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/save/single_faults.hpp"
 
+#include <algorithm>
+
 #include "protocol/coordinator/costs/survey.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
@@ -37,9 +39,19 @@ bool lies_too_near(const CoordinatorState& state, std::uint64_t layout) {
 }
 
 bool needs_disk(const CoordinatorState& state, std::uint64_t layout) {
-  const bool opens =
-      is_open(state.order()) || !state.context.has_passed(state.opening.counts_until);
-  return (opens && layout != 0 && is_on_two_nodes(state, layout)) || lies_too_near(state, layout);
+  const bool may_all_die = is_open(state.order()) || ends_without_ledger(state) ||
+                           !state.context.has_passed(state.opening.counts_until) ||
+                           state.order().cursor().step() < state.broken_off_at;
+  return (may_all_die && layout != 0 && is_on_two_nodes(state, layout)) ||
+         lies_too_near(state, layout);
+}
+
+bool ends_without_ledger(const CoordinatorState& state) {
+  const auto stays = [&](const wire::Member& member) {
+    return member.working() && !member.has_deadline() && !state.silent.contains(member.info().id());
+  };
+  return state.record_writer.is_ledger_away() && !state.context.record().suspending() &&
+         std::ranges::none_of(state.draft().members(), stays);
 }
 
 /// Orders close again if the disk fails or falls far behind, so that saves are reported without it.

@@ -17,8 +17,12 @@ bool lies_too_near(const CoordinatorState& state, const wire::Layout& layout);
 bool lies_too_near(const CoordinatorState& state, std::uint64_t layout);
 
 /// Such a save is reported only once the disk has it. So is any while orders are open, since a loop
-/// that gets its process killed then takes every owner at once.
+/// that gets its process killed then takes every owner at once, and any in the next case.
 bool needs_disk(const CoordinatorState& state, std::uint64_t layout);
+
+/// All members at work are told to end or silent, and with the ledger away the job cannot be
+/// suspended.
+bool ends_without_ledger(const CoordinatorState& state);
 
 /// Returns whether an order may be open now. If not, the save that was reported is to be written.
 bool ask_to_open(CoordinatorState& state);

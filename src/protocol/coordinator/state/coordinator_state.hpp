@@ -128,6 +128,8 @@ class CoordinatorState {
     Seconds wanted_until = -kNever;
     Seconds counts_until = -kNever;
   } opening;
+  /// The horizon of an open order that a rollback broke off. Owners may be in those calls still.
+  Step broken_off_at = 0;
   /// Whether a member has just answered a ping. If not, it is sent one.
   std::function<bool(NodeId)> answers;
   /// Something has happened that the parts which look at every member should see.

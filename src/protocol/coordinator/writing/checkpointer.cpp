@@ -8,6 +8,7 @@
 #include "base/hash.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/coordinator/tuning.hpp"
+#include "protocol/coordinator/writing/tuning.hpp"
 #include "protocol/core/deposits.hpp"
 #include "store/checkpoint/checkpoints.hpp"
 #include "store/snapshot/snapshots.hpp"
@@ -238,8 +239,23 @@ void Checkpointer::write_kept(Seconds within) {
 
 void Checkpointer::write_kept_in_turn(bool is_urgent) {
   kept_wanted_at_ = state_.context.now();
-  if (attempt_ || is_due() || awaits_room() || (!exports_.empty() && !is_urgent)) return;
+  if (attempt_ || is_due() || awaits_room()) return;
+  // An export can begin only at an iteration's end, and only if no other is under way just then.
+  const auto& order = state_.order();
+  const Seconds rest =
+      std::min(tuning::kRestsForAnExport * order.checkpoint_s(), tuning::kGivesWay);
+  if (!exports_.empty() && !is_urgent &&
+      state_.context.job_time() < order.checkpointed_at() + order.checkpoint_s() + rest)
+    return;
   write_kept(is_urgent ? state_.last_moments() : tuning::kLeastWritingTime * time_allowed());
+  if (attempt_) attempt_->is_extra = true;
+}
+
+bool Checkpointer::request_between_iterations() {
+  if (are_iterations_too_long_ || !state_.order().kept().cursor().inside_iteration()) return false;
+  kept_wanted_at_ = state_.context.now();
+  if (!attempt_ && !is_due() && !has_just_failed()) request([](Step, const std::string&) {});
+  return true;
 }
 
 void Checkpointer::write_kept_if_last_waits() {
@@ -540,6 +556,9 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   const Seconds now = state_.context.job_time();
   const auto waiting = std::move(attempt_->waiting);
   const auto& written = state_.order().checkpoint();
+  const bool is_extra = attempt_->is_extra;
+  if (!written.is_of_kept_save())
+    are_iterations_too_long_ = attempt_->manifest.cursor().inside_iteration();
   reported_last_in_.reset();
   if (written.is_last() && written.is_carried_over() && state_.has_cursor() && !is_left_behind())
     reported_last_in_ = state_.draft().era();
@@ -562,7 +581,7 @@ void Checkpointer::finish(const std::vector<Step>& others_kept) {
   order.set_checkpoint_s(now - began);
   // The interval runs from one beginning to the next.
   const Seconds every = state_.context.settings().checkpoint_every_s();
-  if (every > 0) order.set_checkpoint_due(began + every);
+  if (every > 0 && !is_extra) order.set_checkpoint_due(began + every);
   room_ = Room::kAsItIs;
   // If the disk refuses the event, this is how the ledger comes to carry it.
   state_.event_log.after_writing(true, [step, waiting] {

@@ -44,6 +44,9 @@ class Checkpointer {
   void write_kept(Seconds within);
   /// The same, but any other checkpoint that is under way or waited for goes first.
   void write_kept_in_turn(bool is_urgent);
+  /// Has a new one written instead, at the end of an iteration. Returns false if the kept save is
+  /// at one, or if such a wait has been in vain.
+  bool request_between_iterations();
   /// For a job that is told to end. Its nodes may be killed long before their deadline, so it does
   /// not wait long for a boundary with its save unwritten.
   void write_kept_if_last_waits();
@@ -88,7 +91,8 @@ class Checkpointer {
     std::vector<Done> waiting;
     std::string trouble;
     bool is_publishing = false;
-    std::string error;  ///< Of that, until it is known whose fault it was.
+    bool is_extra = false;  ///< It does not put off the one that is due by the interval.
+    std::string error;      ///< Of that, until it is known whose fault it was.
     Seconds retry_at = 0;
     Seconds written_at = kNever;  ///< When its last part was.
   };
@@ -122,6 +126,7 @@ class Checkpointer {
   Seconds spoilt_since_ = kNever;
   Seconds next_attempt_at_ = 0;
   bool has_last_failed_ = false;
+  bool are_iterations_too_long_ = false;  ///< To wait for the end of one.
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
   Seconds last_requested_at_ = kNever;

@@ -15,6 +15,8 @@ inline constexpr int kTriesAtSnapshot = 3;
 /// How long a job waits for snapshots that cannot be written, before it gives its nodes back.
 inline constexpr Seconds kLeastSnapshotPatience = 120;
 inline constexpr Seconds kMostSnapshotPatience = 3600;
+/// Times what the last took: the pause between writings of the kept save while an export waits.
+inline constexpr double kRestsForAnExport = 20;
 /// Under way at once. Each is in every order.
 inline constexpr int kMostSnapshots = 8;
 /// Of the state: what snapshots may hold in memory, unless that is a trifle.

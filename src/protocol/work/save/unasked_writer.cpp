@@ -9,6 +9,7 @@
 #include "protocol/core/write_request.hpp"
 #include "protocol/work/save/tuning.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "store/history/history_reader.hpp"
 
 namespace bellows::protocol {
 
@@ -18,9 +19,21 @@ void UnaskedWriter::advance(bool is_left_to_end_alone) {
   next_try_ = std::min(next_try_, context_.now() + tuning::kWaitToBeAsked);
   if (part_) return write_piece();
   if (!context_.due(next_try_)) return;
-  try_later("");
-  begin();
-  if (is_written_ && !is_published_) collect_answers();
+  look_up_last_save();
+}
+
+/// The coordinator may have reported a save, and died before it could tell the nodes to keep it.
+void UnaskedWriter::look_up_last_save() {
+  is_busy_ = true;
+  const auto read = [disk = context_.config().job_disk] {
+    return store::summarise(*disk).saved.value_or(0);
+  };
+  tasks_.run(Pool::kCheckpoint, "look up", {}, read, [this](const Result<Step>& reported) {
+    is_busy_ = false;
+    try_later("");
+    begin(reported.value.value_or(0));
+    if (is_written_ && !is_published_) collect_answers();
+  });
 }
 
 /// A job that resumes from it prints no line again up to its step, and settles no dispute before.
@@ -31,11 +44,12 @@ bool UnaskedWriter::may_write(const wire::Holding& save) const {
          record.halt().cause() != wire::IN_DOUBT;
 }
 
-void UnaskedWriter::begin() {
+void UnaskedWriter::begin(Step reported) {
   const wire::Inventory inventory = copies_.inventory();
+  const bool holds_it = std::ranges::count(inventory.saves(), reported, &wire::Holding::step) > 0;
+  const Step step = std::max<Step>(inventory.kept_step(), holds_it ? reported : 0);
   for (const auto& save : inventory.saves()) {
-    if (!inventory.has_kept_step() || save.step() != inventory.kept_step() || !may_write(save))
-      continue;
+    if (save.step() != step || !may_write(save)) continue;
     if (is_written_ && cut_of(save) == cut_of(request_)) return;
     auto tiles = tiles_of(save, context_.tile_count());
     for (const TileId tile : save.unreadable()) std::erase(tiles, tile);

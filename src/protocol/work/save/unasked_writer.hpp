@@ -24,7 +24,8 @@ class UnaskedWriter {
   using Answers = std::map<PartId, wire::Holding>;
 
   bool may_write(const wire::Holding& save) const;
-  void begin();
+  void look_up_last_save();
+  void begin(Step reported);
   void write_piece();
   void give_up();
   void collect_answers();
