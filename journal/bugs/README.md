@@ -15,7 +15,7 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
 
 - [Taking 200 of Kestrel's 256 nodes needs over 120 s](kestrels-reclaim-is-too-slow.md), unless the shared disk can take the save in that time.
-- [A release that is asked for during an election is late by the election's length](a-deadline-starts-after-an-election.md).
+- [A release that is asked for during an election is late by the election's length](a-deadline-starts-after-an-election.md). It has no test.
 - [A crash of the larger rack holds the job for up to 3 s longer than promised](a-lost-rack-holds-the-job.md).
 - [A link that barely carries heartbeats can hold the job](a-link-that-barely-works-is-not-found.md) for minutes.
 - [A crowded file server can cost a healthy node](a-crowded-file-server-cost-a-healthy-node.md).

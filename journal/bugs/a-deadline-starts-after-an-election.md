@@ -6,4 +6,4 @@
 
 **Cause.** A request gives a length of time, and the coordinator counts it from when it hears the request. The time for which the client has been asking is not taken off.
 
-**Test.** The seed, in `tests/sim/known-failures.txt`. It told another story, and passed, until [newcomers came to leave the ledger alone](newcomers-crowd-the-ledger.md).
+**Test.** None. Seed 2483 showed it, and has told another story since [a change to the writing of saves](five-gaps-in-the-second-place.md). That mends nothing here.
