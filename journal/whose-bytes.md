@@ -14,7 +14,8 @@ They had one cause: the publisher judged a file by its name, its size and its ow
 |---|---|---|
 | When a log is read | At each stop, handover and amendment, and when its length has changed | In every round, the cost would grow with the log. A round writes only at the end, so it destroys nothing by not reading |
 | How a log is appended to | At its offset, after a last look at its length | `O_APPEND` could never overwrite a remark that is added in the microseconds between. But a deposed coordinator's write would then double a line, perhaps after the job's end |
-| How a log is cut | By a new file | A truncation changes hard-linked copies, and cannot be fenced: the caller may be paused just before it |
+| How a rewind cuts a log | By a new file | A truncation changes hard-linked copies, and cannot be fenced: the caller may be paused just before it |
+| How a user's remark is cut off | In place, if the log has one name | A new file leaves `monitor >> log` writing to one that has no name |
 | Large files at a stop | Read, unless written once and still of the size and date that publishing gave them | To read terabytes of dumps would hold every node for hours. The date only spares that reading: `verify` reads all, and nothing is overwritten on its word. A comparison with the record's time would depend on the file server's clock |
 | A replay's staged file | Found by step, size and checksum | A new record for it would change what the history promises, that each output is there once |
 | A file that is absent | Removed by the user, unless the job may have been restored | Nothing in a copy tells the two apart. A list of removals would itself be copied at another moment |
@@ -31,6 +32,12 @@ They had one cause: the publisher judged a file by its name, its size and its ow
 - **A log that two rewinds had touched stayed behind.** It was compared only with the first record that had ever been taken back.
 - **So did one that was published but not noted.** The rewind left it for the next append to set aside, and a second rewind took that append back.
 - **A file that a rewind had removed came back after a power cut.** The try that removed it failed before its sync. The next found nothing to do, and noted the rewind. Whatever a retry finds already done, it now syncs.
+
+An independent tester of these fixes found three more.
+
+- [Remarks through a descriptor that stayed open were lost](bugs/the-rules-for-files-had-three-gaps.md), since every cut made a new file.
+- `chmod -R` made a job count as restored, and so its removed files as missing.
+- A copy could replace its original's export.
 
 **A wrong guess.** The temporary for a folder on another disk first had one name for all terms, so that a successor would replace it. But a deposed coordinator could then put its own bytes under the successor's rename. Each term has its own.
 

@@ -604,6 +604,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The program's own files and commands
 
+- [The new rules for files lost an open log's remarks, and took `chmod` for a restore](the-rules-for-files-had-three-gaps.md)
 - [A first append or replacement destroyed the file that was there](a-first-write-destroyed-what-was-there.md)
 - [A log was judged by its length](a-log-was-judged-by-its-length.md)
 - [Setting aside destroyed what it said it had moved](setting-aside-destroyed-a-users-remarks.md)

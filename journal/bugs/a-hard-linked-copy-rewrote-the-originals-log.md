@@ -4,6 +4,6 @@
 
 **Cause.** Logs were cut and extended in place, whatever their count of links.
 
-**Fix.** A cut always makes a new file, and so does the first append to a log that has another name. Each costs a copy of the log, and `tail -f` then needs to be `tail -F`.
+**Fix.** A rewind always makes a new file, and so does any change to a log that has another name. Each costs a copy of the log, and `tail -f` then needs to be `tail -F`.
 
 **Test.** `Published.ALogsOtherNameKeepsWhatItHas` and `test_a_copy_of_hard_links_leaves_the_original_alone`.

@@ -60,6 +60,26 @@ def test_a_damaged_note_is_named_and_made_again(finished):
     assert_has(finished.path / "files", annals(14))
 
 
+def test_a_new_mode_does_not_make_a_job_a_backup(finished):
+    key = finished.path / "credentials/key.pem"
+    if subprocess.check_output(["stat", "-c", "%W", key]).strip() == b"0":
+        pytest.skip("this disk keeps no time of birth")
+    (finished.path / DUMP).unlink()
+    subprocess.check_call(["chmod", "-R", "go-w", finished.path])
+    finished.command("verify")
+    end_soon(finished, "c++", 1)
+    assert not (finished.path / DUMP).exists()
+
+
+def test_what_is_added_through_an_open_log_is_kept(finished):
+    remarks = [b"# first\n", b"# second\n"]
+    with open(finished.path / "files/log.csv", "ab", buffering=0) as log:
+        for remark in remarks:
+            log.write(remark)
+            end_soon(finished, "c++", 1)
+    assert sorted(foreign(finished)) == remarks
+
+
 def test_a_copy_of_hard_links_leaves_the_original_alone(finished, new_job):
     copy = new_job()
     subprocess.check_call(["cp", "-al", finished.path, copy.path])
@@ -146,12 +166,15 @@ def test_an_export_replaces_only_an_unedited_export_of_the_same_job(finished, ne
     finished.command("export", out)
     assert other.run(1, annalist("c++", 1), tile=TILE).wait() == 0
     assert "--replace" in other.refused("export", out)
+    copy = new_job()
+    shutil.copytree(finished.path, copy.path)
+    assert "--replace" in copy.refused("export", out)
     with h5py.File(out, "r+") as file:
         file["notes"] = [1]
     edited = out.read_bytes()
     assert "--replace" in finished.refused("export", out)
     assert out.read_bytes() == edited
-    (home / "mesh.xdmf").write_text("the user's")
+    (home / "mesh.xdmf").write_text((home / "out.xdmf").read_text().replace("Scalar", "Vector"))
     assert "mesh.xdmf" in finished.refused("export", home / "mesh.h5")
     other.command("export", out, replace=True)
     assert out.read_bytes() != edited

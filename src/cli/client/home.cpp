@@ -1,5 +1,6 @@
 #include "cli/client/home.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -33,6 +34,7 @@ constexpr std::int64_t kNanoseconds = 1'000'000'000;
 constexpr const char* kKey = "credentials/key.pem";
 /// The user's word for one copy, and so removed once that is a job of its own.
 constexpr const char* kOwnLinksMark = "links-are-its-own";
+/// Empty, unless the job's files are known to be the ones that it had before.
 constexpr const char* kRestoredMark = "restored";
 
 struct stat status_of(const fs::path& path) {
@@ -51,6 +53,15 @@ bool has_same_key(const wire::Home& now, const wire::Home& then) {
   const std::int64_t b = then.key_changed_ns();
   const bool is_coarse = a % kNanoseconds == 0 || b % kNanoseconds == 0;
   return a == 0 || b == 0 || a == b || (is_coarse && a / kNanoseconds == b / kNanoseconds);
+}
+
+/// A new mode, owner or link changes the key's ctime too, but not the time of its birth.
+bool is_the_keys_first_file(const Job& job) {
+  struct statx key{};
+  return statx(AT_FDCWD, (job.folder.way() / kKey).c_str(), 0, STATX_BTIME, &key) == 0 &&
+         (key.stx_mask & STATX_BTIME) != 0 && key.stx_btime.tv_sec > 0 &&
+         nanoseconds_of({key.stx_btime.tv_sec, key.stx_btime.tv_nsec}) <=
+             job.settings.home().key_changed_ns();
 }
 
 /// As when make_own() has failed half-way.
@@ -279,6 +290,11 @@ bool may_be_restored(const Job& job) {
          job.disk->size(kRestoredMark);
 }
 
+bool may_have_been_copied(const Job& job) {
+  if (job.is_copy || job.disk->size(kRestoredMark) == 0U) return true;
+  return !has_same_key(home_of(job.path), job.settings.home()) && !is_the_keys_first_file(job);
+}
+
 bool may_have_later_private_ledger(const Job& job) {
   if (!job.settings.etcd().empty()) return false;
   const bool is_restored = !has_same_key(home_of(job.path), job.settings.home()) ||
@@ -298,7 +314,12 @@ void part_from_later_ledger(const Job& job, wire::Settings& next) {
 }
 
 void remember_restore(const Job& job) {
-  if (may_be_restored(job) && !job.disk->size(kRestoredMark)) job.disk->create(kRestoredMark);
+  if (may_have_been_copied(job)) {
+    if (job.disk->size(kRestoredMark) > 0U) job.disk->remove(kRestoredMark);
+    job.disk->create(kRestoredMark);
+  } else if (may_be_restored(job)) {
+    store::replace_file(*job.disk, kRestoredMark, "new", "in place\n");
+  }
 }
 
 void part_from_any_later_ledger(Job& job) {
@@ -313,8 +334,8 @@ void part_from_any_later_ledger(Job& job) {
 void settle_restore(Job& job) {
   refuse_missing_results(job);
   set_aside_revived_snapshots(job);
-  if (may_be_restored(job)) {
-    set_aside_later_snapshots(job);
+  if (may_be_restored(job)) set_aside_later_snapshots(job);
+  if (may_have_been_copied(job)) {
     mend_files(job);
     job.after_run().forget_attempts();
   }

@@ -17,6 +17,8 @@ bool is_copy(const std::filesystem::path& folder, const wire::Settings& settings
 
 /// Whether its files have been written anew since a command last found its results complete.
 bool may_be_restored(const Job& job);
+/// The same, unless its key is still the same file, as after `chmod -R`.
+bool may_have_been_copied(const Job& job);
 /// For a command that gives the job a new home, and does not look at its results.
 void remember_restore(const Job& job);
 

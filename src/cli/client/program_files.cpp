@@ -44,7 +44,7 @@ Step step_to_go_on_from(const Job& job) {
 
 std::vector<Flaw> find_lost(const Job& job) {
   if (!has_files(job)) return {};
-  const bool is_restored = may_be_restored(job);
+  const bool is_restored = may_have_been_copied(job);
   std::vector<Flaw> flaws = store::inspect_files(
       *job.disk, {.reads_all = false, .on_headway = node::watchdog::note_sign_of_life});
   const Step from = step_to_go_on_from(job);
@@ -76,7 +76,7 @@ bool is_behind(const Job& job) {
 FileCheck check_files(const Job& job) {
   if (!has_files(job)) return {};
   const bool has_stopped = job.final_status().has_value();
-  const bool is_restored = may_be_restored(job);
+  const bool is_restored = may_have_been_copied(job);
   const bool is_running =
       !has_stopped && !job.is_copy &&
       node::Lookout(job.folder.way() / node::kRunnersFolder, job.settings).guess();
@@ -103,7 +103,7 @@ FileCheck check_files(const Job& job) {
 }
 
 std::string describe_lost_files(const Job& job) {
-  const bool may_lack = may_be_restored(job) ||
+  const bool may_lack = may_have_been_copied(job) ||
                         !store::read_progress(*job.disk).value_or(store::Progress()).owed.empty();
   return may_lack ? describe(find_lost(job)) : "";
 }
@@ -133,13 +133,14 @@ std::string give_up_lost_files(const Job& job) {
 void mend_files(const Job& job) {
   if (!has_files(job)) return;
   store::Publisher publisher(job.disk, job.last_term(), node::watchdog::note_sign_of_life);
-  const auto report = may_be_restored(job) ? publisher.mend_restored()
-                                           : publisher.catch_up(store::Publisher::Round::kThorough);
+  const auto report = may_have_been_copied(job)
+                          ? publisher.mend_restored()
+                          : publisher.catch_up(store::Publisher::Round::kThorough);
   for (const std::string& note : report.notes) print_line(note);
 }
 
 void finish_publishing(const Job& job) {
-  if (may_be_restored(job) || is_behind(job)) mend_files(job);
+  if (may_have_been_copied(job) || is_behind(job)) mend_files(job);
 }
 
 }  // namespace bellows::cli

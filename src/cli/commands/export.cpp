@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/hash.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/destination.hpp"
 #include "cli/client/foreign_parts.hpp"
@@ -229,9 +230,12 @@ std::string destination_of(const Job& job, const std::string& out) {
   return file == named ? out : file.native();
 }
 
-/// The oldest jobs have no identity.
+/// A copy has its original's identity, and the oldest jobs have none.
 std::string maker_of(const Job& job) {
-  return job.settings.identity().empty() ? job.settings.job_id() : job.settings.identity();
+  const wire::Settings& own = job.settings;
+  const std::string& home = job.is_copy ? job.path.native() : own.home().path();
+  return fmt::format("{:x}-{}", hash_bytes(home),
+                     own.identity().empty() ? own.job_id() : own.identity());
 }
 
 /// Any other file may be the only one of its kind, such as another job's input.

@@ -20,7 +20,7 @@ bool is_stopped() {
 }  // namespace
 
 void see_to_files_of_backup(const Job& job) {
-  if (!job.is_of_this_format() || !may_be_restored(job)) return;
+  if (!job.is_of_this_format() || !may_have_been_copied(job)) return;
   const std::vector<std::string> problems = check_files(job).problems;
   if (problems.empty()) return;
   // That code may have changed them on purpose.

@@ -59,4 +59,11 @@ std::string keep_aside(Disk& disk, const std::string& file, std::uint64_t offset
   return path;
 }
 
+void link_aside(Disk& disk, const std::string& file, const std::string& place) {
+  const std::string path =
+      choose_place(disk, place, [](const std::string&, std::uint64_t) { return false; });
+  disk.make_folder(folder_above(path));
+  if (try_link(disk, file, path)) sync_path(disk, path);
+}
+
 }  // namespace bellows::store

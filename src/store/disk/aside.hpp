@@ -6,8 +6,8 @@
 #include "store/disk/disk.hpp"
 
 // How bytes that may be a user's are put out of the way. They go to `place`, or if that holds
-// others, to `place.again`, `place.again-2` and so on. Each call gives the path that it has chosen.
-// It may block, and throws Error when the disk fails.
+// others, to `place.again`, `place.again-2` and so on. A call that gives a path has chosen that
+// one. Each may block, and throws Error when the disk fails.
 namespace bellows::store {
 
 /// Takes the place of an empty file. Throws OtherDisk as a rename does.
@@ -17,5 +17,9 @@ std::string rename_aside(Disk& disk, const std::string& file, const std::string&
 /// alone, and a second call finds what the first has made.
 std::string keep_aside(Disk& disk, const std::string& file, std::uint64_t offset,
                        const std::string& place);
+
+/// For a file whose name is about to go to another, and that someone may still be writing to. Gives
+/// it a second name, if the disk can.
+void link_aside(Disk& disk, const std::string& file, const std::string& place);
 
 }  // namespace bellows::store

@@ -27,15 +27,20 @@ Sight OutputFolder::look_at(const std::string& name) const {
   return {*disk_, path_of(name), options_.on_headway};
 }
 
+// Opened first: a successor that takes bytes back gives the name to a new file.
+std::unique_ptr<Disk::Patcher> OutputFolder::open(const Sight& log) {
+  auto file = disk_->patch(log.path());
+  options_.before_changing();
+  if (disk_->size(log.path()) != log.size())
+    throw Error("{} is being changed by someone else", log.path());
+  return file;
+}
+
 void OutputFolder::append(const Sight& log, std::uint64_t offset, std::string_view bytes) {
   BELLOWS_CHECK(offset <= log.size());
   if (!log.exists()) return replace(log, bytes);
   if (log.has_other_names()) cut(log, log.size());
-  // Opened first: a successor that takes these bytes back gives the name to a new file.
-  const auto file = disk_->patch(log.path());
-  options_.before_changing();
-  if (disk_->size(log.path()) != log.size())
-    throw Error("{} is being changed by someone else", log.path());
+  const auto file = open(log);
   file->write_at(offset, bytes);
   if (options_.is_durable) file->sync();
   // Whoever made it may have died before its name was durable.
@@ -47,6 +52,13 @@ void OutputFolder::cut(const Sight& log, std::uint64_t length) {
   put(log, [&](const std::string& temporary) {
     write(temporary, [&](Disk::Writer& file) { copy_bytes(*disk_, log.path(), 0, length, file); });
   });
+}
+
+void OutputFolder::truncate(const Sight& log, std::uint64_t length) {
+  BELLOWS_CHECK(length <= log.size() && !log.has_other_names());
+  const auto file = open(log);
+  file->extend(length);
+  file->sync();
 }
 
 void OutputFolder::replace(const Sight& file, std::string_view bytes) {
@@ -78,6 +90,11 @@ std::string OutputFolder::keep_aside(const Sight& file, std::uint64_t offset,
                                      const std::string& place) {
   options_.before_changing();
   return store::keep_aside(*disk_, file.path(), offset, place);
+}
+
+void OutputFolder::link_aside(const Sight& file, const std::string& place) {
+  options_.before_changing();
+  store::link_aside(*disk_, file.path(), place);
 }
 
 void OutputFolder::put(const Sight& file, const WithPath& make) {

@@ -17,8 +17,8 @@ namespace bellows::store {
 /// within the folder is followed. A change is made to a file as the caller has seen it, or not at
 /// all. Every call may block, and throws Error when the disk fails.
 ///
-/// Each change but an append is a rename from or into this writer's *temporary*. So whoever removes
-/// that has stopped the writer, at whatever instant it was paused.
+/// Each change but to the end of a log is a rename from or into this writer's *temporary*. So
+/// whoever removes that has stopped the writer, at whatever instant it was paused.
 class OutputFolder {
  public:
   struct Options {
@@ -45,6 +45,8 @@ class OutputFolder {
   void append(const Sight& log, std::uint64_t offset, std::string_view bytes);
   /// Makes a new file of the first bytes, so that nobody who has the old one open can change it.
   void cut(const Sight& log, std::uint64_t length);
+  /// The same in place, for a log with one name, so that whoever adds to it keeps the live file.
+  void truncate(const Sight& log, std::uint64_t length);
   void replace(const Sight& file, std::string_view bytes);
   /// With a file that is synced, and keeps its own name too.
   void replace_by(const Sight& file, const std::string& staged,
@@ -54,6 +56,9 @@ class OutputFolder {
   /// See keep_aside().
   std::string keep_aside(const Sight& file, std::uint64_t offset, const std::string& place);
 
+  /// See link_aside().
+  void link_aside(const Sight& file, const std::string& place);
+
   /// Has the next sync() cover a file that an earlier try has put in place.
   void adopt(const Sight& file) { note_change(file.path()); }
   /// Makes all changes so far durable.
@@ -62,6 +67,7 @@ class OutputFolder {
  private:
   using WithPath = std::function<void(const std::string&)>;
 
+  std::unique_ptr<Disk::Patcher> open(const Sight& log);
   void with_temporary(const Sight& file, const WithPath& use);
   void put(const Sight& file, const WithPath& make);
   void write(const std::string& path, const std::function<void(Disk::Writer&)>& fill);

@@ -107,7 +107,10 @@ class Rewinder {
     } else if (one.is_taken_back && length > 0) {
       set_aside(name, one.file, length = 0);
     }
-    if (one.file.exists()) folder_.cut(one.file, length);
+    if (!one.file.exists()) return;
+    if (length > 0 && !one.file.has_other_names())
+      folder_.link_aside(one.file, fmt::format("{}/uncut/{}", kSupersededFolder, name));
+    folder_.cut(one.file, length);
   }
 
   void put_back(const std::string& name, const Affected& one) {

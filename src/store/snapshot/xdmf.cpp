@@ -229,13 +229,14 @@ bool xdmf_can_show(const wire::FieldSchema& field) {
 }
 
 std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_name) {
-  return fmt::format("{}{}{}", kHead, frame(manifest, file_name), kTail);
+  return fmt::format("{}{}{}", kHead, sealed(frame(manifest, file_name)), kTail);
 }
 
 bool is_xdmf_of_one(std::string_view text) {
   if (!text.starts_with(kHead) || !text.ends_with(kTail)) return false;
   text.remove_prefix(kHead.size());
-  return text == kTail || text.starts_with(kFrame);
+  text.remove_suffix(kTail.size());
+  return text == sealed(text.substr(0, text.find(kSeal)));
 }
 
 std::string xdmf_with_frame(std::string_view movie, const wire::Manifest& manifest,

@@ -15,7 +15,7 @@ namespace bellows::store {
 bool xdmf_can_show(const wire::FieldSchema& field);
 
 std::string xdmf_of_one(const wire::Manifest& manifest, const std::string& file_name);
-/// Whether it has the form that this gives.
+/// Whether it is one that this has given, by its checksum.
 bool is_xdmf_of_one(std::string_view text);
 
 /// `movie` is what this gave before, or empty. The frame takes the place of one of its superstep.

@@ -310,6 +310,15 @@ TEST_F(Published, AStopMendsWhatHasBeenChangedInPlace) {
   EXPECT_EQ(disk->contents("files/dump/3"), "three");
 }
 
+TEST_F(Published, WhatIsAddedToALogThatARewindHasCutIsKept) {
+  const auto held = disk->patch("files/log");
+  story.tell("amended", 1);
+  publisher.catch_up();
+  held->write_at(15, "remark");
+  EXPECT_EQ(files_in(*disk), kAtStepOne);
+  EXPECT_EQ(disk->contents("superseded-files/uncut/log"), kAtStepThree.at("log") + "remark");
+}
+
 TEST_F(Published, ALogsOtherNameKeepsWhatItHas) {
   disk->link("files/log", "backup");
   story.append(4, "log", "four\n");
