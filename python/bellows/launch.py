@@ -6,6 +6,7 @@ import sys
 import threading
 
 _NAME = "libbellows.so"
+_OPENSSL = ("/libcrypto.so.3", "/libssl.so.3")
 _FOLDER = os.path.dirname(os.path.abspath(__file__))
 _IS_PRELOADED = hasattr(ctypes.CDLL(None), "bellows_run")
 
@@ -15,7 +16,9 @@ IS_FOR_JOB = "BELLOWS_KEPT_INPUTS" in os.environ
 if IS_FOR_JOB and not _IS_PRELOADED:
     sys.exit(f"bellows: {sys.executable} does not load {_NAME} from LD_PRELOAD")
 if _IS_PRELOADED:  # The program's own commands have no use for it.
-    os.environ["LD_PRELOAD"] = os.environ.get("LD_PRELOAD", "").replace(_NAME, "").strip(":")
+    _before, _, _after = os.environ.get("LD_PRELOAD", "").partition(_NAME)
+    _kept = [one for one in _after.split(":") if not one.endswith(_OPENSSL)]
+    os.environ["LD_PRELOAD"] = (_before + ":".join(_kept)).strip(":")
 
 
 def refuse_other_thread() -> None:

@@ -3,6 +3,10 @@
 import sys
 from typing import Any
 
+import numpy as np
+
+_HELPERS = ("Accessor", "Methods", "Properties")
+
 
 def is_one(value: object) -> bool:
     """Not of a subclass, which may keep anything."""
@@ -28,7 +32,7 @@ def _parts_of(value: Any) -> list[Any]:
     own = [
         one
         for key, one in vars(value).items()
-        if not key.startswith("_") and not type(one).__name__.endswith(("Accessor", "Methods"))
+        if not key.startswith("_") and not type(one).__name__.endswith(_HELPERS)
     ]
     if hasattr(value, "_mgr"):
         blocks = [block.values for block in value._mgr.blocks]
@@ -36,6 +40,20 @@ def _parts_of(value: Any) -> list[Any]:
     if hasattr(value, "levels"):
         return [*own, *value._levels, *value._codes, *value.names]
     return [*own, value._range if hasattr(value, "_range") else value._data, value.name]
+
+
+def _has_parted(table: Any, key: Any, column: Any) -> bool:
+    """Whether a column that the table has cached, and will hand out again, is no longer its own."""
+    place = table.columns.get_loc(key)
+    if not isinstance(place, (int, np.integer)) or not hasattr(table, "_get_column_array"):
+        return False
+    own, theirs = column._values, table._get_column_array(place)
+    cells = [getattr(one, "_ndarray", one) for one in (own, theirs)]
+    is_alike = own is theirs or (own.dtype == theirs.dtype and len(own) == len(theirs))
+    if is_alike and len(own) > 0 and all(isinstance(one, np.ndarray) for one in cells):
+        is_alike = np.may_share_memory(*cells)
+    has_labels = column.index is table.index and column.attrs.keys() == table.attrs.keys()
+    return not (is_alike and has_labels and (column.name is key or column.name == key))
 
 
 def settle(value: Any) -> list[Any]:
@@ -48,4 +66,7 @@ def settle(value: Any) -> list[Any]:
 
 def shape_of(value: Any) -> _Same:
     """It differs once one of those has been replaced, added or removed."""
-    return _Same(_parts_of(value))
+    parts = _parts_of(value)
+    labels = [getattr(part, name, None) for part in parts for name in ("_dtype", "_freq")]
+    columns = list(vars(value).get("_item_cache", {}).items())
+    return _Same([*parts, *labels, *(one for key, one in columns if _has_parted(value, key, one))])

@@ -4,11 +4,20 @@ target_link_libraries(bellows_program INTERFACE bellows_bindings)
 # The C interface, for interpreters. A sanitizer's runtime would have to be in the interpreter.
 if(NOT BELLOWS_SANITIZE)
   set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-  add_library(bellows_shared SHARED EXCLUDE_FROM_ALL main.cpp)
+  find_package(HDF5 REQUIRED COMPONENTS C)
+  list(GET HDF5_C_LIBRARIES 0 hdf5)
+  if(TARGET ${hdf5})
+    set(hdf5 $<TARGET_FILE:${hdf5}>)
+  endif()
+  set(script ${PROJECT_SOURCE_DIR}/cmake/PrivateHdf5.cmake)
+  add_custom_command(OUTPUT private_hdf5.c DEPENDS bellows_hdf5 ${script}
+    COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM} -DOBJDUMP=${CMAKE_OBJDUMP} -DLIBRARY=${hdf5}
+            -DARCHIVE=$<TARGET_FILE:bellows_hdf5> -DOUTPUT=private_hdf5.c -P ${script})
+  add_library(bellows_shared SHARED EXCLUDE_FROM_ALL main.cpp private_hdf5.c)
   set_target_properties(bellows_shared PROPERTIES OUTPUT_NAME bellows LINK_DEPENDS ${exports})
   target_link_libraries(bellows_shared PRIVATE
                         -Wl,--whole-archive bellows_bindings -Wl,--no-whole-archive)
-  target_link_options(bellows_shared PRIVATE LINKER:--version-script=${exports} LINKER:-z,defs
+  target_link_options(bellows_shared PRIVATE LINKER:--version-script=${exports} LINKER:-z,defs LINKER:--as-needed
                       LINKER:--wrap=__cpu_indicator_init)
 endif()
 

@@ -1,7 +1,61 @@
 // All that libbellows.so has of its own.
 
+#include <dlfcn.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <utility>
+#include <vector>
+
 #include "node/before_libraries.hpp"
 #include "node/entry.hpp"
+
+// What a preloaded library needs would answer every other library's calls too, and the program may
+// bring an HDF5 of another version. So the runtime opens its own apart, and calls it through the
+// stand-ins that cmake/PrivateHdf5.cmake writes.
+#pragma GCC visibility push(hidden)
+extern "C" {
+struct Symbol {
+  const char* name;
+  void** place;
+};
+extern const char bellows_hdf5_file[];
+extern const Symbol bellows_hdf5_functions[], bellows_hdf5_variables[];
+int H5open();  // NOLINT(readability-identifier-naming)
+}
+#pragma GCC visibility pop
+
+namespace {
+
+int (*real_open)() = nullptr;
+/// Each of HDF5's variables, and its stand-in. Never freed.
+std::vector<std::pair<void* const*, void**>>* variables = nullptr;
+
+[[gnu::constructor(101)]] void open_hdf5() {
+  void* const library = dlopen(bellows_hdf5_file, RTLD_NOW | RTLD_LOCAL);
+  const auto find = [&](const char* name) {
+    if (void* const found = library != nullptr ? dlsym(library, name) : nullptr) return found;
+    std::fprintf(stderr, "bellows: cannot load HDF5: %s\n", dlerror());
+    std::_Exit(EXIT_FAILURE);
+  };
+  real_open = reinterpret_cast<int (*)()>(find("H5open"));
+  for (const Symbol* one = bellows_hdf5_functions; one->name != nullptr; ++one)
+    *one->place = find(one->name);
+  variables = new std::vector<std::pair<void* const*, void**>>;
+  for (const Symbol* one = bellows_hdf5_variables; one->name != nullptr; ++one)
+    variables->emplace_back(static_cast<void* const*>(find(one->name)), one->place);
+}
+
+}  // namespace
+
+/// HDF5's macros call this before each use of a variable.
+int H5open() {
+  const int outcome = real_open();
+  for (const auto& [real, own] : *variables) {
+    if (*own != *real) *own = *real;
+  }
+  return outcome;
+}
 
 bool bellows::node::is_linked_into_program() {
   return false;

@@ -140,7 +140,8 @@ std::optional<std::string> take_variable(const char* name) {
 int describe_self(const grid::Definition& definition, const std::string& tile) try {
   wire::Settings answer;
   answer.set_format(store::kFormat);
-  for (const std::string& name : unchecked_environment()) answer.add_unchecked(name);
+  for (const std::string& name : unchecked_environment())
+    answer.add_unchecked(std::string(kDeclared) + name);
   for (const std::string& word : words_for_variables(fence::unchecked_words())) {
     if (!unchecked_environment().contains(word))
       answer.add_unchecked(std::string(kOfVariable) + word);

@@ -289,6 +289,8 @@ def with_table(run, expression):
         held, names = table.b, table.name.copy()
         by_name, by_both = table.set_index("name"), table.set_index(["name", "a"])
         dated = pandas.Series([1.0, 2.0], index=pandas.date_range("2020-01-01", periods=2))
+        counts = pandas.DataFrame({{"n": [4, 8], "kind": pandas.Categorical(["x", "y"])}})
+        counts["day"] = times = pandas.Series(dated.index)
         fill = program.phase("fill", writes=plain)(lambda tile: tile.write(plain).fill(1))
         def iterate(loop):
             loop.run(fill).emit(str({expression}))
@@ -307,6 +309,8 @@ def with_table(run, expression):
         "by_name.a['x'] + by_both.b['x', 1.0]",
         "held.mean() * names.str.len().max()",
         "dated['2020-01-02'] + dated.iloc[0]",
+        "float(times.dt.dayofyear.sum())",
+        "counts.n.mean() / counts.kind.nunique() * counts.day.dt.day.min()",
     ],
 )
 def test_a_pandas_table_may_be_read(run, expression):
@@ -332,6 +336,10 @@ def test_a_pandas_table_may_be_read(run, expression):
         "held.values.fill(0)",
         "dated.index.values.fill(0)",
         "setattr(held, 'name', 'other')",
+        "counts.n.__itruediv__(3)",
+        "setattr(table.a, 'name', 'other')",
+        "table.a.attrs.update(seen=1)",
+        "setattr(dated.index, 'freq', None)",
     ],
 )
 def test_but_not_changed(run, change):

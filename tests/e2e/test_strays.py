@@ -84,10 +84,29 @@ def test_a_change_is_refused_in_python(way, words):
     assert_is_refused_alone(script(way), words)
 
 
-@pytest.mark.parametrize("way", ["archive", "spline", "guarded", "seeks"])
+@pytest.mark.parametrize("way", ["archive", "spline", "guarded", "seeks", "own-hdf5"])
 def test_a_correct_script_runs(job, way):
     job.run(1, script(way), threads=3, tile=TILE)
     assert job.digest() == digest_alone(script(way))
+
+
+def test_an_array_of_a_scripts_fortran_library_is_frozen():
+    assert_is_refused_alone([*script("fortran"), BIN / "libstray_library.so"], "'depths'")
+
+
+def test_a_mode_that_a_call_sets_does_not_reach_the_checks_next_call():
+    assert digest_alone(program("stray", "flush"), BELLOWS_CHECK="1")
+
+
+def test_a_programs_word_on_the_environment_holds_for_no_later_one(job, monkeypatch):
+    def is_recorded():
+        return any(b"STRAY=1" in path.read_bytes() for path in job.path.rglob("environment"))
+
+    monkeypatch.setenv("STRAY", "1")
+    job.create(1, program("stray", "plain", "declares"))
+    assert not is_recorded()
+    job.command("amend", "--", *program("stray", "plain"))
+    assert is_recorded()
 
 
 def test_a_word_frees_none_of_a_variables_namesakes():

@@ -1,10 +1,12 @@
 // In superstep 20 a kernel changes memory that is hard to find, or to name. Usage: stray WAY [FILE]
 
+#include <bellows/unchecked.h>
 #include <fcntl.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <xmmintrin.h>
 
 #include <atomic>
 #include <bellows/bellows.hpp>
@@ -92,6 +94,7 @@ int main(int count, char** words) {
   char* const flags = allocate(way);
   if (way == "handed-over") std::setvbuf(stderr, static_cast<char*>(std::malloc(999)), _IOLBF, 999);
   if (way == "awkward") set_up_awkward_memory(file);
+  if (file == "declares") bellows_unchecked_environment("STRAY");
   if (way == "reads") std::ifstream(file) >> results;
   if (way == "frees") {
     const std::vector<std::vector<char>> gathers(200, std::vector<char>(1 << 20, 1));
@@ -119,7 +122,14 @@ int main(int count, char** words) {
       ++(flags != nullptr ? flags : header.flags)[1];
     }
   });
-  program.loop([&](auto& loop) { return loop.run(add).step() < 30; });
+  // It leaves flush-to-zero on, which must not reach its next call.
+  const auto flush = program.phase("flush").writes(u).any_box().kernel([&](auto& tile) {
+    const volatile double tiny = 1e-300;
+    const auto out = tile.write(u);
+    tile.for_each([&](auto i, auto j, auto) { out(i, j) = tiny * 1e-10; });
+    _MM_SET_FLUSH_ZERO_MODE(_MM_FLUSH_ZERO_ON);
+  });
+  program.loop([&](auto& loop) { return loop.run(way == "flush" ? flush : add).step() < 30; });
   int status = 0;
   way == "thread" ? std::thread([&] { status = program.run(); }).join()
                   : static_cast<void>(status = program.run());

@@ -1,4 +1,4 @@
-"""Objects that are hard to watch, or easy to refuse wrongly. Usage: stray.py WAY"""
+"""Objects that are hard to watch, or easy to refuse wrongly. Usage: stray.py WAY [LIBRARY]"""
 
 import ctypes
 import io
@@ -21,6 +21,11 @@ if way == "archive":
     packed = io.BytesIO()
     np.savez(packed, snow=snow)
     archive = np.load(io.BytesIO(packed.getvalue()))
+if way == "own-hdf5":
+    assert not hasattr(ctypes.CDLL(None), "H5open"), "every library would call the runtime's HDF5"
+if way == "fortran":
+    library = ctypes.CDLL(sys.argv[2])
+    library.set_up()
 if way == "spline":
     from scipy.interpolate import CubicSpline
 
@@ -53,6 +58,8 @@ def add(tile):
         plugin()
     if way == "pointer" and tile.step == 20:
         ctypes.memset(snow.ctypes.data + 16000, 1, 8)
+    if way == "fortran" and tile.step == 20:
+        library.store()
     if way == "writes" and tile.step == 20:
         open("results", "w").close()
 
@@ -62,6 +69,8 @@ def iterate(loop):
         mapped.seek(loop.iteration)
     if way in ("seeks", "reads-on"):
         mapped.read(1)
+    if way == "own-hdf5" and loop.iteration == 3:
+        loop.snapshot(u)
     return loop.run(add).step < 30
 
 

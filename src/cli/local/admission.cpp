@@ -13,6 +13,7 @@
 #include "node/computation/linkage.hpp"
 #include "node/computation/mapped_file.hpp"
 #include "node/entry.hpp"
+#include "node/state/variables.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -140,6 +141,12 @@ void preload(Launch& launch, const Preloads& preloads) {
   };
   append("LD_PRELOAD", node::kSharedRuntime);
   for (std::size_t at = 1; at < preloads.size(); ++at) append("LD_PRELOAD", preloads[at]);
+  // An environment that has its own C++ library may have its own OpenSSL, newer than the system's.
+  for (const char* name : {"libcrypto.so.3", "libssl.so.3"}) {
+    const fs::path own = preloads.back().parent_path() / name;
+    if (preloads.size() > 1 && !node::is_of_system(own.c_str()) && fs::exists(own))
+      append("LD_PRELOAD", own);
+  }
   append("LD_LIBRARY_PATH", preloads[0].parent_path());
   launch.set("PYTHONDONTWRITEBYTECODE", "1");
   launch.set("PYTHONUNBUFFERED", "1");  // A node ends without returning to the interpreter.

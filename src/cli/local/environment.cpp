@@ -34,8 +34,11 @@ std::string name_of(const std::string& entry) {
 /// the node's own disk.
 bool may_differ(const std::string& entry, const wire::Settings& settings) {
   const std::string name = name_of(entry);
-  return name == "TMPDIR" || std::ranges::count(settings.unchecked(), name) > 0 ||
-         std::ranges::count(settings.unchecked(), std::string(node::kOfEnvironment) + name) > 0;
+  const auto is_freed_as = [&](std::string_view kind) {
+    return std::ranges::count(settings.unchecked(), std::string(kind) + name) > 0;
+  };
+  return name == "TMPDIR" || is_freed_as("") || is_freed_as(node::kOfEnvironment) ||
+         is_freed_as(node::kDeclared);
 }
 
 std::vector<std::string> read_record(const store::Folder& job, const wire::Settings& settings) try {

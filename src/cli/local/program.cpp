@@ -265,7 +265,7 @@ void adopt_program(wire::Settings& settings, const std::vector<std::int64_t>& ti
                    std::uint32_t max_nodes, const std::vector<std::string>& environment) {
   if (const auto edit = node::find_edited_schema(settings)) throw Error("{}", *edit);
   const Preloads preloads = admit_command(settings);
-  drop_words_that_are_said_plainer(settings);
+  drop_outdated_words(settings);
   settings.set_directory(fs::current_path());
   Launch launch = plain_launch(settings, preloads, environment);
   launch.set(node::kDescribeVariable, fmt::format("{}", fmt::join(tile, ",")));

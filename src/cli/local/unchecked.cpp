@@ -24,8 +24,9 @@ void drop(wire::Settings& settings, const std::string& word) {
 
 }  // namespace
 
-void drop_words_that_are_said_plainer(wire::Settings& settings) {
+void drop_outdated_words(wire::Settings& settings) {
   for (const auto words = settings.unchecked(); const std::string& word : words) {
+    if (word.starts_with(node::kDeclared)) drop(settings, word);
     const std::string name(node::variable_in(word));
     if (!node::is_name_of_variable(name) || name.find(':') != std::string::npos) continue;
     const std::regex in_scope(

@@ -7,9 +7,9 @@
 // Gives each word of `--unchecked` one meaning. See journal/one-word-one-meaning.md.
 namespace bellows::cli {
 
-/// A bare word gives way to one that says its kind or scope, so that `amend` can settle a stored
-/// one.
-void drop_words_that_are_said_plainer(wire::Settings& settings);
+/// Those that an earlier program has declared go. And a bare word gives way to one that says its
+/// kind or scope, so that `amend` can settle a stored one.
+void drop_outdated_words(wire::Settings& settings);
 
 /// Takes over the words of the program's `answer`, which says which of the job's name variables.
 /// Throws Error for one that also names an input.

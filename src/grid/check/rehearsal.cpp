@@ -334,6 +334,7 @@ void Rehearsal::call_kernel(std::span<const Box> parts) {
   if (parts.empty()) return call_on_tile(plan, *this, call);
   BoxResults results;
   for (const Box& part : parts) {
+    const TraplessGuard float_mode;  // A mode that one call sets does not last into the next.
     BoxCall context(plan, *this, part, results);
     call(context);
   }

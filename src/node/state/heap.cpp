@@ -254,6 +254,10 @@ std::vector<Block> stacks() {
   return given_stacks != nullptr ? *given_stacks : std::vector<Block>();
 }
 
+bool was_opened() {
+  return listed != nullptr;
+}
+
 bool has_sanitizer() {
   return __sanitizer_install_malloc_and_free_hooks != nullptr;
 }

@@ -57,6 +57,8 @@ void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const vo
 /// Whether the program has a malloc() of its own, of whose blocks nothing is known.
 bool is_displaced();
 bool has_sanitizer();
+/// Only in a program that is linked with the runtime.
+bool was_opened();
 
 struct Block {
   Address begin = 0;

@@ -31,6 +31,23 @@ bool is_descriptor(Address at, Address end) {
          type >> 48 == 0;
 }
 
+/// The bytes of the array that is described there, unless it has gaps.
+std::optional<Range> array_described_at(Address at, Address end) {
+  const auto word = [&](Address nth) { return word_at(at + nth * kWordBytes); };
+  if (!is_descriptor(at, end)) return std::nullopt;
+  const Address rank = (word(3) >> 32) & 0xff, first_axis = 5;
+  if (at + (first_axis + 3 * rank) * kWordBytes > end) return std::nullopt;
+  Address items = 1, offset = 0;
+  for (Address axis = first_axis; axis < first_axis + 3 * rank; axis += 3) {
+    const Address stride = word(axis), lower = word(axis + 1), upper = word(axis + 2);
+    if (stride != items || static_cast<std::int64_t>(upper - lower) < 0) return std::nullopt;
+    items *= upper - lower + 1;
+    offset -= lower * stride;
+  }
+  if (word(0) == 0 || word(1) != offset) return std::nullopt;
+  return Range{.begin = word(0), .end = word(0) + items * word(2), .stands_alone = true};
+}
+
 /// The static and thread-local variables of all code, the runtime's and the system's too.
 std::vector<Range> find_all_roots() {
   const auto add = [](dl_phdr_info* module, std::size_t, void* all) {
@@ -83,11 +100,24 @@ class Search {
   void scan(const Range& range, bool is_frame) {
     for (Address at = (range.begin + kWordBytes - 1) & -kWordBytes; at + kWordBytes <= range.end;
          at += kWordBytes) {
-      const Address word = word_at(at);
+      const Address word = word_at(at), owner = range.pointer != 0 ? range.pointer : at;
       const bool is_unit = is_frame && heap::is_by_fortran(word) && !is_descriptor(at, range.end);
       const auto block = is_unit ? std::nullopt : census_.claim(word);
-      if (block) add({block->begin, block->end, range.pointer != 0 ? range.pointer : at});
+      if (block) add({block->begin, block->end, owner});
+      if (!knows_blocks_) add_array(array_described_at(at, range.end), owner);
     }
+  }
+
+  /// Under an interpreter malloc() has no stand-in, but Fortran's arrays tell their own bounds.
+  void add_array(std::optional<Range> array, Address owner) {
+    const auto holds_it = [&](const Mapping& one) {
+      return one.rights.starts_with("rw") && one.begin <= array->begin && array->end <= one.end;
+    };
+    if (!array || array->begin >= array->end || std::ranges::none_of(mappings_, holds_it) ||
+        !arrays_.insert(array->begin).second)
+      return;
+    array->pointer = owner;
+    to_scan_.push_back(found.emplace_back(*array));
   }
 
   /// A mapping may have parts with other rights, and be far larger than what has been touched.
@@ -121,6 +151,8 @@ class Search {
   }
 
   heap::Census census_;
+  const bool knows_blocks_ = heap::was_opened();
+  std::set<Address> arrays_;
   const std::vector<Mapping> mappings_ = own_mappings();
   std::vector<Range> to_scan_;
 };

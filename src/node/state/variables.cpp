@@ -294,14 +294,18 @@ bool has_static_variable(const std::string& program, const std::string& name) {
          });
 }
 
-// malloc() asks these two, so they allocate nothing.
+// malloc() asks these three, so they allocate nothing.
+bool is_of_system(const char* path) {
+  return matches_any(kSystemFolders, path);
+}
+
 bool is_sanitizer(const char* path) {
   return is_listed(kSanitizers, file_in(path));
 }
 
 bool is_foreign_library(const char* path) {
-  return matches_any(kSystemFolders, path) || matches_any(kPythonFolders, path) ||
-         is_sanitizer(path) || is_listed(kRuntimeLibraries, file_in(path)) ||
+  return is_of_system(path) || matches_any(kPythonFolders, path) || is_sanitizer(path) ||
+         is_listed(kRuntimeLibraries, file_in(path)) ||
          matches_any(kRuntimeFamilies, file_in(path));
 }
 

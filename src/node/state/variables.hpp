@@ -47,6 +47,8 @@ std::vector<Variable> find_variables();
 /// Whether the file of that program has one of that name.
 bool has_static_variable(const std::string& program, const std::string& name);
 
+/// Whether it lies in one of the system's folders.
+bool is_of_system(const char* path);
 /// Whether it is a sanitizer's runtime.
 bool is_sanitizer(const char* path);
 /// Whether it is the system's, or a language's runtime.

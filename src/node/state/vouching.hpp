@@ -14,6 +14,8 @@ namespace bellows::node {
 /// Before a word, these say what kind of thing it names.
 inline constexpr std::string_view kOfVariable = "variable:";
 inline constexpr std::string_view kOfEnvironment = "environment:";
+/// An environment variable by the program's word, which holds for no later program.
+inline constexpr std::string_view kDeclared = "declared:";
 inline constexpr std::string_view kOfAmend = "amend:";
 
 /// These turn a check off, and so name no variable. `loop` turns off the loop's witness, which
