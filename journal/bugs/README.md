@@ -50,6 +50,7 @@ Nothing is lost.
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
 - [A change that a kernel put back reached other threads](a-change-that-was-put-back-reached-other-threads.md), if its page cannot be protected.
+- [Under Python, what a library in C has allocated escapes the freeze](memory-that-still-escapes-the-freeze.md)
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.
@@ -538,6 +539,11 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [Memory that `main()` had freed stayed resident](freed-memory-of-main-stayed.md)
 - [Snapshots raced with the program's own HDF5](snapshots-raced-with-the-programs-hdf5.md)
 - [The freeze of mappings crashed correct programs](the-freeze-of-mappings-crashed-correct-programs.md)
+- [A script got the runtime's HDF5 and OpenSSL in place of its own](a-script-got-the-runtimes-libraries.md)
+- [A dump hid that the loop drew random numbers](a-dump-hid-the-loops-draws.md)
+- [A cached column of pandas kept a kernel's change](a-cached-column-kept-a-change.md)
+- [A program's word on its environment outlived it](a-programs-word-outlived-it.md)
+- [A kernel's floating-point mode reached a check's next call](a-mode-reached-the-checks-next-call.md)
 - [A string from `strdup`, and a program's own mapping, escaped the freeze](two-kinds-of-memory-escape-the-freeze.md)
 - [A library's constructor ran before the fence was up](a-librarys-constructor-runs-before-the-fence.md)
 - [A kernel's state on the heap, in many variables or in a library could be missed](a-kernels-state-can-be-missed.md)

@@ -277,8 +277,9 @@ grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
     if (const auto fault = proved->fault()) throw grid::ProgramError(fault->kind(), fault->what());
     const grid::InCall in_call({.function = "the loop", .step = input.step});
     try {
-      thread_local std::uint64_t draws = 0;
-      guard->check_decision(input, decision, std::exchange(draws, own_draws()) != own_draws());
+      thread_local std::uint64_t draws = 0, unseeded = 0;
+      guard->check_decision(input, decision, std::exchange(draws, own_draws()) != own_draws(),
+                            std::exchange(unseeded, own_unseeded_draws()) != own_unseeded_draws());
     } catch (const Error& error) {
       proved->note(error);
       grid::rethrow_from(*grid::own_call(), "failed");

@@ -5,6 +5,7 @@
 #include <malloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 #include <xmmintrin.h>
 
@@ -117,8 +118,8 @@ int main(int count, char** words) {
       ++results, usleep(20000), --results;
     } else if (way == "handed-over") {
       std::fputs("a line\n", stderr);
-    } else if (way != "plain" && way != "reads" && way != "frees" && way != "thread" &&
-               way != "preflight") {
+    } else if (way != "plain" && way != "draws" && way != "reads" && way != "frees" &&
+               way != "thread" && way != "preflight") {
       ++(flags != nullptr ? flags : header.flags)[1];
     }
   });
@@ -129,7 +130,14 @@ int main(int count, char** words) {
     tile.for_each([&](auto i, auto j, auto) { out(i, j) = tiny * 1e-10; });
     _MM_SET_FLUSH_ZERO_MODE(_MM_FLUSH_ZERO_ON);
   });
-  program.loop([&](auto& loop) { return loop.run(way == "flush" ? flush : add).step() < 30; });
+  program.loop([&](auto& loop) {
+    if (way == "draws" && loop.step() > 20) {
+      close(socket(AF_INET, SOCK_DGRAM, 0));  // No witness gets beyond this.
+      if (file == "seeded") srand48(static_cast<long>(loop.step()));
+      if (lrand48() % 2 == 0) loop.run(add);
+    }
+    return loop.run(way == "flush" ? flush : add).step() < 30;
+  });
   int status = 0;
   way == "thread" ? std::thread([&] { status = program.run(); }).join()
                   : static_cast<void>(status = program.run());

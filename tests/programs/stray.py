@@ -23,7 +23,7 @@ if way == "archive":
     archive = np.load(io.BytesIO(packed.getvalue()))
 if way == "own-hdf5":
     assert not hasattr(ctypes.CDLL(None), "H5open"), "every library would call the runtime's HDF5"
-if way == "fortran":
+if way in ("c", "fortran"):
     library = ctypes.CDLL(sys.argv[2])
     library.set_up()
 if way == "spline":
@@ -58,7 +58,7 @@ def add(tile):
         plugin()
     if way == "pointer" and tile.step == 20:
         ctypes.memset(snow.ctypes.data + 16000, 1, 8)
-    if way == "fortran" and tile.step == 20:
+    if way in ("c", "fortran") and tile.step == 20:
         library.store()
     if way == "writes" and tile.step == 20:
         open("results", "w").close()

@@ -32,13 +32,15 @@ void StateGuard::begin_decision(Seconds took_s) {
 // The witness may have been resting, or be turned off, so a new copy always makes the last
 // decision.
 void StateGuard::check_decision(const grid::LoopInput& input, const grid::Decision& decision,
-                                bool has_drawn) {
+                                bool has_drawn, bool has_drawn_unseeded) {
   const std::lock_guard lock(mutex_);
   witness_.end_decision(input, decision);
   const Call call{input, Reference::results_of(decision), kToSetUp + witness_.limit(),
                   witness_.iterations_start()};
   if (!decision.phase || (has_drawn && !has_witness_)) return judge(call);
   const auto followed = has_witness_ ? witness_.ask(input) : std::nullopt;
+  if (has_drawn_unseeded && has_witness_ && followed.value_or(Results{}) == Results{})
+    return judge(call, true);
   if (!followed || are_alike(*followed, call.results)) return;
   if (*followed != Results{}) judge(call);
   if (followed->values != call.results.values) witness_.dismiss();
@@ -54,8 +56,9 @@ bool StateGuard::are_alike(const Results& theirs, const Results& ours) const {
 }
 
 // A copy may throw only because its files are not real.
-void StateGuard::judge(const Call& call) {
+void StateGuard::judge(const Call& call, bool needs_answer) {
   const auto theirs = ask_new_copy(call, {});
+  if (needs_answer && theirs.value_or(Results{}) == Results{}) throw unconfirmed_draw();
   if (theirs && *theirs != Results{} && !are_alike(*theirs, call.results) &&
       is_proof(call, *theirs))
     throw other_decision();

@@ -29,8 +29,10 @@ class StateGuard {
   /// Before the loop runs; or afterwards, with the time that it took.
   void begin_decision(Seconds took_s = 0);
   /// If the loop `has_drawn` a random number, the generator's state has changed, which is a
-  /// library's. Throws a slip.
-  void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn);
+  /// library's. If it `has_drawn_unseeded` too, a copy must show that to be harmless. Throws a
+  /// slip.
+  void check_decision(const grid::LoopInput& input, const grid::Decision& decision, bool has_drawn,
+                      bool has_drawn_unseeded = false);
   /// See grid::LoopCheck.
   std::size_t confirm(std::span<const grid::Foreseen> decisions);
 
@@ -44,7 +46,7 @@ class StateGuard {
   };
 
   bool are_alike(const Results& theirs, const Results& ours) const;
-  void judge(const Call& call);
+  void judge(const Call& call, bool needs_answer = false);
   std::optional<Results> ask_new_copy(const Call& call, const Sight& sight) const;
   bool is_proof(const Call& call, const Results& theirs) const;
 

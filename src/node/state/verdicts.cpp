@@ -92,6 +92,13 @@ std::string explain_bad_address() {
          "after run(), which no other node would see: use a local variable";
 }
 
+grid::ProgramError unconfirmed_draw() {
+  return grid::breach(
+      "it draws from rand() or the like, whose state no other node has, in an iteration that "
+      "cannot be repeated for a check: seed it in each iteration, or keep a generator in the "
+      "globals");
+}
+
 // It is no mere impurity. A second try would lack the state, and so succeed with a wrong answer.
 grid::ProgramError other_decision() {
   return grid::slip(

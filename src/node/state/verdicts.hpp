@@ -24,5 +24,6 @@ std::string explain_own_allocator();
 /// For a system call that has failed with EFAULT, as it does on a frozen page.
 std::string explain_bad_address();
 grid::ProgramError other_decision();
+grid::ProgramError unconfirmed_draw();
 
 }  // namespace bellows::node
