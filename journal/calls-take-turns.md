@@ -27,6 +27,8 @@ On an open page the old sample is all that is left. A change that it sees is ref
 
 ## Wrong guesses
 
+That all locks are pthread's. An independent tester had a correct program stopped for the word of an `omp_lock_t`. A program that imports such calls is now taken to hold one.
+
 That only writes mind a protected page. `std::atomic::wait` uses a futex that is not private, which Linux refuses there, and a thread of `main()` ended the program. Such a wait now opens its page.
 
 That a writer can simply wait for the others. One may be waiting for a lock that the writer holds, as in `print *, str(i)`, where the unit is locked before the length is stored. No stand-in sees all locks, but all wait in `futex`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is scratch: it may change, but a write to it [takes the turn](../calls-take-turns.md), and its page never stays open. Such kernels run one at a time. So do those that write to a vouched counter on the same page.
 
-**Test.** `test_nor_does_the_length_of_a_text_in_fortran` in `tests/e2e/test_turns.py`.
+**Test.** `test_kernels_do_not_share_the_length_of_a_text_in_fortran` in `tests/e2e/test_turns.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each default was to pass. A block counted only if an aligned pointer led into it. Libraries were left out by patterns such as `libproto*`. Only the plain `operator new` had a stand-in, and preflights ran before the freeze.
 
-**Fix.** A block that the program's own code has got by `malloc` or `new[]` is frozen even if nothing points to it, unless only a library's variable does, as after `setvbuf`. The runtime allocates by the plain `new`, so those blocks still need a pointer.
+**Fix.** A block that the program's own code has got by `malloc` or `new[]` is frozen even if nothing points to it, unless a library or a thread does, as after `setvbuf`. At first only libraries' variables were searched for that, and an independent tester of this fix had a `FILE`'s buffer and a thread's argument refused. Now all private memory is, but for the stack of `main()`. The runtime allocates by the plain `new`, so those blocks still need a pointer.
 All forms of `new` lead to one. Libraries are listed by their whole names. A frame's pointer to a block of Fortran's library counts if an array's descriptor follows it. Preflights run under a freeze of their own, which costs a program that has any one more reading of its memory at `create`. `run()` on another thread is refused.
 
 Searching for pointers at every byte was the first idea for packed structs. Any small integer after five zeros then passes for one.

@@ -5,6 +5,7 @@
 **Cause.** Such a copy brings whatever the stack held in the struct's padding. Bellows clears that in C++, and [in Fortran that has debugging information](a-sent-item-carries-padding.md). From C it hears only a size.
 
 **Fix, for GCC.** In C, `bellows_add_globals` and `bellows_add_list` are macros too (`detail/c_padding.h`). If the size is written `sizeof(T)`, pasting a prefix to it makes a macro's call, which gives T. `__builtin_clear_padding` then makes a mask of its members' bits, bit-fields included, and the runtime applies that as it does in C++.
+At first any size counted that began with `sizeof(T)` and had that value. An independent tester of this fix gave the larger of two structs' sizes, and lost a member of the second. Now nothing may follow.
 Debugging information was the first idea, but programs are often linked without it. Digests change only where padding was not zero. A size that begins with `*` cannot be pasted, and now needs brackets.
 
 **Still open** under clang, and for a size that is written in another way, such as `sizeof item` or a variable. A program with `struct { double x; int id; }` makes the very same calls as one whose 16 bytes are all values, so no runtime can clear the first without harming the second. No call names the type, so such a list is also exported as bytes.

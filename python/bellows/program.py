@@ -392,8 +392,12 @@ class Program:
             calls.keep_thread_state()
             self._modes.adopt()
             self._watch.enter_thread()
-            kernel(Tile(address, self._dimensions, self._globals_type, halos))
-            self._watch.check()
+            of_loop = maps.swap_positions({})
+            try:
+                kernel(Tile(address, self._dimensions, self._globals_type, halos))
+                self._watch.check()
+            finally:
+                maps.swap_positions(of_loop)
 
         calls.serve(call)
 
@@ -403,6 +407,7 @@ class Program:
 
         self._modes.adopt()
         self._watch.enter_thread()
+        maps.swap_positions({})
         goes_on = body(Loop(address, self._dimensions, self._globals_type, check_state))
         if goes_on is None:
             raise TypeError("the loop's body must return whether to go on")

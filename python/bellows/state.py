@@ -182,6 +182,7 @@ class Watch:
                 seen[id(value)] = value
                 todo.extend(part for part in self._add(name, value) if type(part[1]) not in _ATOMS)
         self._tell_runtime()
+        maps.watch(self._maps)
         if any(map(read_only.evades, seen.values())):
             for name, cells in self._arrays:
                 self._gauges.append(self._gauge(name, functools.partial(_checksum, cells)))
@@ -193,8 +194,6 @@ class Watch:
 
     def enter_thread(self) -> None:
         """Before a call. A new thread gets the plain values that main() gave a threading.local."""
-        if self._maps:
-            maps.begin_call(list(self._maps))
         if hasattr(self._thread, "gauges"):
             return
         self._thread.gauges = []
@@ -425,7 +424,7 @@ def _reader_of(value: Any) -> Callable[[], Any] | None:
     if isinstance(value, mmap.mmap) and not value.closed:
         with memoryview(value) as view:
             is_fixed = view.readonly
-        return None if is_fixed else functools.partial(zlib.crc32, value)
+        return lambda: (maps.shared_position(value), is_fixed or zlib.crc32(value))
     if isinstance(value, queue.SimpleQueue):
         return value.qsize
     if isinstance(value, threading.local):

@@ -388,14 +388,18 @@ BELLOWS_STANDS_IN(pthread_mutex_lock, int, pthread_mutex_t* lock) {
   return next_pthread_mutex_lock()(lock);
 }
 
-#define BELLOWS_TRIES_LOCK(name, Pointer)                    \
+#define BELLOWS_LOCKS(name, Pointer)                         \
   BELLOWS_STANDS_IN(name, int, Pointer lock) {               \
     if (note_lock != nullptr) note_lock(lock, sizeof *lock); \
     return next_##name()(lock);                              \
   }
-BELLOWS_TRIES_LOCK(pthread_mutex_trylock, pthread_mutex_t*)
-BELLOWS_TRIES_LOCK(pthread_rwlock_tryrdlock, pthread_rwlock_t*)
-BELLOWS_TRIES_LOCK(pthread_rwlock_trywrlock, pthread_rwlock_t*)
+BELLOWS_LOCKS(mtx_lock, pthread_mutex_t*)
+BELLOWS_LOCKS(mtx_trylock, pthread_mutex_t*)
+BELLOWS_LOCKS(pthread_spin_lock, int*)
+BELLOWS_LOCKS(pthread_spin_trylock, int*)
+BELLOWS_LOCKS(pthread_mutex_trylock, pthread_mutex_t*)
+BELLOWS_LOCKS(pthread_rwlock_tryrdlock, pthread_rwlock_t*)
+BELLOWS_LOCKS(pthread_rwlock_trywrlock, pthread_rwlock_t*)
 
 #endif
 

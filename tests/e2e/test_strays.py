@@ -53,7 +53,7 @@ def test_create_refuses_what_a_preflight_changes(job):
     assert REFUSAL in job.refused("create", "--", *program("stray", "preflight"), nodes=1)
 
 
-def test_a_buffer_that_the_c_library_was_given_is_its_own():
+def test_a_block_that_a_library_or_a_thread_was_given_is_its_own():
     assert digest_alone(program("stray", "handed-over"))
 
 
@@ -76,6 +76,7 @@ def test_memory_that_main_has_freed_goes_back():
 def test_padding_in_c_is_cleared_and_values_are_not():
     digests = [digest_alone(program("padded-c", *way)) for way in ((0, 5), (255, 5), (0, 4))]
     assert digests[0] == digests[1] != digests[2]
+    assert len({digest_alone(program("padded-c", litter, 5, "other")) for litter in (0, 255)}) == 2
 
 
 @pytest.mark.parametrize(

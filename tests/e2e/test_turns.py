@@ -16,7 +16,11 @@ def test_a_change_that_is_put_back_reaches_no_other_call(job, way):
     assert_is_exact_on_threads(job, program("borrower", way, 30))
 
 
-def test_nor_does_the_length_of_a_text_in_fortran(job, tmp_path, monkeypatch):
+def test_a_critical_section_guards_one_as_a_mutex_does(job):
+    assert_is_exact_on_threads(job, program("borrower-omp", "static", 30))
+
+
+def test_kernels_do_not_share_the_length_of_a_text_in_fortran(job, tmp_path, monkeypatch):
     monkeypatch.setenv("GCOV_PREFIX", str(tmp_path))
     assert_is_exact_on_threads(job, program("borrower-fortran"))
 

@@ -39,7 +39,12 @@ int main(int count, char** words) {
   if (count < 3) return EXIT_FAILURE;
   litter = atoi(words[1]), stage = (unsigned)atoi(words[2]);
   bellows_program* const program = bellows_create(1, (int64_t[]){32}, NULL);
-  fill(bellows_add_globals(program, sizeof(Record)), 0);
+  /* This size only begins like a Record's, so all its bytes may be values. */
+  if (count > 3) {
+    fill(bellows_add_globals(program, sizeof(Record) > 8 ? sizeof(Record) : 8), 0);
+  } else {
+    fill(bellows_add_globals(program, sizeof(Record)), 0);
+  }
   items = bellows_add_list(program, "items", BELLOWS_BYTE, sizeof(Record));
   add = bellows_add_phase(program, "add", store, NULL);
   bellows_uses(program, add, BELLOWS_UPDATES, items);

@@ -82,6 +82,18 @@ void set_up_awkward_memory(const std::string& way) {
   }
 }
 
+/// One becomes the buffer of a stream, and one the counter of a thread.
+[[gnu::noinline]] std::FILE* hand_over_blocks() {
+  std::FILE* const log = fdopen(dup(STDERR_FILENO), "w");
+  std::setvbuf(log, static_cast<char*>(std::malloc(999)), _IOLBF, 999);
+  const auto beat = [](void* ticks) -> void* {
+    for (;; usleep(100)) ++*static_cast<long*>(ticks);
+  };
+  pthread_t thread{};
+  pthread_create(&thread, nullptr, beat, std::calloc(1, sizeof(long)));
+  return log;
+}
+
 long resident_mib() {
   long all = 0, resident = 0;
   std::ifstream("/proc/self/statm") >> all >> resident;
@@ -93,7 +105,7 @@ long resident_mib() {
 int main(int count, char** words) {
   const std::string way = words[1], file = count > 2 ? words[2] : "";
   char* const flags = allocate(way);
-  if (way == "handed-over") std::setvbuf(stderr, static_cast<char*>(std::malloc(999)), _IOLBF, 999);
+  std::FILE* const log = way == "handed-over" ? hand_over_blocks() : nullptr;
   if (way == "awkward") set_up_awkward_memory(file);
   if (file == "declares") bellows_unchecked_environment("STRAY");
   if (way == "reads") std::ifstream(file) >> results;
@@ -117,7 +129,7 @@ int main(int count, char** words) {
     } else if (way == "awkward") {
       ++results, usleep(20000), --results;
     } else if (way == "handed-over") {
-      std::fputs("a line\n", stderr);
+      std::fputs("a line\n", log), usleep(10000);
     } else if (way != "plain" && way != "draws" && way != "reads" && way != "frees" &&
                way != "thread" && way != "preflight") {
       ++(flags != nullptr ? flags : header.flags)[1];

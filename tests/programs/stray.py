@@ -60,6 +60,10 @@ def add(tile):
         ctypes.memset(snow.ctypes.data + 16000, 1, 8)
     if way in ("c", "fortran") and tile.step == 20:
         library.store()
+    if way == "seeks":
+        mapped.seek(tile.box.lower[0] + tile.step)
+        time.sleep(0.001)
+        tile.write(u)[...] += mapped.read_byte()
     if way == "writes" and tile.step == 20:
         open("results", "w").close()
 

@@ -15,20 +15,16 @@ void bellows_note_padding(bellows_program* program, const bellows_field* list, c
 
 #define BELLOWS_SECOND_OF(first, second, ...) second
 #define BELLOWS_SECOND(...) BELLOWS_SECOND_OF(__VA_ARGS__, ~)
-#define BELLOWS_IF_sizeof(...) ~, __typeof__(__VA_ARGS__),
 #define BELLOWS_IF_BRACKET(...) ~, BELLOWS_NO_TYPE,
 #define BELLOWS_NO_TYPE(...) char
-#define BELLOWS_PASTED_TYPE(...) BELLOWS_SECOND(BELLOWS_IF_##__VA_ARGS__, char)
-/* The T of an expression that begins with `sizeof(T)`, or else char. */
-#define BELLOWS_FIRST_TYPE(...) \
+#define BELLOWS_IF_sizeof(...) ~, __typeof__(__VA_ARGS__),
+#define BELLOWS_UNLESS_FOLLOWED(first, type, rest, ...) \
+  __typeof__(*__builtin_choose_expr(sizeof #rest == 1, (type*)0, (char*)0))
+#define BELLOWS_TYPE_AMONG(...) BELLOWS_UNLESS_FOLLOWED(__VA_ARGS__, char, ~, ~)
+#define BELLOWS_PASTED_TYPE(...) BELLOWS_TYPE_AMONG(BELLOWS_IF_##__VA_ARGS__)
+/* The T of an expression that is just `sizeof(T)`, or else char. */
+#define BELLOWS_WHOLE_TYPE(...) \
   BELLOWS_SECOND(BELLOWS_IF_BRACKET __VA_ARGS__, BELLOWS_PASTED_TYPE)(__VA_ARGS__)
-/* The same, but char if the expression is more than that. */
-#define BELLOWS_WHOLE_TYPE(...)                                              \
-  __typeof__(*__builtin_choose_expr(                                         \
-      __builtin_constant_p(__VA_ARGS__)                                      \
-          ? (size_t)(__VA_ARGS__) == sizeof(BELLOWS_FIRST_TYPE(__VA_ARGS__)) \
-          : 0,                                                               \
-      (BELLOWS_FIRST_TYPE(__VA_ARGS__)*)0, (char*)0))
 
 /* The struct around it drops a `const`. */
 #define BELLOWS_NOTE_PADDING(program, list, ...)                                   \

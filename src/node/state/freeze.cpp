@@ -15,11 +15,12 @@
 #include "base/clock.hpp"
 #include "grid/slip.hpp"
 #include "grid/user_code.hpp"
+#include "hdf5/sharing.hpp"
 #include "node/computation/caller.hpp"
 #include "node/computation/sandbox.hpp"
 #include "node/computation/watched_call.hpp"
+#include "node/state/imports.hpp"
 #include "node/state/memory_watch.hpp"
-#include "node/state/shared_hdf5.hpp"
 #include "node/state/verdicts.hpp"
 #include "node/state/vouching.hpp"
 
@@ -112,7 +113,10 @@ std::shared_ptr<const grid::Definition> end_main(std::shared_ptr<const grid::Def
 
 Freeze::Freeze(std::span<const std::string> unchecked) {
   prepare(unchecked);
-  keep_hdf5_apart();
+  // The program may call the very HDF5 with which the runtime lays out snapshots and reads inputs.
+  const Imports imports = find_imports();
+  hdf5::must_be_alone = imports.closes_hdf5 || !hdf5::is_thread_safe();
+  if (imports.has_other_locks) prepared->note_other_locks();
   pthread_atfork(nullptr, nullptr, thaw_in_fork);
   protect();
   grid::memory_watch = prepared;

@@ -123,10 +123,13 @@ bool map_up_to(std::size_t zone, Address bytes) {
   Address& mapped = zones[zone].mapped;
   if (bytes <= mapped) return true;
   const Address more = (bytes - mapped + kLeastMapping - 1) & -kLeastMapping;
-  void* const wanted = reinterpret_cast<void*>(base_of(zone) + mapped);
-  void* const got = mmap(wanted, more, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  // Otherwise a list of the process's mappings would point to the first block: see strays().
+  const Address lead = mapped == 0 && zone >= 2 * kSizes ? kPageBytes : 0;
+  void* const wanted = reinterpret_cast<void*>(base_of(zone) + mapped - lead);
+  void* const got =
+      mmap(wanted, lead + more, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (got == wanted) mapped += more;
-  if (got != wanted && got != MAP_FAILED) munmap(got, more);
+  if (got != wanted && got != MAP_FAILED) munmap(got, lead + more);
   return got == wanted;
 }
 
@@ -287,6 +290,12 @@ std::vector<Address> Census::strays() const {
     }
   }
   return blocks;
+}
+
+bool Census::has_strays() const {
+  return std::any_of(is_claimed_.begin() + 2 * kSizes, is_claimed_.end(), [](const auto& zone) {
+    return std::find(zone.begin(), zone.end(), false) != zone.end();
+  });
 }
 
 std::optional<Block> Census::claim_within(Address address) {

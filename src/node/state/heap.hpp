@@ -80,6 +80,8 @@ class Census {
   /// The unclaimed blocks that the program's own code has got on the thread of main(), by malloc()
   /// and its kin or as arrays.
   std::vector<Address> strays() const;
+  /// It leaves none of their addresses in memory.
+  bool has_strays() const;
 
  private:
   std::optional<Block> claim_within(Address address);

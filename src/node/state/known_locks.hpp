@@ -14,9 +14,13 @@ class KnownLocks {
  public:
   /// The size tells a mutex from a lock for readers and writers.
   void add(void* lock, std::size_t bytes) {
+    if (bytes != sizeof(pthread_mutex_t) && bytes != sizeof(pthread_rwlock_t)) return add_unknown();
     const std::size_t nth = count_++;
     if (nth < kMost) (bytes == sizeof(pthread_mutex_t) ? mutexes_ : shared_)[nth] = lock;
   }
+
+  /// The program has one that cannot be asked, and so may always be held.
+  void add_unknown() { count_ += kMost + 1; }
 
   /// Runs `look` while this thread has them all, unless another has one, or they are too many.
   void while_none_is_held(const std::function<void()>& look, std::size_t from = 0) const {

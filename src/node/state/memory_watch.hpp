@@ -47,6 +47,7 @@ class MemoryWatch final : public grid::CallWatch {
     if (shared_.guards(address, address + 1))
       shared_.open(address, address + 1, FrozenMemory::Opening::kForGood);
   }
+  void note_other_locks() { locks_.add_unknown(); }
   /// A lock lies there, which may change.
   void note_lock(Address begin, Address end);
 

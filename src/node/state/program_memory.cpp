@@ -1,13 +1,13 @@
 #include "node/state/program_memory.hpp"
 
 #include <fcntl.h>
-#include <link.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <functional>
 #include <iterator>
 #include <optional>
 #include <thread>
@@ -48,22 +48,20 @@ std::optional<Range> array_described_at(Address at, Address end) {
   return Range{.begin = word(0), .end = word(0) + items * word(2), .stands_alone = true};
 }
 
-/// The static and thread-local variables of all code, the runtime's and the system's too.
-std::vector<Range> find_all_roots() {
-  const auto add = [](dl_phdr_info* module, std::size_t, void* all) {
-    for (const auto& part : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
-      const bool is_data = part.p_type == PT_LOAD && (part.p_flags & PF_W) != 0;
-      const Address begin = is_data                 ? module->dlpi_addr + part.p_vaddr
-                            : part.p_type == PT_TLS ? address_of(module->dlpi_tls_data)
-                                                    : 0;
-      if (begin != 0)
-        static_cast<std::vector<Range>*>(all)->push_back({begin, begin + part.p_memsz});
-    }
-    return 0;
-  };
-  std::vector<Range> roots;
-  dl_iterate_phdr(add, &roots);
-  return roots;
+/// Of the pages from `begin` to `end`. Linux gives only whole entries, which a stream would not ask
+/// for.
+void for_each_touched(Address begin, Address end, const std::function<void(Address)>& visit) {
+  constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+  constexpr Address kPagesAtOnce = 512;
+  const int file = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
+  std::array<std::uint64_t, kPagesAtOnce> entries{};
+  for (Address page = begin, nth = 0; page < end; page += kPageBytes, ++nth) {
+    const auto from = static_cast<off_t>(page / kPageBytes * sizeof(std::uint64_t));
+    if (nth % kPagesAtOnce == 0 && pread(file, entries.data(), sizeof entries, from) <= 0)
+      entries.fill(kPresentOrSwapped);
+    if ((entries[nth % kPagesAtOnce] & kPresentOrSwapped) != 0) visit(page);
+  }
+  if (file >= 0) close(file);
 }
 
 /// Finds the blocks that variables lead to. Any word that holds an address within one is taken for
@@ -80,12 +78,9 @@ class Search {
   }
 
   /// Takes in the program's blocks to which no plain pointer leads, as when an array is indexed
-  /// from 1. But one that only a library points to has been handed to that, as by setvbuf().
+  /// from 1. But one that a library or a thread points to has been handed to that.
   void add_strays() {
-    if (census_.strays().empty()) return;
-    const std::size_t programs = found.size();
-    for (const Range& root : find_all_roots()) follow({.begin = root.begin, .end = root.end});
-    found.resize(programs);
+    if (!census_.has_strays() || !claim_what_others_hold()) return;
     for (const Address stray : census_.strays()) {
       const auto block = census_.claim(stray);
       if (!block) continue;
@@ -134,20 +129,29 @@ class Search {
     }
   }
 
-  /// Linux gives only whole entries, which a stream would not ask for.
   void add_touched(const Range& part) {
-    constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
-    constexpr Address kPagesAtOnce = 512;
-    const int file = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
-    std::array<std::uint64_t, kPagesAtOnce> entries{};
-    for (Address page = part.begin, nth = 0; page < part.end; page += kPageBytes, ++nth) {
-      const auto from = static_cast<off_t>(page / kPageBytes * sizeof(std::uint64_t));
-      if (nth % kPagesAtOnce == 0 && pread(file, entries.data(), sizeof entries, from) <= 0)
-        entries.fill(kPresentOrSwapped);
-      if ((entries[nth % kPagesAtOnce] & kPresentOrSwapped) != 0)
-        to_scan_.push_back({page, std::min(page + kPageBytes, part.end), part.pointer});
+    for_each_touched(part.begin, part.end, [&](Address page) {
+      to_scan_.push_back({page, std::min(page + kPageBytes, part.end), part.pointer});
+    });
+  }
+
+  /// Claims what the rest of the process points to, but for the stack of main(), which is full of
+  /// old pointers. It reads copies, since another thread may unmap a page. False if it cannot.
+  bool claim_what_others_hold() {
+    const int memory = open("/proc/self/mem", O_RDONLY | O_CLOEXEC);
+    if (memory < 0) return false;
+    const std::size_t programs = found.size();
+    std::array<Address, kPageBytes / kWordBytes> copy{};
+    for (const Mapping& one : mappings_) {
+      if (one.rights != "rw-p" || one.name == "[stack]" || heap::owns(one.begin)) continue;
+      for_each_touched(one.begin, one.end, [&](Address page) {
+        if (pread(memory, copy.data(), kPageBytes, static_cast<off_t>(page)) > 0)
+          follow({.begin = address_of(copy.data()), .end = address_of(copy.data()) + kPageBytes});
+      });
     }
-    if (file >= 0) close(file);
+    found.resize(programs);
+    close(memory);
+    return true;
   }
 
   heap::Census census_;
