@@ -33,7 +33,7 @@ Only at `stop_after` is one taken early, and the trail records that for an amend
 | Hand it in once the helper has been joined | Pools and Python's threads are never joined by the C library |
 | Hold back later drafts of the same name, to keep their order | A path that is never written would hold up a whole log |
 
-**The price.** Such a file appears later, lies on the scratch disk until then, and comes after the loop's own appends of that iteration. All shared appends of an iteration count towards one superstep's 24 MiB.
+**The price.** Such a file appears later, lies on the scratch disk until then, and comes after the loop's own appends of that iteration. All shared appends of an iteration count towards one superstep's 24 MiB. And [one case is left to chance](bugs/a-draft-that-either-thread-may-write.md).
 
 A lease cannot tell the program's child from any other fork, so for a shared draft a denied lease is checked against all processes. One that holds it gets 10 s to let go, since another kernel's child inherits it too.
 
@@ -48,7 +48,7 @@ A lease cannot tell the program's child from any other fork, so for a shared dra
 
 ## Wrong guesses
 
-- That a name needs claiming only when it is changed. One call found a folder that another was just making, skipped its `mkdir`, and was then led to a place that had none. A name that is found absent is claimed too.
+- That folders could be kept apart as files are. A tester's kernels each wrote a file of their own name in `$TMPDIR/work`, and `shutil.copy2` then missed it, since `listxattr`, `readlink` and helper threads are not led anywhere. Now only a file that two calls really share is led, and a folder merely stays while any call uses it.
 - That a copy of the process has no descriptor in the range. In check mode it inherits the loop's, and ended as Fortran closed it.
 - That `dup2` could always be trapped. Python's `subprocess` makes it in a child that has blocked all signals, which then died in silence where it used to be refused. A script that runs alone has no stand-in to prevent that, so there `dup2` passes, and its copy is not watched.
 - That `CLOSE` could have a stand-in, as `OPEN` has. It kept the real one out of a static libgfortran.
@@ -57,4 +57,4 @@ Two traps were seen before they bit. A signal handler has no rights to the prote
 
 ## Costs
 
-Each call on a draft or scratch file is a signal: see the table in [the fence](fence.md#what-it-costs) for the order of that. Every other `write` and `close` now runs through the filter, where Linux used to skip it. Neither was timed.
+Each call on a draft or scratch file is a signal: see the table in [the fence](fence.md#what-it-costs) for the order of that. Every other `write` and `close` now runs through the filter, where Linux used to skip it. Neither was timed. Their descriptors are too high for `select`, which has no use for a plain file.

@@ -105,7 +105,7 @@ def test_a_rollback_leaves_no_fortran_unit_open(job, home):  # noqa: F811
     assert not job.events.all("fault")
 
 
-@pytest.mark.parametrize("habit", ["one-name", "one-folder"])
+@pytest.mark.parametrize("habit", ["one-name", "one-folder", "own-name"])
 def test_kernels_that_give_their_scratch_one_name_are_kept_apart(job, habit):
     job.run(1, program("swallower", habit, 10), threads=4)
     assert f"digest {job.digest()}" in alone("plain", 10).stdout

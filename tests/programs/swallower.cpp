@@ -100,7 +100,21 @@ double through_scratch(double value, bool in_folder) {
   nap(3);
   double found = -1;
   std::ifstream(folder / "value") >> found;
-  if (in_folder) fs::remove_all(folder);
+  if (in_folder) fs::remove(folder / "value"), fs::remove(folder);
+  return found;
+}
+
+/// The same, by a name of its own in a folder that every call uses. It asks for the real name.
+double through_own_scratch(double value) {
+  const fs::path folder = fs::temp_directory_path() / "work";
+  const fs::path file = folder / std::to_string(value);
+  fs::create_directories(folder);
+  std::ofstream(file) << value;
+  nap(3);
+  double found = -1;
+  std::ifstream(fs::canonical(file)) >> found;
+  fs::remove(file);
+  fs::remove(folder);
   return found;
 }
 
@@ -148,6 +162,13 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
   loop.run(phase);
   if (habit.starts_with("by-")) write_large(habit.substr(3), loop.replace("large"));
   if (habit == "inherited") std::ignore = write(7, "line\n", 5);
+  if (habit == "either") {
+    const auto note = [path = loop.append("log"), nth = loop.iteration()] {
+      std::ofstream(path) << nth << '\n';
+    };
+    fs::exists("helper.flag") ? std::thread(note).join() : note();
+    for (int stage = 1; stage < 200; ++stage) loop.run(phase).allow_export();
+  }
   if (habit == "withdrawn") {
     const std::string path = loop.append("log");
     std::ofstream(path) << "line\n";
@@ -195,7 +216,10 @@ int main(int /*argc*/, char** argv) {
     const Index x = tile.box().lower[0];
     const Index y = tile.box().lower[1];
     const auto own = static_cast<double>(1000 * x + y);
-    cells(x, y) += habit.starts_with("one-") ? through_scratch(own, habit == "one-folder") : own;
+    double found = own;
+    if (habit == "own-name") found = through_own_scratch(own);
+    if (habit.starts_with("one-")) found = through_scratch(own, habit == "one-folder");
+    cells(x, y) += found;
     const std::string name = std::to_string(1000 * x + y);
     if (habit == "ballast" && tile.step() == 20) write_beside_ballast(tile.replace(name));
     if (habit == "cells") {

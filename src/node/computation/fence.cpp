@@ -136,18 +136,28 @@ long use_descriptor(Trapped& trapped, const DescriptorCall& call) {
   return private_files::use(trapped, call, is_inherited);
 }
 
+scratch_claims::Use use_of(const Trapped& trapped, const ChangingCall& call) {
+  using enum scratch_claims::Use;
+  if (call.number == SYS_rmdir ||
+      (call.number == SYS_unlinkat && (trapped.arguments[2] & AT_REMOVEDIR) != 0))
+    return kRemoveFolder;
+  if (call.deed == Deed::kMakeFolder) return kMakeFolder;
+  return call.deed == Deed::kAlter ? kLook : kChange;
+}
+
 /// Leads the call past other calls' scratch. The result holds the paths that it is to be made on.
 std::array<std::string, 2> keep_apart(Trapped& trapped) {
+  using scratch_claims::Use;
   std::array<std::string, 2> places;
-  const auto lead = [&](const ChangingCall::Name& name, bool is_changed, std::string& place) {
-    place = scratch_claims::place_of(trapped.folder(name), trapped.path(name), is_changed);
+  const auto lead = [&](const ChangingCall::Name& name, Use use, std::string& place) {
+    place = scratch_claims::place_of(trapped.folder(name), trapped.path(name), use);
     if (!place.empty()) trapped.lead(name, place.c_str());
   };
   if (const ChangingCall* const changing = trapped.changing()) {
-    lead(changing->name, changing->deed != Deed::kAlter, places[0]);
-    lead(changing->source, changing->deed == Deed::kRename, places[1]);
+    lead(changing->name, use_of(trapped, *changing), places[0]);
+    lead(changing->source, changing->deed == Deed::kRename ? Use::kChange : Use::kLook, places[1]);
   } else if (const ReadingCall* const reading = find_reading_call(trapped.number)) {
-    lead(reading->name, false, places[0]);
+    lead(reading->name, Use::kLook, places[0]);
   }
   return places;
 }

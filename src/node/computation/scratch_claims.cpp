@@ -1,6 +1,7 @@
 #include "node/computation/scratch_claims.hpp"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -21,9 +22,11 @@ namespace {
 
 constexpr std::string_view kApart = "/bellows-apart-";
 
+/// Of the calls that are under way.
 struct Claims {
   std::mutex mutex;
-  std::set<std::string> names;
+  std::set<std::string> files;
+  std::multiset<std::string> used;  ///< Each name, once for each call that has used it.
   std::uint64_t places_made = 0;
 };
 
@@ -34,10 +37,12 @@ Claims& claims() {
 
 [[BELLOWS_OWN_DATA]] std::atomic<pid_t> process = 0;
 
+// Of this thread's call.
 thread_local bool is_in_call = false;
 thread_local bool has_any = false;
-/// Of this thread's call: each name that it has claimed, with itself, and each for which it has
-/// been led elsewhere, with that place.
+thread_local std::set<std::string> used;
+/// Each name that it has claimed, with itself, and each for which it has been led elsewhere, with
+/// that place.
 thread_local std::map<std::string, std::string> places;
 
 /// `name`, or the outermost of its folders, if `is_wanted`. Otherwise an empty one.
@@ -50,24 +55,52 @@ std::string find_on_way(const std::string& name, const Test& is_wanted) {
   return "";
 }
 
-/// What is there already may be main()'s, and is everybody's to look at. So is a folder to use.
-bool calls_for_claim(const std::string& name, bool is_changed) {
+bool is_folder(const std::string& name) {
   const auto status = fence::status_of(name);
-  return !status || (is_changed && !S_ISDIR(status->st_mode));
+  return status && S_ISDIR(status->st_mode);
 }
 
-/// Gives the part of `name` for which it has made an entry in `places`, if any.
-std::string settle(const std::string& name, bool is_changed) {
-  const std::lock_guard lock(claims().mutex);
-  std::string taken = find_on_way(name, [](auto& part) { return claims().names.contains(part); });
-  if (taken.empty() && !calls_for_claim(name, is_changed)) return "";
-  has_any = true;
-  if (taken.empty()) {
-    claims().names.insert(name);
-    return places[name] = name;
+bool pass(long call, const std::string& name) {
+  return syscall(call, name.c_str(), S_IRWXU, 0L, 0L, 0L, fence::kPass) == 0;
+}
+
+// ---- With the lock held.
+
+std::string new_place() {
+  return fmt::format("{}{}{}", scratch_folder(), kApart, ++claims().places_made);
+}
+
+bool is_used_by_others(const std::string& folder) {
+  const auto& all = claims().used;
+  for (auto one = all.lower_bound(folder); one != all.end() && one->starts_with(folder); ++one) {
+    const bool is_within = one->size() == folder.size() || (*one)[folder.size()] == '/';
+    if (is_within && all.count(*one) > used.count(*one)) return true;
   }
-  places[taken] = fmt::format("{}{}{}", scratch_folder(), kApart, ++claims().places_made);
-  return taken;
+  return false;
+}
+
+/// A folder stays while other calls use it. Gives an empty one for the call to remove in its stead.
+std::string remove_folder(const std::string& name) {
+  if (!is_used_by_others(name) && !pass(SYS_rmdir, name)) return "";
+  std::string place = new_place();
+  pass(SYS_mkdir, place);
+  return place;
+}
+
+void give_up_place(const std::string& name) {
+  const auto entry = places.extract(name);
+  if (entry && entry.mapped() == name) claims().files.erase(name);
+}
+
+void settle(const std::string& name, Use use) {
+  const std::string taken =
+      find_on_way(name, [](auto& part) { return claims().files.contains(part); });
+  if (!taken.empty()) {
+    if (taken != name || use != Use::kMakeFolder) places[taken] = new_place();
+  } else if (use == Use::kChange && !is_folder(name)) {
+    claims().files.insert(name);
+    places[name] = name;
+  }
 }
 
 }  // namespace
@@ -82,30 +115,40 @@ void end_call() {
   if (!std::exchange(has_any, false)) return;
   const Inside inside;
   std::error_code ignored;
-  const auto own = std::exchange(places, {});
-  for (const auto& [name, place] : own) {
+  for (const auto& [name, place] : places) {
     if (place != name) std::filesystem::remove_all(place, ignored);
   }
   const std::lock_guard lock(claims().mutex);
-  for (const auto& [name, place] : own) {
-    if (place == name) claims().names.erase(name);
-  }
+  while (!places.empty()) give_up_place(std::string(places.begin()->first));
+  for (const std::string& name : std::exchange(used, {}))
+    claims().used.erase(claims().used.find(name));
 }
 
 bool is_apart(std::string_view name) {
   return is_scratch(name) && name.substr(scratch_folder().size()).starts_with(kApart);
 }
 
-std::string place_of(int folder, const char* path, bool is_changed) {
+std::string place_of(int folder, const char* path, Use use) {
   if (!is_in_call || path[0] == '\0') return "";
   // An allocator reads other files with its lock held.
   if (path[0] == '/' && !is_scratch(path)) return "";
   const Inside inside;
   const std::string name = name_of(folder, path);
   if (!is_scratch(name) || is_draft(name) || name.size() <= scratch_folder().size() + 1) return "";
-  std::string known = find_on_way(name, [](auto& part) { return places.contains(part); });
+  const auto find_known = [&] {
+    return find_on_way(name, [](auto& part) { return places.contains(part); });
+  };
   // A child of fork() may find the lock held.
-  if (known.empty() && getpid() == process) known = settle(name, is_changed);
+  if (getpid() == process) {
+    const std::lock_guard lock(claims().mutex);
+    has_any = true;
+    if (used.insert(name).second) claims().used.insert(name);
+    if (use == Use::kMakeFolder) give_up_place(name);  // It may have tried to remove a file there.
+    if (find_known().empty()) settle(name, use);
+    if (use == Use::kRemoveFolder && find_known().empty() && is_folder(name))
+      return remove_folder(name);
+  }
+  const std::string known = find_known();
   if (known.empty() || places.at(known) == known) return "";
   fence::watch_reads();  // Those must be led there too.
   return places.at(known) + name.substr(known.size());
