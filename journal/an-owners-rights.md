@@ -16,6 +16,17 @@
 
 **A colleague cannot become the owner.** Two rules stand in for that. They may write nothing in JOB, so a write of theirs could succeed only through a link, and their `Disk` refuses all. And a key or password is used only if the opened file is the owner's. What a link lets them read otherwise goes only to their own screen.
 
+**What a second tester found in this.** Each was a place where the kernel's judgement was not enough, or not asked.
+
+| Find | Mend |
+|---|---|
+| A colleague's `cancel` deleted their own files, through a link named `runners`. The lookout tidies without the `Disk` | It writes only in a job of the caller's. The rule for colleagues is only as good as the list of writers, which is why root does not rely on one |
+| `etcd-password` was a link to `/dev/tty`, which is root's terminal whatever the process's id | A secret is never read from a device |
+| Root's relative paths led from `/`, once the command had left a folder that the owner cannot enter | They are made absolute |
+| A resume closed `JOB/ledger` to colleagues again, so their `cancel` failed | It is closed only when it is made |
+| A colleague's dry run failed on `slurm.json` | It does without the line that needs that file |
+| A job of an earlier format still opened to watchers | `amend` closes its parts, unless JOB is open to others already |
+
 **What it costs.** Root's `export` and `report` must name a place that the owner can write. Root's `SLURM_JWT` and `ETCDCTL_KEY` are not used.
 
 **Not covered.** A colleague's `ETCDCTL_CERT` is still shown to the etcd that the job names, since that is how they reach a site's ledger. TLS does not give away its key.

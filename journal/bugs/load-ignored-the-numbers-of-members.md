@@ -8,4 +8,6 @@
 
 **Fix.** Members are taken in the rising order of their numbers. Choosing one is refused if its number and its rank differ, since the user may mean either. So are numbers that are missing or repeated.
 
+**The first fix was wrong too,** as a second tester showed. It sorted by the axis's first scale, which in plain HDF5 may be a viscosity. Only the one named `member` counts now. Names are still taken in the file's order, digits among them, since the reader has no text variables.
+
 **Test.** `tests/e2e/test_member_numbers.py`.

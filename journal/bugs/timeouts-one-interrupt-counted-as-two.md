@@ -8,4 +8,6 @@
 
 **Fix.** A SIGINT that a process of the own group has sent is never the second. The terminal's comes from the kernel, and a shell's `kill` from another group. A window of time was the first idea, but a starved `timeout` can be late by any amount.
 
+A second tester found that the process outside `--wrap` still passed both on. It now asks the same question.
+
 **Test.** `test_an_interrupt_that_timeout_repeats_is_one_interrupt`, in `tests/e2e/test_hindered_stops.py`.

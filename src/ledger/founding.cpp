@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "base/private_mode.hpp"
+#include "base/owners.hpp"
 #include "ledger/members.hpp"
 #include "store/disk/posix_disk.hpp"
 

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
-#include "base/secret_file.hpp"
+#include "base/owners.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 

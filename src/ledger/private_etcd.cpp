@@ -13,7 +13,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/environment.hpp"
-#include "base/private_mode.hpp"
+#include "base/owners.hpp"
 #include "ledger/etcd_command.hpp"
 #include "ledger/etcd_program.hpp"
 #include "ledger/founding.hpp"
@@ -41,8 +41,8 @@ class FolderLock {
  public:
   explicit FolderLock(const fs::path& folder) {
     std::error_code ignored;  // open will say.
-    fs::create_directories(folder, ignored);
-    keep_to_owner(folder);
+    // Later the owner may let colleagues in.
+    if (fs::create_directories(folder, ignored)) keep_to_owner(folder);
     file_ = open((folder / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
     if (file_ < 0) throw Error("cannot write in {}: {}", folder.string(), std::strerror(errno));
   }

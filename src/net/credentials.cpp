@@ -14,8 +14,7 @@
 #include <cstring>
 
 #include "base/check.hpp"
-#include "base/private_mode.hpp"
-#include "base/secret_file.hpp"
+#include "base/owners.hpp"
 #include "net/pem.hpp"
 
 namespace bellows::net {

@@ -22,6 +22,7 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/hash.hpp"
+#include "base/owners.hpp"
 #include "node/machine.hpp"
 #include "store/disk/posix_disk.hpp"
 
@@ -284,6 +285,7 @@ bool locks_reach_across(std::string_view type, const std::string& options) {
 Lookout::Lookout(fs::path folder, const wire::Settings& job)
     : folder_(std::move(folder)),
       do_locks_reach_(locks_reach(folder_)),
+      may_write_(!is_colleagues(folder_.parent_path())),
       patience_(std::clamp(job.failure_timeout_s(), 4 * beat_gap(job), kLongestPatience)) {}
 
 std::vector<Lookout::Other> Lookout::look() {
@@ -296,7 +298,7 @@ std::vector<Lookout::Other> Lookout::look() {
     if (!is_new) watch.silence += gap;
     if (sign.beat != watch.beat) watch = {.beat = sign.beat, .has_beaten = true};
     if (sign.is_dead || (!sign.is_locked && watch.silence > patience_)) {
-      unlink((folder_ / sign.name).c_str());
+      if (may_write_) unlink((folder_ / sign.name).c_str());
     } else {
       const bool is_silent = !sign.is_here && !watch.has_beaten;
       const bool hides_its_lock = sign.name.starts_with(kNowhere) || !do_locks_reach_;
@@ -356,6 +358,7 @@ bool Lookout::stands_still() const {
 }
 
 bool Lookout::has_room() const {
+  if (!may_write_) return false;
   std::string trial = folder_ / ".trial-XXXXXX";
   const int file = mkostemp(trial.data(), O_CLOEXEC);
   if (file < 0) return errno == EROFS;

@@ -91,6 +91,7 @@ class Lookout {
 
   const std::filesystem::path folder_;
   const bool do_locks_reach_;
+  const bool may_write_;  ///< In a colleague's job, the folder could be a link to one of our own.
   const Seconds patience_;
   std::map<std::string, Watch> watches_;
   Seconds looked_at_ = 0;

@@ -30,7 +30,8 @@ void on_signal(int number, siginfo_t* about, void* /*context*/) {
   const int saved_errno = errno;
   Seconds never = 0;
   demanded_at.compare_exchange_strong(never, steady_seconds());
-  if (number == SIGINT && (interrupts == 0 || !may_be_echo(*about))) ++interrupts;
+  if (number == SIGINT && (interrupts == 0 || !may_be_echo(about->si_code, about->si_pid)))
+    ++interrupts;
   doorbell.load()->ring();
   errno = saved_errno;
 }
@@ -80,8 +81,8 @@ std::optional<Seconds> release_demanded_at() {
   return at > 0 ? std::optional(at) : std::nullopt;
 }
 
-bool may_be_echo(const siginfo_t& signal) {
-  return signal.si_code == SI_USER && signal.si_pid > 0 && getpgid(signal.si_pid) == getpgrp();
+bool may_be_echo(int code, pid_t sender) {
+  return code == SI_USER && sender > 0 && getpgid(sender) == getpgrp();
 }
 
 bool interrupted_twice() {

@@ -21,7 +21,7 @@ std::optional<Seconds> release_demanded_at();
 /// Whether a process of the caller's own group has sent it. `timeout` signals its child and then
 /// their group, and a wrapper may pass on what the terminal sent to both, so that is no second
 /// wish.
-bool may_be_echo(const siginfo_t& signal);
+bool may_be_echo(int code, pid_t sender);
 
 /// Whether there has been a second SIGINT, from a user who will not wait.
 bool interrupted_twice();

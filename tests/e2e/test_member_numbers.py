@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 
+import h5py
 import pytest
 import xarray
 from harness import BIN
@@ -20,6 +21,18 @@ program.run(lambda loop: loop.emit(str(cells(loop))) or False)
 """
 
 
+def load(folder, *chosen):
+    (folder / "load.py").write_text(PROGRAM)
+    result = subprocess.run(
+        [sys.executable, "load.py", *chosen],
+        cwd=folder,
+        env=os.environ | {"PYTHONPATH": str(BIN.parent / "python")},
+        capture_output=True,
+        text=True,
+    )
+    return result.stdout if result.returncode == 0 else result.stderr
+
+
 @pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_CLASSIC"])
 @pytest.mark.parametrize(
     "numbers, chosen, outcome",
@@ -28,6 +41,7 @@ program.run(lambda loop: loop.emit(str(cells(loop))) or False)
         ([3, 2, 1], [], "[100, 200, 300]"),
         ([2, 0, 1], ["0"], "[0, 0, 0]"),
         ([1, 2, 3], ["1"], "numbered from 1 to 3"),
+        ([2], ["0"], "numbered from 2 to 2"),
         ([0, 0, 1], [], "missing or repeated"),
     ],
 )
@@ -35,15 +49,17 @@ def test_members_are_loaded_by_their_numbers(tmp_path, form, numbers, chosen, ou
     cells = [[100.0 * number] * 2 for number in numbers]
     ensemble = xarray.Dataset({"u": (("member", "x"), cells)}, {"member": numbers})
     ensemble.to_netcdf(tmp_path / "all.nc", format=form)
-    (tmp_path / "load.py").write_text(PROGRAM)
-    result = subprocess.run(
-        [sys.executable, "load.py", *chosen],
-        cwd=tmp_path,
-        env=os.environ | {"PYTHONPATH": str(BIN.parent / "python")},
-        capture_output=True,
-        text=True,
-    )
-    assert outcome in (result.stdout if result.returncode == 0 else result.stderr), result.stderr
+    assert outcome in load(tmp_path, *chosen)
+
+
+def test_another_scale_of_that_axis_does_not_order_them(tmp_path):
+    with h5py.File(tmp_path / "all.nc", "w") as file:
+        file["u"] = [[100.0 * member] * 2 for member in range(3)]
+        file["u"].dims[0].label = "member"
+        for name, values in ("viscosity", [0.3, 0.1, 0.2]), ("member", [0, 1, 2]):
+            file.create_dataset(name, data=values).make_scale(name)
+            file["u"].dims[0].attach_scale(file[name])
+    assert "[0, 100, 200]" in load(tmp_path)
 
 
 def test_members_are_not_taken_for_an_axis_in_space(tmp_path):

@@ -167,8 +167,11 @@ def test_logs_and_staged_files_are_carried_over(job, new_job, monkeypatch, archi
     monkeypatch.setenv("PYTHONPATH", str(BIN.parent / "python"))
     unpack(archive, f"{name}-suspended", job, new_job())
     before = files_in(job.path / "files")
+    job.path.chmod(0o700)
+    (job.path / "events").chmod(0o755)
     command = ("/usr/bin/python3", ROOT / "tests/programs" / name, str(job.status()["step"] + 20))
     job.command("amend", "--", *command)
+    assert not any((job.path / part).stat().st_mode & 0o007 for part in ("events", "checkpoints"))
     assert before and files_in(job.path / "files") == before
 
     assert job.run(2).wait() == 0, job.runner.stderr

@@ -85,6 +85,45 @@ def test_a_link_in_a_job_does_not_make_the_callers_key_its_own(site, caller):
     assert "Permission denied" in result.stderr
 
 
+def test_a_colleagues_command_tidies_no_folder_of_their_own(site):
+    alice, bob = User(ALICE, site), User(BOB, site)
+    create(alice, "--failure-timeout=1")
+    assert bob.attempt("sh", "-c", "mkdir results && touch results/thesis").returncode == 0
+    shutil.rmtree(alice.job / "runners")
+    lay_link(alice, bob.home / "results", alice.job / "runners")
+    assert alice.attempt("chmod", "-R", "o+rX", alice.job).returncode == 0
+    assert "Permission denied" in bob.attempt("bellows", "cancel", alice.job).stderr
+    assert (bob.home / "results/thesis").exists()
+
+
+def test_a_secret_is_never_read_from_a_device(site):
+    """Such as /dev/tty, which is root's terminal even for a process that has become the owner."""
+    alice = User(ALICE, site)
+    create(alice)
+    for file in (alice.job / "credentials").iterdir():
+        lay_link(alice, "/dev/null", file)
+    assert "Permission denied" in as_root("release", alice.job, "--any=1", "--dry-run").stderr
+
+
+def test_roots_relative_paths_hold_in_a_folder_that_the_owner_cannot_enter(site):
+    alice = User(ALICE, site)
+    create(alice)
+    (site / "private").mkdir(0o700)
+    page = os.path.relpath(alice.home / "page.html", "/")
+    assert as_root("status", f"../{ALICE}/job", cwd=site / "private").returncode == 0
+    assert as_root("report", alice.job, page, cwd=site / "private").returncode == 1
+    assert not (alice.home / "page.html").exists()
+
+
+def test_a_resume_does_not_shut_colleagues_out_of_the_ledgers_folder(site):
+    alice = User(ALICE, site)
+    alice.bellows("run", "--nodes=1", *SHORT)
+    (alice.job / "ledger").chmod(0o750)
+    alice.bellows("amend", "--", "gauntlet", *GAUNTLET.command(20)[1:])
+    alice.bellows("run", "--nodes=1", "--threads=1")
+    assert (alice.job / "ledger").stat().st_mode & stat.S_IXGRP
+
+
 def test_root_follows_no_users_link_to_the_job_of_another(site):
     alice, bob = User(ALICE, site), User(BOB, site)
     create(bob)

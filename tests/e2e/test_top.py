@@ -245,6 +245,7 @@ def test_a_grow_that_gains_is_told_so(job):
     assert "1 to 3 nodes made the job" in job.command("status")
     wait_until(lambda: metric(job.folder, "last_grow_speedup") > 1.5, "the metrics")
     assert metric(job.folder, "last_grow_ideal_speedup") == 3
+    wait_until(lambda: "Gained by growing" in report_of(job), "the report to tell of a gain")
     job.command("suspend")
     assert job.runner.wait() == 0
     assert_gain_is_the_historys(job, look(job, "return cards;"))

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/owners.hpp"
 #include "cli/client/foreign_parts.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"

@@ -89,10 +89,11 @@ uid_t user_for_files() {
 
 }  // namespace
 
-void become_owner_of(const std::string& folder) {
+std::optional<fs::path> become_owner_of(const std::string& folder) {
   refuse_links_of_third_users(folder);
   const auto owner = find_other_owner(folder);
-  if (!owner) return;
+  if (!owner) return std::nullopt;
+  take_umask_of(folder);
   keep_only_harmless_variables(owner->variables);
   closefrom(STDERR_FILENO + 1);
   // The owner must not be able to trace this process, which has root's terminal.
@@ -102,8 +103,10 @@ void become_owner_of(const std::string& folder) {
   is_owner_now = true;
   // A working folder is a way in, past the folders above it.
   std::error_code gone;
-  if (access(fs::current_path(gone).c_str(), X_OK) != 0) fs::current_path("/");
-  take_umask_of(folder);
+  fs::path here = fs::current_path(gone);
+  if (gone || access(here.c_str(), X_OK) == 0) return std::nullopt;
+  fs::current_path("/");
+  return here;
 }
 
 bool has_become_owner() {
@@ -125,11 +128,6 @@ void refuse_roots_rights(const fs::path& folder, const std::string& name) {
       "{} belongs to another user, who could choose what you run; only a job's owner can start its "
       "nodes",
       name);
-}
-
-bool is_colleagues(const fs::path& folder) {
-  struct stat status{};
-  return stat(folder.c_str(), &status) == 0 && status.st_uid != 0 && status.st_uid != geteuid();
 }
 
 }  // namespace bellows::cli

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 // A job's owner decides what its names lead to, and which addresses its commands call. So root
@@ -9,8 +10,8 @@ namespace bellows::cli {
 
 /// If root calls this for another user's folder, the process is that user from now on, for good.
 /// It keeps of root's environment only what is no secret. Call it before there are threads.
-/// Throws Error.
-void become_owner_of(const std::string& folder);
+/// If that user cannot enter the working folder, it leaves that and gives its path. Throws Error.
+std::optional<std::filesystem::path> become_owner_of(const std::string& folder);
 
 /// Whether that has happened. The owner can then take over any program that this process starts,
 /// so none may get root's terminal or standard streams.
@@ -22,8 +23,5 @@ void read_as_owner_of(const std::filesystem::path& folder);
 
 /// Throws Error if the folder is another user's, and this thread would reach it as root.
 void refuse_roots_rights(const std::filesystem::path& folder, const std::string& name);
-
-/// Whether the folder is neither the caller's nor root's.
-bool is_colleagues(const std::filesystem::path& folder);
 
 }  // namespace bellows::cli

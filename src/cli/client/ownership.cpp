@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/check.hpp"
+#include "store/job_summary.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -32,6 +33,17 @@ void check(const std::filesystem::path& path, const struct stat& file) {
 
 void forbid_others_to_write() {
   umask(umask(kOthersWrite) | kOthersWrite);
+}
+
+void close_parts_to_others(const store::Folder& job) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  if ((fs::status(job.way(), ignored).permissions() & fs::perms::others_all) != fs::perms::none)
+    return;
+  for (const fs::directory_entry& part : fs::directory_iterator(job.way(), ignored)) {
+    if (part.path().filename() != store::kSummaryFile && !part.is_symlink(ignored))
+      fs::permissions(part, fs::perms::others_all, fs::perm_options::remove, ignored);
+  }
 }
 
 void check_only_we_can_write(const std::filesystem::path& path) {

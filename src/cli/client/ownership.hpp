@@ -13,6 +13,9 @@ namespace bellows::cli {
 /// From now on, whatever the umask, nobody else can write what this process and its children make.
 void forbid_others_to_write();
 
+/// Makes a job of an earlier format safe for `chmod o+rx JOB`, unless others are let in already.
+void close_parts_to_others(const store::Folder& job);
+
 /// Throws Error if the path exists, and another user than root could change it.
 void check_only_we_can_write(const std::filesystem::path& path);
 void check_only_we_can_write(const store::Folder& folder, const std::filesystem::path& name);

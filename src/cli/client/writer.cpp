@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/owners.hpp"
 #include "node/watchdog.hpp"
 #include "store/settings.hpp"
 
@@ -29,6 +30,8 @@ void wait_for(const Lookout::Other& writer, const Job& job, Seconds since) {
 // Each shows itself before it looks, so of two at least one sees the other. The one with the later
 // name then steps back.
 JobLock::JobLock(const Job& job) : job_name_(job.name) {
+  if (is_colleagues(job.folder.way()))
+    throw Error("permission denied for {}: only its owner can change it", job.name);
   const auto folder = job.folder.way() / node::kWritersFolder;
   Lookout lookout(folder, job.settings);
   for (const Seconds began = steady_seconds();;) {

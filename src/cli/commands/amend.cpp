@@ -8,6 +8,7 @@
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/home.hpp"
 #include "cli/client/mixture.hpp"
+#include "cli/client/ownership.hpp"
 #include "cli/client/results.hpp"
 #include "cli/client/sighting.hpp"
 #include "cli/commands/commands.hpp"
@@ -497,6 +498,7 @@ void amend_job(const std::string& folder, const JobOptions& options) {
   set_aside_snapshots(amended);
   set_aside_files(amended);
   drop_earlier_deposits(amended);
+  if (!job.is_of_this_format()) close_parts_to_others(amended.folder);
   print_line(fmt::format("amended {} ({}); it goes on from step {} with {}", job.name, what,
                          amended.settings.amended_step(), resume_command));
 }

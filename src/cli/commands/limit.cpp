@@ -1,6 +1,6 @@
 #include "base/check.hpp"
 #include "base/clock.hpp"
-#include "cli/client/owners_rights.hpp"
+#include "base/owners.hpp"
 #include "cli/client/summaries.hpp"
 #include "cli/client/writer.hpp"
 #include "cli/commands/commands.hpp"

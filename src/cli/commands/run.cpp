@@ -49,6 +49,7 @@ class Supervisor {
   void watch();
   void pass_on_stop_signal();
   bool goes_on_stopping();
+  void revive_ledger();
   void tell_events();
   void tell_progress();
   void look_after_processes(const node::Options& node);
@@ -68,6 +69,7 @@ class Supervisor {
   bool has_passed_it_on_ = false;
   bool is_stopping_ = false;
   std::string stop_trouble_;
+  std::optional<std::string> ledger_news_;  ///< The latest, until it has been printed.
   std::optional<Child> suspender_;  ///< A process, since the ledger may need this one meanwhile.
   std::optional<wire::JobStatus> last_;
   std::uint32_t replaced_ = 0;
@@ -93,7 +95,10 @@ void Supervisor::ensure_ledger(const node::Options& node) {
 
 wire::JobStatus Supervisor::run(const std::vector<std::string>& names, const node::Options& node) {
   if (stop_signal() == 0) crew_.start(names, node);
-  const ChoreWhilePrinting chore([this] { pass_on_stop_signal(); });
+  const ChoreWhilePrinting chore([this] {
+    pass_on_stop_signal();
+    revive_ledger();
+  });
   for (watch(); !last_; watch()) {
     if (stop_signal() != 0 && !goes_on_stopping()) {
       watch();
@@ -197,9 +202,12 @@ void Supervisor::look_after_processes(const node::Options& node) {
       screen_.say(fmt::format("warning: {} exited: {}", exit.name, exit.complaint));
     }
   }
-  if (const auto news = ledger_ ? ledger_->revive() : std::nullopt) {
-    screen_.say("warning: " + *news);
-  }
+  revive_ledger();
+  if (const auto news = std::exchange(ledger_news_, std::nullopt)) screen_.say("warning: " + *news);
+}
+
+void Supervisor::revive_ledger() {
+  if (auto news = ledger_ ? ledger_->revive() : std::nullopt) ledger_news_ = std::move(news);
 }
 
 /// A job that is starting would wait for ever for its full count. One whose nodes are killed again

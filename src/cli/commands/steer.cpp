@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
+#include "base/owners.hpp"
 #include "cli/client/checkpoint_check.hpp"
 #include "cli/client/coordinator_client.hpp"
 #include "cli/client/lost_end.hpp"
@@ -106,7 +107,8 @@ void print_forecast(const Job& job, const wire::Request::Release& release, bool 
                            next_job_s,
                            turnaround->has_scripts ? ", plus the site's epilog and prolog" : ""));
   }
-  if (job.was_submitted() && slurm::read_submission(job).together && !turnaround)
+  if (job.was_submitted() && !turnaround && !is_colleagues(job.folder.way()) &&
+      slurm::read_submission(job).together)
     print_line("Slurm gets no machine of the core back, since that is one allocation");
   if (forecast.step_s_after() > 0) {
     print_line(fmt::format("on {} a superstep would take about {}, against {} now",

@@ -26,7 +26,9 @@ std::atomic<int> is_impatient = 0;
 
 void note_stop_signal(int number, siginfo_t* about, void* /*context*/) {
   const int saved_errno = errno;
-  if (caught_signal == SIGINT && number == SIGINT && !node::may_be_echo(*about)) is_impatient = 1;
+  if (caught_signal == SIGINT && number == SIGINT &&
+      !node::may_be_echo(about->si_code, about->si_pid))
+    is_impatient = 1;
   if (caught_signal == 0 || number == SIGINT) caught_signal = number;
   errno = saved_errno;
 }

@@ -12,6 +12,7 @@
 #include <csignal>
 #include <cstring>
 #include <optional>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/clock.hpp"
@@ -44,9 +45,12 @@ class Signals {
   }
 
   /// The next stop signal that has come, or zero.
-  int take() const {
+  int take() {
     signalfd_siginfo caught{};
     while (read(descriptor_, &caught, sizeof caught) > 0) {
+      if (caught.ssi_signo == SIGINT && std::exchange(was_interrupted_, true) &&
+          node::may_be_echo(caught.ssi_code, static_cast<pid_t>(caught.ssi_pid)))
+        continue;
       if (caught.ssi_signo != SIGCHLD) return static_cast<int>(caught.ssi_signo);
     }
     return 0;
@@ -54,6 +58,7 @@ class Signals {
 
  private:
   int descriptor_;
+  bool was_interrupted_ = false;
 };
 
 /// In a session of its own, so that a terminal's Ctrl-C reaches the node once.
@@ -139,7 +144,7 @@ class Channel {
 }  // namespace
 
 void run_outside_wrapper(const Launch& launch) {
-  const Signals signals;
+  Signals signals;
   Channel channel;
   Launch wrapped = launch;
   wrapped.input = channel.far_end();
@@ -164,7 +169,7 @@ void run_outside_wrapper(const Launch& launch) {
 }
 
 void run_inside_wrapper(const Launch& node) {
-  const Signals signals;
+  Signals signals;
   char byte = 0;
   if (read(STDIN_FILENO, &byte, 1) != 1 || byte != kGreeting)
     throw Error("the command in --wrap must pass its standard input on, as `docker run -i` does");

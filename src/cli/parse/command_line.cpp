@@ -266,10 +266,15 @@ void add_commands(CLI::App& app, Arguments& args) {
 }
 
 /// Those that start the job's program are left out: Job::open() refuses root another user's job.
-void take_owners_rights(const CLI::App& command, const Arguments& args) {
+void take_owners_rights(const CLI::App& command, Arguments& args) {
   const std::set<std::string> starters{"run",    "add",   "create", "ledger",      "node",
                                        "submit", "amend", "slurm",  "wrapped-node"};
-  if (!args.folder.empty() && !starters.contains(command.get_name())) become_owner_of(args.folder);
+  if (args.folder.empty() || starters.contains(command.get_name())) return;
+  const auto left = become_owner_of(args.folder);
+  for (std::string* path : {&args.folder, &args.out}) {
+    if (left && !path->starts_with('/') && !path->empty())
+      *path = (*left / *path).lexically_normal();
+  }
 }
 
 int fail(std::string why, int exit_code) {
