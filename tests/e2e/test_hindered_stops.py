@@ -7,6 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import children_of, program, wait_until
 from harness.processes import signal_all
 from test_orderly_stops import ENDLESS, assert_suspended_with, saved_step
