@@ -75,10 +75,13 @@ The developers, testers and readers whom these pages mention were language model
 - [Particles](particles.md): items and ghost sums in the faces, and when they are delivered.
 - [Stored frames](frames.md): one blob for the live tile and its saves, and what that costs when it is damaged.
 - [At rest](at-rest.md): the speed of a job that is not resizing, against MPI.
+- [Calls take turns](calls-take-turns.md): how a call that writes to shared memory is kept apart from the others.
+- [One word, one meaning](one-word-one-meaning.md): what a word of `--unchecked` frees.
 - [The same bits on every node](same-bits.md): unwritten cells, vector width, padding and sums.
 - [One computation](one-computation.md): libraries, input files and processors that differ, and copies of a job.
 - [How a program is started](launching.md): no launch scripts, wrapped nodes, one environment, and the code after `run()`.
 - [One door for files](the-door.md): drafts, records and a publisher, in place of guessing which writes are repeats.
+- [Whose bytes are these?](whose-bytes.md): only a checksum makes a file the job's, and anything else is set aside.
 - [Drafts that are watched](watched-drafts.md): seeing a write fail, helpers' drafts without timing, and scratch that calls share.
 - [The fence](fence.md): a program changes no file and starts no command, in place of guesses at what it meant.
 - [One rule for files](files.md): what replaced twins and first answers, and why the filter notifies and does not trap.
@@ -90,6 +93,7 @@ The developers, testers and readers whom these pages mention were language model
 - [Kestrel](kestrel.md): a seismic gradient without storing the forward wave.
 - [Members](members.md): shots side by side, and a sum over them that needs no new message.
 - [Kestrel on a real survey](kestrel-surveys.md): a PML that needs no memory of its own, receivers between tiles, and what each feature gains.
+- [Kestrel on an awkward survey](kestrel-awkward-surveys.md): how fast spectra must fade, which traces and shots count, and a PML for long waves.
 - [What input files say of themselves](input-labels.md): packing, axes, units and SEG-Y headers, and when to ask the user.
 - [The manual](manual.md): two ports and a first change from the docs alone, why they are not half as long, and why they grew again.
 - [Packages](packages.md): a .deb, an archive, conda and FetchContent, from one list of libraries.

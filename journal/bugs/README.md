@@ -49,6 +49,7 @@ Nothing is lost.
 - [A full disk holds a job that prints much or takes snapshots](a-full-disk-holds-a-job-that-writes.md).
 - [Check mode hangs if a kernel waits for a thread of `main()`](check-mode-waits-for-mains-threads.md).
 - [Over 44 MiB of results in one iteration stop the job](an-iteration-can-outgrow-its-record.md).
+- [A change that a kernel put back reached other threads](a-change-that-was-put-back-reached-other-threads.md), if its page cannot be protected.
 - [In C, a struct's padding gets into the digest](padding-in-c-is-hashed.md), and can stop the job. So can [that of some classes under clang++ 14](clang-hashed-a-byte-of-the-stack.md).
 - [If kernels crash on most nodes, the job blames the program](many-crashes-stop-the-job.md), though the machines may be at fault. Resume it on others.
 - [A job that has decided to suspend does not notice new nodes](newcomers-are-sent-away-as-not-fitting.md), and releases them.
@@ -528,6 +529,15 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 - [With short supersteps, a C++ loop leaked what it held across them](an-open-order-abandons-bodies.md)
 - [A program that only read a pandas table was refused](reading-a-pandas-table-is-refused.md)
+- [Fortran kernels raced for the length of a function's text](kernels-raced-for-the-length-of-a-text.md)
+- [`amend` dropped the variables that its shell lacked](amend-dropped-what-its-shell-lacked.md)
+- [The freeze passed memory that it did not recognise](memory-that-the-freeze-did-not-recognise.md)
+- [One word of `--unchecked` waived several checks](one-word-waived-several-checks.md)
+- [Python's watch missed a plugin's globals, and writes through pointers](python-missed-plugins-and-pointers.md)
+- [The freeze refused an archive, a spline, a lock and `--coverage`](correct-programs-that-the-freeze-refused.md)
+- [Memory that `main()` had freed stayed resident](freed-memory-of-main-stayed.md)
+- [Snapshots raced with the program's own HDF5](snapshots-raced-with-the-programs-hdf5.md)
+- [The freeze of mappings crashed correct programs](the-freeze-of-mappings-crashed-correct-programs.md)
 - [A string from `strdup`, and a program's own mapping, escaped the freeze](two-kinds-of-memory-escape-the-freeze.md)
 - [A library's constructor ran before the fence was up](a-librarys-constructor-runs-before-the-fence.md)
 - [A kernel's state on the heap, in many variables or in a library could be missed](a-kernels-state-can-be-missed.md)
@@ -594,6 +604,19 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### The program's own files and commands
 
+- [A first append or replacement destroyed the file that was there](a-first-write-destroyed-what-was-there.md)
+- [A log was judged by its length](a-log-was-judged-by-its-length.md)
+- [Setting aside destroyed what it said it had moved](setting-aside-destroyed-a-users-remarks.md)
+- [A copy made of hard links rewrote the original's log](a-hard-linked-copy-rewrote-the-originals-log.md)
+- [A coordinator that woke from a pause wrote into superseded logs](a-woken-coordinator-tore-superseded-logs.md)
+- [An older or damaged version passed for a staged file](a-staged-file-was-judged-by-its-size.md)
+- [A replay's staged files were thrown away, and old versions kept for ever without saves](a-replays-staged-files-were-thrown-away.md)
+- [A backup's files were taken on trust](a-backups-files-were-taken-on-trust.md)
+- [`suspend` and `verify` succeeded while the files were far behind](a-suspension-hid-unpublished-files.md)
+- [A faulty node's lines stood if the history could not be read during the replay](a-wrong-line-outlived-an-unreadable-history.md)
+- [The code after `run()` was skipped in a backup, repeated on NFS, and let loose in a copy](the-marks-of-the-code-after-run-misled.md)
+- [`export` replaced another job's input](export-replaced-another-jobs-input.md)
+- [The upgrade from format 4 emptied `--unchecked` outputs](the-upgrade-emptied-unchecked-outputs.md)
 - [A draft whose writes had failed was published](a-failed-write-was-published.md)
 - [A draft that a thread or a child wrote was cut short, or came twice](a-helpers-draft-was-cut-or-doubled.md)
 - [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)
@@ -671,6 +694,12 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 ### Loading arrays, and Kestrel
 
+- [Kestrel's gradient was wrong, and a cut record spoilt the model](kestrels-gradient-missed-late-waves.md)
+- [Kestrel fitted dead channels, a shot out of earshot, and shots of one trace](kestrel-fitted-traces-that-said-nothing.md)
+- [Kestrel's PML echoed long waves, and its shortest were too slow](kestrels-pml-echoed-long-waves.md)
+- [Kestrel ended on a worse model than it began with](kestrel-kept-a-worse-model.md)
+- [Kestrel ignored an amended model, offset or fixed depth](kestrel-ignored-amended-options.md)
+- [Kestrel's scripts lost a model's place, and failed on a SEG-Y line](kestrels-scripts-lost-the-models-place.md)
 - [An ensemble was read as a volume](an-ensemble-was-read-as-a-volume.md)
 - [`load` ignored the numbers of a file's members](load-ignored-the-numbers-of-members.md)
 - [A SEG-Y model that had lost whole lines could pass for a smaller one](a-segy-model-can-lose-whole-lines.md)

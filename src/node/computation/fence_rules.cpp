@@ -30,8 +30,10 @@ constexpr std::array kProfiles{"*.gcda", "gmon.out*", "*.profraw"};
 
 struct Rules {
   std::vector<std::string> patterns{kProfiles.begin(), kProfiles.end()};
+  std::vector<std::string> words;
   std::string reason;                ///< In place of the usual ones.
   std::vector<std::string> reports;  ///< How the paths of the sanitizers' logs begin.
+  bool is_upgrade = false;
 };
 struct Folder {
   std::string name;  ///< It ends in a slash.
@@ -85,13 +87,32 @@ bool is_unchecked(const Change& change, const std::string& name) {
   });
 }
 
+/// A file that holds nothing yet is the new program's from now on.
+std::string refusal_in_upgrade(const Change& change, const std::string& real) {
+  const bool only_adds =
+      change.deed == kMakeFolder ||
+      (change.deed == kOpen && (change.flags & (O_APPEND | O_TRUNC)) == O_APPEND);
+  const auto is_it = [&](const char* profile) { return matches(profile, real); };
+  if (only_adds || std::ranges::any_of(kProfiles, is_it)) return "";
+  std::error_code absent;
+  if (fs::is_empty(real, absent) || absent) {
+    allow(real);
+    return "";
+  }
+  return fmt::format(
+      "the program would change {}, which may hold the older job's results, and with `--unchecked` "
+      "every start of main() would now do so; move that file to safety first, and write results to "
+      "the path that append() or replace() gives",
+      real);
+}
+
 }  // namespace
 
 bool read_rules(bool is_alone) {
   auto* const found = new Rules;
   std::istringstream words(variable(is_alone ? "BELLOWS_UNCHECKED" : kUncheckedVariable));
   for (std::string word; std::getline(words, word, is_alone ? ',' : '\n');)
-    found->patterns.push_back(word);
+    found->patterns.push_back(found->words.emplace_back(word));
   for (const char* name : {"ASAN_OPTIONS", "LSAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"}) {
     constexpr std::string_view kKey = "log_path=";
     const std::string options = variable(name);
@@ -100,11 +121,20 @@ bool read_rules(bool is_alone) {
       found->reports.push_back(rest.substr(0, rest.find_first_of(" :,")) + '.');
     }
   }
+  found->is_upgrade = !is_alone && !variable(kUpgradeVariable).empty();
   rules = found;
   // BELLOWS_UNCHECKED=fence lets a program that is in no job write and start what it likes. Off,
   // as a job would then refuse what has worked alone. Turn it on for a mode of the program that
   // only makes files, and under valgrind. See journal/fence.md.
   return !is_alone || std::ranges::count(found->patterns, "fence") == 0;
+}
+
+std::vector<std::string> unchecked_words() {
+  return rules != nullptr ? rules->words : list_in_variable("BELLOWS_UNCHECKED");
+}
+
+void forget_pattern(const std::string& word) {
+  if (rules != nullptr) std::erase(rules->patterns, word);
 }
 
 void set_reason(std::string reason) {
@@ -146,8 +176,10 @@ std::string refusal_of(const Change& change) {
   if (holds_no_data(change, name)) return "";
   const std::string real = real_name_of(change, name);
   if (is_allowed(real) || is_scratch(real) || real.starts_with("/proc/") ||
-      is_shared_memory(change, real) || is_unchecked(change, name) || is_unchecked(change, real))
+      is_shared_memory(change, real))
     return "";
+  if (is_unchecked(change, name) || is_unchecked(change, real))
+    return rules->is_upgrade ? refusal_in_upgrade(change, real) : "";
   constexpr std::array kVerbs{"write", "cut",  "make the folder", "make", "remove", "rename",
                               "link",  "alter"};
   const bool may_only_read = change.deed == kOpen && (change.flags & O_ACCMODE) == O_RDWR &&
@@ -161,10 +193,11 @@ std::string explain_change(std::string_view verb, const std::string& name) {
   if (!rules->reason.empty())
     return fmt::format("the program would {} {}, but {}", verb, name, rules->reason);
   return fmt::format(
-      "the program would {} {}, but a job repeats its code; write to the path that append() or "
-      "replace() gives, keep scratch in $TMPDIR, do it after run(), or pass `--unchecked {}` if no "
+      "the program would {0} {1}, but a job repeats its code; write to the path that append() or "
+      "replace() gives, keep scratch in $TMPDIR, do it after run(), or pass `--unchecked {1}` if "
+      "no "
       "result depends on it",
-      verb, name, fs::path(name).filename().native());
+      verb, name);
 }
 
 bool is_inquiry(const char* const* words) {
