@@ -1,10 +1,13 @@
 // In superstep 20 a kernel changes memory that is hard to find, or to name. Usage: stray WAY [FILE]
 
+#include <bellows/unchecked.h>
 #include <fcntl.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
+#include <xmmintrin.h>
 
 #include <atomic>
 #include <bellows/bellows.hpp>
@@ -79,6 +82,18 @@ void set_up_awkward_memory(const std::string& way) {
   }
 }
 
+/// One becomes the buffer of a stream, and one the counter of a thread.
+[[gnu::noinline]] std::FILE* hand_over_blocks() {
+  std::FILE* const log = fdopen(dup(STDERR_FILENO), "w");
+  std::setvbuf(log, static_cast<char*>(std::malloc(999)), _IOLBF, 999);
+  const auto beat = [](void* ticks) -> void* {
+    for (;; usleep(100)) ++*static_cast<long*>(ticks);
+  };
+  pthread_t thread{};
+  pthread_create(&thread, nullptr, beat, std::calloc(1, sizeof(long)));
+  return log;
+}
+
 long resident_mib() {
   long all = 0, resident = 0;
   std::ifstream("/proc/self/statm") >> all >> resident;
@@ -90,8 +105,9 @@ long resident_mib() {
 int main(int count, char** words) {
   const std::string way = words[1], file = count > 2 ? words[2] : "";
   char* const flags = allocate(way);
-  if (way == "handed-over") std::setvbuf(stderr, static_cast<char*>(std::malloc(999)), _IOLBF, 999);
+  std::FILE* const log = way == "handed-over" ? hand_over_blocks() : nullptr;
   if (way == "awkward") set_up_awkward_memory(file);
+  if (file == "declares") bellows_unchecked_environment("STRAY");
   if (way == "reads") std::ifstream(file) >> results;
   if (way == "frees") {
     const std::vector<std::vector<char>> gathers(200, std::vector<char>(1 << 20, 1));
@@ -113,13 +129,27 @@ int main(int count, char** words) {
     } else if (way == "awkward") {
       ++results, usleep(20000), --results;
     } else if (way == "handed-over") {
-      std::fputs("a line\n", stderr);
-    } else if (way != "plain" && way != "reads" && way != "frees" && way != "thread" &&
-               way != "preflight") {
+      std::fputs("a line\n", log), usleep(10000);
+    } else if (way != "plain" && way != "draws" && way != "reads" && way != "frees" &&
+               way != "thread" && way != "preflight") {
       ++(flags != nullptr ? flags : header.flags)[1];
     }
   });
-  program.loop([&](auto& loop) { return loop.run(add).step() < 30; });
+  // It leaves flush-to-zero on, which must not reach its next call.
+  const auto flush = program.phase("flush").writes(u).any_box().kernel([&](auto& tile) {
+    const volatile double tiny = 1e-300;
+    const auto out = tile.write(u);
+    tile.for_each([&](auto i, auto j, auto) { out(i, j) = tiny * 1e-10; });
+    _MM_SET_FLUSH_ZERO_MODE(_MM_FLUSH_ZERO_ON);
+  });
+  program.loop([&](auto& loop) {
+    if (way == "draws" && loop.step() > 20) {
+      close(socket(AF_INET, SOCK_DGRAM, 0));  // No witness gets beyond this.
+      if (file == "seeded") srand48(static_cast<long>(loop.step()));
+      if (lrand48() % 2 == 0) loop.run(add);
+    }
+    return loop.run(way == "flush" ? flush : add).step() < 30;
+  });
   int status = 0;
   way == "thread" ? std::thread([&] { status = program.run(); }).join()
                   : static_cast<void>(status = program.run());
