@@ -33,4 +33,5 @@ That only writes mind a protected page. `std::atomic::wait` uses a futex that is
 
 That a writer can simply wait for the others. One may be waiting for a lock that the writer holds, as in `print *, str(i)`, where the unit is locked before the length is stored. No stand-in sees all locks, but all wait in `futex`.
 So the waiting thread asks `/proc` which calls are there, and nudges them by a signal, whose handler queues for the turn. If the holder of the turn is the one that waits, it stands aside, but only if it has put everything back. It takes gfortran's lengths with it.
+Nor do all locks sleep, as an independent tester showed with `OMP_WAIT_POLICY=active`. So a running call is nudged now and then too. It stands aside if it has just run `pause`, or if its registers have stayed the same over a millisecond of its time.
 A time limit in place of that would have let the woken thread run beside the writer.

@@ -16,6 +16,10 @@ def test_a_change_that_is_put_back_reaches_no_other_call(job, way):
     assert_is_exact_on_threads(job, program("borrower", way, 30))
 
 
+def test_a_call_that_spins_for_the_writers_lock_stands_aside(job):
+    assert_is_exact_on_threads(job, program("borrower", "spin", 3))
+
+
 def test_a_critical_section_guards_one_as_a_mutex_does(job):
     assert_is_exact_on_threads(job, program("borrower-omp", "static", 30))
 

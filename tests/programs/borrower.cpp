@@ -1,5 +1,7 @@
 // Kernels that change a rate, compute with it, and put it back. Usage: borrower WAY STEPS
 
+#include <bellows/unchecked.h>
+
 #include <algorithm>
 #include <atomic>
 #include <bellows/bellows.hpp>
@@ -58,6 +60,16 @@ double beside_stream(double& rate, bool is_first) {
   return before + within;
 }
 
+/// As a lock does that never sleeps.
+double under_spin_lock(double& rate) {
+  BELLOWS_UNCHECKED_VARIABLE static std::atomic_flag is_held;
+  while (is_held.test_and_set()) {
+  }
+  const double sum = borrow(rate);
+  is_held.clear();
+  return sum;
+}
+
 #ifdef WITH_HDF5
 /// As a routine does that tidies up after itself. It would close what the runtime has open.
 void use_hdf5_and_close_it() {
@@ -87,7 +99,8 @@ int main(int, char** words) {
     lock.lock(), lock.unlock();  // So the page stays open.
 #pragma omp critical
 #endif
-    tile.write(u)(x, y) += way == "brief"    ? briefly(rate, x + y == 0)
+    tile.write(u)(x, y) += way == "spin"     ? under_spin_lock(rate)
+                           : way == "brief"  ? briefly(rate, x + y == 0)
                            : way == "stream" ? beside_stream(rate, x == 0)
                            : x + y == 0      ? borrow(rate)
                                              : slowly(rate);

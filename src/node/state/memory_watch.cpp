@@ -111,7 +111,8 @@ void MemoryWatch::begin_iteration(Step /*first_step*/) {
 
 bool MemoryWatch::take_signal(const siginfo_t& info, const void* context) {
   if (turns_.is_nudge(info)) {
-    if (own_seat_ != nullptr && own_seat_->place.is_running && Turns::has_cut_a_wait_short(context))
+    if (own_seat_ != nullptr && own_seat_->place.is_running &&
+        Turns::has_met_a_wait(own_seat_->place, context))
       stand_aside(*own_seat_);
     return true;
   }

@@ -12,6 +12,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <utility>
 
 #include "node/computation/caller.hpp"
 
@@ -22,8 +23,11 @@ constexpr timespec kPollGap{.tv_sec = 0, .tv_nsec = 20'000};
 constexpr int kPollsBetweenNudges = 25;
 constexpr timespec kWaitBetweenNudges{.tv_sec = 0, .tv_nsec = 2'000'000};
 
-/// Locks of every kind wait in futex(). If Linux will not say, a nudge finds out.
-bool may_wait_for_lock(pid_t thread) {
+constexpr int kRoundsBetweenSpinChecks = 20;
+constexpr Seconds kLeastSpin = 1e-3;
+
+/// Locks of every kind wait in futex(), unless they spin. If Linux will not say, a nudge finds out.
+bool may_wait_for_lock(pid_t thread, bool may_spin) {
   const Inside inside;
   std::array<char, 48> text{};
   std::snprintf(text.data(), text.size(), "/proc/self/task/%d/syscall", thread);
@@ -32,7 +36,9 @@ bool may_wait_for_lock(pid_t thread) {
   text = {};
   const bool is_known = read(file, text.data(), text.size() - 1) > 0;
   close(file);
-  return !is_known || std::strtol(text.data(), nullptr, 10) == SYS_futex;
+  const long call = std::strtol(text.data(), nullptr, 10);
+  return !is_known || call == SYS_futex ||
+         (may_spin && (text[0] == 'r' || call == SYS_sched_yield));
 }
 
 }  // namespace
@@ -56,13 +62,16 @@ void Turns::enter(Place& place) {
 
 void Turns::take(Place& place) {
   place.is_running = false;
+  int round = 0;
   for (pid_t holder = 0; !holder_.compare_exchange_strong(holder, place.thread); holder = 0) {
-    if (!wait_while_held_by(holder)) nudge_if_blocked(holder);
+    round = wait_while_held_by(holder) ? 0 : round + 1;
+    if (round > 0) nudge_if_blocked(holder, round);
   }
   for (const Place* other = places_; other != nullptr; other = other->next) {
     for (int polls = 1; other->is_running; ++polls) {
       nanosleep(&kPollGap, nullptr);
-      if (polls % kPollsBetweenNudges == 0) nudge_if_blocked(other->thread);
+      if (polls % kPollsBetweenNudges == 0)
+        nudge_if_blocked(other->thread, polls / kPollsBetweenNudges);
     }
   }
   place.is_running = true;
@@ -79,8 +88,20 @@ bool Turns::is_nudge(const siginfo_t& info) const {
   return info.si_code == SI_QUEUE && info.si_value.sival_ptr == this;
 }
 
-bool Turns::has_cut_a_wait_short(const void* context) {
-  return static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] == -EINTR;
+// A loop that spins either has the instruction for that, or gets nowhere though it runs.
+bool Turns::has_met_a_wait(Place& place, const void* context) {
+  constexpr std::uint64_t kMixer = 0x9e3779b97f4a7c15;
+  const greg_t* const registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
+  const auto* const code = reinterpret_cast<const unsigned char*>(registers[REG_RIP]);
+  const bool has_paused = registers[REG_RIP] % 4096 >= 2 && code[-2] == 0xf3 && code[-1] == 0x90;
+  if (registers[REG_RAX] == -EINTR || has_paused) return true;
+  std::uint64_t hash = 0;
+  for (int nth = REG_R8; nth <= REG_RSP; ++nth) hash = (hash ^ registers[nth]) * kMixer;
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  const Seconds now = static_cast<Seconds>(used.tv_sec) + 1e-9 * static_cast<Seconds>(used.tv_nsec);
+  if (std::exchange(place.registers, hash) != hash) place.same_since = now;
+  return now - place.same_since > kLeastSpin;
 }
 
 bool Turns::wait_while_held_by(pid_t holder) {
@@ -88,8 +109,8 @@ bool Turns::wait_while_held_by(pid_t holder) {
          errno != ETIMEDOUT;
 }
 
-void Turns::nudge_if_blocked(pid_t thread) {
-  if (thread == 0 || !may_wait_for_lock(thread)) return;
+void Turns::nudge_if_blocked(pid_t thread, int round) {
+  if (thread == 0 || !may_wait_for_lock(thread, round % kRoundsBetweenSpinChecks == 0)) return;
   siginfo_t info{};
   info.si_signo = SIGSEGV;
   info.si_code = SI_QUEUE;

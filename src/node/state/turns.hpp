@@ -4,6 +4,9 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstdint>
+
+#include "base/types.hpp"
 
 namespace bellows::node {
 
@@ -22,6 +25,8 @@ class Turns {
     alignas(64) std::atomic<bool> is_running = false;
     std::atomic<pid_t> thread = 0;  ///< Zero while it is vacant.
     Place* next = nullptr;
+    std::uint64_t registers = 0;  ///< A hash of those that the last nudge has met,
+    Seconds same_since = 0;       ///< and the thread's processor time when they were first met.
   };
 
   Place& add_thread();
@@ -37,13 +42,14 @@ class Turns {
 
   /// Whether that SIGSEGV is a nudge.
   bool is_nudge(const siginfo_t& info) const;
-  /// Whether it has found its thread still waiting.
-  static bool has_cut_a_wait_short(const void* context);
+  /// Whether it has found its thread waiting, asleep or in a loop that spins.
+  static bool has_met_a_wait(Place& place, const void* context);
 
  private:
   /// False if that has taken long.
   bool wait_while_held_by(pid_t holder);
-  void nudge_if_blocked(pid_t thread);
+  /// `round` counts the attempts. Few of them disturb a thread that is computing, as it may spin.
+  void nudge_if_blocked(pid_t thread, int round);
 
   std::atomic<pid_t> holder_ = 0;
   std::atomic<Place*> places_ = nullptr;
