@@ -85,7 +85,7 @@ def test_amend_names_what_differs_and_keeps_what_its_shell_lacks(job, monkeypatc
     job.run(1)
     variables = environment_of(job.wait_steady(1)["nodes"][0]["pid"])
     assert "ADDED" in variables and "PYTHON_DROPPED" not in variables
-    assert (variables["MISSED"], variables["EMPTIED"]) == ("a secret", "")
+    assert variables["MISSED"] == "a secret" and "EMPTIED" not in variables
 
 
 def test_no_other_file_holds_it_and_only_the_owner_may_read_that(job, monkeypatch):

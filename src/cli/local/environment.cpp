@@ -65,6 +65,7 @@ std::vector<std::string> amended_environment(const store::Folder& job,
     if (std::ranges::none_of(kOfLoading, begins_it) &&
         std::ranges::count(entries, name_of(entry), name_of) == 0)
       entries.push_back(entry);
+    if (const std::string empty = name_of(entry) + '='; entry != empty) std::erase(entries, empty);
   }
   return entries;
 } catch (const Error&) {

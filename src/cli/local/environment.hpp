@@ -13,7 +13,7 @@ namespace bellows::cli {
 
 /// This process's variables, and those of the job's record, if any, that it lacks: the program may
 /// compute from them. What steers the loader or an interpreter is not taken over, since `amend`
-/// sees for itself what those have loaded.
+/// sees for itself what those have loaded. To empty a recorded one drops it.
 std::vector<std::string> amended_environment(const store::Folder& job,
                                              const wire::Settings& settings);
 
