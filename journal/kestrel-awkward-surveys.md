@@ -32,7 +32,10 @@ Synthetic surveys that are long enough for the waves to cross the grid keep e^-2
 |---|---|
 | All samples are zero | Misses a channel with a little hiss, and one that no wave has reached |
 | The loudest twelfth has 8 times the power of the quietest | Noise passed in short records. One such survey moved by 16% |
-| **The peak is 25 times the level that a fifth of the samples stay below** | 6.3 standard deviations, however the noise is coloured |
+| The peak is 25 times the level that a fifth of the samples stay below | An independent tester broke it both ways. Padding, a mute or integer hiss made that level zero, and hum or a bias raised it |
+| **The same, from the median, without zeros, and also once smoothed; and a thirtieth of the shot's other peaks** | The last catches what no shape can, such as hiss in a short window. It alone would miss a whole shot of noise |
+
+A bias of 5% gave the true model a misfit of 0.19, so it is taken off. The median alone would not do, since a line source has a long tail. It counts only if the trace also begins there.
 
 A useless trace is stored as zeros, so the state keeps its form. Traces within seven cells of the source count for less, by the eighth power of the offset.
 We had put a misfit of 3.5e-4 down to the cut, and then to the PML. It was the trace at 4.25 cells: without it, 6e-6.

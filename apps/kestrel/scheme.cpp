@@ -174,10 +174,9 @@ void Scheme::scale_by_depth(const Options& options) {
 
 double Scheme::emphasis(double square) const {
   if (square < min_offset_cells_ * min_offset_cells_) return 0;
-  const double spreading = is_flat() ? std::sqrt(square) : square;
-  if (!is_recorded_) return spreading;
+  if (!is_recorded_) return spreading(square);
   const double near = std::min(1.0, square / (kNearCells * kNearCells));
-  return spreading * (near * near) * (near * near);
+  return spreading(square) * (near * near) * (near * near);
 }
 
 double Scheme::wavelet(Index time) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <complex>
 #include <optional>
 #include <string>
@@ -78,6 +79,9 @@ class Scheme {
   float freedom(Index i, Index j, Index k) const {
     return freedom_[0][i] * freedom_[1][j] * freedom_[2][k];
   }
+
+  /// What a wave's energy has been divided by, at this squared offset in cells.
+  double spreading(double square) const { return is_flat() ? std::sqrt(square) : square; }
 
   /// The weight of a trace in the misfit, by its squared offset in cells. It undoes the wave's
   /// spreading over a sphere or a circle, or the nearest receivers would drown the rest. Against

@@ -68,12 +68,36 @@ def test_so_does_that_of_a_synthetic_shot_that_is_cut_short(job, tmp_path):
     assert np.sum(gradient * bump) == pytest.approx(slope, rel=0.02)
 
 
-@pytest.mark.parametrize("level, hiss", [(0, 0), (1e-3, 0), (0, 1e-4)])
-def test_a_dead_channel_is_as_good_as_none(tmp_path, level, hiss):
+DEAD = {
+    "zeros": lambda hiss: 0 * hiss,
+    "bias": lambda hiss: 0 * hiss + 1e-3,
+    "hiss": lambda hiss: 1e-2 * hiss,
+    "counts": lambda hiss: 1e-2 * np.round(hiss),
+    "padded": lambda hiss: 1e-2 * hiss * (np.arange(hiss.shape[1]) < 60),
+    "windowed": lambda hiss: 1e-4 * hiss * (np.arange(hiss.shape[1]) < 20),
+    "spikes": lambda hiss: 1e-7 * hiss**7,
+}
+
+
+@pytest.mark.parametrize("hum, bias", [(0.15, 0), (0, 0.05), (0, -2)])
+def test_hum_and_bias_do_not_make_a_channel_dead(tmp_path, hum, bias):
+    survey = line(bands=(50,))  # For samples that can hold the hum.
+    survey.bands = (6,)
+    time_s = np.arange(survey.traces.shape[1]) * survey.interval_s
+    peaks = np.abs(survey.traces).max(axis=1, keepdims=True)
+    survey.traces += peaks * (bias + hum * np.sin(2 * np.pi * 50 * time_s))
+    said = output(*survey.options(tmp_path), "--iterations", 0)
+    assert "left out" not in said and float(re.search(r"misfit (\S+)", said)[1]) < (
+        0.02 if hum else 0.001
+    )
+
+
+@pytest.mark.parametrize("kind", DEAD)
+def test_a_dead_channel_is_as_good_as_none(tmp_path, kind):
     survey = line()
     is_dead = np.arange(len(survey.traces)) % 6 == 3
-    noise = np.random.default_rng(1).normal(size=survey.traces[is_dead].shape)
-    survey.traces[is_dead] = level + hiss * noise
+    hiss = np.random.default_rng(1).normal(size=survey.traces[is_dead].shape)
+    survey.traces[is_dead] = DEAD[kind](hiss)
     with_dead = misfit(*survey.options(tmp_path, 1900))
     for name in "source", "receiver", "traces":
         setattr(survey, name, getattr(survey, name)[~is_dead])

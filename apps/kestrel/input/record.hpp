@@ -13,6 +13,7 @@ class Record {
   /// All zeros, if the trace is of no use.
   struct Reading {
     std::vector<Spectrum> spectra;  ///< One for each band. Their scale is arbitrary.
+    double peak_power = 0;
     double energy = 0;
     double faded_energy = 0;    ///< What is left of it under the spectra's fading.
     double tapered_energy = 0;  ///< What the taper takes of that.
@@ -25,9 +26,12 @@ class Record {
 
   /// A trace is of no use if nothing in it stands out from the rest, as on a dead channel or one
   /// that no wave has reached, or if the record's end cuts into its main arrivals.
-  Reading read(const std::vector<float>& samples) const;
+  Reading read(std::vector<float> samples) const;
 
  private:
+  bool has_arrival(const std::vector<float>& samples) const;
+
+  std::size_t smoothing_;  ///< Samples in half of the shortest wave.
   std::vector<double> fading_;
   std::vector<double> taper_;
   std::vector<std::vector<Spectrum>> phasors_;  ///< By band and sample, with the taper.

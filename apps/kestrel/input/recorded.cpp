@@ -24,6 +24,9 @@ constexpr int kMostFading = 8;
 // Of the energy. What the taper takes falls to about half with each power.
 constexpr double kTolerableTaper = 1e-5;
 
+// Of a trace that is of use, against the power that a quarter of its shot's traces reach.
+constexpr double kFaintestPower = 1e-3;
+
 // Less is taken for a rounding in the file, as of feet. It turns the shortest wave by half a
 // degree.
 constexpr double kSmallestOffset = 0.005;
@@ -102,17 +105,41 @@ RecordedSurvey::RecordedSurvey(const ShotFile& file, const Options& options, con
   }
 
   Fingerprint all = fingerprint_places();
+  is_of_use_.resize(file.geometry().size());
   for (std::size_t shot = 0; shot < sources_.size(); ++shot) {
     gathers_.begin_shot(sources_[shot]);
+    const std::vector<Record::Reading> readings = read_shot(shot);
+    auto reading = readings.begin();
     for (const auto& [place, trace] : receivers_[shot]) {
-      const Record::Reading reading = record_.read(samples_of(trace));
-      gathers_.add(place, reading);
-      all.add(reading.spectra);
+      gathers_.add(place, *reading);
+      is_of_use_[trace] = reading->energy > 0;
+      all.add((reading++)->spectra);
       all.add(std::array{bands.front().emphasis(squared_distance(place, sources_[shot])) > 0});
     }
   }
   gathers_.weigh();
   fingerprint_ = all.value();
+}
+
+// A dead channel may have spikes, or crosstalk, or a mute that makes its hiss look like an arrival.
+// To leave out a live trace that is as faint loses next to nothing.
+std::vector<Record::Reading> RecordedSurvey::read_shot(std::size_t shot) const {
+  std::vector<Record::Reading> readings;
+  std::vector<double> powers;
+  for (const auto& [place, trace] : receivers_[shot]) {
+    readings.push_back(record_.read(samples_of(trace)));
+    powers.push_back(readings.back().peak_power *
+                     bands_.front().spreading(squared_distance(place, sources_[shot])));
+  }
+  std::vector<double> sorted = powers;
+  std::erase(sorted, 0.0);
+  if (sorted.empty()) return readings;
+  std::ranges::sort(sorted);
+  const double least = kFaintestPower * sorted[(sorted.size() - 1) * 3 / 4];
+  for (std::size_t n = 0; n < readings.size(); ++n) {
+    if (powers[n] < least) readings[n] = {.spectra = std::vector<Spectrum>(bands_.size())};
+  }
+  return readings;
 }
 
 void RecordedSurvey::check_fit_to_invert() const {
@@ -188,7 +215,9 @@ std::vector<Trace> RecordedSurvey::traces_in(const Box& box, ShotShare share) co
     if (!share.has(shot)) continue;
     for (const auto& [place, trace] : receivers_[shot]) {
       if (!box.contains(place.cell[0], place.cell[1], place.cell[2])) continue;
-      const std::vector<Spectrum> spectra = record_.read(samples_of(trace)).spectra;
+      const std::vector<Spectrum> spectra = is_of_use_[trace]
+                                                ? record_.read(samples_of(trace)).spectra
+                                                : std::vector<Spectrum>(bands_.size());
       for (Index band = 0; band < std::ssize(spectra); ++band)
         traces.push_back({band * shots + shot, place.cell, spectra[band]});
     }

@@ -37,6 +37,7 @@ class RecordedSurvey : public Survey {
 
  private:
   std::vector<float> samples_of(Index trace) const;
+  std::vector<Record::Reading> read_shot(std::size_t shot) const;
   Fingerprint fingerprint_places() const;
 
   const ShotFile& file_;
@@ -46,6 +47,7 @@ class RecordedSurvey : public Survey {
   Gathers gathers_;
   std::vector<Place> sources_;
   std::vector<std::vector<Receiver>> receivers_;  ///< By shot.
+  std::vector<bool> is_of_use_;                   ///< By trace.
   bool has_receivers_between_cells_ = false;
   std::uint32_t fingerprint_ = 0;
 };
