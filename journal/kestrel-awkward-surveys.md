@@ -22,6 +22,7 @@ A longer pass at the old e^-2 would mend the gradient, at three times the cost. 
 
 The layered earths were modelled on cells of a third the size. No one figure suits both, and a gain by offset only moved the trade. So the records choose: the fading is the least, from e^-4 to e^-8,
 at which the taper takes a negligible share of the energy. The faulted earth, whose records are long, gets e^-4.
+It rises only while the first strong arrivals keep e^-4 of their size, since the noise before them does not fade.
 
 A pass lasts from the first strong arrival until the waves have faded by e^-5, or for a record's length if that is less, and three periods more for the adjoint's burst.
 Synthetic surveys that are long enough for the waves to cross the grid keep e^-2 and their passes.
@@ -65,6 +66,12 @@ The best fit doubled the echo of a broad pulse of short waves, so the layer is a
 
 The leapfrog has the exact wave of the frequency 2 sin(w dt / 2) / dt, so the records are taken at that one. The stencil's own error depends on the velocity, and cannot be undone so: 2.2% at three cells, and 0.34% at four.
 A frequency has half its weight at 0.2%. With 0.1%, the faulted earth's error rose by 3 m/s.
+
+## Fifty random surveys
+
+Of the first fifty of `awkward_survey()`, none is refused. The true model moves by under 1% in 47, and by 1.2 to 1.9% in three whose record has just four periods of the band, and hardly more of the source.
+Leaving out traces at a fifth of the taper's present share mended only one of those, took 9% of the faulted earth's traces, and refused a survey between wells.
+The gradient is within 0.6% of central differences in 49. In the last, no wave reaches the test's bumps in time, and the differences are rounding.
 
 ## What was not built
 

@@ -6,6 +6,6 @@
 
 **Fix.** The spectra fade by e^-4 to e^-8, as the records' ends need. A pass outlasts the shot. Records are tapered, and a trace that the taper cuts into is left out. [The options and their figures](../kestrel-awkward-surveys.md).
 
-**Cost.** A pass of `./run invert` has a fifth more supersteps, and one of only four periods up to twice as many. A node reads the shots twice at its start if their ends are loud.
+**Cost.** `./run invert` has 38% more supersteps, 302,000 in place of 218,000, and a record of only four periods up to twice as many. A node reads the shots twice at its start if their ends are loud.
 
 **Test.** `test_the_gradient_agrees_with_finite_differences`, `test_the_true_model_stays_put` and `test_so_does_that_of_a_synthetic_shot_that_is_cut_short`. `test_kestrel_stored.py` carries older jobs over.

@@ -21,6 +21,7 @@ constexpr double kOlderFadingPerShot = 2;
 // sees, but the more it matters what a record lacks. See journal/kestrel-awkward-surveys.md.
 constexpr int kLeastFading = 4;
 constexpr int kMostFading = 8;
+constexpr double kMostFadingOfArrivals = 4;  // Or the noise before them would drown them.
 // Of the energy. What the taper takes falls to about half with each power.
 constexpr double kTolerableTaper = 1e-5;
 
@@ -243,9 +244,14 @@ std::unique_ptr<Survey> read_survey(const ShotFile& file, const Options& options
   };
   int fading = kLeastFading;
   auto survey = read(fading);
-  for (double share = survey->gathers().tapered_share();
-       share > kTolerableTaper && fading < kMostFading; ++fading)
-    share /= 2;
+  const double lateness = survey->gathers().arrival_time().value_or(0) /
+                          static_cast<double>(bands.front().shot_steps());
+  const auto may_fade_more = [&] {
+    return fading < kMostFading && (fading + 1) * lateness <= kMostFadingOfArrivals;
+  };
+  for (double share = survey->gathers().tapered_share(); share > kTolerableTaper && may_fade_more();
+       share /= 2)
+    ++fading;
   if (fading > kLeastFading) survey = read(fading);
 
   const std::optional<double> arrival = survey->gathers().arrival_time();
