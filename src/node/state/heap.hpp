@@ -57,6 +57,8 @@ void note_mapping(const void* place, std::size_t bytes, bool is_mapped, const vo
 /// Whether the program has a malloc() of its own, of whose blocks nothing is known.
 bool is_displaced();
 bool has_sanitizer();
+/// Only in a program that is linked with the runtime.
+bool was_opened();
 
 struct Block {
   Address begin = 0;
@@ -78,6 +80,8 @@ class Census {
   /// The unclaimed blocks that the program's own code has got on the thread of main(), by malloc()
   /// and its kin or as arrays.
   std::vector<Address> strays() const;
+  /// It leaves none of their addresses in memory.
+  bool has_strays() const;
 
  private:
   std::optional<Block> claim_within(Address address);
