@@ -178,3 +178,12 @@ def test_an_export_replaces_only_an_unedited_export_of_the_same_job(finished, ne
     assert "mesh.xdmf" in finished.refused("export", home / "mesh.h5")
     other.command("export", out, replace=True)
     assert out.read_bytes() != edited
+
+
+def test_the_export_of_an_earlier_job_in_the_same_folder_is_kept(finished, home):
+    finished.command("export", home / "out.h5")
+    earlier = (home / "out.h5").read_bytes()
+    shutil.rmtree(finished.path)
+    finished.command("run", "--", *annalist("c++", 1), nodes=1, threads=1)
+    assert "out.h5.earlier" in finished.attempt("export", home / "out.h5").stderr
+    assert (home / "out.h5.earlier").read_bytes() == earlier != (home / "out.h5").read_bytes()

@@ -25,6 +25,7 @@
 #include "node/machine.hpp"
 #include "node/presence.hpp"
 #include "store/checkpoint/checkpoints.hpp"
+#include "store/disk/aside.hpp"
 #include "store/disk/files.hpp"
 #include "store/disk/posix_disk.hpp"
 #include "store/disk/safe_path.hpp"
@@ -239,7 +240,7 @@ std::string maker_of(const Job& job) {
 }
 
 /// Any other file may be the only one of its kind, such as another job's input.
-void refuse_to_replace_others(const Job& job, const std::filesystem::path& file) {
+void spare_other_files(const Job& job, const std::filesystem::path& file) {
   namespace fs = std::filesystem;
   const auto has_bytes = [](const fs::path& path) {
     std::error_code absent;
@@ -252,10 +253,15 @@ void refuse_to_replace_others(const Job& job, const std::filesystem::path& file)
   const fs::path index = fs::path(file).replace_extension(".xdmf");
   if (file.empty() || file == index) return;  // That is refused as a name.
   const auto disk = store::posix_disk(fs::absolute(file).parent_path());
-  if (has_bytes(file) && !store::is_sealed_by(*disk, file.filename(), maker_of(job)))
-    throw refusal(file);
+  const std::string name = file.filename();
+  const auto sealer =
+      has_bytes(file) ? store::sealer_of(*disk, name, maker_of(job)) : store::Sealer::kSame;
+  if (sealer == store::Sealer::kOther) throw refusal(file);
   if (has_bytes(index) && !store::is_xdmf_of_one(store::read_text(*disk, index.filename())))
     throw refusal(index);
+  if (sealer == store::Sealer::kSame) return;
+  complain(fmt::format("warning: {} is of an earlier job in that folder, and is kept as {}",
+                       file.native(), store::keep_aside(*disk, name, 0, name + ".earlier")));
 }
 
 /// Both must outlive it.
@@ -277,7 +283,7 @@ void export_job(const Job& job, const std::string& out, const ExportOptions& opt
   const hdf5::ExportOptions how = how_to_export(job, options);
   refuse_foreign_checkpoints(job);
   if (const auto what = find_later_program(job)) throw Error("{}", *what);
-  if (!options.replaces) refuse_to_replace_others(job, file);
+  if (!options.replaces) spare_other_files(job, file);
   const std::optional<std::string> silence = checkpoint_if_running(job, anywhere);
   catch_stop_signals();  // Writers go on until the export's folder is removed.
   auto end = store::read_final_status(*job.disk);  // Not after OUT has been replaced.

@@ -66,6 +66,8 @@ Publisher::Report Publisher::run(Round round, bool is_restored) {
     const std::set<std::string> differing = find_differing(is_restored);
     if (!differing.empty()) records = publish_all(is_restored, differing);
   }
+  // Commands go by the note, which someone may have spoilt since it was written.
+  if (is_thorough && read_progress(*job_) != progress_) note(std::exchange(progress_, {}));
   if (is_restored) set_aside_strays(*records);
   const bool is_over = round == Round::kLast && progress_.owed.empty();
   stock_.tidy(is_over ? std::nullopt : std::optional(records->checkpoint()),
@@ -102,6 +104,7 @@ FileRecords Publisher::publish_all(bool is_restored, const std::set<std::string>
   check_in_office(*job_, term_);
   remove_predecessors_files();
   progress_ = read_progress(*job_).value_or(Progress());
+  folder_.adopt(Sight(*job_, kProgressFile));
   FileRecords records(*job_, {}, progress_.place);
   if (!fits(progress_, records, *job_)) progress_ = {};
   progress_.rewinds = std::min(progress_.rewinds, records.rewinds());

@@ -69,7 +69,7 @@ void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
   }
   for (const auto& [begin, end] : skeleton.coordinates)
     add(begin, end, crc_within(skeleton, begin, end));
-  add(kNoArray, 0, hash_bytes(maker));
+  add(kNoArray, hash_bytes(maker.substr(0, maker.find('-'))), hash_bytes(maker));
   const auto file = disk.patch(path);
   file->write_at(skeleton.size, seal);
   file->sync();
@@ -77,16 +77,18 @@ void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
     throw Error("{} does not read back as it was written", path);
 }
 
-bool is_sealed_by(Disk& disk, const std::string& path, std::string maker) {
+Sealer sealer_of(Disk& disk, const std::string& path, std::string maker) {
   const std::uint64_t size = disk.size(path).value_or(0);
-  if (size < sizeof(Entry)) return false;
+  if (size < sizeof(Entry)) return Sealer::kOther;
   const Bytes bytes = disk.read(path, size - sizeof(Entry), sizeof(Entry));
   Entry last;
   std::memcpy(&last, bytes.data(), bytes.size());
   if (last.magic != kMagic || last.begin != kNoArray || last.own_offset != size - sizeof(Entry))
-    return false;
+    return Sealer::kOther;
   while (last.crc != hash_bytes(maker) && is_amended(maker)) maker.resize(maker.rfind('/'));
-  return last.crc == hash_bytes(maker);
+  if (last.crc == hash_bytes(maker)) return Sealer::kSame;
+  return last.end == hash_bytes(maker.substr(0, maker.find('-'))) ? Sealer::kInItsPlace
+                                                                  : Sealer::kOther;
 }
 
 void check_seal(std::istream& file, std::uint64_t end, std::uint64_t offset) {

@@ -15,9 +15,13 @@ namespace bellows::store {
 void write_seal(Disk& disk, const std::string& path, const Skeleton& skeleton,
                 const ArrayCrcs& crcs, const std::string& maker);
 
-/// Whether it is an export that nobody has edited, of the job with that identity, or of that job
-/// before an amendment. Throws Error.
-bool is_sealed_by(Disk& disk, const std::string& path, std::string maker);
+enum class Sealer : std::uint8_t {
+  kSame,        ///< That job, perhaps before an amendment.
+  kInItsPlace,  ///< An earlier job in its folder.
+  kOther,       ///< Or the file is no export, or has been edited.
+};
+/// A `maker` is a word for the job's folder, a dash, and its identity. Throws Error.
+Sealer sealer_of(Disk& disk, const std::string& path, std::string maker);
 
 /// For a file of Bellows's own, which HDF5 takes to stop at `end`. If anything follows, reads all
 /// of the array that begins at `offset`. Throws Error if that or the seal has changed.

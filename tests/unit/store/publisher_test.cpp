@@ -216,6 +216,13 @@ TEST_F(Published, WithoutItsProgressItComesToTheSame) {
   EXPECT_EQ(files_in(*disk), wanted);
 }
 
+TEST_F(Published, AStopWritesALostNoteAgain) {
+  const std::optional<Progress> noted = read_progress(*disk);
+  disk->remove(kProgressFile);
+  publisher.catch_up(kThorough);
+  EXPECT_EQ(read_progress(*disk), noted);
+}
+
 TEST_F(Published, DamageToTheHistoryShiftsNoLog) {
   Bytes& history = disk->contents(list_segments(*disk).front().path());
   history[history.find("append")] ^= 1;
