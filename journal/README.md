@@ -170,3 +170,4 @@ The developers, testers and readers whom these pages mention were language model
 - [Fuzzing the decoders](fuzzing.md): the long run, and what it found.
 - [Checks that were eased, or are blind](eased-checks.md): which were made strict again, and why the rest were not.
 - [The test suite](test-suite.md): where its time went, and runs in a bare root and on two cores.
+- [Tests that failed by chance](chance-failures.md): seven causes, of which one was the product.

@@ -63,3 +63,19 @@ On a quiet AMD EPYC machine of 32 cores, in turn, three runs each after one to w
 | `heat 512 10000`, four nodes | 0.559, 0.539, 0.526 | 0.569, 0.518, 0.530 |
 
 No difference is beyond the drift between runs. Neither program changes a variable, so this leaves out [what comparisons cost](hidden-state.md#cost).
+
+## Format 6, against 2ff7653a
+
+2ff7653a and dcf8addf ran in turn, three times each, on an otherwise idle machine with 32 cores of AMD EPYC. Times are of the whole `bellows run`, in seconds.
+
+| Job | 2ff7653a | dcf8addf |
+|---|---|---|
+| `kestrel --state-mib 2048 --steps 400`, 1 node of 32 threads | 11.8, 13.4, 11.3 | 11.0, 10.4, 10.7 |
+| The same, 4 nodes of 8 | 14.5, 14.6, 15.0 | 10.9, 10.9, 11.4 |
+| `heat 256 20000`, 4 nodes of 1 | 12.4, 11.0, 12.6 | 7.8, 7.6, 7.5 |
+| Python, 64 x 64 cells on 2 nodes: a line in each of 3,000 supersteps, and 100 KB replaced in every tenth | 14.2, 14.6, 14.4 | 13.2, 11.7, 11.5 |
+
+The digests of the last two were the same in both versions. Kestrel's differs between them, as the changelog says of `--steps`, and was the same on one node and on four.
+
+**This is not the fixes' cost by itself.** The newer commit also has the faster data path, open orders and Kestrel's new loop, so it shows only that the sum is a gain. It has the disk as a save's second place, the watch on drafts, the turns and the wider freeze, but not the mends of their last hour.
+All nodes were on one host and in one rack, so only `heat` can have written its saves to disk. No resize was timed.
