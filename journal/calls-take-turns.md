@@ -25,6 +25,11 @@ That needs small variables to be protected too, which used to share their pages 
 A write beside the variables takes the turn as well, since the page is open meanwhile. After 16 of those the page stays open, or a vouched counter would cost a node its threads. A mutex opens its page at once.
 On an open page the old sample is all that is left. A change that it sees is refused, unless one of the program's locks is held: the looking thread takes them all, and looks again.
 
+## What it costs
+
+Kestrel ran 600 steps on 128³ cells, with one node of four threads. Of 16,000 samples by `perf`, the functions of the freeze and the turns had under 0.1%. That was one run, on a busy machine.
+A program whose every kernel writes computes on one thread of each node. After 1,000 turns the node says so, and names the variable.
+
 ## Wrong guesses
 
 That all locks are pthread's. An independent tester had a correct program stopped for the word of an `omp_lock_t`. A program that imports such calls is now taken to hold one.
