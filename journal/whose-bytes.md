@@ -27,12 +27,13 @@ They had one cause: the publisher judged a file by its name, its size and its ow
 
 ## What failed
 
-`publishing_property_test.cpp` mixes edits, links, torn copies, disk faults, amendments and power cuts, with and without hard links. It found four mistakes that the tests of single scenes had passed.
+`publishing_property_test.cpp` mixes edits, links, torn copies, disk faults, amendments and power cuts, with and without hard links. It found five mistakes that the tests of single scenes had passed.
 
 - **A log that two rewinds had touched stayed behind.** It was compared only with the first record that had ever been taken back.
 - **So did one that was published but not noted.** The rewind left it for the next append to set aside, and a second rewind took that append back.
 - **A file that a rewind had removed came back after a power cut.** The try that removed it failed before its sync. The next found nothing to do, and noted the rewind. Whatever a retry finds already done, it now syncs.
 - **So could an older note,** and `verify` then took a rewind for pending. That took over 13,000 seeds. The first guess was a note that had been removed and not written again, which was possible too, and is mended.
+- **And so could an edited file that had been mended.** It is now noted as owed before it is mended.
 
 An independent tester of these fixes found three more.
 

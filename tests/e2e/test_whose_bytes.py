@@ -6,6 +6,7 @@ import subprocess
 import h5py
 import pytest
 from harness import program
+from harness.known import still_open
 from harness.workloads import ENDLESS
 from test_door import TILE, alone, annalist, annals, assert_has, end_soon, suspend, wait_for_more
 
@@ -157,6 +158,19 @@ def test_a_copy_spares_the_results_of_an_original_that_was_renamed(job, new_job,
         assert f"a copy of {job.folder / 'renamed'}" in copy.refused("run", nodes=1, threads=1)
         copy.command("amend", "--", *program("closer", 10, "echo once >>done"))
     assert (home / "totals").read_text() == "the original's"
+
+
+@still_open("an-original-that-has-moved-far-is-not-spared")
+def test_nor_those_of_one_that_was_moved_far(job, new_job, home):
+    job.create(1, program("closer", 10, "true"))
+    copy = new_job()
+    shutil.copytree(job.path, copy.path)
+    (home / "totals").write_text("the original's")
+    (job.folder / "a/b/c/d").mkdir(parents=True)
+    job.path.rename(job.folder / "a/b/c/d/job")
+    copy.attempt("run", nodes=1, threads=1)
+    if (home / "totals").read_text() != "the original's":
+        pytest.fail("the copy has written over the original's totals")
 
 
 def test_an_export_replaces_only_an_unedited_export_of_the_same_job(finished, new_job, home):

@@ -25,8 +25,8 @@ void Appends::finish(bool looks_at_all) {
   write();
   for (const auto& [name, log] : logs_) {
     if (!looks_at_all && !too_long_.contains(name)) continue;
-    if (const Sight file = folder_.look_at(name); file.size() > log.length)
-      set_aside_end(name, file);
+    const Sight file = folder_.look_at(name);
+    file.size() > log.length ? set_aside_end(name, file) : folder_.adopt(file);
   }
 }
 

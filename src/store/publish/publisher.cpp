@@ -116,9 +116,12 @@ FileRecords Publisher::publish_all(bool is_restored, const std::set<std::string>
   // Nothing more is published until that is noted, so it can be done again.
   if (records.rewinds() > (is_restored ? 0 : progress_.rewinds))
     note(rewind(records, progress_, is_restored, folder_, stock_, notes_));
+  // So that whoever finds them mended after an interruption also syncs them.
+  Progress owing = progress_;
+  owing.owed.insert(differing.begin(), differing.end());
+  note(std::move(owing));
   Plan plan = make_plan(records, true, true);
   plan.replacements.due.insert(progress_.owed.begin(), progress_.owed.end());
-  plan.replacements.due.insert(differing.begin(), differing.end());
   publish(records, std::move(plan), true);
   return records;
 }
