@@ -26,7 +26,7 @@ namespace bellows::grid {
 /// One draft, in a folder of its own, which goes with this object. The calls throw Error.
 class DraftFile {
  public:
-  /// A draft is *shared* once another thread or process has had a hand in it.
+  /// A draft is *shared* if another thread or process may still have a hand in it.
   enum class State : std::uint8_t { kAbsent, kOpen, kClosed, kShared };
   struct Look {
     State state = State::kAbsent;
@@ -58,8 +58,7 @@ inline constexpr std::size_t kMaxCarriedBytes = kMaxOutputBytes / 4;
 /// The drafts of one call of a kernel, or of one iteration. It owns no memory while there are none.
 ///
 /// The history drops a repeated superstep's records. So a repeat must hand in each draft at the
-/// same superstep as the first run did, whatever its timing. A shared draft therefore waits for the
-/// end.
+/// same superstep as the first run did, whatever its timing. A shared draft therefore waits.
 class Drafts {
  public:
   enum class Occasion : std::uint8_t {

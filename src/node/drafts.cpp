@@ -123,8 +123,9 @@ class Draft final : public grid::DraftFile {
   // A helper marks a draft before it opens or closes it, so the mark is read after each look.
   Look look(bool at_last) override {
     if (is_sandboxed()) return {};
-    if (is_shared_ && !at_last) return checked({.state = State::kShared});
     const Inside inside;
+    if (is_shared_ && !at_last && draft_folders::is_shared(folder_))
+      return checked({.state = State::kShared});
     struct stat file{};
     const bool exists = lstat(path_.c_str(), &file) == 0;
     if (!exists && errno != ENOENT) throw Error("cannot read {}: {}", path_, last_error());
@@ -216,7 +217,7 @@ class Draft final : public grid::DraftFile {
   std::string folder_;
   std::string name_;
   std::string path_;
-  bool is_shared_ = false;
+  bool is_shared_ = false;  ///< At the last look.
   bool is_removed_ = false;
 };
 

@@ -93,6 +93,11 @@ def test_what_a_helper_writes_beside_the_supersteps_comes_once(job, helper):
     assert log_of(job) == [str(nth) for nth in range(job.status()["checkpoint_step"] // 10)]
 
 
+def test_the_draft_of_a_thread_that_is_joined_is_as_the_loops_own(home):  # noqa: F811
+    assert alone("joined", 2).returncode == 0
+    assert (home / "files/log").read_text() == "helper\nloop\n" * 2
+
+
 def test_a_rollback_leaves_no_fortran_unit_open(job, home):  # noqa: F811
     (home / "numbers").write_text("".join(f"{nth}\n" for nth in range(30)))
     job.run(3, program("unit_holder", home / "numbers", ENDLESS), tile="16,8", save_every=7)

@@ -157,6 +157,14 @@ void run_beside_helper(const std::string& habit, auto& loop, const auto& phase) 
   waitpid(child, nullptr, 0);
 }
 
+/// As a pool does, it waits for the work, and does not join the thread.
+void run_in_pool(const auto& work) {
+  std::promise<void> done;
+  const std::future<void> wait = done.get_future();
+  std::thread([=, done = std::move(done)]() mutable { work(), done.set_value(); }).detach();
+  wait.wait();
+}
+
 void iterate(const std::string& habit, auto& loop, const auto& phase) {
   if (habit.starts_with("late-")) return run_beside_helper(habit, loop, phase);
   loop.run(phase);
@@ -166,8 +174,14 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
     const auto note = [path = loop.append("log"), nth = loop.iteration()] {
       std::ofstream(path) << nth << '\n';
     };
-    fs::exists("helper.flag") ? std::thread(note).join() : note();
+    fs::exists("helper.flag") ? run_in_pool(note) : note();
     for (int stage = 1; stage < 200; ++stage) loop.run(phase).allow_export();
+  }
+  if (habit == "joined") {
+    std::thread([path = loop.append("log")] { std::ofstream(path) << "helper\n"; }).join();
+    loop.run(phase);
+    std::ofstream(loop.append("log")) << "loop\n";
+    loop.run(phase);
   }
   if (habit == "withdrawn") {
     const std::string path = loop.append("log");

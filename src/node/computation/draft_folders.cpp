@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <cstdio>
@@ -34,6 +35,7 @@ struct Folder {
   std::string name;
   std::optional<TileId> tile;        ///< Whose kernel has asked for it.
   std::set<std::string> files = {};  ///< By their paths within it.
+  std::set<pthread_t> helpers = {};
 };
 
 struct Folders {
@@ -41,6 +43,8 @@ struct Folders {
   std::map<std::string, Folder> live;  ///< By the last parts of their names.
   std::set<std::string> abandoned;     ///< Only the loop's, since a kernel's helpers end with it.
 };
+
+[[BELLOWS_OWN_DATA]] std::atomic<bool> has_had_helpers = false;
 
 void before_fork();
 
@@ -88,7 +92,28 @@ void remove(const std::string& folder, bool was_abandoned) {
   if (was_abandoned && entry && !entry.mapped().tile) folders().abandoned.insert(entry.key());
 }
 
+void note_helper(std::string_view name) {
+  const std::lock_guard lock(folders().mutex);
+  has_had_helpers = true;
+  const auto folder = folders().live.find(last_part(folder_of(name)));
+  if (folder != folders().live.end()) folder->second.helpers.insert(pthread_self());
+}
+
+void note_join(pthread_t thread) {
+  if (!has_had_helpers) return;
+  const std::lock_guard lock(folders().mutex);
+  for (auto& [key, folder] : folders().live) {
+    if (folder.helpers.erase(thread) > 0 && !grid::own_call())
+      folder.helpers.insert(pthread_self());
+  }
+}
+
 bool is_shared(const std::string& folder) {
+  if (has_had_helpers) {
+    const std::lock_guard lock(folders().mutex);
+    const auto found = folders().live.find(last_part(folder));
+    if (found != folders().live.end() && !found->second.helpers.empty()) return true;
+  }
   return fence::status_of(folder + kMarkSuffix).has_value();
 }
 

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <string>
 #include <string_view>
 
 // What the fence knows of drafts. Each has a folder of its own, whose name is never used again.
 //
-// A draft is *shared* once a thread of the program's own, or a child of fork(), has had a hand in
-// it. When such a one is closed is a matter of timing, which a replay does not repeat.
+// A draft is *shared* once a child of fork() has had a hand in it, and while a thread that has had
+// one is not joined. When such a one is closed is a matter of timing, which a replay does not
+// repeat.
 namespace bellows::node::draft_folders {
 
 /// The call that this thread is in has asked for a draft in `folder`.
@@ -14,11 +17,15 @@ void add(const std::string& folder);
 /// Its draft is gone. If it `was_abandoned`, as by a rollback, a helper may yet look for it.
 void remove(const std::string& folder, bool was_abandoned);
 bool is_shared(const std::string& folder);
+/// This thread has joined that one, and answers for its drafts from now on.
+void note_join(pthread_t thread);
 
 // `name` is that of a file in such a folder.
 
-/// Gives zero, or an error as its negative. It uses no heap.
+/// For a child. Gives zero, or an error as its negative.
 long mark_as_shared(std::string_view name);
+/// For a thread that is in no call.
+void note_helper(std::string_view name);
 /// The program has made that file, or has removed it. Only this process's doings are known.
 void note_file(const std::string& name, bool exists);
 /// Whether it ought to be there, and is not: a cleaner of /tmp has taken it.

@@ -1,5 +1,5 @@
 // The C library's calls that open or ask for a file by name, those that read, lseek(), dup() and
-// pthread_create(). Defined in the program itself, these are found before the library's own, by
+// those for threads. Defined in the program itself, these are found before the library's own, by
 // C++'s streams, Fortran's OPEN and HDF5 too. Each passes its call on, having asked Inputs which
 // file is meant. Most are weak, so a program may define its own.
 
@@ -25,6 +25,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "node/computation/draft_folders.hpp"
 #include "node/computation/fence.hpp"
 #include "node/computation/watched_call.hpp"
 
@@ -461,6 +462,12 @@ BELLOWS_STANDS_IN(pthread_create, int, pthread_t* thread, const pthread_attr_t* 
   if (inputs->may_place()) report([&] { start->placed = inputs->left_open().placed(); });
   const int error = next_pthread_create()(thread, attributes, start_thread, start.get());
   if (error == 0) std::ignore = start.release();
+  return error;
+}
+
+BELLOWS_STANDS_IN(pthread_join, int, pthread_t thread, void** result) {
+  const int error = next_pthread_join()(thread, result);
+  if (error == 0) draft_folders::note_join(thread);
   return error;
 }
 

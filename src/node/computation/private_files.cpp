@@ -121,10 +121,6 @@ long watch(int descriptor) {
   return watch_in_place(static_cast<int>(moved));
 }
 
-bool is_by_helper() {
-  return !grid::own_call() || getpid() != state.process;
-}
-
 /// Some streams give up at an interruption, as of a call to a file server.
 long make_to_the_end(const fence::Trapped& trapped) {
   long outcome = trapped.make();
@@ -147,7 +143,11 @@ void before_change_of_draft(const fence::Change& change, const std::string& name
     draft_folders::refuse_if_spent(name);
     if (draft_folders::has_lost(name)) count_failure(ENOENT);
   }
-  if (is_by_helper()) noted(draft_folders::mark_as_shared(name));
+  if (getpid() != state.process) {
+    noted(draft_folders::mark_as_shared(name));
+  } else if (!grid::own_call()) {
+    draft_folders::note_helper(name);
+  }
 }
 
 void note_files(const fence::Trapped& trapped, const fence::ChangingCall& call,
@@ -227,7 +227,7 @@ long use(const fence::Trapped& trapped, const fence::DescriptorCall& call, bool 
   if (call.kind == Kind::kClose) {
     const Name name(descriptor);
     if (is_draft(name.text()) && !grid::own_call() && getpid() == state.process)
-      noted(draft_folders::mark_as_shared(name.text()));
+      draft_folders::note_helper(name.text());
     const long outcome = trapped.make();
     return name.is_private() ? noted(outcome) : outcome;
   }
