@@ -25,10 +25,18 @@ That needs small variables to be protected too, which used to share their pages 
 A write beside the variables takes the turn as well, since the page is open meanwhile. After 16 of those the page stays open, or a vouched counter would cost a node its threads. A mutex opens its page at once.
 On an open page the old sample is all that is left. A change that it sees is refused, unless one of the program's locks is held: the looking thread takes them all, and looks again.
 
+## What it costs
+
+Kestrel ran 600 steps on 128³ cells, with one node of four threads. Of 16,000 samples by `perf`, the functions of the freeze and the turns had under 0.1%. That was one run, on a busy machine.
+A program whose every kernel writes computes on one thread of each node. After 1,000 turns the node says so, and names the variable.
+
 ## Wrong guesses
+
+That all locks are pthread's. An independent tester had a correct program stopped for the word of an `omp_lock_t`. A program that imports such calls is now taken to hold one.
 
 That only writes mind a protected page. `std::atomic::wait` uses a futex that is not private, which Linux refuses there, and a thread of `main()` ended the program. Such a wait now opens its page.
 
 That a writer can simply wait for the others. One may be waiting for a lock that the writer holds, as in `print *, str(i)`, where the unit is locked before the length is stored. No stand-in sees all locks, but all wait in `futex`.
 So the waiting thread asks `/proc` which calls are there, and nudges them by a signal, whose handler queues for the turn. If the holder of the turn is the one that waits, it stands aside, but only if it has put everything back. It takes gfortran's lengths with it.
+Nor do all locks sleep, as an independent tester showed with `OMP_WAIT_POLICY=active`. So a running call is nudged now and then too. It stands aside if it has just run `pause`, or if its registers have stayed the same over a millisecond of its time.
 A time limit in place of that would have let the woken thread run beside the writer.

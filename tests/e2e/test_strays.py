@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, program
+from harness.known import still_open
 from test_hidden_state import REFUSAL, TILE, alone, assert_is_refused_alone, digest_alone
 
 JEMALLOC = Path("/usr/lib/x86_64-linux-gnu/libjemalloc.so.2")
@@ -52,7 +53,7 @@ def test_create_refuses_what_a_preflight_changes(job):
     assert REFUSAL in job.refused("create", "--", *program("stray", "preflight"), nodes=1)
 
 
-def test_a_buffer_that_the_c_library_was_given_is_its_own():
+def test_a_block_that_a_library_or_a_thread_was_given_is_its_own():
     assert digest_alone(program("stray", "handed-over"))
 
 
@@ -75,6 +76,7 @@ def test_memory_that_main_has_freed_goes_back():
 def test_padding_in_c_is_cleared_and_values_are_not():
     digests = [digest_alone(program("padded-c", *way)) for way in ((0, 5), (255, 5), (0, 4))]
     assert digests[0] == digests[1] != digests[2]
+    assert len({digest_alone(program("padded-c", litter, 5, "other")) for litter in (0, 255)}) == 2
 
 
 @pytest.mark.parametrize(
@@ -84,10 +86,42 @@ def test_a_change_is_refused_in_python(way, words):
     assert_is_refused_alone(script(way), words)
 
 
-@pytest.mark.parametrize("way", ["archive", "spline", "guarded", "seeks"])
+@pytest.mark.parametrize("way", ["archive", "spline", "guarded", "seeks", "own-hdf5"])
 def test_a_correct_script_runs(job, way):
     job.run(1, script(way), threads=3, tile=TILE)
     assert job.digest() == digest_alone(script(way))
+
+
+def test_an_array_of_a_scripts_fortran_library_is_frozen():
+    assert_is_refused_alone([*script("fortran"), BIN / "libstray_library.so"], "'depths'")
+
+
+@still_open("memory-that-still-escapes-the-freeze.md")
+def test_so_is_a_block_of_its_library_in_c():
+    run = alone([*script("c"), BIN / "libstray_block.so"])
+    assert run.returncode == 0 or REFUSAL in run.stderr, run.stderr
+    if run.returncode == 0:
+        pytest.fail("the change was not refused")
+
+
+def test_a_loop_that_no_witness_can_repeat_must_seed_what_it_draws_from():
+    assert "it draws from rand()" in alone(program("stray", "draws")).stderr
+    assert digest_alone(program("stray", "draws", "seeded"))
+
+
+def test_a_mode_that_a_call_sets_does_not_reach_the_checks_next_call():
+    assert digest_alone(program("stray", "flush"), BELLOWS_CHECK="1")
+
+
+def test_a_programs_word_on_the_environment_holds_for_no_later_one(job, monkeypatch):
+    def is_recorded():
+        return any(b"STRAY=1" in path.read_bytes() for path in job.path.rglob("environment"))
+
+    monkeypatch.setenv("STRAY", "1")
+    job.create(1, program("stray", "plain", "declares"))
+    assert not is_recorded()
+    job.command("amend", "--", *program("stray", "plain"))
+    assert is_recorded()
 
 
 def test_a_word_frees_none_of_a_variables_namesakes():

@@ -1,13 +1,13 @@
 #include "node/state/program_memory.hpp"
 
 #include <fcntl.h>
-#include <link.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <functional>
 #include <iterator>
 #include <optional>
 #include <thread>
@@ -31,22 +31,37 @@ bool is_descriptor(Address at, Address end) {
          type >> 48 == 0;
 }
 
-/// The static and thread-local variables of all code, the runtime's and the system's too.
-std::vector<Range> find_all_roots() {
-  const auto add = [](dl_phdr_info* module, std::size_t, void* all) {
-    for (const auto& part : std::span(module->dlpi_phdr, module->dlpi_phnum)) {
-      const bool is_data = part.p_type == PT_LOAD && (part.p_flags & PF_W) != 0;
-      const Address begin = is_data                 ? module->dlpi_addr + part.p_vaddr
-                            : part.p_type == PT_TLS ? address_of(module->dlpi_tls_data)
-                                                    : 0;
-      if (begin != 0)
-        static_cast<std::vector<Range>*>(all)->push_back({begin, begin + part.p_memsz});
-    }
-    return 0;
-  };
-  std::vector<Range> roots;
-  dl_iterate_phdr(add, &roots);
-  return roots;
+/// The bytes of the array that is described there, unless it has gaps.
+std::optional<Range> array_described_at(Address at, Address end) {
+  const auto word = [&](Address nth) { return word_at(at + nth * kWordBytes); };
+  if (!is_descriptor(at, end)) return std::nullopt;
+  const Address rank = (word(3) >> 32) & 0xff, first_axis = 5;
+  if (at + (first_axis + 3 * rank) * kWordBytes > end) return std::nullopt;
+  Address items = 1, offset = 0;
+  for (Address axis = first_axis; axis < first_axis + 3 * rank; axis += 3) {
+    const Address stride = word(axis), lower = word(axis + 1), upper = word(axis + 2);
+    if (stride != items || static_cast<std::int64_t>(upper - lower) < 0) return std::nullopt;
+    items *= upper - lower + 1;
+    offset -= lower * stride;
+  }
+  if (word(0) == 0 || word(1) != offset) return std::nullopt;
+  return Range{.begin = word(0), .end = word(0) + items * word(2), .stands_alone = true};
+}
+
+/// Of the pages from `begin` to `end`. Linux gives only whole entries, which a stream would not ask
+/// for.
+void for_each_touched(Address begin, Address end, const std::function<void(Address)>& visit) {
+  constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+  constexpr Address kPagesAtOnce = 512;
+  const int file = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
+  std::array<std::uint64_t, kPagesAtOnce> entries{};
+  for (Address page = begin, nth = 0; page < end; page += kPageBytes, ++nth) {
+    const auto from = static_cast<off_t>(page / kPageBytes * sizeof(std::uint64_t));
+    if (nth % kPagesAtOnce == 0 && pread(file, entries.data(), sizeof entries, from) <= 0)
+      entries.fill(kPresentOrSwapped);
+    if ((entries[nth % kPagesAtOnce] & kPresentOrSwapped) != 0) visit(page);
+  }
+  if (file >= 0) close(file);
 }
 
 /// Finds the blocks that variables lead to. Any word that holds an address within one is taken for
@@ -63,12 +78,9 @@ class Search {
   }
 
   /// Takes in the program's blocks to which no plain pointer leads, as when an array is indexed
-  /// from 1. But one that only a library points to has been handed to that, as by setvbuf().
+  /// from 1. But one that a library or a thread points to has been handed to that.
   void add_strays() {
-    if (census_.strays().empty()) return;
-    const std::size_t programs = found.size();
-    for (const Range& root : find_all_roots()) follow({.begin = root.begin, .end = root.end});
-    found.resize(programs);
+    if (!census_.has_strays() || !claim_what_others_hold()) return;
     for (const Address stray : census_.strays()) {
       const auto block = census_.claim(stray);
       if (!block) continue;
@@ -83,11 +95,24 @@ class Search {
   void scan(const Range& range, bool is_frame) {
     for (Address at = (range.begin + kWordBytes - 1) & -kWordBytes; at + kWordBytes <= range.end;
          at += kWordBytes) {
-      const Address word = word_at(at);
+      const Address word = word_at(at), owner = range.pointer != 0 ? range.pointer : at;
       const bool is_unit = is_frame && heap::is_by_fortran(word) && !is_descriptor(at, range.end);
       const auto block = is_unit ? std::nullopt : census_.claim(word);
-      if (block) add({block->begin, block->end, range.pointer != 0 ? range.pointer : at});
+      if (block) add({block->begin, block->end, owner});
+      if (!knows_blocks_) add_array(array_described_at(at, range.end), owner);
     }
+  }
+
+  /// Under an interpreter malloc() has no stand-in, but Fortran's arrays tell their own bounds.
+  void add_array(std::optional<Range> array, Address owner) {
+    const auto holds_it = [&](const Mapping& one) {
+      return one.rights.starts_with("rw") && one.begin <= array->begin && array->end <= one.end;
+    };
+    if (!array || array->begin >= array->end || std::ranges::none_of(mappings_, holds_it) ||
+        !arrays_.insert(array->begin).second)
+      return;
+    array->pointer = owner;
+    to_scan_.push_back(found.emplace_back(*array));
   }
 
   /// A mapping may have parts with other rights, and be far larger than what has been touched.
@@ -104,23 +129,34 @@ class Search {
     }
   }
 
-  /// Linux gives only whole entries, which a stream would not ask for.
   void add_touched(const Range& part) {
-    constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
-    constexpr Address kPagesAtOnce = 512;
-    const int file = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
-    std::array<std::uint64_t, kPagesAtOnce> entries{};
-    for (Address page = part.begin, nth = 0; page < part.end; page += kPageBytes, ++nth) {
-      const auto from = static_cast<off_t>(page / kPageBytes * sizeof(std::uint64_t));
-      if (nth % kPagesAtOnce == 0 && pread(file, entries.data(), sizeof entries, from) <= 0)
-        entries.fill(kPresentOrSwapped);
-      if ((entries[nth % kPagesAtOnce] & kPresentOrSwapped) != 0)
-        to_scan_.push_back({page, std::min(page + kPageBytes, part.end), part.pointer});
+    for_each_touched(part.begin, part.end, [&](Address page) {
+      to_scan_.push_back({page, std::min(page + kPageBytes, part.end), part.pointer});
+    });
+  }
+
+  /// Claims what the rest of the process points to, but for the stack of main(), which is full of
+  /// old pointers. It reads copies, since another thread may unmap a page. False if it cannot.
+  bool claim_what_others_hold() {
+    const int memory = open("/proc/self/mem", O_RDONLY | O_CLOEXEC);
+    if (memory < 0) return false;
+    const std::size_t programs = found.size();
+    std::array<Address, kPageBytes / kWordBytes> copy{};
+    for (const Mapping& one : mappings_) {
+      if (one.rights != "rw-p" || one.name == "[stack]" || heap::owns(one.begin)) continue;
+      for_each_touched(one.begin, one.end, [&](Address page) {
+        if (pread(memory, copy.data(), kPageBytes, static_cast<off_t>(page)) > 0)
+          follow({.begin = address_of(copy.data()), .end = address_of(copy.data()) + kPageBytes});
+      });
     }
-    if (file >= 0) close(file);
+    found.resize(programs);
+    close(memory);
+    return true;
   }
 
   heap::Census census_;
+  const bool knows_blocks_ = heap::was_opened();
+  std::set<Address> arrays_;
   const std::vector<Mapping> mappings_ = own_mappings();
   std::vector<Range> to_scan_;
 };
