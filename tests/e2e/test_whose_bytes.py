@@ -160,7 +160,7 @@ def test_a_copy_spares_the_results_of_an_original_that_was_renamed(job, new_job,
     assert (home / "totals").read_text() == "the original's"
 
 
-@still_open("an-original-that-has-moved-far-is-not-spared")
+@still_open("an-original-that-has-moved-far-is-not-spared.md")
 def test_nor_those_of_one_that_was_moved_far(job, new_job, home):
     job.create(1, program("closer", 10, "true"))
     copy = new_job()
