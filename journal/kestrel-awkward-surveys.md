@@ -67,6 +67,9 @@ The best fit doubled the echo of a broad pulse of short waves, so the layer is a
 The leapfrog has the exact wave of the frequency 2 sin(w dt / 2) / dt, so the records are taken at that one. The stencil's own error depends on the velocity, and cannot be undone so: 2.2% at three cells, and 0.34% at four.
 A frequency has half its weight at 0.2%. With 0.1%, the faulted earth's error rose by 3 m/s.
 
+With all of this, the error of `./run invert` is 170 m/s, and its misfits fall 20-fold to 77-fold. Devito's shots were not inverted again.
+A step of 128 x 96 x 96 cells takes as long as before, with a PML of 8 cells and without: 150 steps, 1.17 to 1.21 s against 1.19 to 1.22, and 0.78 to 0.81 against 0.74 to 0.78.
+
 ## Fifty random surveys
 
 Of the first fifty of `awkward_survey()`, none is refused. The true model moves by under 1% in 47, and by 1.2 to 1.9% in three whose record has just four periods of the band, and hardly more of the source.
