@@ -14,6 +14,10 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [A draft that either the loop or its helper may write](a-draft-that-either-thread-may-write.md).
 
+### Kestrel can be a little off
+
+- [The shortest records move its true model by up to 2%](the-shortest-records-move-the-true-model.md).
+
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.

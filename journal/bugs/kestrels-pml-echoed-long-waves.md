@@ -6,6 +6,6 @@
 
 **Fix.** The profile follows the band's frequency, and the fourth difference is damped too. Records are taken at the frequency that the leapfrog really has, and a frequency counts for less if the grid slows it.
 
-**Cost.** A cell of the layer does about ten more operations for each axis. The step inside it is unchanged.
+**Cost.** A cell of the layer does about ten more operations for each axis. That does not show in the time of a step.
 
 **Test.** `test_a_thin_pml_absorbs_waves_of_200_cells` and `test_the_true_model_fits_at_three_cells_a_wave`.
