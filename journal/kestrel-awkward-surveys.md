@@ -22,6 +22,7 @@ A longer pass at the old e^-2 would mend the gradient, at three times the cost. 
 
 The layered earths were modelled on cells of a third the size. No one figure suits both, and a gain by offset only moved the trade. So the records choose: the fading is the least, from e^-4 to e^-8,
 at which the taper takes a negligible share of the energy. The faulted earth, whose records are long, gets e^-4.
+It rises only while the first strong arrivals keep e^-4 of their size, since the noise before them does not fade.
 
 A pass lasts from the first strong arrival until the waves have faded by e^-5, or for a record's length if that is less, and three periods more for the adjoint's burst.
 Synthetic surveys that are long enough for the waves to cross the grid keep e^-2 and their passes.
@@ -32,7 +33,10 @@ Synthetic surveys that are long enough for the waves to cross the grid keep e^-2
 |---|---|
 | All samples are zero | Misses a channel with a little hiss, and one that no wave has reached |
 | The loudest twelfth has 8 times the power of the quietest | Noise passed in short records. One such survey moved by 16% |
-| **The peak is 25 times the level that a fifth of the samples stay below** | 6.3 standard deviations, however the noise is coloured |
+| The peak is 25 times the level that a fifth of the samples stay below | An independent tester broke it both ways. Padding, a mute or integer hiss made that level zero, and hum or a bias raised it |
+| **The same, from the median, without zeros, and also once smoothed; and a thirtieth of the shot's other peaks** | The last catches what no shape can, such as hiss in a short window. It alone would miss a whole shot of noise |
+
+A bias of 5% gave the true model a misfit of 0.19, so it is taken off. The median alone would not do, since a line source has a long tail. It counts only if the trace also begins there.
 
 A useless trace is stored as zeros, so the state keeps its form. Traces within seven cells of the source count for less, by the eighth power of the offset.
 We had put a misfit of 3.5e-4 down to the cut, and then to the PML. It was the trace at 4.25 cells: without it, 6e-6.
@@ -62,6 +66,15 @@ The best fit doubled the echo of a broad pulse of short waves, so the layer is a
 
 The leapfrog has the exact wave of the frequency 2 sin(w dt / 2) / dt, so the records are taken at that one. The stencil's own error depends on the velocity, and cannot be undone so: 2.2% at three cells, and 0.34% at four.
 A frequency has half its weight at 0.2%. With 0.1%, the faulted earth's error rose by 3 m/s.
+
+With all of this, the error of `./run invert` is 170 m/s, and its misfits fall 20-fold to 77-fold. Devito's shots were not inverted again.
+A step of 128 x 96 x 96 cells takes as long as before, with a PML of 8 cells and without: 150 steps, 1.17 to 1.21 s against 1.19 to 1.22, and 0.78 to 0.81 against 0.74 to 0.78.
+
+## Fifty random surveys
+
+Of the first fifty of `awkward_survey()`, none is refused. The true model moves by under 1% in 47, and by 1.2 to 1.9% in three whose record has just four periods of the band, and hardly more of the source.
+Leaving out traces at a fifth of the taper's present share mended only one of those, took 9% of the faulted earth's traces, and refused a survey between wells.
+The gradient is within 2% of central differences in 49. In the last, no wave reaches the test's bumps in time, and the differences are rounding.
 
 ## What was not built
 

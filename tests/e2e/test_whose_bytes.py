@@ -6,6 +6,7 @@ import subprocess
 import h5py
 import pytest
 from harness import program
+from harness.known import still_open
 from harness.workloads import ENDLESS
 from test_door import TILE, alone, annalist, annals, assert_has, end_soon, suspend, wait_for_more
 
@@ -58,6 +59,26 @@ def test_a_damaged_note_is_named_and_made_again(finished):
     finished.command("accept-losses")
     finished.command("verify")
     assert_has(finished.path / "files", annals(14))
+
+
+def test_a_new_mode_does_not_make_a_job_a_backup(finished):
+    key = finished.path / "credentials/key.pem"
+    if subprocess.check_output(["stat", "-c", "%W", key]).strip() == b"0":
+        pytest.skip("this disk keeps no time of birth")
+    (finished.path / DUMP).unlink()
+    subprocess.check_call(["chmod", "-R", "go-w", finished.path])
+    finished.command("verify")
+    end_soon(finished, "c++", 1)
+    assert not (finished.path / DUMP).exists()
+
+
+def test_what_is_added_through_an_open_log_is_kept(finished):
+    remarks = [b"# first\n", b"# second\n"]
+    with open(finished.path / "files/log.csv", "ab", buffering=0) as log:
+        for remark in remarks:
+            log.write(remark)
+            end_soon(finished, "c++", 1)
+    assert sorted(foreign(finished)) == remarks
 
 
 def test_a_copy_of_hard_links_leaves_the_original_alone(finished, new_job):
@@ -139,6 +160,19 @@ def test_a_copy_spares_the_results_of_an_original_that_was_renamed(job, new_job,
     assert (home / "totals").read_text() == "the original's"
 
 
+@still_open("an-original-that-has-moved-far-is-not-spared.md")
+def test_nor_those_of_one_that_was_moved_far(job, new_job, home):
+    job.create(1, program("closer", 10, "true"))
+    copy = new_job()
+    shutil.copytree(job.path, copy.path)
+    (home / "totals").write_text("the original's")
+    (job.folder / "a/b/c/d").mkdir(parents=True)
+    job.path.rename(job.folder / "a/b/c/d/job")
+    copy.attempt("run", nodes=1, threads=1)
+    if (home / "totals").read_text() != "the original's":
+        pytest.fail("the copy has written over the original's totals")
+
+
 def test_an_export_replaces_only_an_unedited_export_of_the_same_job(finished, new_job, home):
     out, other = home / "out.h5", new_job()
     finished.command("export", out)
@@ -146,12 +180,24 @@ def test_an_export_replaces_only_an_unedited_export_of_the_same_job(finished, ne
     finished.command("export", out)
     assert other.run(1, annalist("c++", 1), tile=TILE).wait() == 0
     assert "--replace" in other.refused("export", out)
+    copy = new_job()
+    shutil.copytree(finished.path, copy.path)
+    assert "--replace" in copy.refused("export", out)
     with h5py.File(out, "r+") as file:
         file["notes"] = [1]
     edited = out.read_bytes()
     assert "--replace" in finished.refused("export", out)
     assert out.read_bytes() == edited
-    (home / "mesh.xdmf").write_text("the user's")
+    (home / "mesh.xdmf").write_text((home / "out.xdmf").read_text().replace("Scalar", "Vector"))
     assert "mesh.xdmf" in finished.refused("export", home / "mesh.h5")
     other.command("export", out, replace=True)
     assert out.read_bytes() != edited
+
+
+def test_the_export_of_an_earlier_job_in_the_same_folder_is_kept(finished, home):
+    finished.command("export", home / "out.h5")
+    earlier = (home / "out.h5").read_bytes()
+    shutil.rmtree(finished.path)
+    finished.command("run", "--", *annalist("c++", 1), nodes=1, threads=1)
+    assert "out.h5.earlier" in finished.attempt("export", home / "out.h5").stderr
+    assert (home / "out.h5.earlier").read_bytes() == earlier != (home / "out.h5").read_bytes()

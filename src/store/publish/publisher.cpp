@@ -66,6 +66,8 @@ Publisher::Report Publisher::run(Round round, bool is_restored) {
     const std::set<std::string> differing = find_differing(is_restored);
     if (!differing.empty()) records = publish_all(is_restored, differing);
   }
+  // Commands go by the note, which someone may have spoilt since it was written.
+  if (is_thorough && read_progress(*job_) != progress_) note(std::exchange(progress_, {}));
   if (is_restored) set_aside_strays(*records);
   const bool is_over = round == Round::kLast && progress_.owed.empty();
   stock_.tidy(is_over ? std::nullopt : std::optional(records->checkpoint()),
@@ -102,6 +104,7 @@ FileRecords Publisher::publish_all(bool is_restored, const std::set<std::string>
   check_in_office(*job_, term_);
   remove_predecessors_files();
   progress_ = read_progress(*job_).value_or(Progress());
+  folder_.adopt(Sight(*job_, kProgressFile));
   FileRecords records(*job_, {}, progress_.place);
   if (!fits(progress_, records, *job_)) progress_ = {};
   progress_.rewinds = std::min(progress_.rewinds, records.rewinds());
@@ -113,9 +116,12 @@ FileRecords Publisher::publish_all(bool is_restored, const std::set<std::string>
   // Nothing more is published until that is noted, so it can be done again.
   if (records.rewinds() > (is_restored ? 0 : progress_.rewinds))
     note(rewind(records, progress_, is_restored, folder_, stock_, notes_));
+  // So that whoever finds them mended after an interruption also syncs them.
+  Progress owing = progress_;
+  owing.owed.insert(differing.begin(), differing.end());
+  note(std::move(owing));
   Plan plan = make_plan(records, true, true);
   plan.replacements.due.insert(progress_.owed.begin(), progress_.owed.end());
-  plan.replacements.due.insert(differing.begin(), differing.end());
   publish(records, std::move(plan), true);
   return records;
 }

@@ -216,6 +216,13 @@ TEST_F(Published, WithoutItsProgressItComesToTheSame) {
   EXPECT_EQ(files_in(*disk), wanted);
 }
 
+TEST_F(Published, AStopWritesALostNoteAgain) {
+  const std::optional<Progress> noted = read_progress(*disk);
+  disk->remove(kProgressFile);
+  publisher.catch_up(kThorough);
+  EXPECT_EQ(read_progress(*disk), noted);
+}
+
 TEST_F(Published, DamageToTheHistoryShiftsNoLog) {
   Bytes& history = disk->contents(list_segments(*disk).front().path());
   history[history.find("append")] ^= 1;
@@ -308,6 +315,15 @@ TEST_F(Published, AStopMendsWhatHasBeenChangedInPlace) {
   disk->contents("files/dump/3") = "three";
   EXPECT_THAT(publisher.catch_up(kLast).shortfall, HasSubstr("files/dump/3 lacks"));
   EXPECT_EQ(disk->contents("files/dump/3"), "three");
+}
+
+TEST_F(Published, WhatIsAddedToALogThatARewindHasCutIsKept) {
+  const auto held = disk->patch("files/log");
+  story.tell("amended", 1);
+  publisher.catch_up();
+  held->write_at(15, "remark");
+  EXPECT_EQ(files_in(*disk), kAtStepOne);
+  EXPECT_EQ(disk->contents("superseded-files/uncut/log"), kAtStepThree.at("log") + "remark");
 }
 
 TEST_F(Published, ALogsOtherNameKeepsWhatItHas) {
