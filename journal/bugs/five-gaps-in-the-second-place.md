@@ -28,7 +28,7 @@ An independent tester of the saves found these on real processes, in [the change
 
 **Cause.** Each writing of the kept save put the periodic checkpoint off, and displaced any older one.
 
-**Fix.** Those writings no longer put it off. And once the reported save is on disk, the next is written as an ordinary checkpoint, which waits up to 30 s for an iteration's end, unless the last such wait was in vain.
+**Fix.** Those writings no longer put it off. And once the reported save is on disk, every other one is an ordinary checkpoint, which waits up to 30 s for an iteration's end, unless the last such wait was in vain. Orders are closed during that wait. With every one so, `OpenOrders.AnIterationMayHaveChapters` met too many boundaries.
 With `--save-every` nothing waits, so a checkpoint that can be exported is soon displaced there: suspend such a job, or export it while it runs.
 
 **Test.** `SingleFaults.WritingsOfTheSaveDoNotPutOffThePeriodicCheckpoint`. The wait for an iteration's end was checked only by the tester's script.

@@ -248,13 +248,16 @@ void Checkpointer::write_kept_in_turn(bool is_urgent) {
       state_.context.job_time() < order.checkpointed_at() + order.checkpoint_s() + rest)
     return;
   write_kept(is_urgent ? state_.last_moments() : tuning::kLeastWritingTime * time_allowed());
-  if (attempt_) attempt_->is_extra = true;
+  if (!attempt_) return;
+  attempt_->is_extra = true;
+  is_exportables_turn_ = state_.saved_step > 0 && state_.is_save_on_disk();
 }
 
 bool Checkpointer::request_between_iterations() {
   if (are_iterations_too_long_ || !state_.order().kept().cursor().inside_iteration()) return false;
-  kept_wanted_at_ = state_.context.now();
-  if (!attempt_ && !is_due() && !has_just_failed()) request([](Step, const std::string&) {});
+  if (attempt_ || is_due() || has_just_failed() || !std::exchange(is_exportables_turn_, false))
+    return false;
+  request([](Step, const std::string&) {});
   return true;
 }
 

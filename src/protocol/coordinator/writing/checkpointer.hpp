@@ -45,7 +45,8 @@ class Checkpointer {
   /// The same, but any other checkpoint that is under way or waited for goes first.
   void write_kept_in_turn(bool is_urgent);
   /// Has a new one written instead, at the end of an iteration. Returns false if the kept save is
-  /// at one, or if such a wait has been in vain.
+  /// at one, or if such a wait has been in vain. Every boundary is needed meanwhile, so this is
+  /// done only every other time, which is enough for one of the two that are kept.
   bool request_between_iterations();
   /// For a job that is told to end. Its nodes may be killed long before their deadline, so it does
   /// not wait long for a boundary with its save unwritten.
@@ -126,6 +127,7 @@ class Checkpointer {
   Seconds spoilt_since_ = kNever;
   Seconds next_attempt_at_ = 0;
   bool has_last_failed_ = false;
+  bool is_exportables_turn_ = false;
   bool are_iterations_too_long_ = false;  ///< To wait for the end of one.
   Seconds due_since_ = kNever;
   Seconds next_kept_at_ = 0;  ///< The kept save is not tried again before this.
