@@ -22,6 +22,7 @@ Property tests now have a fixed seed in `./run test`. That explores less, so dra
 |---|--:|--:|
 | All of `e2e` and `faults`, 2,878 tests, with the new networks | 1 | 0 |
 | The 501 tests of `e2e` that were new or changed since 2ff7653a, at d299f5fb | 8 | 0 |
+| The 142 that came with the fixes of files, drafts, the freeze and Kestrel | 3 | 0 |
 
 Eight good rounds show only that such a test fails less than once in three. They were not repeated under a sanitizer.
 

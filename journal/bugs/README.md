@@ -54,6 +54,9 @@ No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a t
 
 Nothing is lost.
 
+- [Every node stages the loop's large files](every-node-stages-the-loops-files.md) if supersteps are short, which can fill the disk. It has no test.
+- [Kernels that each empty one scratch folder can stop the job](emptying-a-shared-scratch-folder-stops-the-job.md). It has no test.
+- [A reduction for each member costs the square of their number](per-member-reductions-are-quadratic.md). It has no test.
 - [A long call of the time loop holds up a recovery](a-long-call-of-the-loop-holds-a-recovery.md), on nodes of one thread. It has no test.
 - [A partition that the coordinator bridges holds the job for minutes](a-bridged-partition-holds-the-job.md).
 - [A crawling path between two hosts, or a rack's crawling uplink, is not found](a-crawling-path-is-not-found.md).

@@ -74,6 +74,16 @@ TEST_P(SingleFaults, ARackThatAReleaseLeavesTooLarge) {
   expect_to_outlive({0, 1, 2, 3, 4, 5, 6});
 }
 
+TEST_P(SingleFaults, TheSameRackFromTheMomentOfThatRelease) {
+  adjust_ = [](Scenario& scenario) { scenario.part_s = 10; };
+  begin(9, 0, 7);
+  node(8).demand_release(120);
+  run_until_event("released");
+  ASSERT_EQ(cluster().record().layout().separation(), wire::SAME_RACK);
+  run_for(GetParam() - 1);
+  expect_to_outlive({0, 1, 2, 3, 4, 5, 6});
+}
+
 TEST_P(SingleFaults, APreemptionBesideAStableNodeWithLittleMemory) {
   adjust_ = [](Scenario& scenario) {
     const auto& engine = scenario.workload.engine();

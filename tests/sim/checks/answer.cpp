@@ -60,7 +60,7 @@ class AnswerCheck : public Watcher {
     std::vector<std::string> output;
     std::vector<Step> steps_of_output;
     // The kernels are pure, so nothing else excuses a replay that takes the first run's place.
-    const bool could_not_compare = std::ranges::any_of(history, [](const wire::Event& event) {
+    auto excuses = std::ranges::count_if(history, [](const wire::Event& event) {
       return event.why().starts_with("the replay's output cannot be compared");
     });
     int endings = 0;
@@ -69,7 +69,9 @@ class AnswerCheck : public Watcher {
         output.push_back(event.text());
         steps_of_output.push_back(event.step());
       }
-      if (event.event() == "superseded" && could_not_compare) {
+      if (event.event() == "superseded" && excuses-- > 0) {
+        if (std::ranges::mismatch(output, expected.output).in1 != output.end())
+          cluster_.fail("answer: lines that were superseded differ from a serial run's");
         std::erase_if(steps_of_output, [&](Step step) { return step > event.step(); });
         output.resize(steps_of_output.size());
       }
