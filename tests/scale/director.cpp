@@ -36,6 +36,7 @@ void Director::begin(const Act& act, const Superstep& before) {
                  .before = before};
   grant(act);
   signal(act);
+  slow_down(act);
   if (act.crash_after_s >= 0)
     cluster_.timeline().after(act.crash_after_s, [this, &act] { crash(act); });
   if (act.release > 0) {
@@ -70,6 +71,16 @@ void Director::signal(const Act& act) {
       scene_->signalled_at[victim] = cluster_.now();
       victim->demand_release(kWithin);
     });
+  }
+}
+
+void Director::slow_down(const Act& act) {
+  // Not the coordinator, nor the node that may crash.
+  constexpr int kFirst = 3;
+  for (int i = kFirst; i < kFirst + act.slow; ++i) {
+    Machine& machine = cluster_.machines()[i];
+    machine.slowdown = act.slow_kernels;
+    cluster_.network().narrow(machine.port, act.slow_link);
   }
 }
 

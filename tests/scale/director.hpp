@@ -50,6 +50,7 @@ class Director : public Watcher {
   void begin(const Act& act, const Superstep& before);
   void grant(const Act& act);
   void signal(const Act& act);
+  void slow_down(const Act& act);
   void crash(const Act& act);
   void power_off(const std::string& name);
   void step_ended(const wire::Event& event);

@@ -19,7 +19,10 @@ struct Act {
   Seconds crash_after_s = -1;  ///< A working node is killed, unless this is negative.
   bool crash_coordinator = false;
   bool crash_leaver = false;  ///< The last in the tree, and not one that stays.
-  bool power_cut = false;  ///< The crash is a silent one, and so is the end of each released node.
+  bool power_cut = false;   ///< The crash is a silent one, and so is the end of each released node.
+  int slow = 0;             ///< So many nodes are slow from now on. With `whole_hosts`, they stay.
+  double slow_link = 1;     ///< The share of its rate that each one's link carries.
+  double slow_kernels = 1;  ///< How many times as long their kernels take.
 };
 
 /// Preemptible nodes are taken one after another, whether or not the job has come to rest.
@@ -64,7 +67,8 @@ struct Story {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts, sigterm, wait_s,
                                                 over_s, crash_after_s, crash_coordinator,
-                                                crash_leaver, power_cut)
+                                                crash_leaver, power_cut, slow, slow_link,
+                                                slow_kernels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stream, lasts_s, stable, every_s, jitter, each,
                                                 notice_s, replaced_after_s, burst_turn, burst,
                                                 crash_turn, hiccup_every_s)

@@ -116,6 +116,9 @@ class Network {
     for (Link* link : {&racks_[rack].out, &racks_[rack].in}) *link = {link->free_at, queue, share};
   }
 
+  /// The port's link carries only that share of its rate from now on, both ways.
+  void narrow(Port port, double share) { ports_[port].in.share = ports_[port].out.share = share; }
+
   void set_chunk_scale(double scale) { fabric_.chunk_scale = scale; }
 
  private:
