@@ -10,6 +10,13 @@ namespace bellows::protocol::tuning {
 /// Of the time that seeds should need: they are expected this soon. Hoping in vain costs a little
 /// debt, where giving up too early costs a whole superstep.
 inline constexpr double kHope = 0.75;
+/// Of what a node has to fetch: with no more than this left, it can take on another's.
+inline constexpr double kAllButFetched = 0.12;
+
+// ---- In stall budgets.
+
+/// A node that has so much more to fetch than those is worth helping.
+inline constexpr double kFarBehind = 1;
 
 // ---- Counts.
 
@@ -27,6 +34,8 @@ inline constexpr double kStepsToLeave = 2;
 /// Between the coordinator's reviews while something is under way, and between writes to the
 /// history, each of which costs as much as a short superstep's barrier.
 inline constexpr Seconds kBusyReview = 0.05;
+/// Between two counts of what each node has left to fetch, which go through every tile.
+inline constexpr Seconds kBetweenLooksAtBacklogs = 0.25;
 /// A process is older than it says by its join's time on the way: a round trip, and at most this.
 inline constexpr Seconds kTransit = 0.05;
 /// A coordinator hands over only when no node has been asked for in this time, or its successor

@@ -85,6 +85,10 @@ class Reconciler {
     if (for_disk_ && (is_hopeless(*for_disk_) || facts_.is_held_back)) for_disk_.reset();
     if (!next_ || facts_.saves.is_next_accepted) return;
     if (is_hopeless(*next_) || facts_.is_held_back) return next_.reset();
+    if (facts_.drain.redealt_target) {
+      next_->set_layout(*facts_.drain.redealt_target);
+      next_->set_revision(next_->revision() + 1);
+    }
     if (next_->layout() <= facts_.in_force && layout(next_->layout()).would_expose) withdraw_next();
   }
 

@@ -58,6 +58,8 @@ struct Facts {
   struct Drain {
     /// The layout that takes the leavers' tiles, once its seeds have crossed.
     std::optional<std::uint64_t> target;
+    /// What has become of the next cut's layout, with the same keepers.
+    std::optional<std::uint64_t> redealt_target;
     bool is_early = false;       ///< They have not, but can all be taken at the horizon.
     bool was_too_early = false;  ///< The next cut was ordered so, and many have missed it.
     /// The leavers are few, so they go once their copies have moved, and saves go on beside that.

@@ -359,6 +359,26 @@ void Draft::split_wave(std::uint64_t id, const std::set<NodeId>& nodes) {
   begin_resize(std::move(ahead));
 }
 
+void Draft::redeal(const std::map<TileId, NodeId>& receivers) {
+  BELLOWS_CHECK(record_.resizes_size() == 1 && record_.resizes(0).former_target() == 0);
+  wire::Resize& drain = *edit().mutable_resizes(0);
+  wire::Layout target = record_.target();
+  drain.set_former_target(target.number());
+  const auto place_in = [](const auto& nodes, NodeId node) {
+    const auto found = std::ranges::find(nodes, node);
+    BELLOWS_CHECK(found != nodes.end());
+    return static_cast<std::uint32_t>(found - nodes.begin());
+  };
+  for (int i = 0; i < drain.tiles_size(); ++i) {
+    const auto receiver = receivers.find(drain.tiles(i));
+    if (receiver == receivers.end()) continue;
+    BELLOWS_CHECK(receiver->second != keeper_of(target, receiver->first));
+    drain.set_to(i, place_in(drain.nodes(), receiver->second));
+    target.set_owners(static_cast<int>(receiver->first), place_in(target.nodes(), receiver->second));
+  }
+  set_target(std::move(target));
+}
+
 void Draft::set_target(std::optional<wire::Layout> target) {
   if (!target) return edit().clear_target();
   target->set_number(next_layout_number());

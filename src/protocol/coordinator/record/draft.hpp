@@ -82,6 +82,8 @@ class Draft {
   void set_going(std::uint64_t id);
   /// Some of its newcomers, but not all, go on with their shadows in a new wave.
   void split_wave(std::uint64_t id, const std::set<NodeId>& nodes);
+  /// Gives those tiles of the only resize to others of its receivers, and amends the target.
+  void redeal(const std::map<TileId, NodeId>& receivers);
   /// To follow any change to the resizes that are in it. It is given a new number.
   void set_target(std::optional<wire::Layout> target);
   /// A layout that has no number is given the next. `step` is the one under way. Drops the target.

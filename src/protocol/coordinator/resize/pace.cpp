@@ -8,6 +8,7 @@
 
 #include "plan/planner.hpp"
 #include "protocol/coordinator/resize/premise.hpp"
+#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/coordinator/save/early_cut.hpp"
 
@@ -100,9 +101,7 @@ void Pace::tell_the_nodes() {
 // ---- What the rule needs to know.
 
 const Ruling& Pace::rule_on(const wire::Resize& resize) {
-  std::vector<Follower> followers;
-  for (const NodeId node : resize.nodes())
-    followers.push_back(follower_of(node, state_.seeding_of(resize, node)));
+  std::vector<Follower> followers = followers_of(resize);
   auto& course = courses_[resize.id()];
   const Seconds now = state_.context.now();
   if (std::ranges::all_of(followers, &Follower::is_seeded))
@@ -177,6 +176,20 @@ Seconds Pace::overdue_word(const wire::Resize& resize, Seconds previous_issued_a
 const Ruling& Pace::ruling_on(const wire::Resize& resize) const {
   BELLOWS_CHECK(courses_.contains(resize.id()));
   return courses_.at(resize.id()).ruling;
+}
+
+/// A report from before a redeal does not vouch for the tiles that its node has gained.
+std::vector<Follower> Pace::followers_of(const wire::Resize& resize) const {
+  const auto shares = resize.former_target() != 0 ? bytes_to_fetch(state_.context, resize)
+                                                  : std::vector<std::uint64_t>(resize.nodes_size());
+  std::vector<Follower> followers;
+  for (int i = 0; i < resize.nodes_size(); ++i) {
+    const auto& seeding = state_.seeding_of(resize, resize.nodes(i));
+    Follower& it = followers.emplace_back(follower_of(resize.nodes(i), seeding));
+    if (seeding.bytes_done() < shares[i])
+      it.is_seeded = it.is_checked = it.is_caught_up = it.has_matched = false;
+  }
+  return followers;
 }
 
 Follower Pace::follower_of(NodeId node, const wire::Seeding& seeding) const {
@@ -318,9 +331,7 @@ void Pace::renew_promise() {
   if (promise_.step == state_.order().cursor().step()) return;
   promise_.longest_step_s = promise_.longest_work_s = 0;
   for (const auto& resize : promise_.resizes) {
-    std::vector<Follower> followers;
-    for (const NodeId node : resize.nodes())
-      followers.push_back(follower_of(node, state_.seeding_of(resize, node)));
+    const std::vector<Follower> followers = followers_of(resize);
     Conditions conditions = conditions_of(resize);
     conditions.seeded_for_s = kNever;  // No later superstep is left to pay a debt in.
     const Ruling ruling = rule(conditions, followers);

@@ -68,6 +68,7 @@ class Pace {
     bool is_announced = false;
   };
 
+  std::vector<Follower> followers_of(const wire::Resize& resize) const;
   Follower follower_of(NodeId node, const wire::Seeding& seeding) const;
   Conditions conditions_of(const wire::Resize& resize) const;
   void mark_the_needed(const wire::Resize& drain, Course& course,

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
@@ -46,6 +47,7 @@ void Resizer::review() {
   if (!is_busy()) begin_second_rounds();
   if (is_busy() || !state_.record_writer.is_settled()) return;
   split_off_the_ready();
+  help_the_slowest();
   if (!state_.record_writer.is_settled()) return;
 
   if (const auto aim = planning_.choose_aim()) planning_.plan(*aim);
@@ -154,6 +156,9 @@ std::optional<std::string> Resizer::flaw_in(const wire::Resize& resize) {
 
 /// To lose a newcomer costs nothing until the commit, and a rollback after it.
 bool Resizer::is_ready(const wire::Resize& resize) const {
+  // Its cut must drop the copies of shadows that will never be checked.
+  if (resize.former_target() != 0 && state_.order().next().layout() == resize.former_target())
+    return false;
   return !planning_.is_replacing(resize) && !is_behind_a_drain(state_, resize) &&
          pace_.ruling_on(resize).commits &&
          std::ranges::all_of(
@@ -280,6 +285,17 @@ void Resizer::split_off_the_ready() {
     split_off_ = state_.draft().last_resize();
     return;
   }
+}
+
+void Resizer::help_the_slowest() {
+  const auto& record = state_.context.record();
+  if (!record.has_target() || !state_.record_writer.is_settled() ||
+      planning_.is_replacing(record.resizes(0)) ||
+      !state_.context.has_passed(looked_for_slow_at_ + tuning::kBetweenLooksAtBacklogs))
+    return;
+  looked_for_slow_at_ = state_.context.now();
+  if (const auto receivers = redeal(state_, survey_); !receivers.empty())
+    state_.changes.redeal(receivers);
 }
 
 /// In a review, so that it is written at once. A node that was lost between its commit and the

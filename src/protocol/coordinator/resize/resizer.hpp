@@ -50,6 +50,7 @@ class Resizer {
   void commit_if_ready();
   void begin_second_rounds();
   void split_off_the_ready();
+  void help_the_slowest();
   Resizes choose_ready() const;
   void commit_prepared();
   void commit(Prepared prepared);
@@ -63,6 +64,7 @@ class Resizer {
   Tasks tasks_;
   std::uint64_t split_off_ = 0;  ///< The last wave that was, and when.
   Seconds split_at_ = -kNever;
+  Seconds looked_for_slow_at_ = -kNever;
   bool busy_ = false;  ///< A layout to commit is being made.
   std::optional<Prepared> prepared_;
   Seconds lacks_memory_since_ = kNever;

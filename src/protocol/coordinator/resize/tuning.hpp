@@ -26,6 +26,8 @@ inline constexpr double kSeedAgeWithTimeToSpare = 1;
 /// What balancing may add to a superstep, while nodes compute both what they give and what they
 /// get.
 inline constexpr double kMostOverlap = 0.35;
+/// What a receiver's supersteps may grow by, for tiles that it takes on from one that is behind.
+inline constexpr double kMostAddedByRedeal = 0.5;
 
 // ---- Ratios.
 
@@ -66,6 +68,8 @@ inline constexpr double kLeastShare = 0.15;
 inline constexpr int kTimesSetAside = 3;
 /// Drains in a row whose shadows differ, before the job suspends for its leavers.
 inline constexpr int kMismatchesInDrain = 3;
+/// Receivers: one that is behind, a tile's keeper, and one to take that tile.
+inline constexpr int kLeastToRedealAmong = 3;
 /// Waves at once, unless the job says otherwise. Each is in the record, and in every review.
 inline constexpr int kWaves = 16;
 

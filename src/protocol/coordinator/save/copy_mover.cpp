@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/coordinator/resize/premise.hpp"
 #include "protocol/coordinator/save/copy_plan.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/state/backlogs.hpp"
 #include "protocol/coordinator/state/cover.hpp"
 #include "protocol/coordinator/state/drains.hpp"
+#include "protocol/coordinator/tuning.hpp"
 
 namespace bellows::protocol {
 namespace {
@@ -55,6 +58,7 @@ void CopyMover::review() {
   }
   watch(order.kept());
   watch(order.next());
+  find_slow_keepers();
   // From here on the view can stand for the draft.
   if (state_.record_writer.is_settled() && is_target_final(state_.context.view())) plan();
 }
@@ -108,6 +112,28 @@ void CopyMover::watch(const wire::Goal& goal) {
   if (state_.context.has_passed(course.progressed_at + patience)) course.bar = Bar::kStuck;
 }
 
+/// Leavers need their tiles on two other nodes, and those need not be the keepers.
+void CopyMover::find_slow_keepers() {
+  const auto& kept = state_.order().kept();
+  const auto layout = state_.context.layout(kept.layout());
+  if (!kept.is_open() || !is_itemised(kept) || !layout || !has_leavers(state_.draft()) ||
+      has_tiles_on_leavers(state_.context.view(), *layout) ||
+      !state_.context.has_passed(looked_for_slow_at_ + tuning::kBetweenLooksAtBacklogs))
+    return;
+  looked_for_slow_at_ = state_.context.now();
+  Backlogs backlogs;
+  for (TileId tile = 0; tile < state_.context.tile_count(); ++tile) {
+    const NodeId keeper = keeper_of(*layout, tile);
+    const Seconds crossing_s =
+        static_cast<double>(state_.context.engine().whole_bytes(tile)) / survey_.link_bytes_per_s();
+    backlogs[keeper].whole_s += crossing_s;
+    if (!state_.catalog.holds(keeper, cut_of(kept), tile)) backlogs[keeper].left_s += crossing_s;
+  }
+  for (const NodeId node : far_behind(backlogs, stall_budget(state_.context.settings()))) {
+    if (courses_[kept.cut()].slow_keepers.insert(node).second) planned_for_ = {};
+  }
+}
+
 void CopyMover::plan() {
   const auto& order = state_.order();
   const auto& record = state_.draft();
@@ -120,7 +146,7 @@ void CopyMover::plan() {
     if (goal->cut() == 0) continue;
     Bar& bar = courses_[goal->cut()].bar;
     if (bar == Bar::kNoPlace) bar = Bar::kNone;
-    if (is_movable(*goal) && !plan.add(*goal)) bar = Bar::kNoPlace;
+    if (is_movable(*goal) && !plan.add(*goal, courses_[goal->cut()].slow_keepers)) bar = Bar::kNoPlace;
   }
   // Those that are done or void can wait for the next change.
   if (plan.has_new_moves() || (plan.moves().empty() && !record.copy_moves().empty()))

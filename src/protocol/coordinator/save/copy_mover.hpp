@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -34,17 +35,20 @@ class CopyMover {
     Bar bar = Bar::kNone;
     std::pair<Seconds, std::size_t> first_left;  ///< The earliest deadline, and its tiles to go.
     Seconds progressed_at = 0;
+    std::set<NodeId> slow_keepers;  ///< Others fetch their copies too.
   };
 
   Bar bar_to(const wire::Goal& goal) const;
   bool is_movable(const wire::Goal& goal) const;
   void watch(const wire::Goal& goal);
+  void find_slow_keepers();
   void plan();
   bool is_shallow() const;
 
   CoordinatorState& state_;
   const Survey& survey_;
   std::map<std::uint64_t, Course> courses_;  ///< By cut.
+  Seconds looked_for_slow_at_ = -kNever;
   /// The record's version, and the two goals, when the moves were last planned.
   std::tuple<std::uint64_t, std::uint64_t, bool, std::uint64_t, std::uint64_t> planned_for_;
 };

@@ -53,8 +53,13 @@ CopyPlan::Holders CopyPlan::holders_of(TileId tile, const wire::Goal& goal,
       goal.is_open() && !stays(owner_of(layout, tile)) &&
       std::ranges::none_of(nodes, [&](NodeId node) { return stays(node); });
   std::ranges::stable_partition(nodes, [&](NodeId node) { return stays(node); });
-  for (const NodeId node : {owner_of(layout, tile), keeper_of(layout, tile)}) {
-    if (goal.is_open() && std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  const NodeId keeper = keeper_of(layout, tile);
+  const bool is_keeper_slow = slow_keepers_.contains(keeper);
+  // Leavers with no tiles have idle links, and one keeper's copies are of few owners.
+  if (is_keeper_slow) std::ranges::reverse(nodes);
+  for (const NodeId node : {owner_of(layout, tile), keeper}) {
+    if (goal.is_open() && std::ranges::count(nodes, node) == 0 && !(node == keeper && is_keeper_slow))
+      nodes.push_back(node);
   }
   Holders holders{.is_only_on_leaver = is_only_on_leaver};
   for (const NodeId node : nodes) {
@@ -89,7 +94,8 @@ bool CopyPlan::is_in_record(const Route& route, TileId tile) const {
       });
 }
 
-bool CopyPlan::add(const wire::Goal& goal) {
+bool CopyPlan::add(const wire::Goal& goal, const std::set<NodeId>& slow_keepers) {
+  slow_keepers_ = slow_keepers;
   const Cut cut = cut_of(goal);
   const auto layout = state_.context.layout(goal.layout());
   apartness_ = apartness_of(*layout);
@@ -147,6 +153,7 @@ std::optional<NodeId> CopyPlan::choose(TileId tile, const Holders& holders) {
   std::optional<NodeId> late;
   for (const NodeId node : {owner_of(next, tile), keeper_of(next, tile)}) {
     if (!stays(node) || std::ranges::count(holders.staying, node) > 0 ||
+        slow_keepers_.contains(node) ||
         (!holders.staying.empty() && !is_apart_from_any(node, holders.staying)))
       continue;
     // Its shadow may spare it the fetch, and spare the leaver's link.
@@ -168,7 +175,7 @@ std::optional<NodeId> CopyPlan::choose(TileId tile, const Holders& holders) {
 
 std::optional<NodeId> CopyPlan::least_busy(const Holders& holders) {
   const auto will_do = [&](NodeId node) {
-    return std::ranges::count(holders.staying, node) == 0 &&
+    return std::ranges::count(holders.staying, node) == 0 && !slow_keepers_.contains(node) &&
            is_apart_from_any(node, holders.staying);
   };
   if (last_chosen_ != 0 && taken_in_a_row_++ < tuning::kCopiesInARow && will_do(last_chosen_))

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <unordered_map>
 #include <vector>
@@ -19,7 +20,8 @@ class CopyPlan {
 
   /// Gives every tile of that cut two holders that stay, as far apart as its layout has them. Moves
   /// that are under way go on. Returns false, and adds nothing, if there are no such nodes.
-  bool add(const wire::Goal& goal);
+  /// Nothing is expected of `slow_keepers` but the copies that they have.
+  bool add(const wire::Goal& goal, const std::set<NodeId>& slow_keepers);
 
   bool has_new_moves() const { return has_new_moves_; }
   std::vector<wire::CopyMove> moves() const;
@@ -55,6 +57,7 @@ class CopyPlan {
   std::vector<NodeId> staying_;  ///< The working members with no deadline.
   std::unordered_map<NodeId, double> to_fetch_bytes_;
   plan::Apartness apartness_;
+  std::set<NodeId> slow_keepers_;
   NodeId last_chosen_ = 0;  ///< It takes a few tiles in a row, which keeps the record small.
   int taken_in_a_row_ = 0;
   Routes routes_;

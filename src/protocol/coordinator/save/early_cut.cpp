@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
 #include "protocol/coordinator/state/drains.hpp"
 
@@ -16,22 +17,22 @@ const wire::Resize* sole_drain(const wire::Record& record) {
                                                                         : nullptr;
 }
 
-/// For the slowest receiver. Its link's rate gives way to the rate that it has had so far.
+/// For the slowest receiver, unless the others will help it. Its link's rate gives way to the rate that it has had so far.
 Seconds seeding_left_s(const CoordinatorState& state, const wire::Resize& drain,
                        double link_bytes_per_s) {
-  std::vector<double> to_fetch(drain.nodes_size());
-  for (int i = 0; i < drain.tiles_size(); ++i)
-    to_fetch[drain.to(i)] +=
-        static_cast<double>(state.context.engine().whole_bytes(drain.tiles(i)));
+  const auto to_fetch = bytes_to_fetch(state.context, drain);
   const Seconds age = state.context.job_time() - drain.began_at();
   const Seconds trust_s = tuning::kTrustInLinkRate * drain.step_s();
-  Seconds longest = 0;
+  std::vector<Seconds> times;
   for (int i = 0; i < drain.nodes_size(); ++i) {
     const auto done = static_cast<double>(state.seeding_of(drain, drain.nodes(i)).bytes_done());
     const double rate = (done + trust_s * link_bytes_per_s) / (age + trust_s);
-    longest = std::max(longest, (to_fetch[i] - done) / rate);
+    times.push_back(std::max(0.0, static_cast<double>(to_fetch[i]) - done) / rate);
   }
-  return longest;
+  std::ranges::sort(times);
+  if (!may_be_redealt(state, drain)) return times.back();
+  const Seconds for_redeal_s = tuning::kTimeForRedeal * stall_budget(state.context.settings());
+  return std::min(times.back(), times[times.size() / 2] + for_redeal_s);
 }
 
 /// A superstep of the phase under way, on the nodes that stay. It errs low: the plan is for an

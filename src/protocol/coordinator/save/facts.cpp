@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/coordinator/resize/redeal.hpp"
 #include "protocol/coordinator/save/early_cut.hpp"
 #include "protocol/coordinator/save/exposure.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
@@ -22,10 +23,7 @@ bool has_leavers(const CoordinatorState& state, std::uint64_t number) {
 /// before the last seeds have come only if a receiver would be idle, and if all others will have
 /// theirs within the superstep under way.
 bool is_seeded_enough(const CoordinatorState& state, const wire::Resize& resize) {
-  std::vector<double> to_fetch(resize.nodes_size());
-  for (int i = 0; i < resize.tiles_size(); ++i)
-    to_fetch[resize.to(i)] +=
-        static_cast<double>(state.context.engine().whole_bytes(resize.tiles(i)));
+  const auto to_fetch = bytes_to_fetch(state.context, resize);
   const Seconds age = state.context.job_time() - resize.began_at();
   const Seconds until_boundary =
       state.order().cursor().issued_at() + resize.step_s() - resize.began_at();
@@ -34,7 +32,7 @@ bool is_seeded_enough(const CoordinatorState& state, const wire::Resize& resize)
     const auto& seeding = state.seeding_of(resize, resize.nodes(i));
     is_any_seeded = is_any_seeded || seeding.seeded();
     if (!seeding.seeded() &&
-        age * to_fetch[i] >= until_boundary * static_cast<double>(seeding.bytes_done()))
+        age * static_cast<double>(to_fetch[i]) >= until_boundary * static_cast<double>(seeding.bytes_done()))
       return false;
   }
   return is_any_seeded;
@@ -76,7 +74,8 @@ bool are_earlier_leavers_due(const CoordinatorState& state) {
 bool is_aborted_plan(const CoordinatorState& state, std::uint64_t layout) {
   const auto& record = state.context.record();
   return layout > state.order().cursor().layout() && layout != record.layout().number() &&
-         layout != record.target().number();
+         layout != record.target().number() &&
+         std::ranges::count(record.resizes(), layout, &wire::Resize::former_target) == 0;
 }
 
 Facts facts_of(const CoordinatorState& state, double link_bytes_per_s) {
@@ -124,6 +123,11 @@ Facts facts_of(const CoordinatorState& state, double link_bytes_per_s) {
     facts.drain.is_early = !facts.drain.target && is_time_for_early_cut(state, link_bytes_per_s);
     if (facts.drain.is_early) facts.drain.target = record.target().number();
     describe(facts.drain.target.value_or(0));
+  }
+  if (order.has_next() && state.do_all_know_the_layouts() &&
+      std::ranges::count(record.resizes(), order.next().layout(), &wire::Resize::former_target) > 0) {
+    facts.drain.redealt_target = record.target().number();
+    describe(record.target().number());
   }
   return facts;
 }

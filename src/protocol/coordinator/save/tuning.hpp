@@ -35,6 +35,8 @@ inline constexpr double kFrameRoomThatHoldsTheJob = 0.8;
 inline constexpr int kShrinkWithIdleLinks = 3;
 /// Of the stall budget: what the superstep before the cut may take beyond those after the drain.
 inline constexpr double kMostWaitForCut = 0.5;
+/// In stall budgets: from when most receivers have their seeds, to when they have the slowest's.
+inline constexpr double kTimeForRedeal = 2.5;
 /// Of the superstep after the cut. The rest is for the last shadows, the commit, and errors.
 inline constexpr double kSeedsEndIn = 0.75;
 /// Of the seeds: if more come too late for the cut, it is given up.

@@ -26,6 +26,8 @@ void CopyTask::follow(const wire::Goal& goal, const wire::Writing& writing) {
   if (goal.revision() != goal_.revision() || goal.is_open() != goal_.is_open()) {
     follow_last_copies(false);
     if (goal.is_met() && is_open() && error_.empty()) context_.tried_to(Chore::kSave, "");
+    if (is_open() && goal.is_open() && goal.layout() != goal_.layout())
+      forget_redealt(*context_.layout(goal.layout()));
     goal_ = goal;
     goal_.clear_cursor();
     take_share();
@@ -33,6 +35,19 @@ void CopyTask::follow(const wire::Goal& goal, const wire::Writing& writing) {
   follow_last_copies(goal.is_endangered());
   if (goal.is_moving()) follow_moves();
   follow_extras(writing);
+}
+
+/// Nothing will check a copy of a shadow that has been dropped, and a keeper must turn to the new
+/// owner.
+void CopyTask::forget_redealt(const wire::Layout& redealt) {
+  std::set<TileId> unwanted;
+  for (TileId tile = 0; tile < context_.tile_count(); ++tile) {
+    if (owner_of(redealt, tile) == owner_of(*target_, tile)) continue;
+    if (unproven_.erase(tile) > 0) copies_.remove(cut_, tile);
+    const auto need = need_for(tile);
+    if (awaits(tile) && need != Need::kStandIn && need != Need::kReserve) unwanted.insert(tile);
+  }
+  stop_getting(unwanted);
 }
 
 std::optional<CopyTask::Need> CopyTask::need_for(TileId tile) const {

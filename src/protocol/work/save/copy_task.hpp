@@ -93,6 +93,7 @@ class CopyTask : public std::enable_shared_from_this<CopyTask> {
   bool computes(TileId tile) const { return owner_of(*source_, tile) == context_.self(); }
   NodeId reserve_of(TileId tile) const { return reserves_.empty() ? 0 : reserves_[tile]; }
   std::optional<Need> need_for(TileId tile) const;
+  void forget_redealt(const wire::Layout& redealt);
   void take_share();
   void choose_reserves();
   void follow_moves();
