@@ -66,6 +66,31 @@ void Restore::from_holders(TileId tile, std::vector<NodeId> holders) {
   receiver_.add(std::move(errand));
 }
 
+/// Leavers wait for these, and this node's link would be idle until the slowest has its tiles.
+void Restore::fetch_second_copies() {
+  const auto& record = context_.record();
+  const Cut cut = cut_of(record.restore());
+  for (auto& [tile, holders] : holders_in(record.restore())) {
+    if (keeper_of(record.layout(), tile) != context_.self() || copies_.find(cut, tile) != nullptr)
+      continue;
+    const auto hold = [this, cut, tile = tile](Result<store::Copy> copy) {
+      if (second_copies_.erase(tile) > 0 && copy.value) copies_.add(cut, std::move(*copy.value));
+    };
+    copies_.list(cut, record.restore().cursor());
+    Errand errand = errand_for_copy(context_, tasks_, cut, tile, {}, hold);
+    errand.pull.set_purpose(wire::RECLAIM);
+    errand.sources = std::move(holders);
+    second_copies_.insert(tile);
+    receiver_.add(std::move(errand));
+  }
+}
+
+void Restore::end() {
+  if (second_copies_.empty()) return;
+  receiver_.cancel_if([&](const wire::Pull& pull) { return second_copies_.contains(pull.tile()); });
+  second_copies_.clear();
+}
+
 void Restore::from_checkpoint() {
   using Reader = std::shared_ptr<store::CheckpointReader>;
   hangs_at_ = context_.after(context_.shared_disk().hang_time());
@@ -96,6 +121,7 @@ void Restore::run(TileId tile, Make make) {
     const bool is_read = restore.source() == wire::Restore::CHECKPOINT;
     if (!result.value) return not_made(tile, result);
     awaited_.erase(tile);
+    if (awaited_.empty()) fetch_second_copies();
     if (restore.source() == wire::Restore::MEMORY)
       copies_.set_unreadable(cut_of(restore), tile, false);
     if (is_read) hangs_at_ = context_.after(context_.shared_disk().hang_time());

@@ -27,12 +27,15 @@ class Restore {
   void begin(const std::vector<TileId>& tiles, std::function<void(Restored)> each);
   /// Tries again what is worth it, and says so if no tile has come from a checkpoint for long.
   void advance();
+  /// The job runs, so the repair fetches what is left of the second copies.
+  void end();
 
  private:
   using Make = std::function<std::unique_ptr<grid::Tile>()>;
 
   Make from_memory(TileId tile) const;
   void from_holders(TileId tile, std::vector<NodeId> holders);
+  void fetch_second_copies();
   void from_checkpoint();
   void run(TileId tile, Make make);
   void not_made(TileId tile, const Result<Restored>& result);
@@ -45,6 +48,7 @@ class Restore {
   std::function<void(Restored)> each_;
   std::set<TileId> awaited_;
   std::set<TileId> to_retry_;
+  std::set<TileId> second_copies_;  ///< Those that are being fetched.
   Seconds retry_at_ = 0;
   Seconds gives_up_at_ = kNever;
   Seconds hangs_at_ = kNever;
