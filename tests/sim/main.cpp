@@ -58,6 +58,7 @@ void add_overrides(CLI::App& app, Overrides& overrides) {
   app.add_option("--chunk-scale", overrides.chunk_scale, "Bytes on the wire for each of a tile's");
   app.add_flag("--stream", overrides.stream, "Nodes go and come one or two at a time, and often");
   app.add_flag("--deep-drains", overrides.deep_drains, "Most nodes go at once, with little time");
+  app.add_flag("--slow-links", overrides.slow_links, "A fifth of the machines have slow links");
   app.add_flag("--followed", overrides.followed, "A client follows the events");
   app.add_flag("--failing-disk", overrides.failing_disk, "A full disk refuses reads too");
   // These put frames, chapters and members through the faults. Off, as they would change the story

@@ -172,6 +172,9 @@ Scenario draw_scenario(Random& random, const Overrides& overrides) {
     scenario.settings.set_nodes(3 * machines / 4);
   }
   if (overrides.deep_drains) prepare_for_deep_drains(random, scenario);
+  for (MachineSpec& spec : scenario.machines) {
+    if (overrides.slow_links && random.chance(0.2)) spec.link_share = random.uniform(0.15, 0.6);
+  }
   // Otherwise the job ends only once all is quiet, and no fault would ever meet its end.
   if (random.chance(0.1)) scenario.workload.end_at(random.between(1, 15));
   return scenario;

@@ -36,6 +36,7 @@ struct Overrides {
   bool followed = false;              ///< See Scenario.
   bool stream = false;                ///< See Scenario.
   bool deep_drains = false;           ///< See Scenario.
+  bool slow_links = false;            ///< Some machines have.
   bool failing_disk = false;          ///< See Scenario.
   bool sick_nodes = false;            ///< See Scenario.
   bool short_steps = false;           ///< See Scenario.
@@ -59,6 +60,7 @@ struct MachineSpec {
   std::uint32_t rack = 0;
   std::uint32_t threads = 1;
   double speed = 1;  ///< Of one thread.
+  double link_share = 1;  ///< Of the fabric's rate.
   bool preemptible = false;
   /// Nodes that share one parse each record once between them. Null for one of its own.
   std::shared_ptr<protocol::NewsReader> news_reader;

@@ -62,6 +62,7 @@ Cluster::Cluster(std::uint64_t seed, const std::function<Scenario(Random&)>& mak
          .name = "n" + std::to_string(machines_.size()),
          .port = network_.add_port(scenario_.fabric.is_uplink_per_host ? spec.host : spec.rack),
          .clock_skew = random_.chance(0.3) ? random_.uniform(-300, 300) : 0});
+    network_.narrow(machines_.back().port, spec.link_share);
   }
   scenario_.workload.watch_supersteps([this](Step step) { tell(&Watcher::on_superstep, step); });
 }
