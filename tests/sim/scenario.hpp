@@ -60,11 +60,11 @@ struct MachineSpec {
   std::uint32_t rack = 0;
   std::uint32_t threads = 1;
   double speed = 1;  ///< Of one thread.
-  double link_share = 1;  ///< Of the fabric's rate.
   bool preemptible = false;
   /// Nodes that share one parse each record once between them. Null for one of its own.
   std::shared_ptr<protocol::NewsReader> news_reader;
   bool timed = false;  ///< Watchers are told what its work really costs this processor.
+  double link_share = 1;  ///< Of the fabric's rate.
 };
 
 /// All that is fixed for one run.

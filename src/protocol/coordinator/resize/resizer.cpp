@@ -295,7 +295,7 @@ void Resizer::help_the_slowest() {
     return;
   looked_for_slow_at_ = state_.context.now();
   if (const auto receivers = redeal(state_, survey_); !receivers.empty())
-    state_.changes.redeal(receivers), fprintf(stderr, "REDEAL %zu\n", receivers.size());
+    state_.changes.redeal(receivers);
 }
 
 /// In a review, so that it is written at once. A node that was lost between its commit and the

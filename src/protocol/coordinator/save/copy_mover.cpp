@@ -58,7 +58,12 @@ void CopyMover::review() {
   }
   watch(order.kept());
   watch(order.next());
-  find_slow_keepers();
+  if (has_leavers(state_.draft()) &&
+      state_.context.has_passed(looked_for_slow_at_ + tuning::kBetweenLooksAtBacklogs)) {
+    looked_for_slow_at_ = state_.context.now();
+    find_slow_keepers(order.kept());
+    find_slow_keepers(order.next());
+  }
   // From here on the view can stand for the draft.
   if (state_.record_writer.is_settled() && is_target_final(state_.context.view())) plan();
 }
@@ -72,13 +77,16 @@ CopyMover::Bar CopyMover::bar_to(const wire::Goal& goal) const {
   return course == courses_.end() ? Bar::kNone : course->second.bar;
 }
 
-/// A deep drain's cut has stand-ins of its own until it is kept. Copies that have begun to move go
-/// on moving, however many of that layout's nodes go in the end.
+/// A deep drain's cut has stand-ins of its own until it is kept, unless a keeper is slow. Copies
+/// that have begun to move go on moving, however many of that layout's nodes go in the end.
 bool CopyMover::is_movable(const wire::Goal& goal) const {
   const auto layout = state_.context.layout(goal.layout());
   const bool is_kept = &goal == &state_.order().kept();
+  const auto course = courses_.find(goal.cut());
+  const bool has_slow_keeper = course != courses_.end() && !course->second.slow_keepers.empty();
   return layout && layout->nodes_size() > 1 && bar_to(goal) == Bar::kNone &&
-         (is_kept ? !state_.has_flawed_save() : goal.layout() == goal.source_layout()) &&
+         (is_kept ? !state_.has_flawed_save()
+                  : goal.layout() == goal.source_layout() || has_slow_keeper) &&
          (goal.is_moving() || !is_deep_drain(state_.context.view(), *layout));
 }
 
@@ -113,24 +121,22 @@ void CopyMover::watch(const wire::Goal& goal) {
 }
 
 /// Leavers need their tiles on two other nodes, and those need not be the keepers.
-void CopyMover::find_slow_keepers() {
-  const auto& kept = state_.order().kept();
-  const auto layout = state_.context.layout(kept.layout());
-  if (!kept.is_open() || !is_itemised(kept) || !layout || !has_leavers(state_.draft()) ||
-      has_tiles_on_leavers(state_.context.view(), *layout) ||
-      !state_.context.has_passed(looked_for_slow_at_ + tuning::kBetweenLooksAtBacklogs))
+void CopyMover::find_slow_keepers(const wire::Goal& goal) {
+  const auto layout = state_.context.layout(goal.layout());
+  if (!goal.is_open() || !is_itemised(goal) || !layout ||
+      goal.layout() > state_.order().cursor().layout() ||
+      has_tiles_on_leavers(state_.context.view(), *layout))
     return;
-  looked_for_slow_at_ = state_.context.now();
   Backlogs backlogs;
   for (TileId tile = 0; tile < state_.context.tile_count(); ++tile) {
     const NodeId keeper = keeper_of(*layout, tile);
     const Seconds crossing_s =
         static_cast<double>(state_.context.engine().whole_bytes(tile)) / survey_.link_bytes_per_s();
     backlogs[keeper].whole_s += crossing_s;
-    if (!state_.catalog.holds(keeper, cut_of(kept), tile)) backlogs[keeper].left_s += crossing_s;
+    if (!state_.catalog.holds(keeper, cut_of(goal), tile)) backlogs[keeper].left_s += crossing_s;
   }
   for (const NodeId node : far_behind(backlogs, stall_budget(state_.context.settings()))) {
-    if (courses_[kept.cut()].slow_keepers.insert(node).second) planned_for_ = {};
+    if (courses_[goal.cut()].slow_keepers.insert(node).second) planned_for_ = {};
   }
 }
 

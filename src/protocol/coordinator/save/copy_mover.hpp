@@ -41,7 +41,7 @@ class CopyMover {
   Bar bar_to(const wire::Goal& goal) const;
   bool is_movable(const wire::Goal& goal) const;
   void watch(const wire::Goal& goal);
-  void find_slow_keepers();
+  void find_slow_keepers(const wire::Goal& goal);
   void plan();
   bool is_shallow() const;
 
