@@ -16,8 +16,9 @@ class SlowSurvivor : public TimedScript {
 
   void begin_drain(Seconds kernel_s = 0.25) {
     const auto more = [](Scenario& scenario) { scenario.link_rate_known = true; };
-    begin_at({.kernel_s = kernel_s, .crossing_s = 0.6, .tiles = 343, .more = more, .is_timed = false},
-             kNodes, 0);
+    begin_at(
+        {.kernel_s = kernel_s, .crossing_s = 0.6, .tiles = 343, .more = more, .is_timed = false},
+        kNodes, 0);
     reclaim(kStaying, kNodes);
     asked_at_ = cluster().now();
   }

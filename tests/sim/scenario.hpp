@@ -63,7 +63,7 @@ struct MachineSpec {
   bool preemptible = false;
   /// Nodes that share one parse each record once between them. Null for one of its own.
   std::shared_ptr<protocol::NewsReader> news_reader;
-  bool timed = false;  ///< Watchers are told what its work really costs this processor.
+  bool timed = false;     ///< Watchers are told what its work really costs this processor.
   double link_share = 1;  ///< Of the fabric's rate.
 };
 

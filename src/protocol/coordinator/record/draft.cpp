@@ -374,7 +374,8 @@ void Draft::redeal(const std::map<TileId, NodeId>& receivers) {
     if (receiver == receivers.end()) continue;
     BELLOWS_CHECK(receiver->second != keeper_of(target, receiver->first));
     drain.set_to(i, place_in(drain.nodes(), receiver->second));
-    target.set_owners(static_cast<int>(receiver->first), place_in(target.nodes(), receiver->second));
+    target.set_owners(static_cast<int>(receiver->first),
+                      place_in(target.nodes(), receiver->second));
   }
   set_target(std::move(target));
 }

@@ -152,7 +152,8 @@ void CopyMover::plan() {
     if (goal->cut() == 0) continue;
     Bar& bar = courses_[goal->cut()].bar;
     if (bar == Bar::kNoPlace) bar = Bar::kNone;
-    if (is_movable(*goal) && !plan.add(*goal, courses_[goal->cut()].slow_keepers)) bar = Bar::kNoPlace;
+    if (is_movable(*goal) && !plan.add(*goal, courses_[goal->cut()].slow_keepers))
+      bar = Bar::kNoPlace;
   }
   // Those that are done or void can wait for the next change.
   if (plan.has_new_moves() || (plan.moves().empty() && !record.copy_moves().empty()))

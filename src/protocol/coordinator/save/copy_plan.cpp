@@ -58,7 +58,8 @@ CopyPlan::Holders CopyPlan::holders_of(TileId tile, const wire::Goal& goal,
   // Leavers with no tiles have idle links, and one keeper's copies are of few owners.
   if (is_keeper_slow) std::ranges::reverse(nodes);
   for (const NodeId node : {owner_of(layout, tile), keeper}) {
-    if (goal.is_open() && std::ranges::count(nodes, node) == 0 && !(node == keeper && is_keeper_slow))
+    if (goal.is_open() && std::ranges::count(nodes, node) == 0 &&
+        !(node == keeper && is_keeper_slow))
       nodes.push_back(node);
   }
   Holders holders{.is_only_on_leaver = is_only_on_leaver};

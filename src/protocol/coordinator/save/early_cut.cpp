@@ -17,7 +17,8 @@ const wire::Resize* sole_drain(const wire::Record& record) {
                                                                         : nullptr;
 }
 
-/// For the slowest receiver, unless the others will help it. Its link's rate gives way to the rate that it has had so far.
+/// For the slowest receiver, unless the others will help it. Its link's rate gives way to the rate
+/// that it has had so far.
 Seconds seeding_left_s(const CoordinatorState& state, const wire::Resize& drain,
                        double link_bytes_per_s) {
   const auto to_fetch = bytes_to_fetch(state.context, drain);

@@ -31,8 +31,8 @@ bool is_seeded_enough(const CoordinatorState& state, const wire::Resize& resize)
   for (int i = 0; i < resize.nodes_size(); ++i) {
     const auto& seeding = state.seeding_of(resize, resize.nodes(i));
     is_any_seeded = is_any_seeded || seeding.seeded();
-    if (!seeding.seeded() &&
-        age * static_cast<double>(to_fetch[i]) >= until_boundary * static_cast<double>(seeding.bytes_done()))
+    if (!seeding.seeded() && age * static_cast<double>(to_fetch[i]) >=
+                                 until_boundary * static_cast<double>(seeding.bytes_done()))
       return false;
   }
   return is_any_seeded;
@@ -125,7 +125,8 @@ Facts facts_of(const CoordinatorState& state, double link_bytes_per_s) {
     describe(facts.drain.target.value_or(0));
   }
   if (order.has_next() && state.do_all_know_the_layouts() &&
-      std::ranges::count(record.resizes(), order.next().layout(), &wire::Resize::former_target) > 0) {
+      std::ranges::count(record.resizes(), order.next().layout(), &wire::Resize::former_target) >
+          0) {
     facts.drain.redealt_target = record.target().number();
     describe(record.target().number());
   }
