@@ -39,7 +39,7 @@ The developers, testers and readers whom these pages mention were language model
 - [Drains that move the kept cut](drains-by-repair.md): a gain for small drains only, and a grow that saves had starved.
 - [A crash in a deep reclaim](a-crash-in-a-reclaim.md): a recovery that does without the leavers.
 - [The early cut](the-early-cut.md): seeds that are copies of the drain's cut, and so outlive a crash.
-- [A survivor falls behind](a-survivor-falls-behind.md): giving its seeds and second copies to the others, which was built and left out.
+- [A survivor falls behind](a-survivor-falls-behind.md): giving its seeds and second copies to the others, once they have all but finished.
 - [Growing back](regrowing.md): early newcomers that got four times their share, and balancing that never committed.
 - [What a join asks of the file server](joining.md): 6,700 requests, most of them to check where a trace may go, and a program that was read three times.
 - [Five hundred joins](a-thousand-joins.md): what filled the coordinator's link, why newcomers leave the ledger alone, and what breaks among 1,600 processes.

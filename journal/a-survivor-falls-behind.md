@@ -1,99 +1,64 @@
 # A survivor falls behind
 
-**This is not in the product.** We built a rule that takes seeds and second copies from a survivor that falls behind in a deep drain, and gives them to the others. Its code is commit b397d207.
-
-In the simulator, with one link of 14 at 55%, the last of 50 leavers goes after 77 s and not 119. It gains nothing with short supersteps, or if a node also crashes.
-It was left out since it sometimes moves tiles among equal links, which fails one of its own tests. Nor has it been through the whole suite, or run with real processes.
-
-## The problem
-
-[On 256 machines](where-the-time-goes.md) half of the survivors had their seeds after 34 s, and one had them after 64. The commit waited for it, and then for a superstep of 30 s to end.
-
-`Laggards` did not act, since it sets aside only newcomers. A survivor cannot be set aside: it has tiles, and the job needs its link.
-
-The simulator shows the same. A survivor takes in 8.2 shares in 64 s, so at 55% it needs 116 s. The drain then ends only because of its deadline, at 119 s.
-
-## Options
-
-Only the last was built. The others were judged from the code.
-
-| Option | Why not |
-|---|---|
-| Plan by each link's rate in earlier saves | The slow machine fetched its second copies as quickly as the rest, in 45 s. So it was slow only for a time |
-| Plan the drain again, as for a newcomer that lags | Shadows are kept, but a new plan deals all keepers afresh and withdraws [the early cut](the-early-cut.md). Its reserves and copies would cross again, and seeds would no longer outlive a crash |
-| Move only seeds | Second copies are 4.6 of the 8.2 shares |
-| Move only second copies | They cost no compute, but the commit waits for the seeds |
-| **Amend the drain, its target and its cut in place** | Built |
+**The problem.** A deep drain waited for its slowest survivor. [On 256 machines](where-the-time-goes.md) half had their seeds after 34 s, and one after 64. The commit waited for it, and so did the leavers whose second copies it was to keep.
+**The choice.** Nobody measures a rate. When most nodes have all but finished, their links are free, and they take on what the others have left.
+**The number.** In the simulator, with one link of 14 at 55%, the last of 50 leavers goes after 80 s and not 119.
 
 ## The rule
 
-1. Once a survivor is behind, each receiver reports, for each source, the first tile that it has not asked for. It asks in order, so it has not asked for any later one either.
-2. The coordinator compares rates once the middle survivor has a quarter of its seeds. A survivor is behind if its rate is under 70% of the middle one's, and it has six seeds fewer.
-3. Its last seeds go to the others, until all would have theirs together. Its second copies follow in the same way. It has begun none of them, since seeds come first. This is looked at again every second.
-4. A tile that gets a new owner keeps its keeper, and its copies stay as far apart. A helper stays within its memory, and its superstep grows by half a stall budget at most.
-5. The resize keeps its number, and names its former target. A report counts for the commit only if it names the same one, since a helper's older report would vouch for tiles that it has not got.
-6. The cut moves to the new target by a revision. A node drops any copy that it had pinned from an unchecked shadow of a tile which now goes elsewhere.
+`far_behind()` is asked of seeds and of second copies. More than half of the nodes must have at most 12% left. A node is then behind if it has a stall budget's worth more to fetch than they.
 
-A seed that is asked for between the report and the amendment crosses twice. To make that rare, the survivor keeps at least a stall budget's worth of seeds.
+1. **Its last seeds are redealt,** once in a drain. The resize keeps its number, and names its former target. A tile keeps its keeper, and its copies stay as far apart. A taker stays within its memory, and its supersteps grow by half a stall budget at most.
+2. **Its second copies are fetched by others as well.** These are the copy moves of a shallow drain. It stays their keeper, and goes on fetching. But a leaver needs only two holders that stay, whoever they are.
+3. **In a recovery, a node that has its own tiles goes on to its second copies.** It used to wait until all had restored, with an idle link.
+
+Three things keep the first safe:
+
+- A report counts for the commit only if it covers all the bytes that its node is now to get. A taker's older report would vouch for tiles that it has not got.
+- The cut moves to the new target by a revision, before any commit. A node then drops each copy that it had pinned from a shadow which will never be checked.
+- The early cut is timed by the middle receiver and a redeal, and no longer by the slowest.
 
 ## Figures
 
-Seconds, in the simulator, with one seed each. The story is that of the early cut: 64 to 14, with 1,728 tiles and supersteps of 4 s, which become 18. The command needs that commit.
+Seconds to the last release, in the simulator, with one seed each. 64 nodes become 14, whose supersteps take 24 s.
 
 ```
-build/bin/bellows-story '{"nodes": 64, "tiles": 1728, "state_bytes": 4294967296, "link_mbit": 72,
-  "plan_s": 0.05, "acts": [{"release": 50, "slow": 1, "slow_share": 0.55}]}'
+build/bin/bellows-story '{"nodes": 64, "tiles": 1728, "state_bytes": 4294967296, "link_mbit": 72, "plan_s": 0.05,
+  "superstep_s": 5.2, "acts": [{"release": 50, "whole_hosts": true, "slow": 1, "slow_link": 0.55}]}'
 ```
 
-| Slow links | Last release: without, with | Switch: without, with | Node-seconds lost: without, with |
-|---|--:|--:|--:|
-| None | 74.5, 74.7 | 37, 37 | 3,340, 3,340 |
-| One at 55% | 119.1, 76.6 | 93, 57 | 4,910, 3,470 |
-| Three at 60% | 119.0, 84.3 | 75, 58 | 4,760, 3,720 |
-| One at 50%, and supersteps that become 30 s | 119.0, 75.7 | 90, 49 | 4,690, 3,250 |
-| 256 to 56, one at 55%, and supersteps that become 30 s | 119.1, 79.3 | 90, 79 | 18,190, 15,110 |
+| Scene | Before | Without 1 | Without 2 | All three |
+|---|--:|--:|--:|--:|
+| Equal links | 76.6 | | | 76.6 |
+| Equal links, and skewed costs | 81.0 | | | 77.7 |
+| Equal links, 64 to 28 | 38.8 | | | 39.7 |
+| Equal links, and a crash after 20 s | 88.1 | | | 89.2 |
+| One link at 55% | 119.1 | 102.0 | 108.4 | 79.7 |
+| One at 30% | 118.1, with a rollback | | | 87.8 |
+| Three at 60% | 119.1 | | | 82.4 |
+| One at 60%, and a crash after 20 s | 119.1 | 88.8 | 119.1 | 89.6 |
+| One at 60%, and a crash after 45 s | 119.0 | 89.7 | 119.1 | 86.8 |
+| All survivors behind one 2:1 uplink | 119.1 | | | 119.0 |
 
-The runs without the rule were made before an unrelated change to elections. The following are of the version before the last, and nothing was tuned to the last six.
+119 s is the deadline, at which the disk takes the place of second copies. Without the third, the two crashes beside a slow link took 106 and 110 s. It costs equal links a second, for the copies that are cancelled in mid-flight when the job goes on.
+In 28 to 8 with supersteps of 0.9 s, one link at 40% took 113 s, and takes 64 (`tests/scripted/slow_survivor_test.cpp`).
 
-| Slow links | Last release: without, with | Switch: without, with | Node-seconds lost: without, with |
-|---|--:|--:|--:|
-| One at 65% | 119.0, 80.3 | 92, 56 | 4,850, 3,600 |
-| One that drops to 40% after 12 s | 119.1, 77.6 | 101, 38 | 6,080, 3,520 |
-| One at 30% | 118.0, 81.2 | none, 57 | 6,530, 3,750 |
-| One at 40% for only the first 12 s | 77.4, 76.9 | 56, 38 | 3,350, 3,440 |
-| One at 55%, behind 2:1 uplinks | 119.1, 77.8 | 93, 57 | 5,940, 3,860 |
-| 64 to 28, two at 50% | 65.0, 39.6 | 33, 15 | 1,680, 1,160 |
-| One at 55%, and supersteps of 0.5 s | **118.0, 119.0** | none, 77 | 5,150, 4,980 |
-| One at 55%, and another survivor crashes after 35 s | **119.1, 119.1** | | |
+## What failed, and wrong guesses
 
-No run with the rule counted more bytes of seeds than have to move, or stalled for over 0.6 s. We did not count second copies or reserves.
+**The first design compared rates,** and was never merged. It looked every second once the middle survivor had a quarter of its seeds, and amended owners and keepers alike. Receivers had to report the next tile of each source.
+It reached 77 s in the 55% scene, so to act early is worth 3 s at most. But it gained nothing beside a crash, with short supersteps, or if a node slowed after its last seed.
+And for the first 10 s all survivors wait for the leavers, so a slow link hardly shows, while equal links differ by a quarter for seconds on end. No threshold was right for both. Three quiet runs had made us think that one was.
 
-A copy with its thresholds all but removed made about 220 amendments in random deep drains with faults. Only one seed failed, and it fails without the rule too.
+- **We first helped only the keepers of a cut that was kept.** But a tile that does not move has one copy until its keeper has fetched it, so the cut was not kept until the slow node had those. That took 96 s in place of 62.
+- **We had thought it a fault to move tiles among equal links,** and wrote a test against it. But shares are not equal in bytes, and the node with the most is behind like any other. The skewed scene gains 3 s by it. The test was dropped before it was merged.
+- **To plan the drain again** would have needed no new mechanism. But a new plan deals all keepers afresh and withdraws [the early cut](the-early-cut.md), and its receivers count as unheard for a moment, in which a boundary can pass.
 
-## What each change gave, and wrong guesses
-
-| Version | One at 55% | Three at 60% | Equal links |
-|---|--:|--:|---|
-| None | 119.1 | 119.0 | |
-| Rates since the drain began; behind at 80% | 84.5 | 88.7 | Nothing moved on a flat network |
-| Rates over the later half of that time, and helpers chosen by their work | 78.4 | 84.4 | Behind 2:1 uplinks 12 seeds moved, and cost 0.3 s. With six survivors of 24 seeds each, all three runs moved some |
-| And six seeds fewer | 78.4 | 84.7 | With six survivors of 81 seeds each, two runs of three moved some |
-| And behind at 70% | 78.0 | 84.7 | Nothing moved in those three runs |
-| And receivers report their next tiles only after a first amendment, which moves nothing | 76.6 | 84.3 | **One of the three moved some again** |
-
-We had taken the mean rate to be good enough. But for the first 10 s all survivors wait for the leavers, whose links carry the reserves too. A slow link then hardly shows, and the rule gave away too little and too late.
-
-We had also taken equal links to give equal rates. For several seconds they can differ by a quarter. Three quiet runs were luck, and did not show that the threshold was right.
-
-At first every receiver in a deep drain reported its next tiles. Those few bytes changed the simulator's stories, and two tests failed where no tile had been moved.
-`Scale.AJobGrowsBackInAMinuteThoughANodeCrashes` allows 66 s. Over three seeds it takes 52 to 66.7 s without any of this, so other changes can tip it too.
+The simulator ran 5,100 seeds of `--deep-drains --slow-links`, in which about 400 drains were redealt. Six failed, and all six fail with the three parts switched off as well. In four of them a healthy node with a slow link was put out.
 
 ## What is left
 
-- **A passing lag is taken for a slow link.** A survivor might have to stay behind for several looks. The one false move whose cost we measured cost 0.3 s.
-- **Short supersteps gain nothing.** We did not trace why.
-- **The commit often comes a superstep later than with equal links.** The helpers have a few more seeds, and we take the last of those to miss the cut's step. We did not trace it. With supersteps of 30 s that can set the time of the release.
-- **A recovery gives the slow survivor an even share again,** and its fetches are not amended. So with a crash the drain still ends at its deadline.
-- **A survivor that slows only after its last seed** keeps all of its second copies. So does one at over 70% of the others' rate.
-- **Only a slow link was simulated.** We do not know whether the real machine's link or its processor was slow.
-- **The helpers keep their extra tiles** until balancing finds them worth moving. With one slow survivor a superstep is 2 to 3% longer, and with three 5%.
+- **The commit often comes a superstep later than with equal links,** at 74 s and not 47. That costs node-seconds, but the second copies take as long anyway.
+- **A survivor whose processor is slow** keeps its share if its link keeps up. With kernels 1.4 times as long, the drain's supersteps stall by 7.8 s, until balancing relieves it.
+- **In a recovery a slow node gets an even share,** and the job waits until it has fetched that.
+- **If half or more are slow,** nobody is behind.
+- The coordinator guesses which seeds a node has yet to ask for. A wrong guess makes a tile cross twice.
