@@ -58,23 +58,9 @@ class AnswerCheck : public Watcher {
   void on_end(const std::vector<wire::Event>& history) override {
     const Answer expected = cluster_.scenario().workload.run_serially();
     std::vector<std::string> output;
-    std::vector<Step> steps_of_output;
-    // The kernels are pure, so nothing else excuses a replay that takes the first run's place.
-    auto excuses = std::ranges::count_if(history, [](const wire::Event& event) {
-      return event.why().starts_with("the replay's output cannot be compared");
-    });
     int endings = 0;
     for (const wire::Event& event : history) {
-      if (event.event() == "output") {
-        output.push_back(event.text());
-        steps_of_output.push_back(event.step());
-      }
-      if (event.event() == "superseded" && excuses-- > 0) {
-        if (std::ranges::mismatch(output, expected.output).in1 != output.end())
-          cluster_.fail("answer: lines that were superseded differ from a serial run's");
-        std::erase_if(steps_of_output, [&](Step step) { return step > event.step(); });
-        output.resize(steps_of_output.size());
-      }
+      if (event.event() == "output") output.push_back(event.text());
       if (event.event() != "finished") continue;
       ++endings;
       if (event.digest() != expected.digest || event.step() != expected.steps) {

@@ -383,13 +383,21 @@ bool EventLog::needs_first_output() const {
 void EventLog::read_first_output() {
   busy_ = true;
   busy_since_ = context_.now();
-  const auto work = [disk = context_.config().job_disk] {
+  const auto is_disk_well = std::make_shared<bool>();
+  const auto work = [is_disk_well, disk = context_.config().job_disk] {
+    store::summarise(*disk, store::Extent::kWritten);
+    *is_disk_well = true;
     return store::read_output_digests(*disk);
   };
-  tasks_.run(Pool::kHistory, "read output", {}, work, [this](auto digests) {
+  tasks_.run(Pool::kHistory, "read output", {}, work, [this, is_disk_well](auto digests) {
     busy_ = false;
     if (digests.value) {
       first_output_ = std::move(*digests.value);
+    } else if (!*is_disk_well) {
+      // It would take no new events either, so nothing is gained by giving up.
+      remind("first output",
+             "the replay waits until the job's history can be read: " + digests.error);
+      next_try_ = context_.after(1);
     } else if (++failed_readings_ < tuning::kReadingsOfOldOutput) {
       next_try_ = context_.after(1);
     } else {

@@ -36,6 +36,16 @@ Seconds turn_of(const wire::CopyMove& move, const wire::Record& record) {
   return move.due();
 }
 
+/// It is the cut of a deep drain, or of a recovery that has done without the leavers.
+bool is_fetched_from_leavers(const CoordinatorState& state, const wire::Goal& goal) {
+  if (is_repair(goal)) return !state.context.record().restore().holders().empty();
+  const auto source = state.context.layout(goal.source_layout());
+  return source && is_deep_drain(*source, [&](NodeId node) {
+           const auto* member = state.context.view().member(node);
+           return member == nullptr || is_draining(*member);
+         });
+}
+
 }  // namespace
 
 void CopyMover::review() {
@@ -123,9 +133,9 @@ void CopyMover::watch(const wire::Goal& goal) {
 /// Leavers need their tiles on two other nodes, and those need not be the keepers.
 void CopyMover::find_slow_keepers(const wire::Goal& goal) {
   const auto layout = state_.context.layout(goal.layout());
-  if (!goal.is_open() || !is_itemised(goal) || !layout ||
-      goal.layout() > state_.order().cursor().layout() ||
-      has_tiles_on_leavers(state_.context.view(), *layout))
+  if (!goal.is_open() || !layout || goal.layout() > state_.order().cursor().layout() ||
+      has_tiles_on_leavers(state_.context.view(), *layout) ||
+      !is_fetched_from_leavers(state_, goal))
     return;
   Backlogs backlogs;
   for (TileId tile = 0; tile < state_.context.tile_count(); ++tile) {
