@@ -82,7 +82,8 @@ The developers, testers and readers whom these pages mention were language model
 - [How a program is started](launching.md): no launch scripts, wrapped nodes, one environment, and the code after `run()`.
 - [One door for files](the-door.md): drafts, records and a publisher, in place of guessing which writes are repeats.
 - [Whose bytes are these?](whose-bytes.md): only a checksum makes a file the job's, and anything else is set aside.
-- [Drafts that are watched](watched-drafts.md): seeing a write fail, helpers' drafts without timing, and scratch that calls share.
+- [Drafts that are watched](watched-drafts.md): seeing a write fail, and scratch that calls share.
+- [Each draft counts once](drafts-count-once.md): the history waits for a draft by its number, whichever helper closes it.
 - [The fence](fence.md): a program changes no file and starts no command, in place of guesses at what it meant.
 - [One rule for files](files.md): what replaced twins and first answers, and why the filter notifies and does not trap.
 - [Files that every process has open](open-files.md): positions, logs, and why every `main()` repeats the first.

@@ -45,6 +45,7 @@ SoloFiles::~SoloFiles() {
 }
 
 void SoloFiles::publish(const wire::Event& record) {
+  if (record.has_draft() && !wire::is_file_record(record)) return;  // That is for a history.
   if (!wire::is_file_record(record))
     return fmt::print(stderr, "bellows: warning: {}\n", record.why());
   if (const std::string refusal = kinds_.admit(record); !refusal.empty())

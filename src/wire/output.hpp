@@ -13,13 +13,17 @@ namespace bellows::wire {
 inline constexpr const char* kAppend = "append";
 inline constexpr const char* kReplace = "replace";
 inline constexpr const char* kValue = "value";
+/// Of a loop's draft that is not closed at its first superstep, and of one such that never is.
+inline constexpr const char* kDraftWaits = "draft_waits";
+inline constexpr const char* kDraftUnused = "draft_unused";
 
 inline bool is_file_record(const Event& event) {
   return event.event() == kAppend || event.event() == kReplace;
 }
 
 inline bool is_output(const Event& event) {
-  return event.event() == "output" || event.event() == kValue || is_file_record(event);
+  return event.event() == "output" || event.event() == kValue || is_file_record(event) ||
+         event.has_draft();
 }
 
 /// No serialised Event begins with '='.

@@ -36,7 +36,7 @@ void Timeline::add(const wire::Event& event, std::size_t nodes_held) {
   ended_ = std::max(ended_, event.t());
   const std::string& kind = event.event();
   if (kind == "step") return add_superstep(event, nodes_held);
-  if (wire::is_file_record(event) || kind == wire::kValue) return;
+  if (wire::is_file_record(event) || event.has_draft() || kind == wire::kValue) return;
   // A recovery counts toward the superstep that follows it, but a wait for new nodes does not.
   if (nodes_held == 0) step_began_.reset();
   if ((kind == "started" || kind == "rollback") && !step_began_) step_began_ = ended_;

@@ -320,10 +320,14 @@ EventNumber number_of(const wire::Event& event) {
 bool lacks(const Summary& history, const wire::Event& event) {
   // A superstep's output is written once, however often that superstep is computed.
   if (wire::is_for_output(event) && event.step() > history.last_step) return true;
-  if (wire::is_output(event)) return false;
+  if (wire::is_output(event)) return history.drafts.awaits(event);
   if (const auto series = series_of(event)) return number_of(event) > history.numbers[*series];
   return event.has_version() ? event.version() > history.version
                              : snapshot_after({}, event) > history.snapshot;
+}
+
+bool is_later_hand_in(const Summary& excerpt, const wire::Event& event) {
+  return event.has_draft() && number_of(event) > excerpt.numbers[kSupersteps];
 }
 
 bool takes_back(const wire::Event& event) {
@@ -361,6 +365,7 @@ void include(Summary& summary, const wire::Event& event) {
   summary.has_programs_output = has_output_after(summary.has_programs_output, event);
   summary.has_files |= wire::is_file_record(event);
   include_value(summary.values, event);
+  summary.drafts.include(event);
   summary.reached = reached_after(summary.reached, summary.last_step, event);
   summary.saved = saved_after(summary.saved, event);
   summary.snapshot = snapshot_after(summary.snapshot, event);

@@ -12,6 +12,7 @@
 
 #include "base/types.hpp"
 #include "store/disk/disk.hpp"
+#include "store/history/waiting_drafts.hpp"
 #include "wire/client.pb.h"
 #include "wire/peer.hpp"
 
@@ -69,12 +70,17 @@ struct Summary {
   bool has_programs_output = false;   ///< Whether any has followed the last amendment.
   bool has_files = false;             ///< Whether any event is a record of a file.
   std::vector<LatestValue> values{};  ///< The oldest first.
+  WaitingDrafts drafts{};
 
   bool operator==(const Summary&) const = default;
 };
 
 /// Whether an event that a coordinator has left behind is still to be written.
 bool lacks(const Summary& history, const wire::Event& event);
+
+/// For a summary of only some events, which may not know what drafts wait: whether that is a
+/// draft's record, and later than all of them.
+bool is_later_hand_in(const Summary& excerpt, const wire::Event& event);
 
 /// Whether the output beyond the event's step counts no more, and will be logged anew.
 bool takes_back(const wire::Event& event);

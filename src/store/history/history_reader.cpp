@@ -15,6 +15,7 @@ namespace {
 constexpr std::string_view kEventStart = R"({"t":)";
 /// In place of the path of a segment that nothing names any more.
 constexpr std::string_view kBeginning = "events/";
+constexpr std::uint64_t kLeastStrideBytes = 4096;
 
 struct Tip {
   Span span;
@@ -171,6 +172,19 @@ void HistoryReader::read_new_events(const std::function<void(const wire::Event&)
   read_new([&](std::string_view line) {
     if (const auto event = parse_event(line)) handle(*event);
   });
+}
+
+void HistoryReader::go_back_until(const std::function<bool(const Summary&)>& is_early) {
+  go_to({});
+  const std::vector<Segment> segments = list_segments(*job_);
+  const auto tip = find_tip(*job_, segments, extent_);
+  for (Span span = tip ? tip->span : Span(); !span.path.empty();
+       span = predecessor(*job_, segments, span)) {
+    for (std::uint64_t back = 0; back < span.length; back = 2 * back + kLeastStrideBytes) {
+      const auto batch = last_batch(*job_, {span.path, span.length - back});
+      if (batch && is_early(batch->summary)) return go_to({span.path, batch->end});
+    }
+  }
 }
 
 void HistoryReader::skip_to_end() {

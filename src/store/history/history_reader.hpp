@@ -42,6 +42,10 @@ class HistoryReader {
   /// Passes over all that read_new() would give now. It reads only the history's end.
   void skip_to_end();
 
+  /// Goes to some place whose summary `is_early`, or else to the beginning. It is not much further
+  /// from the end than the last such place, and little is read to find it.
+  void go_back_until(const std::function<bool(const Summary&)>& is_early);
+
   /// Lets another reader go on from where this one is.
   struct Bookmark {
     std::string segment;

@@ -17,7 +17,8 @@ using Json = nlohmann::json;
 constexpr const char* kFolder = "events";
 constexpr std::string_view kExtension = ".jsonl";
 constexpr std::string_view kClosingStart = R"({"batch_bytes":)";
-constexpr std::size_t kMaxClosingBytes = 768 + 192 * LatestValue::kMost;
+constexpr std::size_t kMaxClosingBytes =
+    800 + 192 * LatestValue::kMost + WaitingDrafts::kMostTextBytes;
 constexpr std::uint64_t kFirstReadBytes = 1024;
 constexpr std::uint64_t kMaxReadBytes = 1 << 20;
 /// In a closing line, for the term and the serial of each series' highest number.
@@ -90,7 +91,8 @@ std::optional<Batch> closed_batch(std::string_view bytes, std::size_t line_start
                            .numbers = event_numbers_at(closing),
                            .has_programs_output = number_at(closing, "said").has_value(),
                            .has_files = number_at(closing, "files").has_value(),
-                           .values = values_at(closing)}};
+                           .values = values_at(closing),
+                           .drafts = WaitingDrafts::from_text(text_at(closing, "drafts"))}};
 }
 
 }  // namespace
@@ -134,6 +136,8 @@ std::string close_batch(std::string lines, const Summary& summary) {
     fmt::format_to(out, R"({}{{"n":{},"s":{},"b":{}}})", std::exchange(before, ","),
                    json_string(name), step, bits);
   if (!summary.values.empty()) lines += ']';
+  if (const std::string drafts = summary.drafts.text(); !drafts.empty())
+    fmt::format_to(out, R"(,"drafts":"{}")", drafts);
   for (std::size_t series = 0; series < kSeriesCount; ++series) {
     const auto& [term_key, serial_key] = kNumberKeys[series];
     const auto& [term, serial] = summary.numbers[series];
