@@ -1,6 +1,7 @@
 #include "scale/director.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <span>
 
@@ -17,6 +18,9 @@ constexpr Seconds kHeadStart = 0.1;
 Director::Director(Cluster& cluster, const Story& story)
     : cluster_(cluster), story_(story), meter_(cluster), client_(cluster, false) {
   cluster.add(*this);
+  if (story.unevenness > 0) {
+    for (Machine& machine : cluster.machines()) vary_speed(machine, draw_slowdown());
+  }
   cluster.start(cluster.machines()[next_machine_++]);
   while (std::cmp_less(next_machine_, story.nodes)) {
     cluster.timeline().after(
@@ -27,13 +31,27 @@ Director::Director(Cluster& cluster, const Story& story)
 
 // ---- Acting.
 
+/// Most machines are near the fastest, as virtual ones are.
+double Director::draw_slowdown() {
+  return 1 + story_.unevenness / 2 * std::pow(cluster_.random().unit(), 3);
+}
+
+void Director::vary_speed(Machine& machine, double its_own) {
+  machine.slowdown = its_own * draw_slowdown();
+  cluster_.timeline().after(cluster_.random().uniform(10, 40),
+                            [this, &machine, its_own] { vary_speed(machine, its_own); });
+}
+
 void Director::begin(const Act& act, const Superstep& before) {
   resting_ = false;
   const Seconds now = cluster_.now();
-  scene_ = Scene{.boundary = now,
-                 .began_at = now + act.wait_s,
-                 .cues_end_at = now + std::max({act.wait_s, act.over_s, act.crash_after_s}) + 1,
-                 .before = before};
+  const Seconds last_arrival_s = act.grant > 0 ? act.wait_s + act.over_s + 2 * act.join_s : 0;
+  scene_ =
+      Scene{.boundary = now,
+            .began_at = now + act.wait_s,
+            .cues_end_at =
+                now + std::max({act.wait_s, act.over_s, last_arrival_s, act.crash_after_s}) + 1,
+            .before = before};
   grant(act);
   signal(act);
   slow_down(act);
@@ -55,9 +73,11 @@ void Director::begin(const Act& act, const Superstep& before) {
 void Director::grant(const Act& act) {
   for (int i = 0; i < act.grant; ++i) {
     Machine& machine = cluster_.machines()[next_machine_++];
-    cluster_.timeline().after(cluster_.random().uniform(0, act.over_s), [this, &machine] {
+    const Seconds start_s = act.wait_s + cluster_.random().uniform(0, act.over_s);
+    const Seconds join_s = act.join_s > 0 ? act.join_s * cluster_.random().uniform(1, 2) : 0;
+    cluster_.timeline().after(start_s + join_s, [this, &machine, join_s] {
       cluster_.start(machine);
-      scene_->newcomers.push_back(machine.process);
+      scene_->newcomers.emplace_back(machine.process, cluster_.now() - join_s);
     });
   }
 }
@@ -142,14 +162,22 @@ void Director::on_record(const wire::Record& /*before*/, const wire::Record& wri
 }
 
 void Director::note_newcomers_in_use(std::uint64_t layout) {
-  std::erase_if(scene_->newcomers, [&](const Process* process) {
+  auto& waits = scene_->waits;
+  std::erase_if(scene_->newcomers, [&](const auto& newcomer) {
+    const auto& [process, started_at] = newcomer;
     const auto first = first_layouts_.find(process->id());
     if (first == first_layouts_.end() || first->second > layout) return false;
-    auto& figures = scene_->figures;
-    figures["in_use_s"] =
-        std::max(figures.value("in_use_s", 0.0), cluster_.now() - process->started_at());
+    waits.push_back(cluster_.now() - started_at);
+    if (story_.verbose) {
+      fmt::print(stderr, "{:9.3f} IN USE {} after {:.1f} s\n", cluster_.now(),
+                 process->machine().name, waits.back());
+    }
     return true;
   });
+  if (waits.empty()) return;
+  std::ranges::sort(waits);
+  scene_->figures["in_use_s"] = waits.back();
+  scene_->figures["half_in_use_s"] = waits[waits.size() / 2];
 }
 
 void Director::on_reply(const wire::Request& /*asked*/, const wire::Reply& reply,

@@ -43,10 +43,14 @@ class Director : public Watcher {
     std::vector<Seconds> releases;  ///< Each from when that node was asked for.
     /// For each node that stays, the seconds of its link that tiles took, in each second.
     std::map<NodeId, std::vector<double>> received;
-    std::vector<Process*> newcomers;  ///< Those that own nothing yet.
+    /// Those that own nothing yet, with when each was started.
+    std::vector<std::pair<Process*, Seconds>> newcomers;
+    std::vector<Seconds> waits;  ///< Of the others, from then until they were in use.
     nlohmann::json figures = {{"resizes", 0}, {"aborts", 0}, {"warnings", 0}, {"rollbacks", 0}};
   };
 
+  double draw_slowdown();
+  void vary_speed(Machine& machine, double its_own);
   void begin(const Act& act, const Superstep& before);
   void grant(const Act& act);
   void signal(const Act& act);

@@ -14,7 +14,8 @@ struct Act {
   int release = 0;             ///< The job chooses which.
   bool whole_hosts = false;    ///< But with this, the last to have started are named.
   int sigterm = 0;             ///< Drawn at random.
-  Seconds wait_s = 0;          ///< From the end of a superstep to the request for a release.
+  Seconds wait_s = 0;          ///< From the end of a superstep to a release or a grant.
+  Seconds join_s = 0;          ///< A granted node takes this long to join, or up to twice that.
   Seconds over_s = 0;          ///< Grants and signals are spread over this long.
   Seconds crash_after_s = -1;  ///< A working node is killed, unless this is negative.
   bool crash_coordinator = false;
@@ -54,6 +55,7 @@ struct Story {
   int host_nodes = 1;       ///< So many share a host, and one link that is as many times as fast.
   bool skew = false;        ///< Three regions cost 10, 20 and 40 times as much as the rest.
   bool as_kestrel = false;  ///< Those regions are where Kestrel has them, and twice as large.
+  double unevenness = 0;    ///< A few machines are up to this part slower, by half for a time.
   Seconds latency_s = 5e-5;
   Seconds handshake_s = 0;  ///< To open a connection.
   Seconds plan_s = 0.5;
@@ -66,7 +68,7 @@ struct Story {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Act, grant, release, whole_hosts, sigterm, wait_s,
-                                                over_s, crash_after_s, crash_coordinator,
+                                                join_s, over_s, crash_after_s, crash_coordinator,
                                                 crash_leaver, power_cut, slow, slow_link,
                                                 slow_kernels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stream, lasts_s, stable, every_s, jitter, each,
@@ -74,7 +76,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stream, lasts_s, stable, every_s
                                                 crash_turn, hiccup_every_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Story, nodes, tiles, state_bytes, superstep_s,
                                                 link_mbit, halo_bytes, oversubscription, rack_nodes,
-                                                host_nodes, skew, as_kestrel, latency_s,
+                                                host_nodes, skew, as_kestrel, unevenness, latency_s,
                                                 handshake_s, plan_s, rest_steps, save_every, acts,
                                                 stream, seed, verbose)
 
