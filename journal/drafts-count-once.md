@@ -42,8 +42,6 @@ The two can disagree about *when*, and that matters once the history goes back:
 
 `DraftsOnce`, in `protocol_test`, joins the real loop, event log and publisher. Every run of an iteration closes its drafts at other supersteps, through rollbacks, handovers with and without arrears, the loss of all nodes, and amendments.
 
-ABLATIONS
-
 ## Costs
 
 - A draft that is not closed at its first superstep costs one event, and so one barrier. Each record of the loop's is about 40 bytes longer.
