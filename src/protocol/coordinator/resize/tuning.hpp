@@ -26,7 +26,7 @@ inline constexpr double kSeedAgeWithTimeToSpare = 1;
 /// What balancing may add to a superstep, while nodes compute both what they give and what they
 /// get.
 inline constexpr double kMostOverlap = 0.35;
-/// What a receiver's supersteps may grow by, for tiles that it takes on from one that is behind.
+/// By which a receiver that takes on another's seeds may be slower than three quarters of them.
 inline constexpr double kMostAddedByRedeal = 0.5;
 
 // ---- Ratios.
@@ -41,6 +41,9 @@ inline constexpr double kWorthANewcomer = 0.25;
 inline constexpr double kMostBytesOnPreemptible = 1.05;
 /// Of a wave's moves: if a drain would take more, it takes the wave's newcomers too.
 inline constexpr double kMostTakenFromWave = 0.25;
+
+/// Of a receiver's kernels' time: the most that is put down to its waits between them.
+inline constexpr double kMostBetweenKernels = 0.08;
 
 /// Machines differ twofold. Beyond this a newcomer is sick, however small its share.
 inline constexpr double kCrawlingSlowdown = 2.5;
@@ -95,6 +98,8 @@ inline constexpr Seconds kBetweenSplits = 2;
 /// A superstep that takes longer has time for a newcomer's seeds and their check. It is then worth
 /// replays and a layout of their own to start some newcomers a boundary sooner.
 inline constexpr Seconds kLongStep = 10;
+/// From a receiver's last report to when it has the record that takes seeds from it.
+inline constexpr Seconds kTimeToHearOfRedeal = 1;
 /// Nodes keep arriving if more than one burst of them has come within this time.
 inline constexpr Seconds kArrivingOfLate = 20;
 /// The next wave gathers its newcomers this much longer for each that is under way.

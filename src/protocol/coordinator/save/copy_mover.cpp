@@ -145,8 +145,11 @@ void CopyMover::find_slow_keepers(const wire::Goal& goal) {
     backlogs[keeper].whole_s += crossing_s;
     if (!state_.catalog.holds(keeper, cut_of(goal), tile)) backlogs[keeper].left_s += crossing_s;
   }
-  for (const NodeId node : far_behind(backlogs, stall_budget(state_.context.settings()))) {
-    if (courses_[goal.cut()].slow_keepers.insert(node).second) planned_for_ = {};
+  const auto usual_s = most_usual_backlog(backlogs, stall_budget(state_.context.settings()));
+  for (const auto& [node, backlog] : backlogs) {
+    if (backlog.left_s > usual_s.value_or(kNever) &&
+        courses_[goal.cut()].slow_keepers.insert(node).second)
+      planned_for_ = {};
   }
 }
 

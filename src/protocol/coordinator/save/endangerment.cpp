@@ -48,6 +48,10 @@ bool is_kept_save_endangered(const CoordinatorState& state, double link_bytes_pe
   return std::ranges::any_of(resizes_in_target(view.record()), [&](const wire::Resize& drain) {
     const Seconds killed_at = first_last_deadline(view, drain);
     const auto ends_at = seeded_at(state, drain, link_bytes_per_s);
+    // Its own cut is then arriving as fast as the links allow, and the job can stand still for it.
+    if (state.bytes_done(drain) >= drain.bytes() &&
+        state.order().next().layout() == view.record().target().number())
+      return false;
     // A new cut needs a boundary after the last seed.
     if (drain.tiles().empty() || !ends_at || *ends_at + state.order().step_s() < killed_at)
       return false;

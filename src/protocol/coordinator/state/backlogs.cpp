@@ -7,19 +7,14 @@
 
 namespace bellows::protocol {
 
-std::set<NodeId> far_behind(const Backlogs& backlogs, Seconds stall_budget_s) {
+std::optional<Seconds> most_usual_backlog(const Backlogs& backlogs, Seconds stall_budget_s) {
   std::vector<Seconds> finishing;
   for (const auto& [node, backlog] : backlogs) {
     if (backlog.left_s <= tuning::kAllButFetched * backlog.whole_s)
       finishing.push_back(backlog.left_s);
   }
-  if (2 * finishing.size() <= backlogs.size()) return {};
-  const Seconds usual_s = std::ranges::max(finishing) + tuning::kFarBehind * stall_budget_s;
-  std::set<NodeId> behind;
-  for (const auto& [node, backlog] : backlogs) {
-    if (backlog.left_s > usual_s) behind.insert(node);
-  }
-  return behind;
+  if (2 * finishing.size() <= backlogs.size()) return std::nullopt;
+  return std::ranges::max(finishing) + tuning::kFarBehind * stall_budget_s;
 }
 
 }  // namespace bellows::protocol

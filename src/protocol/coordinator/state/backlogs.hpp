@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 
 #include "protocol/core/view.hpp"
 
@@ -14,8 +14,9 @@ struct Backlog {
 };
 using Backlogs = std::map<NodeId, Backlog>;
 
-/// Those who have far to go when most have all but finished. The others' links are then free for
-/// their work, whatever has held them up. See journal/a-survivor-falls-behind.md.
-std::set<NodeId> far_behind(const Backlogs& backlogs, Seconds stall_budget_s);
+/// A node with more left than this is far behind. Nothing until most have all but finished: their
+/// links are then free for its work, whatever has held it up.
+/// See journal/a-survivor-falls-behind.md.
+std::optional<Seconds> most_usual_backlog(const Backlogs& backlogs, Seconds stall_budget_s);
 
 }  // namespace bellows::protocol

@@ -78,6 +78,10 @@ wire::Seeding Progress::measure(bool has_all_shadows) const {
   seeding.set_bytes_per_s(pulls_.recent_bytes_per_s());
   seeding.set_shadows(static_cast<std::uint32_t>(shadows_.size()));
   seeding.set_seeding_s(pulls_.time_for(shadows_.size()));
+  if (!pulls_.has_asked_for_all() && context_.order().release_by() > 0 &&
+      is_deep_drain(context_.view(), context_.record().layout())) {
+    for (const TileId tile : pulls_.next_tiles()) seeding.add_next_seeds(tile);
+  }
   seeding.set_slowdown(workload.slowdown());
   seeding.set_load_s(workload.load());
   seeding.set_settled_load_s(workload.settled_load());

@@ -48,6 +48,12 @@ void Pulls::drop(const std::set<TileId>& tiles) {
   std::erase_if(waiting_, [](const auto& entry) { return entry.second.empty(); });
 }
 
+std::vector<TileId> Pulls::next_tiles() const {
+  std::vector<TileId> tiles;
+  for (const auto& [source, waiting] : waiting_) tiles.push_back(*waiting.begin());
+  return tiles;
+}
+
 bool Pulls::waits_for_memory() const {
   if (waiting_.empty()) return false;
   const auto next = context_.engine().live_bytes(*waiting_.begin()->second.begin());

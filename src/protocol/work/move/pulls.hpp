@@ -35,6 +35,8 @@ class Pulls {
   /// Saved copies have yet to make way for the next seed.
   bool waits_for_memory() const;
   bool has_asked_for_all() const { return waiting_.empty(); }
+  /// One for each source that has any left. It asks for a source's tiles in rising order.
+  std::vector<TileId> next_tiles() const;
   /// The earliest deadline of a leaver whose seeds are yet to come.
   Seconds first_due() const;
   /// Not for ever, or a node that cannot keep up might never be done with seeds.
