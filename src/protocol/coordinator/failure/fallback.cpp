@@ -8,6 +8,7 @@
 #include "protocol/coordinator/failure/tuning.hpp"
 #include "protocol/coordinator/sickness/retirement.hpp"
 #include "protocol/core/differences.hpp"
+#include "store/history/waiting_drafts.hpp"
 #include "wire/record_codec.hpp"
 
 namespace bellows::protocol {
@@ -55,7 +56,9 @@ void Fallback::look() {
   look.hangs_at = state_.context.after(state_.context.shared_disk().hang_time());
   const auto work = [disk = state_.context.config().job_disk, self = state_.context.self(),
                      has_doubts = !doubted_.empty()] {
-    return store::Checkpoints(disk).list_warily(self, has_doubts);
+    auto listing = store::Checkpoints(disk).list_warily(self, has_doubts);
+    store::list_waiting_drafts_as_logged(*disk, listing.manifests);
+    return listing;
   };
   look.tasks.run(Pool::kCheckpoint, "list checkpoints", {}, work, [this](auto listing) {
     look_->listing = std::move(listing);

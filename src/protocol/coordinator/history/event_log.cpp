@@ -68,11 +68,12 @@ std::pair<std::vector<EventLog::Extra>, std::string> try_each(
 }  // namespace
 
 std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
-                                        const store::Summary& history) {
+                                        const store::Summary& history, bool is_excerpt) {
   std::vector<wire::Event> events;
   for (const auto& event : bequeathed) {
     if (!event.has_abridgement()) {
-      if (store::lacks(history, event)) events.push_back(event);
+      if (store::lacks(history, event) || (is_excerpt && store::is_later_hand_in(history, event)))
+        events.push_back(event);
       continue;
     }
     for (auto& one : unabridge(event)) {
@@ -101,7 +102,7 @@ void EventLog::inherit(const Events& left) {
   for (auto& event : events) {
     if (event.has_version() && !event.has_serial()) number(event);
   }
-  auto added = not_yet_logged(events, bequest_);
+  auto added = not_yet_logged(events, bequest_, /*is_excerpt=*/true);
   if (added.empty()) return;
   for (const auto& event : added) store::include(bequest_, event);
   // The first stay abridged.
@@ -338,6 +339,7 @@ void EventLog::opened() {
   last_step_ = inherited_.last_step;
   reached_ = inherited_.reached;
   has_output_ = inherited_.has_programs_output;
+  drafts_ = inherited_.drafts;
   if (inherited_.has_files) files_.wake();
   log_bequest(pending_.begin());
 }
@@ -422,6 +424,8 @@ void EventLog::supersede_if_different() {
   auto mark = event("superseded");
   mark.set_t(other->t());
   mark.set_step(last_alike);
+  if (auto drafts = first_output_->drafts_at(last_alike).text(); !drafts.empty())
+    mark.set_drafts(std::move(drafts));
   pending_.insert(other, std::move(mark));
   inherited_.last_step = last_alike;
   synced_step_ = std::min(synced_step_, last_alike);
@@ -439,7 +443,7 @@ void EventLog::drop_repeats() {
   // A program that ends without a superstep has no `step` event, and that is all its output.
   bool is_replay = has_output_;
   std::optional<std::pair<Step, Step>> missing;
-  const auto is_repeated = [&](const wire::Event& event) {
+  const auto is_repeated = [&](wire::Event& event) {
     if (event.event() == "step" || event.has_abridgement()) {
       const Step first = event.has_abridgement() ? event.abridgement().first_step() : event.step();
       if (reached_ && first > *reached_ + 1)
@@ -453,7 +457,11 @@ void EventLog::drop_repeats() {
         event.has_abridgement() ? event.step() : store::reached_after(reached_, last_step_, event);
     has_output_ = store::has_output_after(has_output_, event);
     if (event.event() == "rollback") is_replay = has_output_;
-    return (is_replay && wire::is_output(event)) || repeats_snapshot(event);
+    if (wire::is_output(event) && drafts_.is_repeat(event, is_replay)) return true;
+    // A replay's helper may be quicker than the first run's. The files' steps must not go back.
+    if (drafts_.awaits(event)) event.set_step(std::max(event.step(), last_step_.value_or(0)));
+    drafts_.include(event);
+    return repeats_snapshot(event);
   };
   std::size_t kept = vetted_;
   for (std::size_t i = vetted_; i < pending_.size(); ++i) {

@@ -19,7 +19,7 @@ namespace bellows::protocol {
 
 /// The events that a coordinator left, less those that the history has.
 std::vector<wire::Event> not_yet_logged(const std::vector<wire::Event>& bequeathed,
-                                        const store::Summary& history);
+                                        const store::Summary& history, bool is_excerpt = false);
 
 /// Writes the coordinator's events to the history, in the background. A failing disk delays the job
 /// by a bounded time, unless megabytes of the program's output are waiting for it.
@@ -140,6 +140,7 @@ class EventLog {
   std::optional<Step> last_step_;
   std::optional<Step> reached_;  ///< Less than `last_step_` during a replay.
   bool has_output_ = false;      ///< Of this program, as far as repeats have been dropped.
+  store::WaitingDrafts drafts_;  ///< Likewise.
   std::optional<store::SnapshotMark> last_snapshot_;
   std::set<std::string> last_snapshot_files_;
   std::optional<store::OutputDigests> first_output_;  ///< Once a replay has needed it.
