@@ -133,8 +133,8 @@ bool Planning::should_take_on_newcomers(const wire::Resize& resize) const {
          state_.context.job_time() > resize.began_at() + stall_budget(state_.context.settings());
 }
 
-/// How many there will be by the time that a newcomer is at work, if they keep coming as they have
-/// of late, up to the job's largest size. If fewer come, balancing tops up their shares.
+/// How many there will be by the time that a newcomer could pass tiles on, if they keep coming as
+/// they have of late, up to the job's largest size. If fewer come, balancing tops up their shares.
 /// See journal/regrowing.md.
 double Planning::nodes_in_regrow() const {
   const Seconds now = state_.context.job_time();
@@ -147,12 +147,14 @@ double Planning::nodes_in_regrow() const {
   }
   if (arrivals.empty()) return 0;
   const auto [first, last] = std::ranges::minmax(arrivals);
-  if (last < first + tuning::kLongestBurst) return 0;
-  const double per_s = static_cast<double>(arrivals.size() - 1) / (now - first);
-  const Seconds until_at_work = tuning::kStepsUntilAtWork * state_.tempo.usual_s();
+  const double per_s = last < first + tuning::kLongestBurst
+                           ? 0
+                           : static_cast<double>(arrivals.size() - 1) / (now - first);
+  const Seconds ahead_s = tuning::kStepsOfArrivals * state_.tempo.usual_s();
   const double largest = std::max<double>(state_.context.settings().nodes(), most_owners_);
-  return std::min({state_.draft().members_size() + per_s * until_at_work, largest,
-                   static_cast<double>(state_.context.tile_count())});
+  const double expected = std::max(state_.draft().members_size() + per_s * ahead_s,
+                                   tuning::kLeastRegrowth * owner_count(state_.draft().layout()));
+  return std::min({expected, largest, static_cast<double>(state_.context.tile_count())});
 }
 
 /// Its newcomers would get far more than their share among all who have come since. They would be

@@ -54,6 +54,9 @@ inline constexpr double kSpareBelow = 0.7;
 /// Of an even share: the least that a newcomer is given, however many are expected after it,
 /// unless the job is growing back to a size that it has had.
 inline constexpr double kLeastEarlyShare = 0.85;
+/// Of its owners: a job that is growing back expects at least so many nodes. Its first newcomers
+/// then have time to spare, and so can be checked in the superstep in which they are seeded.
+inline constexpr double kLeastRegrowth = 2;
 /// A wave is planned again once there are so many times the nodes that it was planned for, unless
 /// it has this much of its seeds. See journal/regrowing.md.
 inline constexpr double kGrowthThatOutdatesAWave = 1.25;
@@ -80,6 +83,8 @@ inline constexpr int kWaves = 16;
 
 /// From a newcomer's plan to its switch: the rest of one, and one in which it is checked.
 inline constexpr double kStepsUntilAtWork = 2;
+/// Until it could have passed tiles on to those who come after it.
+inline constexpr double kStepsOfArrivals = 2 * kStepsUntilAtWork;
 /// A node must be too slow for this many, and a stall budget, before anything is done about it.
 inline constexpr double kStepsToConvict = 2;
 /// A future owner whose debt has not fallen for this many, and as many stall budgets, never will.
