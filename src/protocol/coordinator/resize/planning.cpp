@@ -407,6 +407,11 @@ Situation Planning::situation_for(Aim aim, Situation situation, const Resizes& g
     const NodeId owner = owner_of(state_.draft().layout(), tile);
     if (owner_of(*in_force, tile) != owner) problem.frozen[tile] = true;
   }
+  const Seconds step_s = state_.tempo.usual_s();
+  const Seconds until_told =
+      state_.context.job_time() + tuning::kPlanToOwners - state_.order().cursor().issued_at();
+  if (step_s > tuning::kLongStep && until_told < tuning::kLastToBeChecked * step_s)
+    freeze_what_has_run(problem, until_told / step_s, waiting_newcomers().size());
   return situation;
 }
 

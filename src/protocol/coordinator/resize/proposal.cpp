@@ -246,6 +246,25 @@ void allow_for_later_arrivals(plan::Problem& problem,
   }
 }
 
+void freeze_what_has_run(plan::Problem& problem, double done, std::size_t newcomers) {
+  std::vector<double> to_run(problem.nodes.size());
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    if (!problem.frozen[tile]) to_run[problem.owners[tile]] += problem.work[tile];
+  }
+  const double share = std::reduce(problem.work.begin(), problem.work.end()) /
+                       std::max(problem.expected_nodes, static_cast<double>(problem.nodes.size()));
+  const double left = (1 - done) * std::reduce(to_run.begin(), to_run.end());
+  if (static_cast<double>(newcomers) * share > tuning::kMostOfWhatIsLeft * left) return;
+  for (double& work : to_run) work *= done;
+  for (TileId tile = 0; tile < problem.owners.size(); ++tile) {
+    double& work = to_run[problem.owners[tile]];
+    const bool has_shadow = !problem.shadows.empty() && problem.shadows[tile] != plan::kNobody;
+    if (problem.frozen[tile] || has_shadow || work <= 0) continue;
+    work -= problem.work[tile];
+    problem.frozen[tile] = true;
+  }
+}
+
 std::optional<Proposal> propose(const Situation& situation, Aim aim, const Terms& terms) {
   const auto& problem = situation.problem;
   auto rounds = choose_owners(problem, aim, terms);

@@ -54,6 +54,11 @@ void assume_moves(Situation& situation, std::span<const wire::Resize> resizes);
 void allow_for_later_arrivals(plan::Problem& problem,
                               const google::protobuf::RepeatedPtrField<wire::Resize>& waves);
 
+/// A seed that is taken after its tile has run cannot be checked until the next superstep. So this
+/// freezes the tiles that each owner runs in the part `done` of one, unless too few would be left
+/// for `newcomers`. An owner with tiles to give runs those that it keeps in rising order.
+void freeze_what_has_run(plan::Problem& problem, double done, std::size_t newcomers);
+
 /// Gives nothing if the tiles do not fit.
 std::optional<Proposal> propose(const Situation& situation, Aim aim, const Terms& terms = {});
 

@@ -61,6 +61,10 @@ inline constexpr double kLeastRegrowth = 2;
 /// it has this much of its seeds. See journal/regrowing.md.
 inline constexpr double kGrowthThatOutdatesAWave = 1.25;
 inline constexpr double kNearlySeeded = 0.7;
+/// Of a long superstep: a wave that begins later cannot be seeded and checked in it. An earlier one
+/// keeps to the tiles that have yet to run, if it needs no more than the second part of those.
+inline constexpr double kLastToBeChecked = 0.65;
+inline constexpr double kMostOfWhatIsLeft = 0.7;
 /// Of the best rate that newcomers have had across an uplink: above the first it can serve more of
 /// them, and below the second it has too many.
 inline constexpr double kUplinkKeepsUp = 0.8;
@@ -99,6 +103,8 @@ inline constexpr Seconds kLongestBurst = 1.5;
 /// Once a newcomer has waited so long, it starts without those of its wave that are still seeding.
 /// Each such commit makes a layout, so they are the second time apart.
 inline constexpr Seconds kWaitForWave = 30;
+/// From the start of a plan until the owners have heard of it.
+inline constexpr Seconds kPlanToOwners = 1;
 inline constexpr Seconds kBetweenSplits = 2;
 /// A superstep that takes longer has time for a newcomer's seeds and their check. It is then worth
 /// replays and a layout of their own to start some newcomers a boundary sooner.
