@@ -132,3 +132,8 @@ One run at 11574e60, of 25 minutes and 127 core-hours. The digest was exact. The
 - Newcomers join in 5 s and not 17, but then wait for supersteps of 25 s.
 
 **What stands in the way.** A plan does not take tiles from a survivor that falls behind. Leavers whose copies are all across still wait for the one commit. And a commit needs a boundary, of which there is one in 25 to 30 s.
+
+## With the leavers' links traced
+
+**The question.** The last run left three things untraced: why the last survivor was last, what each stall was made of, and what the links did while they were idle. What are they at fbab8264, and which of them can a change of design cure?
+It needs all 256 machines: the slowest of 56 is not the slowest of 6, and only here does each have its own processor and link.
