@@ -21,6 +21,8 @@ A write that takes only a part counts too, and so does a draft that the program 
 
 ## When a helper's draft is handed in
 
+This answer proved wrong, and [another](drafts-count-once.md) has taken its place.
+
 The plan was to record in the trail which drafts had been handed in. That is not enough. A rollback goes back to a save's trail, while the history keeps what came later, and drops the repeat's output of those supersteps. The repeat would have to know the history.
 
 So timing was taken out of it. A draft is *shared* once a thread or child of the program has opened or closed it, or the call has forked while it was open. A shared draft waits until the loop has joined that thread, which every run does at the same place, or else for the iteration's end. At any superstep a helper's draft is then either untouched or shared, and in neither case handed in.
@@ -33,7 +35,7 @@ Only at `stop_after` is one taken early, and the trail records that for an amend
 | Always wait for the end, even after a join | The first fix. A tester's loop raced its own thread for the work, so one run handed the draft in at once and the next at the end |
 | Hold back later drafts of the same name, to keep their order | A path that is never written would hold up a whole log |
 
-**The price.** Such a file appears later, lies on the scratch disk until then, and comes after the loop's own appends of that iteration. All shared appends of an iteration count towards one superstep's 24 MiB. And [one case is left to chance](bugs/a-draft-that-either-thread-may-write.md).
+**The price.** Such a file appears later, lies on the scratch disk until then, and comes after the loop's own appends of that iteration. All shared appends of an iteration count towards one superstep's 24 MiB. And [one case was left to chance](bugs/a-draft-that-either-thread-may-write.md).
 
 A lease cannot tell the program's child from any other fork, so for a shared draft a denied lease is checked against all processes. One that holds it gets 10 s to let go, since another kernel's child inherits it too.
 

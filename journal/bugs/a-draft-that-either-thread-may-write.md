@@ -1,14 +1,12 @@
-# A draft that either the loop or its helper may write can be doubled or lost
+# A draft that either the loop or its helper may write was doubled or lost
 
-**Still open.** An independent tester of the files found it: ten crashes lost 3 lines of 60, and doubled up to 3. The fix of [helpers' drafts](a-helpers-draft-was-cut-or-doubled.md) has caused it.
+**Found by** an independent tester of the files: ten crashes lost 3 lines of 60, and doubled up to 3. The first fix of [helpers' drafts](a-helpers-draft-was-cut-or-doubled.md) had caused it.
 
-**How it shows.** The loop gives the writing of an append to a pool of threads in which its own thread takes part, as in TBB. The iteration is replayed, after a crash, a handover or a resume, and this time the other thread takes the work. The log then has those bytes twice, or lacks them.
-OpenMP cannot do that, since its teams have one thread here. Nor can a pool in which the loop only waits, or a thread that it joins before the next superstep, as the tester's did: that much is mended.
-The same can happen if timing decides at which superstep the loop joins its helper.
+**How it showed.** The loop gave the writing of an append to a pool of threads in which its own thread takes part, as in TBB. The iteration was replayed, after a crash, a handover or a resume, and this time the other thread took the work. The log then had those bytes twice, or lacked them.
+The same could happen if timing decided at which superstep the loop joined its helper.
 
-**Cause.** The loop's own draft is handed in at the next superstep, and a helper's once that is joined, or when the iteration ends. A pool's threads are never joined. That is the same in every run only if the same thread writes it.
+**Cause.** The loop's own draft was handed in at the next superstep, and a helper's only once that was joined, or when the iteration ended. The history dropped a repeat's records by their superstep, which was the same in every run only if the same thread wrote.
 
-**Tried.** Only on paper: [the options](../watched-drafts.md#when-a-helpers-draft-is-handed-in). A list of waiting drafts in the trail would mend handovers and resumes, but not rollbacks. And the witness, which never finds a draft written, would replay the iteration at each superstep.
-The whole cure is for the history to drop a repeated record by its draft's number. The fix stays, since the bug that it mends needs only a helper that works beside the supersteps.
+**Fix.** Every draft is handed in at the first superstep at which it is closed, and [the history knows which it waits for](../drafts-count-once.md). That page has the costs.
 
-**Test.** `tests/known/test_drafts_of_a_pool.py` is expected to fail.
+**Test.** `DraftsOnce` in `protocol_test`, and `tests/e2e/test_drafts_of_a_pool.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** A denied lease was checked only against this process's descriptors. And a replay took a draft for handed in if it was closed by then, though a replay passes its supersteps in no time.
 
-**Fix.** A draft that a helper has touched [is handed in once that is joined, or when its iteration ends](../watched-drafts.md#when-a-helpers-draft-is-handed-in), and is open while any process has it open. So it appears later than it did.
+**Fix.** A draft is open while any process has it open, and [the trail and the history know which drafts wait](../drafts-count-once.md).
 
 **Test.** `Door.AHelpersDraftComesOnceHoweverAReplayIsTimed` and the two after it, in `grid_test`, and `test_what_a_helper_writes_beside_the_supersteps_comes_once`, in `tests/e2e/test_watched_drafts.py`.

@@ -14,6 +14,8 @@ namespace {
 
 /// The history keeps for good what a record carries.
 constexpr std::size_t kMostCarriedOfOneFile = 16 << 10;
+/// Many readers of JSON take every number for a double.
+constexpr int kBitsBeyondJson = 11;
 
 const char* word_for(FileKind kind) {
   return kind == FileKind::kAppend ? wire::kAppend : wire::kReplace;
@@ -31,6 +33,17 @@ std::string Drafts::Draft::request() const {
   return fmt::format("{}(\"{}\")", word_for(kind), name);
 }
 
+wire::Event Drafts::Draft::event(const char* word) const {
+  wire::Event event;
+  event.set_event(word);
+  event.set_file(name);
+  if (!asked_at) return event;
+  event.set_draft(number);
+  event.set_asked_at(*asked_at);
+  if (has_waited && event.event() != wire::kDraftWaits) event.set_has_waited(true);
+  return event;
+}
+
 void Drafts::Draft::refuse_beside(const std::optional<std::string>& stray) const {
   if (!stray) return;
   throw breach(
@@ -39,7 +52,8 @@ void Drafts::Draft::refuse_beside(const std::optional<std::string>& stray) const
                   one_line(*stray), request()));
 }
 
-const std::string& Drafts::open(FileKind kind, std::string_view name) {
+const std::string& Drafts::open(FileKind kind, std::string_view name,
+                                std::optional<Asking> asking) {
   if (const std::string_view flaw = wire::flaw_of_file_name(name); !flaw.empty()) {
     throw breach(fmt::format(
         "it asked for the file '{}', but {}: give a name within the job's files, such as "
@@ -48,47 +62,55 @@ const std::string& Drafts::open(FileKind kind, std::string_view name) {
   }
   const DraftMaker make = draft_maker;
   BELLOWS_CHECK(make != nullptr);
-  const std::uint64_t id =
-      kind == FileKind::kAppend ? hash_bytes(name, times_asked_[std::string(name)]++) : 0;
-  waiting_.push_back({kind, std::string(name), make(base_name(name)), id});
-  return paths_.emplace_front(waiting_.back().file->path());
+  Draft& draft = waiting_.emplace_back(Draft{kind, std::string(name), make(base_name(name))});
+  if (asking) {
+    // Not by counting through the iteration, since a clock may decide whether another is asked for.
+    if (std::exchange(last_asked_at_, asking->step) != asking->step) times_asked_.clear();
+    draft.asked_at = asking->step;
+    draft.number = hash_bytes(fmt::format("{} {} {} {}", asking->iteration, asking->step,
+                                          times_asked_[draft.name]++, draft.request())) >>
+                   kBitsBeyondJson;
+    if (kind == FileKind::kAppend)
+      logs_[draft.name] = hash_bytes(std::to_string(draft.number), logs_[draft.name]);
+  }
+  return paths_.emplace_front(draft.file->path());
 }
 
-std::optional<std::uint64_t> Drafts::size_if_due(const Draft& draft, Occasion occasion) {
+std::optional<std::uint64_t> Drafts::size_if_closed(const Draft& draft, Occasion occasion) {
   using enum DraftFile::State;
-  DraftFile::Look look = draft.file->look(occasion == Occasion::kEnd);
-  if (look.state == kShared && occasion == Occasion::kStop) look = draft.file->look(true);
+  const DraftFile::Look look = draft.file->look(occasion != Occasion::kSuperstep);
   if (look.state == kAbsent && occasion == Occasion::kSuperstep)
     draft.refuse_beside(draft.file->stray());
   return look.state == kClosed ? std::optional(look.bytes) : std::nullopt;
 }
 
+void Drafts::pass_over(Draft& draft, Occasion occasion, std::vector<std::string>& records) {
+  if (!draft.asked_at || draft.is_handed_in) return;
+  if (occasion == Occasion::kEnd) {
+    if (draft.has_waited) records.push_back(wire::as_line(draft.event(wire::kDraftUnused)));
+  } else if (!std::exchange(draft.has_waited, true)) {
+    records.push_back(wire::as_line(draft.event(wire::kDraftWaits)));
+  }
+}
+
 template <class Fill>
-std::vector<std::string> Drafts::take_closed(Occasion occasion, const Fill& fill) try {
+std::vector<std::string> Drafts::take_closed(Occasion occasion, const Numbers& owed,
+                                             const Fill& fill) try {
   if (failure_) std::rethrow_exception(failure_);
   std::vector<std::string> records;
-  std::vector<Draft*> passed;
   for (Draft& draft : waiting_) {
-    const std::optional<std::uint64_t> bytes = size_if_due(draft, occasion);
+    const bool stays = occasion != Occasion::kEnd && owed.contains(draft.number);
+    const auto bytes = stays ? std::nullopt : size_if_closed(draft, occasion);
     if (!bytes) {
-      passed.push_back(&draft);
+      pass_over(draft, occasion, records);
       continue;
     }
-    const bool is_append = draft.kind == FileKind::kAppend;
-    const bool may_be_needless = draft.is_overtaken || (is_append && occasion == Occasion::kStop);
-    const bool is_shared =
-        may_be_needless && draft.file->look(false).state == DraftFile::State::kShared;
-    if (is_append ? !handed_at_stop_.contains(draft.id) : !is_shared) {
-      wire::Event record;
-      record.set_event(word_for(draft.kind));
-      record.set_file(draft.name);
+    if (!draft.is_handed_in) {
+      wire::Event record = draft.event(word_for(draft.kind));
       record.set_bytes(*bytes);
       fill(draft, record);
       records.push_back(wire::as_line(record));
     }
-    if (is_append && is_shared) handed_at_stop_.insert(draft.id);
-    for (Draft* const earlier : passed)
-      earlier->is_overtaken |= !is_append && earlier->name == draft.name;
     draft.refuse_beside(std::exchange(draft.file, nullptr)->remove());
   }
   std::erase_if(waiting_, [](const Draft& draft) { return draft.file == nullptr; });
@@ -99,7 +121,7 @@ std::vector<std::string> Drafts::take_closed(Occasion occasion, const Fill& fill
 }
 
 std::vector<std::string> Drafts::collect(Step step, std::size_t room, Occasion occasion) {
-  return take_closed(occasion, [&](const Draft& draft, wire::Event& record) {
+  return take_closed(occasion, {}, [&](const Draft& draft, wire::Event& record) {
     if (draft.kind == FileKind::kAppend && record.bytes() > kMaxOutputBytes) {
       throw beyond_limit(fmt::format(
           "it wrote over {} MiB at once through {}: write a file of its own for each part, by "
@@ -117,8 +139,36 @@ std::vector<std::string> Drafts::collect(Step step, std::size_t room, Occasion o
   });
 }
 
-std::vector<std::string> Drafts::discard(Occasion occasion) {
-  return take_closed(occasion, [](const Draft&, wire::Event&) {});
+std::vector<std::string> Drafts::discard(Occasion occasion, const Numbers& owed) {
+  return take_closed(occasion, owed, [](const Draft&, wire::Event&) {});
+}
+
+void Drafts::describe(wire::Trail& trail) const {
+  trail.clear_drafts();
+  if (!last_asked_at_) return;
+  wire::Trail::Drafts& drafts = *trail.mutable_drafts();
+  for (const Draft& draft : waiting_) {
+    if (!draft.is_handed_in) drafts.add_waiting(draft.number);
+  }
+  for (const auto& [name, hash] : logs_) drafts.add_logs(hash);
+}
+
+void Drafts::catch_up(const wire::Trail::Drafts& earlier) {
+  const Numbers owed(earlier.waiting().begin(), earlier.waiting().end());
+  for (Draft& draft : waiting_) draft.is_handed_in = !owed.contains(draft.number);
+}
+
+std::vector<std::string> Drafts::take_over(const wire::Trail::Drafts& earlier) {
+  const Numbers owed(earlier.waiting().begin(), earlier.waiting().end());
+  const Numbers logs(earlier.logs().begin(), earlier.logs().end());
+  std::vector<std::string> events;
+  for (Draft& draft : waiting_) {
+    draft.is_handed_in = draft.kind == FileKind::kAppend && logs.contains(logs_.at(draft.name)) &&
+                         !owed.contains(draft.number);
+    if (draft.has_waited && !draft.is_handed_in)
+      events.push_back(wire::as_line(draft.event(wire::kDraftWaits)));
+  }
+  return events;
 }
 
 void Drafts::finish() {
@@ -136,7 +186,7 @@ void Drafts::finish() {
 std::vector<std::string> Drafts::warn_of_open() {
   std::vector<std::string> warnings;
   for (const Draft& draft : waiting_) {
-    if (draft.file->look(true).state == DraftFile::State::kAbsent) continue;
+    if (draft.is_handed_in || draft.file->look(true).state == DraftFile::State::kAbsent) continue;
     wire::Event warning;
     warning.set_event("warning");
     warning.set_why(fmt::format(

@@ -11,12 +11,14 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/types.hpp"
 #include "bellows/detail/definition.hpp"
 #include "grid/user_code.hpp"
 #include "wire/record.pb.h"
+#include "wire/trail.pb.h"
 
 // The program's side of the door for files. The program writes a private file, its *draft*, and a
 // closed draft becomes a record in the output. So a call that is repeated writes its files again,
@@ -26,8 +28,7 @@ namespace bellows::grid {
 /// One draft, in a folder of its own, which goes with this object. The calls throw Error.
 class DraftFile {
  public:
-  /// A draft is *shared* if another thread or process may still have a hand in it.
-  enum class State : std::uint8_t { kAbsent, kOpen, kClosed, kShared };
+  enum class State : std::uint8_t { kAbsent, kOpen, kClosed };
   struct Look {
     State state = State::kAbsent;
     std::uint64_t bytes = 0;  ///< If it is closed.
@@ -36,7 +37,8 @@ class DraftFile {
   virtual ~DraftFile() = default;
 
   virtual const std::string& path() const = 0;
-  /// It is never found shared `at_last`. It throws if a call on the file may have failed.
+  /// Only `at_last` does it wait for a child of the program. It throws if a call on the file may
+  /// have failed.
   virtual Look look(bool at_last) = 0;
   virtual Bytes read() = 0;
   /// Copies it to where it outlives this node, and has `record` say where that is.
@@ -57,8 +59,8 @@ inline constexpr std::size_t kMaxCarriedBytes = kMaxOutputBytes / 4;
 
 /// The drafts of one call of a kernel, or of one iteration. It owns no memory while there are none.
 ///
-/// The history drops a repeated superstep's records. So a repeat must hand in each draft at the
-/// same superstep as the first run did, whatever its timing. A shared draft therefore waits.
+/// A helper of the loop may close a draft at another superstep in each run. So each has a number,
+/// by which the trail and the history say that it waits: see journal/drafts-count-once.md.
 class Drafts {
  public:
   enum class Occasion : std::uint8_t {
@@ -67,23 +69,35 @@ class Drafts {
     kEnd,        ///< Of the kernel or the iteration.
   };
 
+  struct Asking {
+    std::uint64_t iteration = 0;
+    Step step = 0;
+  };
+  using Numbers = std::set<std::uint64_t>;
+
   /// The path lasts until finish(). Throws a breach if `name` could lead out of the files' folder.
-  const std::string& open(FileKind kind, std::string_view name);
+  /// Only the loop gives its `asking`.
+  const std::string& open(FileKind kind, std::string_view name, std::optional<Asking> asking = {});
 
   /// Gives the records of those that have been closed since, in the order of their opening. They
   /// carry `room` bytes of replacements at most. `step` is not beyond that of their events. Throws
-  /// a breach if anything that was written would be lost.
+  /// a breach if anything that was written would be lost. Among them are the events that tell the
+  /// history which others wait.
   std::vector<std::string> collect(Step step, std::size_t room, Occasion occasion = Occasion::kEnd);
-  /// The same for a repeat, whose records need no contents.
-  std::vector<std::string> discard(Occasion occasion);
+  /// The same for a repeat, whose records need no contents. Those that are `owed` stay.
+  std::vector<std::string> discard(Occasion occasion, const Numbers& owed = {});
 
   /// After one of those, at the end. Throws a breach if any is still open.
   void finish();
 
-  /// Stands for the shared appends that were handed in at a stop. A run of the iteration that goes
-  /// on beyond it must be told, and drops them.
-  const std::set<std::uint64_t>& handed_at_stop() const { return handed_at_stop_; }
-  void add_handed_at_stop(std::uint64_t id) { handed_at_stop_.insert(id); }
+  /// Puts into the trail how they stand.
+  void describe(wire::Trail& trail) const;
+  /// A replay has come to where `earlier` was described. What does not wait there has been handed
+  /// in, and is dropped once it is closed.
+  void catch_up(const wire::Trail::Drafts& earlier);
+  /// The same for an amended program, which is held to that only for the logs that it has asked for
+  /// alike. Gives the events that tell the history anew which wait.
+  std::vector<std::string> take_over(const wire::Trail::Drafts& earlier);
 
   /// After a stop: a warning for each that is still open, which travels as a record does.
   std::vector<std::string> warn_of_open();
@@ -93,22 +107,27 @@ class Drafts {
     FileKind kind;
     std::string name;
     std::unique_ptr<DraftFile> file;
-    std::uint64_t id = 0;       ///< Of its name, and of how often that had been asked for.
-    bool is_overtaken = false;  ///< A later replacement of that name has been handed in.
+    std::optional<Step> asked_at{};  ///< Only the loop's have this, and a number.
+    std::uint64_t number = 0;
+    bool has_waited = false;
+    bool is_handed_in = false;  ///< By an earlier run.
 
     std::string request() const;
+    wire::Event event(const char* word) const;
     void refuse_beside(const std::optional<std::string>& stray) const;
   };
 
-  /// Gives nothing for one that is not to be taken now.
-  std::optional<std::uint64_t> size_if_due(const Draft& draft, Occasion occasion);
+  /// Gives nothing for one that is not closed.
+  static std::optional<std::uint64_t> size_if_closed(const Draft& draft, Occasion occasion);
+  static void pass_over(Draft& draft, Occasion occasion, std::vector<std::string>& records);
   template <class Fill>
-  std::vector<std::string> take_closed(Occasion occasion, const Fill& fill);
+  std::vector<std::string> take_closed(Occasion occasion, const Numbers& owed, const Fill& fill);
 
   std::vector<Draft> waiting_;
   std::forward_list<std::string> paths_;
-  std::map<std::string, std::uint64_t> times_asked_;  ///< Of appends.
-  std::set<std::uint64_t> handed_at_stop_;
+  std::optional<Step> last_asked_at_;
+  std::map<std::string, std::uint64_t> times_asked_;  ///< At that step, by name.
+  std::map<std::string, std::uint64_t> logs_;         ///< As in the trail.
   std::exception_ptr failure_;  ///< It is final, since the body may catch it and go on.
 };
 

@@ -75,6 +75,7 @@ struct Decision {
   std::vector<wire::Snapshot> snapshots;  ///< Of the tiles as they are before `phase`.
   bool is_inside_iteration = false;       ///< So the fields may be no state that a user would know.
   bool is_debut = false;                  ///< The job has never run `phase` before.
+  bool awaits_drafts = false;  ///< So whether the next has output may depend on a helper's timing.
 
   /// If not, the coordinator has to act on it, and so there is a barrier.
   bool is_routine() const { return phase && output.empty() && snapshots.empty(); }

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cerrno>
+#include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <random>
@@ -44,6 +45,7 @@ constexpr Seconds kBetweenTries = 1;
 
 /// Any child of fork() has all drafts that were open as it began, those of other calls too.
 constexpr Seconds kPatienceWithChildren = 10;
+constexpr Seconds kPatienceAtASuperstep = 0.1;  ///< Once for each draft.
 constexpr Seconds kBetweenLooks = 0.02;
 
 [[BELLOWS_OWN_DATA]] std::atomic<DraftStage*> current_stage = nullptr;
@@ -58,25 +60,31 @@ std::string folder_named(std::string_view suffix) {
 }
 
 /// Linux grants a read lease only on a file that nobody has open or mapped for writing.
+bool can_be_leased(int file) {
+  // Whoever opens it meanwhile causes a signal, and this one is ignored.
+  const bool is_leased =
+      fcntl(file, F_SETSIG, SIGURG) == 0 && fcntl(file, F_SETLEASE, F_RDLCK) == 0;
+  if (is_leased) fcntl(file, F_SETLEASE, F_UNLCK);  // A fork may have the descriptor too.
+  return is_leased;
+}
+
 bool can_be_leased(const std::string& path) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW);
   if (file < 0) throw Error("cannot open {}: {}", path, last_error());
-  const bool is_leased = fcntl(file, F_SETLEASE, F_RDLCK) == 0;
-  if (is_leased) fcntl(file, F_SETLEASE, F_UNLCK);  // A fork may have the descriptor too.
+  const bool is_leased = can_be_leased(file);
   close(file);
   return is_leased;
 }
 
 /// A lease is also denied while any fork has the descriptor, and by network file systems. So only a
 /// search can show that the program has it. That takes far longer.
-bool is_open(const std::string& path, bool is_shared) {
-  if (can_be_leased(path)) return false;
+bool is_held(const std::string& path, bool is_shared, Seconds patience) {
   const std::string real = fs::canonical(path);
   if (is_written_here(real)) return true;
-  const Seconds give_up = steady_seconds() + kPatienceWithChildren;
+  const Seconds give_up = steady_seconds() + patience;
   for (; is_shared && !can_be_leased(path) && is_written_elsewhere(real);
        sleep_for(kBetweenLooks)) {
-    if (steady_seconds() > give_up) return true;
+    if (steady_seconds() >= give_up) return true;
   }
   return false;
 }
@@ -120,25 +128,26 @@ class Draft final : public grid::DraftFile {
 
   const std::string& path() const override { return path_; }
 
-  // A helper marks a draft before it opens or closes it, so the mark is read after each look.
+  // A helper marks a draft before it opens or closes it, so the mark is read after the look.
   Look look(bool at_last) override {
     if (is_sandboxed()) return {};
     const Inside inside;
-    if (is_shared_ && !at_last && draft_folders::is_shared(folder_))
-      return checked({.state = State::kShared});
-    struct stat file{};
-    const bool exists = lstat(path_.c_str(), &file) == 0;
+    const bool exists = lstat(path_.c_str(), &seen_) == 0;
     if (!exists && errno != ENOENT) throw Error("cannot read {}: {}", path_, last_error());
-    is_shared_ = draft_folders::is_shared(folder_);
-    if (is_shared_ && !at_last) return checked({.state = State::kShared});
     if (!exists && draft_folders::has_lost(path_)) throw Error("{} has been removed", path_);
     if (!exists) return checked({});
-    if (!S_ISREG(file.st_mode))
+    if (!S_ISREG(seen_.st_mode))
       throw grid::breach(fmt::format("it made '{}' a folder or a link: write a plain file", name_));
-    if (is_open(path_, is_shared_)) return checked({.state = State::kOpen});
-    if (!at_last && draft_folders::is_shared(folder_)) return checked({.state = State::kShared});
-    if (lstat(path_.c_str(), &file) != 0) throw Error("cannot read {}: {}", path_, last_error());
-    return checked({State::kClosed, static_cast<std::uint64_t>(file.st_size)});
+    const bool is_shared = draft_folders::is_shared(folder_);
+    // Some libraries make a file, close it, and only then open it to write.
+    if (is_shared && !at_last && seen_.st_size == 0) return checked({.state = State::kOpen});
+    was_leased_ = can_be_leased(path_);
+    if (!was_leased_ && is_held(path_, is_shared, at_last ? kPatienceWithChildren : patience_)) {
+      if (is_shared) patience_ = 0;
+      return checked({.state = State::kOpen});
+    }
+    if (lstat(path_.c_str(), &seen_) != 0) throw Error("cannot read {}: {}", path_, last_error());
+    return checked({State::kClosed, static_cast<std::uint64_t>(seen_.st_size)});
   }
 
   Bytes read() override {
@@ -159,7 +168,7 @@ class Draft final : public grid::DraftFile {
   std::optional<std::string> remove() override {
     if (is_sandboxed()) return std::nullopt;
     const Inside inside;
-    if (unlink(path_.c_str()) != 0 && errno != ENOENT) fail(errno);
+    unlink_as_seen();
     if (const std::vector<fs::path> others = list(); !others.empty())
       return others.front().filename();
     draft_folders::remove(folder_, /*was_abandoned=*/false);
@@ -187,6 +196,26 @@ class Draft final : public grid::DraftFile {
     const fs::directory_iterator first(folder_, why);
     if (why) throw Error("cannot read {}: {}", folder_, why.message());
     return {first, end(first)};
+  }
+
+  /// A helper may have opened it again since it was found closed, and those bytes would be lost.
+  void unlink_as_seen() const {
+    const int file = was_leased_ && draft_folders::is_shared(folder_)
+                         ? open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)
+                         : -1;
+    const int error = unlink(path_.c_str()) == 0 ? 0 : errno;
+    struct stat now{};
+    const bool has_changed =
+        file >= 0 && (!can_be_leased(file) || fstat(file, &now) != 0 ||
+                      now.st_size != seen_.st_size || now.st_mtim.tv_nsec != seen_.st_mtim.tv_nsec);
+    if (file >= 0) close(file);
+    if (error != 0 && error != ENOENT) fail(error);
+    if (has_changed) {
+      throw grid::breach(fmt::format(
+          "it wrote again to the path for '{}' as that file was handed in: ask for a new path "
+          "each time",
+          name_));
+    }
   }
 
   [[noreturn]] void fail(int error) const {
@@ -217,7 +246,9 @@ class Draft final : public grid::DraftFile {
   std::string folder_;
   std::string name_;
   std::string path_;
-  bool is_shared_ = false;  ///< At the last look.
+  struct stat seen_{};  ///< At the last look.
+  bool was_leased_ = false;
+  Seconds patience_ = kPatienceAtASuperstep;
   bool is_removed_ = false;
 };
 

@@ -36,8 +36,8 @@ def wait_for_lines(job, more):
     assert job.runner.running, job.runner.stderr
 
 
-def crash_a_worker(job):
-    status, mark = job.wait_steady(3), job.events.mark()
+def crash_a_worker(job, nodes=3):
+    status, mark = job.wait_steady(nodes), job.events.mark()
     worker = next(node for node in status["nodes"] if node["name"] != status["coordinator"])
     os.kill(worker["pid"], signal.SIGKILL)
     job.events.wait("rollback", after=mark)
@@ -90,7 +90,10 @@ def test_what_a_helper_writes_beside_the_supersteps_comes_once(job, helper):
     crash_a_worker(job)
     wait_for_lines(job, 2)
     suspend(job)
-    assert log_of(job) == [str(nth) for nth in range(job.status()["checkpoint_step"] // 10)]
+    whole = job.status()["checkpoint_step"] // 10
+    # A thread may have closed the draft of the iteration that is under way. A child has not.
+    ends = {whole, whole + 1} if helper == "thread" else {whole}
+    assert log_of(job) in [[str(nth) for nth in range(end)] for end in ends]
 
 
 def test_the_draft_of_a_thread_that_is_joined_is_as_the_loops_own(home):  # noqa: F811

@@ -15,6 +15,7 @@
 #include <string>
 #include <thread>
 #include <tuple>
+#include <vector>
 
 #include "bellows/bellows.hpp"
 
@@ -165,7 +166,26 @@ void run_in_pool(const auto& work) {
   wait.wait();
 }
 
+/// The clock decides whether a helper is done before the next superstep, or several later.
+void race_with_helpers(auto& loop, const auto& phase) {
+  std::vector<std::future<void>> helpers;
+  for (int stage = 0; stage < 10; ++stage) {
+    const auto note = [path = loop.append("log"), nth = 10 * loop.iteration() + stage] {
+      std::ofstream(path) << nth << '\n';
+    };
+    const auto lot =
+        static_cast<int>(std::chrono::steady_clock::now().time_since_epoch().count() / 1000 % 40);
+    if (lot < 15) {
+      note();
+    } else {
+      helpers.push_back(std::async(std::launch::async, [=] { nap(lot), note(); }));
+    }
+    loop.run(phase).allow_export();
+  }
+}
+
 void iterate(const std::string& habit, auto& loop, const auto& phase) {
+  if (habit == "racing") return race_with_helpers(loop, phase);
   if (habit.starts_with("late-")) return run_beside_helper(habit, loop, phase);
   loop.run(phase);
   if (habit.starts_with("by-")) write_large(habit.substr(3), loop.replace("large"));
@@ -177,8 +197,15 @@ void iterate(const std::string& habit, auto& loop, const auto& phase) {
     fs::exists("helper.flag") ? run_in_pool(note) : note();
     for (int stage = 1; stage < 200; ++stage) loop.run(phase).allow_export();
   }
-  if (habit == "joined") {
-    std::thread([path = loop.append("log")] { std::ofstream(path) << "helper\n"; }).join();
+  if (habit == "twice") {
+    const std::string path = loop.append("log");
+    run_in_pool([=] { std::ofstream{path}; });
+    loop.run(phase);
+    run_in_pool([=] { std::ofstream(path) << "helper\n"; });
+  }
+  if (habit == "joined" || habit == "pooled") {
+    const auto note = [path = loop.append("log")] { std::ofstream(path) << "helper\n"; };
+    habit == "joined" ? std::thread(note).join() : run_in_pool(note);
     loop.run(phase);
     std::ofstream(loop.append("log")) << "loop\n";
     loop.run(phase);

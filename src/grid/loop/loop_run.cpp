@@ -64,7 +64,8 @@ LoopRun::LoopRun(const Definition& definition, std::string_view cursors_globals,
   step = trail_.first_step();
   iteration = trail_.iteration();
   globals = trail_.globals();
-  for (const std::uint64_t id : trail_.handed_at_stop()) drafts_.add_handed_at_stop(id);
+  if (trail_.has_drafts()) earlier_drafts_ = trail_.drafts();
+  owed_ = {trail_.drafts().waiting().begin(), trail_.drafts().waiting().end()};
 }
 
 // ---- Outside the fiber.
@@ -140,6 +141,7 @@ void LoopRun::conclude() {
   if (step >= definition_.most_steps && !trail_.awaits_delivery()) decision_.phase.reset();
   if (!decision_.phase) decision_.globals = globals;
   decision_.is_inside_iteration = decision_.phase && !may_export_;
+  decision_.awaits_drafts = !trail_.drafts().waiting().empty();
   omit_cursors_globals();
   seal();
   trail_.set_phases_hash(phases_hash_);
@@ -232,18 +234,23 @@ void LoopRun::add_record(std::string record) {
 }
 
 const std::string& LoopRun::draft(FileKind kind, std::string_view name) {
-  return drafts_.open(kind, name);
+  return drafts_.open(kind, name, Drafts::Asking{iteration, step});
 }
 
 void LoopRun::collect_drafts(Drafts::Occasion occasion) {
-  for (std::string& record : is_replaying() || is_following_
-                                 ? drafts_.discard(occasion)
-                                 : drafts_.collect(step, kMaxCarriedBytes, occasion))
-    add_record(std::move(record));
-  if (occasion != Drafts::Occasion::kStop) return;
-  const auto& handed = drafts_.handed_at_stop();
-  trail_.mutable_handed_at_stop()->Assign(handed.begin(), handed.end());
-  if (is_following_) return;
+  const auto add = [this](std::vector<std::string> records) {
+    for (std::string& record : records) add_record(std::move(record));
+  };
+  const auto earlier = is_replaying() ? std::nullopt : std::exchange(earlier_drafts_, {});
+  // The output of the decision that a replay comes to has been logged, unless it is an amendment's.
+  const bool is_logged = is_replaying() || (earlier && !predecessor_);
+  if (earlier && !predecessor_) drafts_.catch_up(*earlier);
+  if (predecessor_ && !is_logged) add(drafts_.take_over(earlier.value_or(wire::Trail::Drafts())));
+  add(is_logged       ? drafts_.discard(occasion, owed_)
+      : is_following_ ? drafts_.discard(occasion)
+                      : drafts_.collect(step, kMaxCarriedBytes, occasion));
+  if (!is_replaying()) drafts_.describe(trail_);
+  if (occasion != Drafts::Occasion::kStop || is_following_) return;
   for (std::string& warning : drafts_.warn_of_open()) output_.add(std::move(warning));
 }
 
@@ -257,7 +264,7 @@ const wire::Trail::Lines& LoopRun::release_lines() {
     output_.emit(line);
   }
   for (std::string& record :
-       new_records(std::exchange(predecessor_->held_records, {}), predecessor_->said)) {
+       new_records(std::exchange(predecessor_->held_records, {}), predecessor_->said, owed_)) {
     note_record(record, predecessor_->said);
     output_.add(std::move(record));
   }

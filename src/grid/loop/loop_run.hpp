@@ -135,6 +135,8 @@ class LoopRun final : private LoopContext {
 
   Output output_;
   Drafts drafts_;
+  std::optional<wire::Trail::Drafts> earlier_drafts_;  ///< The trail's, until the replay's end.
+  Drafts::Numbers owed_;                               ///< Those that waited there.
   wire::Trail::Lines said_;       ///< This iteration's lines since its last superstep.
   std::set<std::string> series_;  ///< And those of its snapshots.
   Decision decision_;             ///< In the making, while the body runs.

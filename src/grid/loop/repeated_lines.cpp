@@ -59,12 +59,19 @@ void note_record(std::string_view record, wire::Trail::Lines& noted) {
 }
 
 std::vector<std::string> new_records(std::vector<std::string> records,
-                                     const wire::Trail::Lines& noted) {
+                                     const wire::Trail::Lines& noted,
+                                     const std::set<std::uint64_t>& owed) {
   std::multiset<std::uint64_t> unmatched(noted.hashes().begin(), noted.hashes().end());
   std::vector<std::string> fresh;
   for (std::string& record : records) {
     const auto hash = hash_of_log(record);
-    if (!hash || !unmatched.extract(*hash)) fresh.push_back(std::move(record));
+    const wire::Event event = wire::event_of(record);
+    if (!hash || owed.contains(event.draft()) || !unmatched.extract(*hash)) {
+      fresh.push_back(std::move(record));
+    } else if (event.has_waited()) {
+      // Nor is the history to wait for it.
+      std::erase_if(fresh, [&](auto& one) { return wire::event_of(one).draft() == event.draft(); });
+    }
   }
   return fresh;
 }

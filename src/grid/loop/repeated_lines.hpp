@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,9 +20,11 @@ std::vector<std::string> new_lines(const std::vector<std::string>& lines,
                                    const wire::Trail::Lines& noted);
 
 /// The same for the records of files. The first appends to a log stand for as many that are noted,
-/// whatever their bytes. A replacement is always new.
+/// whatever their bytes. A replacement is always new, and so is a draft that the earlier program
+/// has left `owed`.
 void note_record(std::string_view record, wire::Trail::Lines& noted);
 std::vector<std::string> new_records(std::vector<std::string> records,
-                                     const wire::Trail::Lines& noted);
+                                     const wire::Trail::Lines& noted,
+                                     const std::set<std::uint64_t>& owed);
 
 }  // namespace bellows::grid

@@ -94,6 +94,7 @@ class Handover {
   /// A report has changed no field, so the cells are still those of the place where it began.
   Run replay_without(Place report) const {
     wire::Trail trail = trail_;
+    trail.clear_drafts();  // They are of the report's end.
     while (!trail.results().empty() && trail.results().rbegin()->step() > report.step())
       trail.mutable_results()->RemoveLast();
     if (report.step() == trail.first_step()) {

@@ -25,11 +25,23 @@ bool is_at(const LoopRun& run, Step step, std::uint32_t phase, std::string_view 
          run.decision().globals == globals;
 }
 
+/// Without what depends on when a helper has closed a draft.
+Bytes without_drafts(std::string_view bytes) {
+  wire::Trail trail = parse(bytes);
+  if (trail.has_drafts()) {
+    trail.clear_drafts();
+    trail.clear_said();
+    trail.clear_closing();
+    trail.mutable_before_report()->clear_said();
+  }
+  return trail.SerializeAsString();
+}
+
 }  // namespace
 
 bool is_same_course(const Decision& one, const Decision& other) {
   return std::tie(one.phase, one.globals) == std::tie(other.phase, other.globals) &&
-         one.trail == other.trail;
+         (one.trail == other.trail || without_drafts(one.trail) == without_drafts(other.trail));
 }
 
 bool gives_results(const Definition& definition, std::uint32_t phase) {

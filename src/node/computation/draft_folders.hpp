@@ -8,8 +8,7 @@
 // What the fence knows of drafts. Each has a folder of its own, whose name is never used again.
 //
 // A draft is *shared* once a child of fork() has had a hand in it, and while a thread that has had
-// one is not joined. When such a one is closed is a matter of timing, which a replay does not
-// repeat.
+// one is not joined. It may then change at any moment.
 namespace bellows::node::draft_folders {
 
 /// The call that this thread is in has asked for a draft in `folder`.

@@ -6,6 +6,8 @@
 
 #include <map>
 
+#include "grid/loop/time_loop.hpp"
+#include "support/drafts_in_memory.hpp"
 #include "support/time_loop.hpp"
 #include "wire/output.hpp"
 
@@ -14,41 +16,7 @@ namespace {
 
 using ::testing::ElementsAre;
 
-struct File {
-  Bytes bytes;
-  bool is_open = true;
-  bool is_shared = false;
-};
-std::map<std::string, File> files;
-
-class DraftInMemory final : public DraftFile {
- public:
-  ~DraftInMemory() override { files.erase(path_); }
-
-  static std::unique_ptr<DraftFile> make(std::string_view) {
-    return std::make_unique<DraftInMemory>();
-  }
-
-  const std::string& path() const override { return path_; }
-  Look look(bool at_last) override {
-    if (!files.contains(path_)) return {};
-    if (files[path_].is_shared && !at_last) return {.state = State::kShared};
-    return {files[path_].is_open ? State::kOpen : State::kClosed, files[path_].bytes.size()};
-  }
-  Bytes read() override { return files.at(path_).bytes; }
-  void stage(Step step, wire::Event& record) override { record.set_source(std::to_string(step)); }
-  std::optional<std::string> remove() override { return std::nullopt; }
-  std::optional<std::string> stray() override { return std::nullopt; }
-
- private:
-  std::string path_ = fmt::format("{}", fmt::ptr(this));
-};
-
-void write(const std::string& path, Bytes bytes) {
-  files[path] = {std::move(bytes), false};
-}
-
-class Door : public TimeLoop {
+class Door : public loop_tests::TimeLoop {
  protected:
   Door() { draft_maker = DraftInMemory::make; }
   ~Door() override { draft_maker = nullptr; }
@@ -74,7 +42,7 @@ class Door : public TimeLoop {
     return [=, this](Loop<Globals>& loop) {
       const std::string path = loop.append("log");
       for (int stage = 0; stage <= 3; ++stage) {
-        if (stage == done_after) files[path] = {fmt::format("{};", loop.iteration()), false, true};
+        if (stage == done_after) write(path, fmt::format("{};", loop.iteration()));
         if (stage < 3) loop.run(add);
       }
       return loop.iteration() < 1;
@@ -146,13 +114,41 @@ TEST_F(Door, AHelpersDraftIsHandedInAtAStopAndNotAgainAfterIt) {
   EXPECT_EQ(log_of(job), "0;1;");
 }
 
-TEST_F(Door, AHelpersReplacementDoesNotUndoALaterOne) {
-  Drafts drafts;
-  files[drafts.open(FileKind::kReplace, "name")] = {"old", false, true};
-  write(drafts.open(FileKind::kReplace, "name"), "new");
-  EXPECT_EQ(wire::event_of(drafts.collect(1, 100, Drafts::Occasion::kSuperstep).at(0)).data(),
-            "new");
-  EXPECT_THAT(drafts.collect(2, 100), ElementsAre());
+TEST_F(Door, AHelpersDraftIsHandedInAtTheFirstSuperstepAtWhichItIsClosed) {
+  Job job(engine(helped(2)));
+  job.advance();
+  EXPECT_EQ(log_of(job), "");
+  EXPECT_TRUE(job.decision.awaits_drafts);
+  job.advance();
+  EXPECT_EQ(log_of(job), "0;");
+  EXPECT_FALSE(job.decision.awaits_drafts);
+}
+
+TEST_F(Door, TwoRunsTakeTheSameCourseWhateverTheirHelpersPace) {
+  Job quick(engine(helped(1)));
+  quick.advance();
+  Job slow(engine(helped(2)));
+  slow.advance();
+  EXPECT_NE(quick.decision.trail, slow.decision.trail);
+  EXPECT_TRUE(is_same_course(quick.decision, slow.decision));
+}
+
+TEST_F(Door, AnAmendedProgramsOwnLogMayBeOpenWhereItTakesOver) {
+  Job job(engine([this](Loop<Globals>& loop) {
+    write(loop.append("long"), "early;");
+    loop.run(add).run(add).run(add).run(add);
+    return false;
+  }));
+  job.advance();
+  job.advance();
+  job.amend(engine([this](Loop<Globals>& loop) {
+    const std::string open = loop.run(add).append("long");
+    loop.run(add).run(add).run(add);
+    write(open, "late;");
+    return false;
+  }));
+  job.finish();
+  EXPECT_EQ(log_of(job), "early;late;");
 }
 
 TEST_F(Door, AnAmendedProgramReplacesWhatTheJobEndedWith) {

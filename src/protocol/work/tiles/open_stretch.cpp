@@ -15,9 +15,10 @@ std::uint64_t course_of(const wire::Cursor& cursor) {
   return hash_bytes(cursor.globals(), cursor.phase()) | 1;
 }
 
-/// A phase's first run is checked and timed.
+/// A phase's first run is checked and timed. And owners might see a draft closed at different
+/// steps.
 bool can_go_on_by(const grid::Decision& decision) {
-  return decision.is_routine() && !decision.is_debut &&
+  return decision.is_routine() && !decision.is_debut && !decision.awaits_drafts &&
          (!decision.chapters || decision.chapters->chain_bytes() <= tuning::kMostEnclosedBytes);
 }
 
