@@ -59,11 +59,8 @@ std::string keep_aside(Disk& disk, const std::string& file, std::uint64_t offset
   return path;
 }
 
-void link_aside(Disk& disk, const std::string& file, const std::string& place) {
-  const std::string path =
-      choose_place(disk, place, [](const std::string&, std::uint64_t) { return false; });
-  disk.make_folder(folder_above(path));
-  if (try_link(disk, file, path)) sync_path(disk, path);
+std::string free_place(Disk& disk, const std::string& place) {
+  return choose_place(disk, place, [](const std::string&, std::uint64_t) { return false; });
 }
 
 }  // namespace bellows::store

@@ -18,8 +18,7 @@ std::string rename_aside(Disk& disk, const std::string& file, const std::string&
 std::string keep_aside(Disk& disk, const std::string& file, std::uint64_t offset,
                        const std::string& place);
 
-/// For a file whose name is about to go to another, and that someone may still be writing to. Gives
-/// it a second name, if the disk can.
-void link_aside(Disk& disk, const std::string& file, const std::string& place);
+/// Where nothing lies yet.
+std::string free_place(Disk& disk, const std::string& place);
 
 }  // namespace bellows::store

@@ -107,6 +107,9 @@ class Disk {
   /// Throws Error if that name is a link, a pipe or a device.
   virtual void refuse_link(const std::string& /*path*/) {}
 
+  /// False only if nobody has that file open for writing.
+  virtual bool may_be_open(const std::string& /*path*/) { return true; }
+
   /// Of the names without a dot, those that are links, or have another file system mounted there.
   virtual std::vector<std::string> list_elsewhere(const std::string& /*folder*/) { return {}; }
 

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <system_error>
 #include <utility>
 
@@ -269,6 +270,17 @@ class PosixDisk final : public Disk, public Stamps {
       return;
     throw Error("{} is {}, which could lead out of its folder; remove it", (root_ / path).string(),
                 S_ISLNK(file.st_mode) ? "a link" : "no plain file");
+  }
+
+  /// Linux grants a read lease only if nobody has. A network file system may grant none at all.
+  bool may_be_open(const std::string& path) override {
+    const int descriptor = ::open(reach(path).c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return true;
+    const File closer(descriptor, root_ / path);
+    // Whoever opens it meanwhile causes a signal, and this one is ignored.
+    return ::fcntl(descriptor, F_SETSIG, SIGURG) != 0 ||
+           ::fcntl(descriptor, F_SETLEASE, F_RDLCK) != 0 ||
+           ::fcntl(descriptor, F_SETLEASE, F_UNLCK) != 0;
   }
 
   void stamp(const std::string& path, const std::string& text) override {

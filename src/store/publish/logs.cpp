@@ -58,7 +58,11 @@ void Appends::set_aside_end(const std::string& name, const Sight& file) {
   const std::uint64_t from = begun_.contains(name) ? 0 : length;
   const std::string aside = folder_.keep_aside(file, from, foreign_place(name, from));
   // What is set aside whole may be a link to it.
-  from == 0 || file.has_other_names() ? folder_.cut(file, length) : folder_.truncate(file, length);
+  if (from == 0 || file.has_other_names()) {
+    folder_.cut(file, length, folder_.spare(file, kUncutFolder));
+  } else {
+    folder_.truncate(file, length);
+  }
   notes_.add_foreign(file.path(), aside);
 }
 

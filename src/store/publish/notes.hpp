@@ -9,6 +9,8 @@
 namespace bellows::store {
 
 inline constexpr const char* kSupersededFolder = "superseded-files";
+inline constexpr const char* kUncutFolder = "superseded-files/uncut";
+inline constexpr const char* kChangedAfterRunFolder = "superseded-files/after-run";
 
 /// Where bytes go that the history lacks, from that offset of a file on.
 inline std::string foreign_place(const std::string& name, std::uint64_t offset) {

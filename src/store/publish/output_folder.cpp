@@ -9,6 +9,11 @@
 #include "store/disk/files.hpp"
 
 namespace bellows::store {
+namespace {
+
+constexpr const char* kTaken = "/removed";
+
+}  // namespace
 
 OutputFolder OutputFolder::sibling(std::string folder) const {
   Options options = options_;
@@ -47,10 +52,11 @@ void OutputFolder::append(const Sight& log, std::uint64_t offset, std::string_vi
   if (offset == 0 || log.size() > offset) note_change(log.path());
 }
 
-void OutputFolder::cut(const Sight& log, std::uint64_t length) {
+void OutputFolder::cut(const Sight& log, std::uint64_t length, const std::string& source) {
+  const std::string& from = source.empty() ? log.path() : source;
   BELLOWS_CHECK(length <= log.size());
   put(log, [&](const std::string& temporary) {
-    write(temporary, [&](Disk::Writer& file) { copy_bytes(*disk_, log.path(), 0, length, file); });
+    write(temporary, [&](Disk::Writer& file) { copy_bytes(*disk_, from, 0, length, file); });
   });
 }
 
@@ -78,12 +84,8 @@ void OutputFolder::replace_by(const Sight& file, const std::string& staged,
 
 void OutputFolder::remove(const Sight& file) {
   BELLOWS_CHECK(file.exists());
-  with_temporary(file, [&](const std::string& temporary) {
-    disk_->make_folder(temporary);
-    options_.before_changing();
-    file.check_unchanged();
-    disk_->rename(file.path(), temporary + "/removed");
-  });
+  if (!disk_->size(file.path())) return note_change(file.path());  // As after spare().
+  with_temporary(file, [&](const std::string& temporary) { take_into(temporary, file); });
 }
 
 std::string OutputFolder::keep_aside(const Sight& file, std::uint64_t offset,
@@ -92,9 +94,40 @@ std::string OutputFolder::keep_aside(const Sight& file, std::uint64_t offset,
   return store::keep_aside(*disk_, file.path(), offset, place);
 }
 
-void OutputFolder::link_aside(const Sight& file, const std::string& place) {
+std::string OutputFolder::spare(const Sight& log, const std::string& folder) {
+  using std::filesystem::path;
+  if (Sight(*disk_, log.path()).has_other_names()) return log.path();
+  const path name = path(log.path()).lexically_relative(options_.folder);
+  std::string place = free_place(*disk_, folder / name);
   options_.before_changing();
-  store::link_aside(*disk_, file.path(), place);
+  disk_->make_folder(folder_above(place));
+  if (try_link(*disk_, log.path(), place)) {
+    sync_path(*disk_, place);
+    return log.path();
+  }
+  if (!disk_->may_be_open(log.path())) return log.path();
+  with_temporary(log, [&](const std::string& temporary) {
+    if (temporary != options_.temporary) {
+      place = free_place(*disk_, path(temporary).replace_filename(kNearby).concat("uncut") / name);
+    }
+    // It passes through the temporary, which a successor may remove. So a copy goes ahead.
+    store::keep_aside(*disk_, log.path(), 0, place);
+    take_into(temporary, log);
+    try {
+      disk_->rename(temporary + kTaken, place);
+    } catch (const OtherDisk&) {
+      return;
+    }
+    sync_path(*disk_, place);
+  });
+  return place;
+}
+
+void OutputFolder::take_into(const std::string& temporary, const Sight& file) {
+  disk_->make_folder(temporary);
+  options_.before_changing();
+  file.check_unchanged();
+  disk_->rename(file.path(), temporary + kTaken);
 }
 
 void OutputFolder::put(const Sight& file, const WithPath& make) {

@@ -44,7 +44,8 @@ class OutputFolder {
   /// The file must reach up to `offset`. Its other names keep what they have.
   void append(const Sight& log, std::uint64_t offset, std::string_view bytes);
   /// Makes a new file of the first bytes, so that nobody who has the old one open can change it.
-  void cut(const Sight& log, std::uint64_t length);
+  /// They are read from `source`, if that is given.
+  void cut(const Sight& log, std::uint64_t length, const std::string& source = "");
   /// The same in place, for a log with one name, so that whoever adds to it keeps the live file.
   void truncate(const Sight& log, std::uint64_t length);
   void replace(const Sight& file, std::string_view bytes);
@@ -56,8 +57,9 @@ class OutputFolder {
   /// See keep_aside().
   std::string keep_aside(const Sight& file, std::uint64_t offset, const std::string& place);
 
-  /// See link_aside().
-  void link_aside(const Sight& file, const std::string& place);
+  /// For a log whose name is about to go, and that someone may still be adding to. It gets a name
+  /// in `folder`, by a link or else by being moved. Gives a path that has its bytes.
+  std::string spare(const Sight& log, const std::string& folder);
 
   /// Has the next sync() cover a file that an earlier try has put in place.
   void adopt(const Sight& file) { note_change(file.path()); }
@@ -69,6 +71,7 @@ class OutputFolder {
 
   std::unique_ptr<Disk::Patcher> open(const Sight& log);
   void with_temporary(const Sight& file, const WithPath& use);
+  void take_into(const std::string& temporary, const Sight& file);
   void put(const Sight& file, const WithPath& make);
   void write(const std::string& path, const std::function<void(Disk::Writer&)>& fill);
   void note_change(std::string path);

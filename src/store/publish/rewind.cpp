@@ -108,9 +108,7 @@ class Rewinder {
       set_aside(name, one.file, length = 0);
     }
     if (!one.file.exists()) return;
-    if (length > 0 && !one.file.has_other_names())
-      folder_.link_aside(one.file, fmt::format("{}/uncut/{}", kSupersededFolder, name));
-    folder_.cut(one.file, length);
+    folder_.cut(one.file, length, folder_.spare(one.file, kUncutFolder));
   }
 
   void put_back(const std::string& name, const Affected& one) {
@@ -124,6 +122,7 @@ class Rewinder {
     if (one.staged) stock_.put_away(*one.staged, one.staged->step, one.file, folder_);
     if (!is_wrong) return folder_.adopt(one.file);
     set_aside(name, one.file, 0);
+    if (one.log_rewind > 0) folder_.spare(one.file, kUncutFolder);
     if (!one.last || !put_in_place(*one.last, one.file, folder_, stock_)) folder_.remove(one.file);
   }
 

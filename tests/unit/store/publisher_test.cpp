@@ -65,8 +65,10 @@ TEST(Publisher, ThatIsDeposedAtAnyStepSpoilsNothing) {
 }
 
 TEST(Publisher, NorIfItsSuccessorTakesBackWhatItWasPublishing) {
-  for (const bool is_rewinding : {false, true}) {
+  for (const int kind : {0, 1, 2}) {
+    const bool is_rewinding = kind > 0;
     EveryPoint::play([=](const DiskPtr& disk, EveryPoint& point) {
+      disk->has_hard_links = kind < 2;
       Story story(disk);
       Publisher deposed(disk, 1);
       story.begin();
@@ -324,6 +326,24 @@ TEST_F(Published, WhatIsAddedToALogThatARewindHasCutIsKept) {
   held->write_at(15, "remark");
   EXPECT_EQ(files_in(*disk), kAtStepOne);
   EXPECT_EQ(disk->contents("superseded-files/uncut/log"), kAtStepThree.at("log") + "remark");
+}
+
+TEST(Publisher, SoItIsOnADiskWithNoHardLinksHoweverMuchIsCut) {
+  for (const Step step : {0, 1}) {
+    const DiskPtr disk = std::make_shared<FakeDisk>();
+    disk->has_hard_links = false;
+    Story story(disk);
+    Publisher publisher(disk, 1);
+    story.begin();
+    story.go_on();
+    publisher.catch_up();
+    const auto held = disk->patch("files/log");
+    story.tell("amended", step);
+    publisher.catch_up();
+    held->write_at(15, "remark");
+    EXPECT_EQ(files_in(*disk), step == 0 ? Files() : kAtStepOne);
+    EXPECT_EQ(files_in(*disk, "superseded-files/uncut")["log"], kAtStepThree.at("log") + "remark");
+  }
 }
 
 TEST_F(Published, ALogsOtherNameKeepsWhatItHas) {
