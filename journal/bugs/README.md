@@ -10,15 +10,6 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [Two silent holders that wake after the wait are not used](holders-that-wake-too-late.md).
 
-### A file of the user's can be lost
-
-- [A copy's code after `run()` can write over the results of an original that has moved far](an-original-that-has-moved-far-is-not-spared.md).
-- [Without hard links, what is added through an open log is lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md). It has no test.
-
-### A log can get a draft twice, or not at all
-
-- [A draft that either the loop or its helper may write](a-draft-that-either-thread-may-write.md).
-
 ### Kestrel can be a little off
 
 - [The shortest records move its true model by up to 2%](the-shortest-records-move-the-true-model.md).
@@ -645,6 +636,10 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [The upgrade from format 4 emptied `--unchecked` outputs](the-upgrade-emptied-unchecked-outputs.md)
 - [A draft whose writes had failed was published](a-failed-write-was-published.md)
 - [A draft that a thread or a child wrote was cut short, or came twice](a-helpers-draft-was-cut-or-doubled.md)
+- [A draft that either the loop or its helper may write was doubled or lost](a-draft-that-either-thread-may-write.md)
+- [A copy's code after `run()` could destroy the results of an original that had moved far](an-original-that-has-moved-far-is-not-spared.md)
+- [Without hard links, what was added through an open log was lost after a rewind](a-rewind-orphans-an-open-log-without-hard-links.md)
+- [A log that was cut after its job had finished was not made again](a-finished-jobs-cut-log-was-not-made-again.md)
 - [A rollback left Fortran units open](a-rollback-left-fortran-units-open.md)
 - [Kernels on two threads read each other's scratch](kernels-read-each-others-scratch.md)
 - [Lines that were gathered in scratch were lost when the loop moved](a-log-was-gathered-in-scratch.md)

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kAtWork = "at-work";
 constexpr const char* kOriginal = "original";
+constexpr const char* kLostOriginal = "lost-original";
 constexpr const char* kSucceeded = "succeeded";
 constexpr Seconds kPollGap = 0.03;
 
@@ -49,6 +50,15 @@ void AfterRun::note_original(const std::string& path) const {
 
 std::string AfterRun::original() const {
   return store::read_file(*store::posix_disk(folder_), kOriginal).value_or("");
+}
+
+void AfterRun::note_lost_original(const std::string& path) const {
+  if (fs::exists(folder_))
+    store::replace_file(*store::posix_disk(folder_), kLostOriginal, "new", path);
+}
+
+std::string AfterRun::lost_original() const {
+  return store::read_file(*store::posix_disk(folder_), kLostOriginal).value_or("");
 }
 
 bool AfterRun::is_owed() const try {

@@ -24,6 +24,9 @@ class AfterRun {
   void note_original(const std::string& path) const;
   /// Empty if there is none.
   std::string original() const;
+  /// The same for one that was there, and cannot be found. That code then has an overseer.
+  void note_lost_original(const std::string& path) const;
+  std::string lost_original() const;
 
   /// Whether no attempt has succeeded yet. False for an older program, or if JOB cannot be read.
   bool is_owed() const;

@@ -26,6 +26,7 @@
 #include "node/computation/private_folder.hpp"
 #include "node/entry.hpp"
 #include "node/job_folder.hpp"
+#include "node/overseer.hpp"
 #include "node/signals.hpp"
 #include "node/watchdog.hpp"
 #include "store/checkpoint/checkpoints.hpp"
@@ -182,11 +183,17 @@ int run_closing_process(const Options& options, std::uint32_t attempt) {
   int exit_code = EXIT_SUCCESS;
   const AfterRun record(folder.way(), *job);
   const std::string original = record.original();
+  const std::string lost = record.lost_original();
+  const auto run = [&](const std::string& spared) {
+    return wait_for(spawn_closing_process(*job, options, spared));
+  };
   record.make_attempt(attempt, [&] {
     watchdog::holds_nothing(EXIT_SUCCESS,
                             "the node is wanted back, so the code after run() is cut off");
-    const int status =
-        outside_fence([&] { return wait_for(spawn_closing_process(*job, options, original)); });
+    const int status = outside_fence([&] {
+      if (!original.empty() || lost.empty()) return run(original);
+      return can_oversee() ? oversee(folder.way(), [&] { return run(""); }) : run(lost);
+    });
     allow_for_job();
     if (status != 0) exit_code = explain_failure(status);
     return status == 0;

@@ -1,12 +1,12 @@
 """Bellows writes over no byte that is not its own, and no job ends with files that differ."""
 
+import os
 import shutil
 import subprocess
 
 import h5py
 import pytest
-from harness import program
-from harness.known import still_open
+from harness import program, wait_until
 from harness.workloads import ENDLESS
 from test_door import TILE, alone, annalist, annals, assert_has, end_soon, suspend, wait_for_more
 
@@ -51,6 +51,30 @@ def test_an_edited_log_is_set_aside_whole(finished):
     assert "files/log.csv has been damaged" in finished.attempt("verify").stdout
     assert_has(finished.path / "files", annals(end_soon(finished, "c++")))
     assert foreign(finished) == [edited]
+
+
+def test_a_log_that_is_cut_after_the_end_is_made_again_as_verify_advises(finished):
+    (finished.path / "files/log.csv").write_text("")
+    assert "`bellows accept-losses " in finished.attempt("verify").stderr
+    finished.command("accept-losses")
+    assert_has(finished.path / "files", annals(14))
+
+
+def test_remarks_on_another_disk_outlast_an_amendment(job, small_disk):
+    folder, _ = small_disk
+    job.create(1, annalist("c++", ENDLESS), tile=TILE)
+    (job.path / "files").symlink_to(folder)
+    job.run(1)
+    wait_for_more(job)
+    suspend(job)
+    job.run(1)
+    wait_for_more(job, 90)
+    job.runner.kill()
+    with open(folder / "log.csv", "a") as log:
+        job.command("amend", "--", *annalist("c++", ENDLESS))
+        log.write("remark\n")
+    assert (folder / ".bellows-uncut/log.csv").read_text().endswith("\nremark\n")
+    assert os.listdir(folder / ".bellows-uncut") == ["log.csv"]
 
 
 def test_a_damaged_note_is_named_and_made_again(finished):
@@ -160,17 +184,42 @@ def test_a_copy_spares_the_results_of_an_original_that_was_renamed(job, new_job,
     assert (home / "totals").read_text() == "the original's"
 
 
-@still_open("an-original-that-has-moved-far-is-not-spared.md")
-def test_nor_those_of_one_that_was_moved_far(job, new_job, home):
-    job.create(1, program("closer", 10, "true"))
+def copy_and_move_far(job, new_job, command):
+    job.create(1, program("closer", 10, command))
     copy = new_job()
     shutil.copytree(job.path, copy.path)
-    (home / "totals").write_text("the original's")
     (job.folder / "a/b/c/d").mkdir(parents=True)
     job.path.rename(job.folder / "a/b/c/d/job")
-    copy.attempt("run", nodes=1, threads=1)
-    if (home / "totals").read_text() != "the original's":
-        pytest.fail("the copy has written over the original's totals")
+    return copy
+
+
+@pytest.mark.parametrize("is_amended", [False, True])
+def test_those_of_one_that_was_moved_far_are_set_aside_first(job, new_job, home, is_amended):
+    command = "cd out && echo new >cut && rm gone && echo new >own && mv own covered"
+    command += " && mv moved elsewhere && echo new >elsewhere && echo new >linked"
+    copy = copy_and_move_far(job, new_job, command)
+    (home / "out").mkdir()
+    names = ["totals", "out/cut", "out/gone", "out/covered", "out/moved", "target"]
+    for name in names:
+        (home / name).write_text(f"the original's {name}")
+    (home / "out/linked").symlink_to("../target")
+    if is_amended:
+        copy.command("amend", "--", *program("closer", 10, command))
+    run = copy.attempt("run", nodes=1, threads=1)
+    assert run.returncode == 0, run.stderr
+    aside = copy.path / "superseded-files/after-run"
+    kept = [path.read_text() for path in aside.rglob("*") if path.is_file()]
+    assert sorted(kept) == sorted(f"the original's {name}" for name in names)
+    assert f"what they had is in {aside}" in run.stderr
+    assert (home / "out/covered").read_text() == "new\n"
+
+
+def test_what_such_a_copy_leaves_in_the_background_can_still_write(job, new_job, home):
+    wait = "for _ in $(seq 3000); do test -e go && break; sleep 0.1; done"
+    copy = copy_and_move_far(job, new_job, f"({wait}; echo late >done) >/dev/null 2>&1 &")
+    copy.command("run", nodes=1, threads=1)
+    (home / "go").touch()
+    wait_until((home / "done").exists, "the command in the background")
 
 
 def test_an_export_replaces_only_an_unedited_export_of_the_same_job(finished, new_job, home):

@@ -216,11 +216,17 @@ void go_on_sparing_original(const Job& job, const Job& amended) {
   if (job.settings.directory() != amended.settings.directory() ||
       !std::ranges::equal(arguments(job), arguments(amended)))
     return;
+  const node::AfterRun before = job.after_run();
+  const node::AfterRun after(job.folder.way(), amended.settings);
   const fs::path original =
-      job.is_copy ? find_original(job).value_or("") : fs::path(job.after_run().original());
+      job.is_copy ? find_original(job).value_or("") : fs::path(before.original());
   std::error_code absent;
   if (!original.empty() && fs::exists(original / kKey, absent))
-    node::AfterRun(job.folder.way(), amended.settings).note_original(original);
+    return after.note_original(original);
+  const std::string lost = job.is_copy        ? job.settings.home().path()
+                           : original.empty() ? before.lost_original()
+                                              : original.native();
+  if (!lost.empty()) after.note_lost_original(lost);
 }
 
 void check_may_become_own(const Job& copy) {
@@ -241,7 +247,8 @@ void make_own(Job& copy, const JobLock& lock) {
   const std::string original = copy.settings.home().path();
   check_may_become_own(copy);
   remember_restore(copy);
-  if (const auto now = find_original(copy)) copy.after_run().note_original(*now);
+  const std::optional<fs::path> now = find_original(copy);
+  now ? copy.after_run().note_original(*now) : copy.after_run().note_lost_original(original);
   fs::remove_all(ledger::ledger_folder(copy.folder.way()));
   fs::remove_all(copy.folder.way() /
                  "credentials");  // In a copy made of hard links, they are shared.

@@ -85,6 +85,7 @@ FileCheck check_files(const Job& job) {
     check.problems.push_back(fmt::format("{} is damaged", store::kProgressFile));
   const auto report = [&](const Flaw& flaw, std::string_view what) {
     check.problems.push_back(fmt::format("{} {}", path_of(flaw), what));
+    if (flaw.can_be_mended && has_stopped) ++check.mendable;
   };
   for (const Flaw& flaw :
        store::inspect_files(*job.disk, {.is_running = is_running,
@@ -137,10 +138,6 @@ void mend_files(const Job& job) {
                           ? publisher.mend_restored()
                           : publisher.catch_up(store::Publisher::Round::kThorough);
   for (const std::string& note : report.notes) print_line(note);
-}
-
-void finish_publishing(const Job& job) {
-  if (may_have_been_copied(job) || is_behind(job)) mend_files(job);
 }
 
 }  // namespace bellows::cli

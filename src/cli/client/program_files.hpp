@@ -13,6 +13,7 @@ namespace bellows::cli {
 struct FileCheck {
   std::vector<std::string> problems;  ///< A line for each.
   std::vector<std::string> removed;
+  std::size_t mendable = 0;  ///< So many of the problems go by mend_files().
 };
 /// Reads all of them.
 FileCheck check_files(const Job& job);
@@ -30,7 +31,5 @@ void require_published_files(const Job& job);
 std::string give_up_lost_files(const Job& job);
 /// Makes them what the history says, as far as that can be done, and prints what it has done.
 void mend_files(const Job& job);
-/// The same, if the job may have been restored or has left some unpublished.
-void finish_publishing(const Job& job);
 
 }  // namespace bellows::cli

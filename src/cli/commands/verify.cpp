@@ -110,7 +110,8 @@ class Verifier {
   }
 
   void verify_files() {
-    const auto [problems, removed] = check_files(job_);
+    const auto [problems, removed, mendable] = check_files(job_);
+    mendable_ = mendable;
     for (const std::string& problem : problems) report(problem);
     if (removed.empty()) return;
     complain(
@@ -119,6 +120,7 @@ class Verifier {
   }
 
   std::size_t problems() const { return problems_; }
+  bool can_all_be_mended() const { return problems_ == mendable_; }
 
  private:
   void report(const std::string& problem) {
@@ -138,6 +140,7 @@ class Verifier {
 
   const Job& job_;
   std::size_t problems_ = 0;
+  std::size_t mendable_ = 0;
 };
 
 void refuse_what_is_no_loss(const Job& job) {
@@ -155,6 +158,11 @@ void verify_job(const Job& job) {
   const std::size_t checkpoints = verifier.verify_checkpoints();
   const std::size_t snapshots = verifier.verify_snapshots();
   verifier.verify_files();
+  if (verifier.problems() > 0 && verifier.can_all_be_mended()) {
+    throw Error(
+        "found {0} in {1}; `bellows accept-losses {1}` makes those files again from the history",
+        counted(verifier.problems(), "problem"), job.name);
+  }
   if (verifier.problems() > 0) {
     throw Error("found {} in {}; put those files back from a backup, and verify it again",
                 counted(verifier.problems(), "problem"), job.name);
@@ -190,7 +198,7 @@ void accept_losses(const std::string& folder) {
   std::vector<std::string> losses{give_up_lost_end(job), give_up_missing_results(job),
                                   give_up_lost_files(job)};
   std::erase(losses, "");
-  if (job.is_of_this_format()) finish_publishing(job);
+  if (job.is_of_this_format()) mend_files(job);
   print_line(losses.empty() ? "nothing is missing from the snapshots or output"
                             : fmt::format("accepted: {}", fmt::join(losses, ", and ")));
 }

@@ -7,6 +7,7 @@
 #include "cli/local/nodes.hpp"
 #include "cli/local/opening.hpp"
 #include "cli/show/text.hpp"
+#include "store/publish/notes.hpp"
 
 namespace bellows::cli {
 namespace {
@@ -17,25 +18,7 @@ bool is_stopped() {
   return stop_signal() != 0;
 }
 
-}  // namespace
-
-void see_to_files_of_backup(const Job& job) {
-  if (!job.is_of_this_format() || !may_have_been_copied(job)) return;
-  const std::vector<std::string> problems = check_files(job).problems;
-  if (problems.empty()) return;
-  // That code may have changed them on purpose.
-  if (!job.after_run().is_owed() || job.after_run().attempts() > 0 ||
-      !describe_lost_files(job).empty()) {
-    throw Error(
-        "{0} is a copy of a finished job, and {1}; put back what `bellows verify {0}` names, or to "
-        "make again what the history has and do without the rest, run `bellows accept-losses {0}`",
-        job.name, problems.front());
-  }
-  const JobLock lock(job);
-  mend_files(reopen(job, lock));
-}
-
-void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) {
+void await_or_run(const Job& job, node::Options node, bool may_repeat) {
   const node::AfterRun record = job.after_run();
   if (!record.is_owed()) return;
   if (record.attempts() == 0 && !is_stopped()) {  // The node that has finished may be about to.
@@ -67,6 +50,34 @@ void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) 
       "the job has finished, but the program's code after run() was cut off or has failed; see "
       "{0}/logs, and have it run again by `bellows run {0} --nodes 1`",
       job.name);
+}
+
+}  // namespace
+
+void see_to_files_of_backup(const Job& job) {
+  if (!job.is_of_this_format() || !may_have_been_copied(job)) return;
+  const std::vector<std::string> problems = check_files(job).problems;
+  if (problems.empty()) return;
+  // That code may have changed them on purpose.
+  if (!job.after_run().is_owed() || job.after_run().attempts() > 0 ||
+      !describe_lost_files(job).empty()) {
+    throw Error(
+        "{0} is a copy of a finished job, and {1}; put back what `bellows verify {0}` names, or to "
+        "make again what the history has and do without the rest, run `bellows accept-losses {0}`",
+        job.name, problems.front());
+  }
+  const JobLock lock(job);
+  mend_files(reopen(job, lock));
+}
+
+void see_to_code_after_run(const Job& job, node::Options node, bool may_repeat) {
+  await_or_run(job, std::move(node), may_repeat);
+  if (job.after_run().lost_original().empty() || !job.disk->size(store::kChangedAfterRunFolder))
+    return;
+  complain(fmt::format(
+      "warning: this job is a copy, and its code after run() has changed files that may be the "
+      "original's; what they had is in {}/{}",
+      job.name, store::kChangedAfterRunFolder));
 }
 
 }  // namespace bellows::cli

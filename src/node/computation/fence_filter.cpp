@@ -287,6 +287,26 @@ void install_filter_for_reads() {
   install(code);
 }
 
+int install_listener() {
+  const Code allow = give(SECCOMP_RET_ALLOW);
+  const Code hold = give(SECCOMP_RET_USER_NOTIF);
+  Code code = when(offsetof(seccomp_data, arch), BPF_JEQ, AUDIT_ARCH_X86_64, allow, false);
+  for (const ChangingCall& call : kChangingCalls) {
+    if (call.deed != kOpen && call.deed != kCut && call.deed != kRemove && call.deed != kRename)
+      continue;
+    const Code rule =
+        call.flags == kNone ? hold : when(argument(call.flags), BPF_JSET, kWritingFlags, hold);
+    code = code + when(kNumber, BPF_JEQ, call.number, rule + allow);
+  }
+  for (const int call : kUnseenCalls)
+    code = code + when(kNumber, BPF_JEQ, call, give(SECCOMP_RET_ERRNO | ENOSYS));
+  code = code + allow;
+  const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  return static_cast<int>(
+      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &program));
+}
+
 void keep_commands_clear_of_filter() {
   const int persona = personality(0xffffffff);
   if ((persona & ADDR_NO_RANDOMIZE) != 0 ||

@@ -73,6 +73,10 @@ bool install_filter(bool is_alone);
 bool install_filter_for(Descriptors descriptors, bool is_alone);
 /// And one for the reading calls of all but the dynamic loader.
 void install_filter_for_reads();
+/// For a thread that has no fence, and all that it starts. Each call that could destroy a file's
+/// bytes waits for an answer from the descriptor that this gives. That is negative if Linux
+/// refuses.
+int install_listener();
 /// Where addresses are not random, a command would have its own C library at the same place. From
 /// now on those of this thread get another layout.
 void keep_commands_clear_of_filter();
