@@ -42,6 +42,15 @@ The two can disagree about *when*, and that matters once the history goes back:
 
 `DraftsOnce`, in `protocol_test`, joins the real loop, event log and publisher. Every run of an iteration closes its drafts at other supersteps, through rollbacks, handovers with and without arrears, the loss of all nodes, and amendments.
 
+10,000 fresh stories passed. Each part was then taken out by itself:
+
+| Without | The first story that loses or doubles a line |
+|---|---|
+| The history's list, so that only the trail has one | The 2nd, with rollbacks alone |
+| Holding on to what the trail says is owed | The 3rd |
+| Correcting a checkpoint's trail | The 26th with the loss of all nodes, and the 6th with amendments |
+| The list in `superseded` | None of 60. It takes a further rollback soon afterwards, and has a test of its own |
+
 ## Costs
 
 - A draft that is not closed at its first superstep costs one event, and so one barrier. Each record of the loop's is about 40 bytes longer.

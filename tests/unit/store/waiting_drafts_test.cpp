@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/history/history_reader.hpp"
+#include "store/history/output_digests.hpp"
 #include "support/fake_disk.hpp"
 #include "wire/output.hpp"
 
@@ -56,6 +57,19 @@ TEST(WaitingDrafts, ASuccessorInheritsThemAndAnyMoreGoByTheirSupersteps) {
   const wire::Event last = of_draft(wire::kAppend, events.back().draft(), 1, 5);
   EXPECT_FALSE(drafts.awaits(last));
   EXPECT_FALSE(drafts.is_repeat(last, false));
+}
+
+TEST(WaitingDrafts, AReplayThatSupersedesGoesOnFromThoseOfItsStep) {
+  const auto disk = std::make_shared<testing::FakeDisk>();
+  const wire::Event record = of_draft(wire::kAppend, 7, 1, 4);
+  const std::vector events{of_draft(wire::kDraftWaits, 7, 1, 1), event("checkpoint", 2), record};
+  const auto writer = open_history(disk, {1, {1, "host:1"}});
+  writer->append(events, true);
+  EXPECT_FALSE(read_output_digests(*disk).drafts_at(4).awaits(record));
+  wire::Event superseded = event("superseded", 3);
+  superseded.set_drafts(read_output_digests(*disk).drafts_at(3).text());
+  writer->append({&superseded, 1}, true);
+  EXPECT_TRUE(summarise(*disk).drafts.awaits(record));
 }
 
 TEST(HistoryReader, GoesBackOnlyAboutAsFarAsItMust) {
