@@ -107,7 +107,7 @@ So we were wrong to expect the start to fall with the count of requests, or it m
 
 **The question.** Do [the early cut](the-early-cut.md), the smaller shares in a regrow and the cheaper join gain on separate machines what they gain in the simulator? Only there do supersteps have tails, and does one file server meet 256 starts.
 
-One run at 11574e60, of 25 minutes and 127 core-hours. The digest was exact. These machines were slower and more uneven than the last: a superstep on 56 took 26 s and not 23, and their jitter was 10 s and not 4. The caps were lifted after the last release.
+[One run](runs/reclaim-11574e60.txt) at 11574e60, of 25 minutes and 127 core-hours. The digest was exact. These machines were slower and more uneven than the last: a superstep on 56 took 26 s and not 23, and their jitter was 10 s and not 4. The caps were lifted after the last release.
 
 | Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
@@ -133,7 +133,81 @@ One run at 11574e60, of 25 minutes and 127 core-hours. The digest was exact. The
 
 **What stands in the way.** A plan does not take tiles from a survivor that falls behind. Leavers whose copies are all across still wait for the one commit. And a commit needs a boundary, of which there is one in 25 to 30 s.
 
-## With the leavers' links traced
+## With the connections traced
 
 **The question.** The last run left three things untraced: why the last survivor was last, what each stall was made of, and what the links did while they were idle. What are they at fbab8264, and which of them can a change of design cure?
 It needs all 256 machines: the slowest of 56 is not the slowest of 6, and only here does each have its own processor and link.
+
+One run at fbab8264, of 23 minutes and 118 core-hours, set up as the last. The digest was that of one undisturbed node. This time each machine also noted, every second, the bytes, queues and round trips of its TCP connections (`ss`) and each thread's time.
+The notes were copied off once in mid-run, in the first superstep on 56. After the last release the caps were lifted, and the leavers' machines given back.
+
+| Phase | Limit | Half | 90% | Last | Computing | Receiving | Sending | Disk | Idle: before, between, after | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|---|
+| **256 nodes join** | 7 | 34 | 35 | **41** | | | | | | All waited for the file server, which sent little for 15 s and kept two cores busy. Twice the last run's time, and not traced |
+| **A superstep on 256** | 4.9 | 7.7 | 7.9 | **8.0** | 64% | 5% | 5% | 0 | 0, 29%, 7% | Halos from two or three machines that took 130 to 220 ms a tile, and not 87 |
+| **A superstep on 56** | 19.9 | 20.0 | 23.9 | **25.7** | 82% | 15% | 16% | 0 | 0, 3%, 15% | Slower machines: each tile took 27% longer |
+| **200 go:** seeds arrive | 27 | 35 | 37 | 47 | 68% | 84% | 29% | 1% | 2%, 14%, 1% | The last had 14% more tiles, and lost the most time to the hypervisor |
+| second copies arrive | 53 | 79 | 83 | 90 | 69% | 72% | 13% | 19% | 6%, 22%, 0 | Not the bottleneck. The shares are up to 100 s, with the needless copies below |
+| leavers exit | 53 | 100 | 100 | **101** | | | | | | **All waited for the commit,** at 96 s, which waited for two slow survivors |
+| **200 come in 90 s, and a survivor crashes:** join | 1.3 | 8 | 11 | 18 | | | | | | |
+| seeds arrive | 27 | 51 | 66 | 81 | 22% | 23% | 1% | 0 | 18%, 40%, 19% | The fault: they had come before it, and fetched 2.2 times the tiles |
+| at work | 27 | 71 | 88 | **102** | | | | | | A save, the crash, and supersteps of 26 s |
+| **200 go, and a survivor crashes at 20 s:** the save is restored | | 56 | 58 | 63 | | | | | | More work: 185 tiles, where the median had 153 |
+| second copies arrive | 53 | 104 | 110 | 112 | 36% | 70% | 13% | 5% | 5%, 21%, 4% | 5% more tiles, on slower flows. No time was stolen from them |
+| leavers exit | 53 | 104 | 109 | **112** | | | | | | Each waited only for its own copies. None was late |
+
+`status` took 0.05 s, and 1.0 s for the slowest 1%. `layout` took 0.11 and 1.0 s. The stalls were 7.8, 3.1 and 2.9 s. Both estimates were 60 s. The last checkpoint took 210 s.
+`check.py --timed` found four breaches: three stalls of 2.2 to 5.4 s, and the second recovery, of 52 s.
+
+### Why the last survivors were last
+
+**Their processors, and not their links.** Over the 56, a tile's time goes with the time that the hypervisor stole (r = 0.88). Three survivors lost about 20 core-seconds in each long superstep, and took 110 to 130 ms a tile where the median took 85.
+Two of them had been of ordinary speed in the short supersteps on 256, so no plan could have known.
+
+They needed about 28 s for a superstep, and each superstep was held for 27.4 to 27.9 s. So they never paid their debt. The commit missed the boundary at 66 s, and at the next, at 93 s, one was still 22 tiles behind.
+The job then stood still for 3 s. **A debt of 3 s cost a superstep of 27 s.** From the switch to `released` took 3 s more, with the coordinator's own thread 50 to 90% busy throughout the drain.
+
+### What the links did
+
+Seconds of the mean survivor's link in, at 54 Mbit/s. The limit counts the leavers' tiles twice. A new cut also sends the survivors' own tiles once, so 420 tiles cross, which is 60 s without headers and faces.
+
+| 200 go | In use | Idle | |
+|---|--:|--:|---|
+| 0 to 12 s | 8.6 | 3.4 | The first seeds, with little queued at their senders |
+| 12 to 36 | 21.5 | 2.5 | Seeds, beside the reserves. The leavers' links out are overfull: 3 MB are queued for each survivor, a round trip takes 90 ms, and TCP sends up to 48% of the bytes again. The seeds hardly suffer |
+| 36 to 72 | 29.3 | 6.7 | Second copies, at 80%. Four flows, round trips of 20 ms, and little queued: the receiver grants too little |
+| 72 to 91 | 5.9 | 13.1 | The copies end, and all wait for the boundary. The checkpoint that guards the deadline begins at 80 s, and is of no use |
+| 91 to 100 | 7.0 | 2.0 | **Needless:** 2,340 copies from holders of the old save |
+
+The last row is a false alarm. Once all seeds have come, `seeded_at()` gives the present time. So one superstep before any deadline, the kept save counts as endangered, though the seeds were whole at 47 s.
+
+| 200 go, with a crash | In use | Idle | |
+|---|--:|--:|---|
+| 0 to 21 s | 16.9 | 4.1 | Seeds, **all thrown away.** The early cut's reserves were 93% across when the loss was seen: about 2 s short |
+| 21 to 24 | 1.5 | 1.5 | The recovery is planned |
+| 24 to 48 | 18.1 | 5.9 | The old save is restored, at 75%. Ten flows of 0.4 MB/s, and nothing queued |
+| 48 to 64 | 4.8 | 11.2 | Those that have their tiles wait for the last, since second copies begin only after the rollback |
+| 64 to 99 | 30.2 | 4.8 | Second copies, at 86% |
+| 99 to 112 | 6.8 | 6.6 | Their tail |
+
+**In the grow the senders' links were half idle,** and all alike: 50% in use from 56 to 112 s after the request. Meanwhile 100 to 120 newcomers waited for seeds, and two in five of them got nothing in a given 8 s.
+A sender had three flows of 0.8 MB/s, with empty queues and a round trip of 15 ms, and no processor was short. So seeds are asked for too sparingly. Before that, a save had the links for the first 28 s, and the crash threw away 3,770 seeds.
+We had blamed the waves that are planned again, of which there were ten rounds. But they wasted almost no seed: 10,832 crossed after the rollback, for 10,605 tiles.
+At the end, one old node still had 195 and then 135 tiles, and made supersteps last 17 and 12 s where the median node computed for 5.
+
+### What the stalls were made of
+
+Each superstep in a request that was more than 2 s over its usual time, without the two that held a rollback:
+
+| In | Took (s) | Over (s) | The slowest node's kernels (s) | Stolen from it (core-s) | |
+|---|--:|--:|--:|--:|---|
+| The release, as the seeds came | 31.0 | 5.3 | 30.8 | 27 | The median survivor's kernels took 21.7 s |
+| its next | 27.9 | 2.2 | 27.7 | 21 | 20.6 |
+| its switch | 33.6 | 7.8 | 31.7 | 26 | 20.4. **The standstill and the switch are 4 s of it** |
+| The grow | 28.8 | 3.1 | 28.6 | 22 | 19.6, beside a save |
+| The lone newcomer's | 12.5 | 4.5 | 12.3 | 2 | A save, on a slow machine of one core. It ended before the node had joined |
+| The second release | 27.0 | 2.9 | 26.4 | 18 | 20.2 |
+| *At rest on 56, the worst* | 34.9 | 9.1 | 33.6 | 25 | 19.9 |
+
+In each of them one machine ran kernels from start to end. The same happens at rest, and by more. So **of these stalls only the standstill is surely Bellows's, and these machines cannot show a bound of 2 s.**
+A transfer costs the median survivor's kernels at most 1.8 s a superstep. That the job cannot absorb one slow machine is its own weakness, at rest too.
