@@ -96,6 +96,8 @@ struct Ruling {
   Seconds longest_work_s = 0;
   /// How long it may take if the commit is made now, which may be later than was foreseen.
   Seconds to_commit_s = 0;
+  /// How long it may take while a leaver waits only for all to hear of its drain's commit.
+  Seconds to_switch_s = 0;
   /// If so, owners compute a tile before they seed it, and its shadow need not replay that.
   bool seeding_outlasts_step = false;
   /// If not, they seed it first, as far as a superstep this long allows.

@@ -34,6 +34,7 @@ void Pace::review() {
   renew_promise();
 
   Seconds waited = is_promise_open() ? promise_.longest_step_s : 0;
+  if (is_news_of_commit_on_its_way()) waited = std::max(waited, wait_for_the_news());
   bool wants_stop = false;
   for (const auto& resize : resizes) {
     const Ruling& ruling = rule_on(resize);
@@ -337,6 +338,7 @@ void Pace::committed(const wire::Resize& resize) {
       std::max({promise_.longest_step_s, ruling.longest_step_s, ruling.to_commit_s});
   not_before_ = std::max(not_before_, state_.order().cursor().issued_at() + ruling.to_commit_s);
   promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
+  promise_.to_switch_s = std::max(promise_.to_switch_s, ruling.to_switch_s);
   promise_.step = state_.order().cursor().step();
   promise_.resizes.push_back(resize);
   if (!courses_.at(resize.id()).has_matched)
@@ -351,7 +353,7 @@ void Pace::committed(const wire::Resize& resize) {
 /// A commit may miss its boundary, and the next superstep may be of a far heavier or lighter phase.
 void Pace::renew_promise() {
   if (promise_.step == state_.order().cursor().step()) return;
-  promise_.longest_step_s = promise_.longest_work_s = 0;
+  promise_.longest_step_s = promise_.longest_work_s = promise_.to_switch_s = 0;
   for (const auto& resize : promise_.resizes) {
     const std::vector<Follower> followers = followers_of(resize);
     Conditions conditions = conditions_of(resize);
@@ -359,7 +361,37 @@ void Pace::renew_promise() {
     const Ruling ruling = rule(conditions, followers);
     promise_.longest_step_s = std::max(promise_.longest_step_s, ruling.longest_step_s);
     promise_.longest_work_s = std::max(promise_.longest_work_s, ruling.longest_work_s);
+    promise_.to_switch_s = std::max(promise_.to_switch_s, ruling.to_switch_s);
   }
+}
+
+bool Pace::is_news_of_commit_on_its_way() const {
+  const bool is_written =
+      state_.context.record().layout().number() == state_.draft().layout().number();
+  return std::ranges::any_of(promise_.resizes, &wire::Resize::drain) &&
+         !state_.record_writer.is_ledger_away() && !(is_written && state_.can_switch());
+}
+
+/// How long the superstep may take for that. If the next boundary would come too late for a leaver,
+/// this one waits beyond the stall budget.
+Seconds Pace::wait_for_the_news() {
+  const auto& context = state_.context;
+  const auto in_force = context.layout_in_force();
+  if (promise_.to_switch_s == 0 || !in_force) return 0;
+  const Seconds issued_at = state_.order().cursor().issued_at();
+  const Seconds after_next = issued_at + 2 * promise_.to_switch_s + 2 * tuning::kExitMargin;
+  Seconds until = issued_at + promise_.to_switch_s;
+  for (const auto& member : state_.draft().members()) {
+    const NodeId node = member.info().id();
+    if (is_draining(member) && member.deadline() < after_next && takes_part(*in_force, node) &&
+        !takes_part(state_.draft().layout(), node))
+      until = std::max(until, member.deadline());
+  }
+  const Seconds now = context.job_time();
+  if (now > issued_at + promise_.to_switch_s && now < until &&
+      !std::exchange(promise_.has_warned, true))
+    state_.event_log.warn(kStandsStill);
+  return until - issued_at;
 }
 
 bool Pace::is_promise_open() const {

@@ -58,6 +58,8 @@ class Pace {
   struct Promise {
     Seconds longest_step_s = 0;
     Seconds longest_work_s = 0;
+    Seconds to_switch_s = 0;
+    bool has_warned = false;  ///< That the switch is awaited for longer.
     Step step = 0;  ///< In which those times were promised.
     std::vector<wire::Resize> resizes;
   };
@@ -87,6 +89,8 @@ class Pace {
   void tell_the_nodes();
   Seconds overdue_word(const wire::Resize& resize, Seconds previous_issued_at) const;
   void renew_promise();
+  bool is_news_of_commit_on_its_way() const;
+  Seconds wait_for_the_news();
   bool is_promise_open() const;
   bool may_stand_still() const;
   void stand_still();
