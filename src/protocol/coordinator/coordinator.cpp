@@ -275,6 +275,7 @@ void Coordinator::advance() {
   if (has_published_ && role_ < Role::kHandedOver) {
     const auto& record = context_.record();
     state_.total = tree_.gather.total();
+    state_.note_commit();
     if (state_.total != nullptr && state_.total->shape() != state_.order().shape()) {
       state_.edit_order().set_shape(state_.total->shape());
       state_.needs_review = true;

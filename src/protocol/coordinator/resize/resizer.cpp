@@ -179,8 +179,8 @@ bool Resizer::awaits_its_save(const wire::Resize& drain) const {
 }
 
 void Resizer::commit_if_ready() {
-  // A commit changes the tree, and a switch needs it to hold still for a moment.
-  if (!state_.has_tree_formed()) return;
+  // Commits in a row would put off the switch for ever.
+  if (!state_.have_all_heard_of_commit()) return;
   // A commit that waited behind a write would make a rollback of any loss in the meantime.
   if (state_.record_writer.is_writing()) return;
   if (pace_.awaits_its_switch()) return;

@@ -131,6 +131,23 @@ bool CoordinatorState::do_all_know_the_layouts() const {
   return has_tree_formed() && total->layout_known() == context.record().last_number();
 }
 
+bool CoordinatorState::can_switch() const {
+  return !has_switched() && have_all_heard_of_commit();
+}
+
+void CoordinatorState::note_commit() {
+  const auto& record = context.record();
+  if (std::exchange(committed_, record.layout().number()) != record.layout().number())
+    shape_at_commit_ = record.shape();
+}
+
+bool CoordinatorState::have_all_heard_of_commit() const {
+  const auto& record = context.record();
+  const auto shape = committed_ == record.layout().number() ? shape_at_commit_ : record.shape();
+  return total != nullptr && total->shape() >= shape &&
+         total->layout_known() >= record.layout().number();
+}
+
 bool CoordinatorState::has_switched() const {
   return order_.cursor().layout() == context.record().layout().number();
 }

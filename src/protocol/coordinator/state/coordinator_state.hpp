@@ -153,7 +153,11 @@ class CoordinatorState {
   bool has_tree_formed() const;
   bool do_all_know_the_layouts() const;
   bool has_switched() const;
-  bool can_switch() const { return !has_switched() && do_all_know_the_layouts(); }
+  /// To be called whenever the record may have changed.
+  void note_commit();
+  /// By a tree that has all of that layout's nodes. Later plans and trees need not have got round.
+  bool have_all_heard_of_commit() const;
+  bool can_switch() const;
   bool are_saves_on() const;
   /// The kept cut has fewer than its layout would give it.
   bool lacks_second_copies() const;
@@ -198,6 +202,8 @@ class CoordinatorState {
   void end_job(const wire::Stop& stop);
 
  private:
+  std::uint64_t committed_ = 0;  ///< A layout.
+  std::uint64_t shape_at_commit_ = 0;
   const wire::Report& report_in(std::uint64_t era, NodeId node) const;
 
   /// A cut and its layout, the catalog's losses, the record's version, and the draft's working
