@@ -11,6 +11,7 @@
 #include "protocol/coordinator/record/roster.hpp"
 #include "protocol/coordinator/resize/tuning.hpp"
 #include "protocol/coordinator/save/tuning.hpp"
+#include "protocol/coordinator/tuning.hpp"
 #include "protocol/core/differences.hpp"
 
 namespace bellows::protocol {
@@ -415,6 +416,20 @@ Situation Planning::situation_for(Aim aim, Situation situation, const Resizes& g
   return situation;
 }
 
+/// In each, some node sends about a share. The latest leaver is the one that this plan is for.
+bool Planning::has_time_for_two_rounds() const {
+  const auto& context = state_.context;
+  Seconds due_at = -kNever;
+  for (const auto& member : state_.draft().members()) {
+    if (is_draining(member)) due_at = std::max(due_at, member.deadline());
+  }
+  const double share = static_cast<double>(context.engine().whole_bytes(0)) * context.tile_count() /
+                       owner_count(state_.draft().layout());
+  const Seconds round_s =
+      share / survey_.link_bytes_per_s() + (tuning::kStepsToLeave + 1) * state_.tempo.usual_s();
+  return context.job_time() + 2 * round_s < due_at;
+}
+
 void Planning::plan(Aim aim) {
   busy_ = true;
   first_change_ = kNever;
@@ -427,6 +442,7 @@ void Planning::plan(Aim aim) {
   Terms terms{.stall_budget_s = stall_budget(state_.context.settings()),
               .is_sparing = aim == Aim::kDrain ? state_.requests.are_a_stream() && !is_deep(state_)
                                                : has_drains(state_.draft())};
+  if (aim == Aim::kDrain) terms.has_time_for_two_rounds = has_time_for_two_rounds();
   if (aim == Aim::kWave) {
     terms.ration = uplinks_.ration(situation);
     terms.turns = turns_in(state_, situation);

@@ -30,6 +30,7 @@ class Planning {
   /// A node has come, or been asked to leave. Those that follow closely go into the same resize.
   void nodes_changed();
   bool has_settled() const;
+  bool has_time_for_two_rounds() const;
   /// An era has begun, so earlier plans are void.
   void recovered();
 

@@ -146,6 +146,7 @@ std::optional<Rounds> plan_drain(const plan::Problem& problem, const Terms& term
   if (!terms.is_sparing || before > too_long) return Rounds{*owners};
   const auto traded = but_for_the_frozen(problem, plan::choose_owners_sparingly(problem));
   if (!traded || plan::step_time(problem, *traded) > too_long) return Rounds{*owners};
+  if (!terms.has_time_for_two_rounds) return Rounds{but_for_the_frozen(plain, traded).value()};
   const Seconds step_s = std::max(before, plan::step_time(problem, *traded));
   return in_rounds(problem, step_s + unnoticed, *traded);
 }

@@ -27,6 +27,8 @@ using Moves = std::vector<std::pair<TileId, NodeId>>;
 struct Terms {
   Seconds stall_budget_s = wire::kStallBudget;
   bool is_sparing = false;  ///< Nodes keep going, so the layout is mended only where it is uneven.
+  /// If not, a drain moves only the leavers' tiles, and balancing makes room for the bulky ones.
+  bool has_time_for_two_rounds = true;
   std::optional<plan::Ration> ration;
   Turns turns;
 };
