@@ -250,7 +250,9 @@ void Saver::follow(const wire::Goal& goal) {
   if (failed_.contains(goal.cut())) return;
   if (&goal == &order.next()) {
     if (!is_accepting_) review_next(*tally);
-  } else if (&goal == &order.kept() && tally->all_hold() && has_its_copies(goal, *tally)) {
+  } else if (&goal == &order.kept() && (tally->all_hold() || goal.is_moving()) &&
+             has_its_copies(goal, *tally)) {
+    // In a stream some copy is always on the move, and the next save would wait for ever.
     report_saved(goal);
     edit(goal).set_is_open(false);
     edit(goal).set_is_met(true);
