@@ -331,7 +331,8 @@ std::set<NodeId> Planning::newcomers_for_drain(const Resizes& going_on) const {
   for (const NodeId node : new_leavers(view, survey_, going_on))
     threads += view.member(node)->info().threads();
   std::multimap<Seconds, const wire::Member*> by_age;
-  for (const auto& member : view.record().members()) {
+  // By the draft: a join that has a drain planned again may not have been written yet.
+  for (const auto& member : state_.draft().members()) {
     if (!member.working() && may_be_given_tiles(member) &&
         !receives_in(going_on, member.info().id()))
       by_age.emplace(member.joined_at(), &member);
