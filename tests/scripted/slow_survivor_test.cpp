@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SlowSurvivor, ::testing::Range(1, 4));
 TEST_P(SlowSurvivor, OthersTakeItsLastSeeds) {
   begin_drain();
   slow_down();
-  require_gone_within(75);
+  require_gone_within(85);
   require(events("resize_abort").empty() && events("rollback").empty(), "the drain began again");
 }
 

@@ -30,7 +30,6 @@ class Planning {
   /// A node has come, or been asked to leave. Those that follow closely go into the same resize.
   void nodes_changed();
   bool has_settled() const;
-  bool has_time_for_two_rounds() const;
   /// An era has begun, so earlier plans are void.
   void recovered();
 
@@ -74,6 +73,7 @@ class Planning {
     return {Premise(state_.draft()), state_.order().cursor().layout(), survey_.censuses()};
   }
   double nodes_in_regrow() const;
+  bool has_time_for_two_rounds() const;
   bool is_outgrown(const wire::Resize& wave) const;
   bool wants_newcomers(const wire::Resize& resize) const;
   bool has_room_beside(const wire::Resize& drain) const;

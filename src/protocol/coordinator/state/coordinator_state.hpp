@@ -202,8 +202,6 @@ class CoordinatorState {
   void end_job(const wire::Stop& stop);
 
  private:
-  std::uint64_t committed_ = 0;  ///< A layout.
-  std::uint64_t shape_at_commit_ = 0;
   const wire::Report& report_in(std::uint64_t era, NodeId node) const;
 
   /// A cut and its layout, the catalog's losses, the record's version, and the draft's working
@@ -211,6 +209,8 @@ class CoordinatorState {
   using Grounds = std::tuple<Cut, std::uint64_t, std::uint64_t, std::uint64_t, std::ptrdiff_t>;
   /// On which a repair's copies were last found to lie apart.
   mutable std::optional<Grounds> were_apart_;
+  std::uint64_t committed_ = 0;  ///< A layout.
+  std::uint64_t shape_at_commit_ = 0;
   wire::Order order_;
   bool order_edited_ = true;
   struct Filed {
