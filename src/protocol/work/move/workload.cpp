@@ -61,8 +61,16 @@ Seconds Workload::settled_load() const {
   });
 }
 
+/// A leaver cannot wait until this node has given tiles away. If those counted as gone, no boundary
+/// would wait long enough for a bulky shadow to catch up.
 Seconds Workload::settled_load(const std::function<Seconds(TileId)>& cost) const {
-  const auto& target = next_layout(context_.record());
+  const auto is_a_leavers = [&](const auto& entry) {
+    const auto* source = context_.view().member(entry.second.source);
+    return source != nullptr && is_draining(*source);
+  };
+  const auto& record = context_.record();
+  const auto& target =
+      std::ranges::any_of(shadows_, is_a_leavers) ? record.layout() : next_layout(record);
   Load before(context_.threads());
   Load after(context_.threads());
   replicas_.for_each([&](const Replica& replica) {
