@@ -48,7 +48,7 @@ LaneThread& Lanes::choose(Load load, std::uint64_t light) {
   for (const auto& thread : threads_) {
     if (load_of(thread) < light) return *thread;
   }
-  if (threads_.size() >= std::max(1U, station_->options.lanes)) {
+  if (threads_.size() >= most_threads_) {
     return **std::ranges::min_element(threads_, {}, load_of);
   }
   const auto sink = [this](std::vector<Event> events, const std::exception_ptr& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <exception>
 #include <map>
 #include <memory>
@@ -17,12 +18,14 @@ namespace bellows::net {
 class Lanes final : public protocol::Carrier {
  public:
   /// `station` is the transport's, and must outlive the call of stop().
-  explicit Lanes(const Station& station) : station_(&station) {}
+  explicit Lanes(const Station& station)
+      : station_(&station), most_threads_(std::max(1U, station.options.lanes)) {}
 
   void expect(NodeId from, std::uint64_t transfer, std::vector<Buffer> places) override;
   void forget(std::uint64_t transfer) override;
   std::vector<std::optional<std::uint64_t>> finish(std::uint64_t transfer) override;
   void send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) override;
+  std::size_t lanes() const override { return most_threads_; }
 
   void take_over(Handover handover);
   void disconnect(NodeId node);
@@ -41,6 +44,7 @@ class Lanes final : public protocol::Carrier {
   void collect(std::vector<Event> events, const std::exception_ptr& error);
 
   const Station* station_;  ///< Null once stopped.
+  const std::size_t most_threads_;
   Landings landings_;
   std::mutex mutex_;
   std::vector<Event> events_;

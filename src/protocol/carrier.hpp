@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -33,6 +34,9 @@ class Carrier {
   /// header as any other message, with `began_at` set. Chunks may overtake each other. If some
   /// may have been lost, this node is told by Node::chunks_lost().
   virtual void send(const wire::Peer& to, wire::Message header, std::vector<Slice> bytes) = 0;
+
+  /// How many transfers it can take in side by side, if each takes a processor's time.
+  virtual std::size_t lanes() const { return 1; }
 
   /// Those whose bytes are coming in, for a chunk that is not whole yet. A carrier whose chunks
   /// take no more than moments need not say.

@@ -47,6 +47,8 @@ class Receiver {
   void advance(Restraint restraint);
 
   std::size_t transfers() const { return transfers_.size(); }
+  /// Whether any tile has been asked for, and is not yet in its place.
+  bool is_fetching() const { return !transfers_.empty() || delivering_ > 0; }
   std::uint64_t window_bytes() const { return pacer_.window_bytes(); }
   const LinkMeter& meter() const { return pacer_.meter(); }
 
@@ -79,9 +81,11 @@ class Receiver {
   bool has_room_at(const Queued& next) const;
   bool has_memory_for_copy(wire::Purpose purpose) const;
   std::size_t more_for_speed() const;
+  std::size_t more_for_lanes() const;
 
   void pull(Queued queued);
-  void grant(std::uint64_t id, Transfer& transfer);
+  /// Returns whether there was room for one.
+  bool grant_chunk(std::uint64_t id, Transfer& transfer);
   void verify(Transfers::iterator transfer);
   /// Returns whether any chunk of that node's was awaited.
   bool pull_again_from(NodeId source);

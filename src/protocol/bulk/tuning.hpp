@@ -20,6 +20,9 @@ inline constexpr double kWaitWhileHeldBack = 0.25;
 inline constexpr std::size_t kFromOneSource = 2;
 /// That a fast link may have beyond those, to cover the time that each takes to set up.
 inline constexpr double kMostTransfers = 128;
+/// A link has a lane at work for each such rate. It is half of what a busy one carries, so that one
+/// lane at its limit calls for the next.
+inline constexpr double kBytesPerSForLane = 5e8;
 /// A transfer's messages cost as much as this.
 inline constexpr std::uint64_t kTileOverheadBytes = 64 << 10;
 /// Of seeds from one other rack, at the rate that they come. More would only grow old.

@@ -18,6 +18,7 @@ class Allowance {
   struct Doing {
     bool computes = false;
     bool pins = false;
+    bool transfers = false;
     bool lacks_room = false;  ///< To pin a drain's save, so it will fetch that at its leisure.
     Seconds spilling_s = 0;   ///< How long tiles have waited for a save to spill, ever.
   };
@@ -48,7 +49,7 @@ class Allowance {
   Restraint for_overdue_step();
   Mark mark() const;
   void watch_calm();
-  void watch_processors();
+  void watch_processors(bool transfers);
   Seconds taken_s() const;
   Seconds allowed_s(bool pins) const;
   Seconds debt_s() const;
