@@ -47,7 +47,10 @@ void LaneThread::send(const wire::Peer& to, wire::Message header, std::vector<Sl
 }
 
 void LaneThread::take_over(Handover handover) {
-  ++incoming_count_;
+  {
+    const std::lock_guard lock(mutex_);
+    senders_.insert(handover.peer.id);
+  }
   post([this, moved = std::make_shared<Handover>(std::move(handover))] {
     incoming_.push_back(Connection::take_over(station_, *this, std::move(*moved)));
   });
@@ -59,8 +62,21 @@ void LaneThread::disconnect(NodeId node) {
 
 /// Nothing is reported. Whoever dialled will notice, and only they know what was lost.
 void LaneThread::ended(Connection& connection, Ending /*ending*/, const std::string& /*why*/) {
-  incoming_count_ -=
-      std::erase_if(incoming_, [&](const auto& one) { return one.get() == &connection; });
+  const NodeId sender = connection.peer().id;
+  if (std::erase_if(incoming_, [&](const auto& one) { return one.get() == &connection; }) == 0)
+    return;
+  const std::lock_guard lock(mutex_);
+  senders_.extract(sender);
+}
+
+std::size_t LaneThread::incoming_connections() const {
+  const std::lock_guard lock(mutex_);
+  return senders_.size();
+}
+
+std::size_t LaneThread::connections_from(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  return senders_.count(node);
 }
 
 void LaneThread::post(std::function<void()> job) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -34,7 +35,8 @@ class LaneThread final : private Connection::Owner {
 
   /// What it has been given, and has yet to write to a socket.
   std::uint64_t backlog_bytes() const { return posted_bytes_ + queued_bytes_; }
-  std::size_t incoming_connections() const { return incoming_count_; }
+  std::size_t incoming_connections() const;
+  std::size_t connections_from(NodeId node) const;
 
  private:
   void greeted(Connection& /*connection*/) override {}
@@ -52,11 +54,11 @@ class LaneThread final : private Connection::Owner {
   std::vector<std::shared_ptr<Connection>> incoming_;
   std::uint64_t taken_bytes_ = 0;  ///< Of `posted_bytes_`, in this turn.
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<std::function<void()>> jobs_;
+  std::multiset<NodeId> senders_;  ///< One for each connection that it has been handed.
   std::atomic<std::uint64_t> posted_bytes_ = 0;
   std::atomic<std::uint64_t> queued_bytes_ = 0;
-  std::atomic<std::size_t> incoming_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

@@ -36,8 +36,12 @@ void Lanes::send(const wire::Peer& to, wire::Message header, std::vector<Slice> 
   thread.send(to, std::move(header), std::move(bytes));
 }
 
+/// One sender's connections are busy at the same time, so to keep those apart comes first.
 void Lanes::take_over(Handover handover) {
-  choose(&LaneThread::incoming_connections, 1).take_over(std::move(handover));
+  const auto load = [sender = handover.peer.id](const LaneThread& thread) {
+    return (std::uint64_t{thread.connections_from(sender)} << 32U) + thread.incoming_connections();
+  };
+  choose(load, 1).take_over(std::move(handover));
 }
 
 template <class Load>

@@ -19,6 +19,7 @@ class Allowance {
     bool computes = false;
     bool pins = false;
     bool transfers = false;
+    bool makes_room = false;
     bool lacks_room = false;  ///< To pin a drain's save, so it will fetch that at its leisure.
     Seconds spilling_s = 0;   ///< How long tiles have waited for a save to spill, ever.
   };
@@ -49,7 +50,8 @@ class Allowance {
   Restraint for_overdue_step();
   Mark mark() const;
   void watch_calm();
-  void watch_processors(bool transfers);
+  void watch_processors();
+  void report_busy(const Doing& doing);
   Seconds taken_s() const;
   Seconds allowed_s(bool pins) const;
   Seconds debt_s() const;
@@ -61,6 +63,7 @@ class Allowance {
   const Replicas& replicas_;
   std::optional<Mark> calm_since_;
   std::optional<Mark> moving_since_;
+  bool are_processors_busy_ = false;
   double calm_share_ = 0;  ///< Of the kernels' time: what halos and the protocol take at rest.
   double calm_share_beside_ = 0;         ///< The same, of the processors' time.
   std::optional<Seconds> taken_before_;  ///< This superstep, or the resize if that began later.

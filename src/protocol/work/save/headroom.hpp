@@ -23,6 +23,7 @@ class Headroom {
 
   void advance(bool awaits_copies);
   bool is_lacking() const { return is_lacking_; }
+  bool is_at_work() const { return running_ > 0; }
   /// Whether it could not pin, as things are, all that the drain under way will give it.
   bool lacks_room_for_drain() const;
 

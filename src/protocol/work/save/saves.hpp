@@ -28,6 +28,7 @@ class Saves : public Supply {
   void pin_if_wanted(const Replica& replica);
 
   bool has_tiles_to_pin() const;
+  bool is_making_room() const { return headroom_.is_at_work(); }
   bool lacks_room_for_drain() const { return headroom_.lacks_room_for_drain(); }
   Seconds spilling_s() const { return shared_.pinning.spilling_s(); }
 
