@@ -27,8 +27,6 @@ inline constexpr std::size_t kMostTotalsToFollow = 64;
 
 /// Of a node's processors: a drain that takes more would be faster without the kernels.
 inline constexpr double kBusyShare = 0.5;
-/// And it stays so down to this, or each lull of a moment would let a whole superstep in.
-inline constexpr double kStillBusyShare = 0.3;
 
 // ---- In seconds. These follow from the speed of messages and of people, not from the promises.
 
