@@ -59,4 +59,4 @@ Two traps were seen before they bit. A signal handler has no rights to the prote
 
 ## Costs
 
-Each call on a draft or scratch file is a signal: see the table in [the fence](fence.md#what-it-costs) for the order of that. Every other `write` and `close` now runs through the filter, where Linux used to skip it. Neither was timed. Their descriptors are too high for `select`, which has no use for a plain file.
+Each call on a draft or scratch file is a signal: see the table in [the fence](fence.md#what-it-costs) for the order of that. Every other `write` and `close` now runs through the filter, where Linux used to skip it. Neither was timed. That `select` has no use for a plain file was [a wrong guess](bugs/select-failed-on-a-draft.md).

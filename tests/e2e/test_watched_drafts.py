@@ -12,7 +12,7 @@ from harness.workloads import ENDLESS
 from test_door import files_in, home, suspend  # noqa: F401
 
 LARGE = b"x" * 2**21
-WAYS = "ofstream fputs write pwrite dup stdout aio thread child scratch".split()
+WAYS = "ofstream fputs write pwrite dup stdout aio thread child scratch select crowd".split()
 
 
 def alone(*words, **options):
@@ -52,6 +52,12 @@ def test_a_write_that_fails_in_silence_is_seen(way, home):  # noqa: F811
     run = alone(f"by-{way}", 1)
     assert run.returncode == 0, run.stderr
     assert (home / "files/large").read_bytes() == LARGE
+
+
+def test_every_draft_of_a_job_suits_select(job):
+    job.run(2, program("swallower", "by-select", 40))
+    job.digest()
+    assert {event["bytes"] for event in job.events.all("replace")} == {len(LARGE)}
 
 
 def test_a_disk_that_was_full_for_a_moment_is_the_nodes_fault(job, small_disk):

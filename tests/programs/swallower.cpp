@@ -3,6 +3,7 @@
 #include <aio.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/select.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -38,6 +39,12 @@ void write_by_descriptor(const std::string& how, int file) {
   std::string bytes(kBytes, 'x');
   if (how == "write") std::ignore = write(file, bytes.data(), kBytes);
   if (how == "pwrite") std::ignore = pwrite(file, bytes.data(), kBytes, 0);
+  if (how == "select" && file < FD_SETSIZE) {
+    fd_set ready{};
+    FD_SET(file, &ready);
+    if (select(file + 1, nullptr, &ready, nullptr, nullptr) == 1)
+      std::ignore = write(file, bytes.data(), kBytes);
+  }
   if (how == "dup") {
     const int copy = dup(file);
     std::ignore = write(copy, bytes.data(), kBytes);
@@ -76,6 +83,10 @@ void write_large(const std::string& how, const std::string& path) {
     const pid_t child = fork();
     if (child == 0) write_by_stream(path), _exit(0);
     waitpid(child, nullptr, 0);
+  } else if (how == "crowd") {
+    std::vector<std::ofstream> others;
+    for (int nth = 0; nth < 40; ++nth) others.emplace_back(scratch.string() + std::to_string(nth));
+    write_by_stream(path);
   } else if (how == "scratch") {
     write_by_stream(scratch);
     fs::copy_file(scratch, path);

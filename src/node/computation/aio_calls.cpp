@@ -20,7 +20,7 @@ namespace {
 
 bool is_watched(const aiocb* request) {
   return request != nullptr && private_files::are_watched() &&
-         fence::range_for_private_files().contains(request->aio_fildes);
+         fence::is_for_private_files(request->aio_fildes);
 }
 
 void notify(const sigevent& event) {

@@ -8,6 +8,7 @@
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/select.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -189,7 +190,7 @@ Code trap_unless_passed() {
 }
 
 /// It must come last, since it allows all else.
-Code trap_calls_on(Descriptors descriptors, bool is_alone) {
+Code trap_calls_on(Descriptors descriptors, bool is_alone, Descriptors lower = {}) {
   const Code allow = give(SECCOMP_RET_ALLOW);
   Code code;
   for (const DescriptorCall& call : kDescriptorCalls) {
@@ -197,8 +198,11 @@ Code trap_calls_on(Descriptors descriptors, bool is_alone) {
     // with all signals blocked, and so die in silence where it should be refused.
     if (call.kind == Use::kCopyTo && is_alone && bellows_runtime_code == nullptr) continue;
     const std::uint32_t descriptor = argument(call.descriptor);
-    Code rule = when(descriptor, BPF_JGE, descriptors.first, allow, false) +
-                when(descriptor, BPF_JGE, descriptors.end, allow);
+    const Code unless_lower = when(descriptor, BPF_JGE, lower.end, allow) +
+                              when(descriptor, BPF_JGE, lower.first, allow, false);
+    Code rule =
+        when(descriptor, BPF_JGE, descriptors.first, lower.end > 0 ? unless_lower : allow, false) +
+        when(descriptor, BPF_JGE, descriptors.end, allow);
     if (call.number == SYS_fcntl) {
       rule = rule + when(argument(1), BPF_JEQ, F_DUPFD,
                          when(argument(1), BPF_JEQ, F_DUPFD_CLOEXEC, allow, false), false);
@@ -250,6 +254,30 @@ Descriptors range_for_private_files() {
   return {first, 2 * first};
 }
 
+// A placeholder can be neither read nor written, as a descriptor that is closed cannot.
+Descriptors low_range_for_private_files() {
+  [[BELLOWS_OWN_DATA]] static const Descriptors range = [] {
+    constexpr Descriptors kWanted{FD_SETSIZE - kMostLowDescriptors, FD_SETSIZE};
+    if (range_for_private_files().first < kWanted.end) return Descriptors();
+    const long none = syscall(SYS_open, "/dev/null", O_ACCMODE | O_CLOEXEC);
+    int next = kWanted.first;
+    long taken = -1;
+    while (next < kWanted.end && (taken = syscall(SYS_fcntl, none, F_DUPFD_CLOEXEC, next)) == next)
+      ++next;
+    syscall(SYS_close, none);
+    if (next == kWanted.end) return kWanted;
+    syscall(SYS_close, taken);
+    while (next > kWanted.first) syscall(SYS_close, --next);
+    return Descriptors();
+  }();
+  return range;
+}
+
+bool is_placeholder(int descriptor) {
+  const long flags = syscall(SYS_fcntl, descriptor, F_GETFL);
+  return flags >= 0 && (flags & O_ACCMODE) == O_ACCMODE;
+}
+
 // Each rule begins with the call's number, so that Linux 5.11 and later skip the filter for others.
 bool install_filter(bool is_alone) {
   const Code scope = is_alone ? from_library("/libc.so", give(SECCOMP_RET_ALLOW), {}) : Code();
@@ -272,7 +300,8 @@ bool install_filter(bool is_alone) {
       scope + when(argument(5), BPF_JEQ, kPass, give(SECCOMP_RET_ERRNO), /*outcome=*/false);
   add(SYS_rt_sigaction,
       when(argument(0), BPF_JEQ, SIGSYS, when(argument(1), BPF_JEQ, 0, ignored, false)));
-  return install(code + trap_calls_on(range_for_private_files(), is_alone));
+  return install(code +
+                 trap_calls_on(range_for_private_files(), is_alone, low_range_for_private_files()));
 }
 
 bool install_filter_for(Descriptors descriptors, bool is_alone) {

@@ -61,8 +61,18 @@ struct Descriptors {
   bool contains(int descriptor) const { return descriptor >= first && descriptor < end; }
 };
 inline constexpr int kMostFirstDescriptor = 8192;
+inline constexpr int kMostLowDescriptors = 16;
 /// It lies above all that a process commonly has, and within what it may have.
 Descriptors range_for_private_files();
+/// A few that select() can take, for the first such files. Placeholders keep them from all others,
+/// so this must be called before any filter is installed. Empty if they could not all be had.
+Descriptors low_range_for_private_files();
+/// Whether that descriptor is such a placeholder. The last of the range always is.
+bool is_placeholder(int descriptor);
+inline bool is_for_private_files(int descriptor) {
+  return range_for_private_files().contains(descriptor) ||
+         low_range_for_private_files().contains(descriptor);
+}
 
 /// For this thread. Gives false if Linux refuses.
 ///

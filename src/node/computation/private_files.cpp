@@ -43,6 +43,9 @@ struct State {
 };
 [[BELLOWS_OWN_DATA]] constinit State state;
 
+/// By their places in the low range.
+[[BELLOWS_OWN_DATA]] constinit std::array<std::atomic<bool>, fence::kMostLowDescriptors> is_lent{};
+
 /// Those below the range that have a filter of their own.
 thread_local std::bitset<fence::kMostFirstDescriptor> singled_out;
 
@@ -95,7 +98,8 @@ long watch_in_place(int descriptor) {
   const bool is_low = descriptor < range.first;
   // A child of vfork() shares the set, but not the filters.
   const bool is_noted = is_low && getpid() == state.process;
-  if (range.contains(descriptor) || (is_noted && singled_out[descriptor])) return descriptor;
+  if (fence::is_for_private_files(descriptor) || (is_noted && singled_out[descriptor]))
+    return descriptor;
   if (!fence::install_filter_for({descriptor, descriptor + 1}, state.is_alone)) noted(-EMFILE);
   if (is_noted) singled_out[descriptor] = true;
   return descriptor;
@@ -108,14 +112,43 @@ void allow_descriptors_below(int end) {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// Gives a copy in the low range, or a negative number. A child of vfork() would share `is_lent`.
+long lend_low(int descriptor, bool closes_on_exec) {
+  const fence::Descriptors low = fence::low_range_for_private_files();
+  for (int one = low.first; one + 1 < low.end && getpid() == state.process; ++one) {
+    // One that is no placeholder has been taken by the program, and is free once that closes it.
+    if (is_lent.at(one - low.first).exchange(true) || !fence::is_placeholder(one)) continue;
+    return make(SYS_dup3, descriptor, one, closes_on_exec ? O_CLOEXEC : 0);
+  }
+  return -1;
+}
+
+/// The placeholder comes back at once, or the runtime might be given that number.
+long close_low(int descriptor) {
+  const fence::Descriptors low = fence::low_range_for_private_files();
+  if (fence::is_placeholder(descriptor)) return -EBADF;
+  // dup3() would hide the error of closing.
+  const long copy =
+      make(SYS_fcntl, descriptor, F_DUPFD_CLOEXEC, fence::range_for_private_files().first);
+  if (copy < 0 || !fence::is_placeholder(low.end - 1)) {
+    if (copy >= 0) make(SYS_close, copy);
+    return make(SYS_close, descriptor);
+  }
+  const long outcome = make(SYS_close, copy);
+  make(SYS_dup3, low.end - 1, descriptor, O_CLOEXEC);
+  if (getpid() == state.process) is_lent.at(descriptor - low.first) = false;
+  return outcome;
+}
+
 /// Gives the descriptor that the program is to have in place of that new one.
 long watch(int descriptor) {
   const fence::Descriptors range = fence::range_for_private_files();
   if (descriptor <= STDERR_FILENO || descriptor >= range.first) return watch_in_place(descriptor);
   allow_descriptors_below(range.end);
   const bool closes_on_exec = (make(SYS_fcntl, descriptor, F_GETFD) & FD_CLOEXEC) != 0;
-  const long moved =
-      make(SYS_fcntl, descriptor, closes_on_exec ? F_DUPFD_CLOEXEC : F_DUPFD, range.first);
+  long moved = lend_low(descriptor, closes_on_exec);
+  if (moved < 0)
+    moved = make(SYS_fcntl, descriptor, closes_on_exec ? F_DUPFD_CLOEXEC : F_DUPFD, range.first);
   if (moved < 0) return watch_in_place(descriptor);
   make(SYS_close, descriptor);
   return watch_in_place(static_cast<int>(moved));
@@ -228,7 +261,8 @@ long use(const fence::Trapped& trapped, const fence::DescriptorCall& call, bool 
     const Name name(descriptor);
     if (is_draft(name.text()) && !grid::own_call() && getpid() == state.process)
       draft_folders::note_helper(name.text());
-    const long outcome = trapped.make();
+    const bool is_low = fence::low_range_for_private_files().contains(descriptor);
+    const long outcome = is_low ? close_low(descriptor) : trapped.make();
     return name.is_private() ? noted(outcome) : outcome;
   }
   claim_rights_in_handler();  // The bytes may be a tile's cells.
