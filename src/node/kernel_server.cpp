@@ -8,6 +8,7 @@
 #include "base/relax.hpp"
 #include "net/channel_set.hpp"
 #include "node/machine.hpp"
+#include "node/spot_checks.hpp"
 #include "node/vigil.hpp"
 
 namespace bellows::node {
@@ -156,10 +157,12 @@ void KernelServer::compute(protocol::KernelSource& source, std::span<const TileI
   Seconds start = steady_seconds();
   for (const TileId tile : tiles) {
     if (source.copy_pinned(ThreadPool::own_number(), took.size())) start = steady_seconds();
+    const Seconds checked_s = own_time_in_checks();
     source.compute(ThreadPool::own_number(), took.size());
     const Seconds end = steady_seconds();
     if (trace_ != nullptr) trace_->task(name, "compute", tile, start, end);
-    took.push_back(end - std::exchange(start, end));
+    const Seconds checks_s = own_time_in_checks() - checked_s;
+    took.push_back(std::max(0.0, end - std::exchange(start, end) - checks_s));
   }
 }
 

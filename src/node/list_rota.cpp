@@ -18,10 +18,13 @@ bool ListRota::is_due(grid::KernelContext& call) {
   const Step debut = debut_.load(std::memory_order_relaxed);
   if (call.step < debut) return false;
   const Step age = call.step - debut + 1;
+  // A turn that is taken late does not put off the next, so that all nodes' delays overlap.
+  Step next = 1;
+  while (next <= age) next *= kGrowth;
   return std::ranges::any_of(turns_, [&](Turn& turn) {
     Step due = turn.age.load(std::memory_order_relaxed);
     return age >= due && !call.read_list(turn.list).empty() &&
-           turn.age.compare_exchange_strong(due, age * kGrowth);
+           turn.age.compare_exchange_strong(due, next);
   });
 }
 

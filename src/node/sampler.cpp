@@ -20,11 +20,12 @@ bool Sampler::looks_at(Step step) {
 }
 
 void Sampler::begin(Step step, Seconds now) {
-  const Seconds most = std::max({kBurst, check_s_, kRunsInACheck * run_s_.value_or(0)});
+  const Seconds most =
+      std::max({kBurst, check_s_, kRunsInACheck * run_s_.value_or(0), passed_over_s_.value_or(0)});
   if (step_) credit_ = std::min(most, credit_ + kShareOfTime * (now - credited_at_));
   credited_at_ = now;
   step_ = step;
-  if (!std::exchange(has_passed_over_, false)) checked_.clear();
+  if (!std::exchange(passed_over_s_, std::nullopt)) checked_.clear();
 }
 
 std::optional<Seconds> Sampler::reserve(TileId tile, Step step, bool is_owed, Seconds now) {
@@ -32,9 +33,13 @@ std::optional<Seconds> Sampler::reserve(TileId tile, Step step, bool is_owed, Se
   if (!step_ || step > *step_) begin(step, now);
   if (!is_owed && checked_.contains(tile)) return std::nullopt;
   // Until a plain run has been timed, a check might take minutes.
-  const Seconds cost = std::max(check_s_, kRunsInACheck * run_s_.value_or(kBurst));
-  if (!is_owed && (cost > credit_ || step != *step_)) {
-    has_passed_over_ = true;
+  Seconds cost = std::max(check_s_, kRunsInACheck * run_s_.value_or(kBurst));
+  // Tiles can differ fortyfold, so no more than a burst is staked on one that has not been timed.
+  const auto timed = tile_run_s_.find(tile);
+  if (timed != tile_run_s_.end()) cost = std::max(cost, kRunsInACheck * timed->second);
+  const Seconds stake = timed != tile_run_s_.end() ? credit_ : std::min(credit_, kBurst);
+  if (!is_owed && (cost > stake || step != *step_)) {
+    passed_over_s_ = std::max(cost, passed_over_s_.value_or(0));
     return std::nullopt;
   }
   checked_.insert(tile);
@@ -49,10 +54,11 @@ void Sampler::checked(Seconds took, Seconds reserved) {
 }
 
 // A run that lost its core for a while is soon forgotten.
-void Sampler::ran(Seconds took) {
+void Sampler::ran(TileId tile, Seconds took) {
   constexpr double kFading = 0.9;
   const std::lock_guard lock(mutex_);
   run_s_ = std::max(took, kFading * run_s_.value_or(0));
+  tile_run_s_[tile] = took;
 }
 
 }  // namespace bellows::node

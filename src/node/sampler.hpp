@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <limits>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -24,7 +25,7 @@ class Sampler {
   std::optional<Seconds> reserve(TileId tile, Step step, bool is_owed, Seconds now);
 
   void checked(Seconds took, Seconds reserved);
-  void ran(Seconds took);
+  void ran(TileId tile, Seconds took);
 
  private:
   static constexpr Step kNone = std::numeric_limits<Step>::max();
@@ -36,10 +37,12 @@ class Sampler {
   std::optional<Step> step_;
   Seconds credited_at_ = 0;
   Seconds credit_ = kBurst;
-  std::optional<Seconds> run_s_;  ///< The longest plain run of late.
-  Seconds check_s_ = 0;           ///< The last check.
-  std::set<TileId> checked_;      ///< Each tile has its turn before any has another.
-  bool has_passed_over_ = false;  ///< Some tile's turn, in this superstep.
+  std::optional<Seconds> run_s_;          ///< The longest plain run of late.
+  Seconds check_s_ = 0;                   ///< The last check.
+  std::set<TileId> checked_;              ///< Each tile has its turn before any has another.
+  std::map<TileId, Seconds> tile_run_s_;  ///< The last plain run of each that has been timed.
+  /// The price of the dearest tile whose turn was passed over, in this superstep.
+  std::optional<Seconds> passed_over_s_;
 };
 
 }  // namespace bellows::node

@@ -37,6 +37,8 @@ constexpr grid::Stage watched(grid::Stage stage) {
   return stage;
 }
 
+thread_local Seconds time_in_checks = 0;
+
 /// What the checkers of all phases have in common.
 struct Common {
   std::shared_ptr<const grid::Definition> definition;
@@ -66,7 +68,7 @@ class SpotChecker {
     }
     const Seconds began = clock_();
     run_for_real(real);
-    sampler_.ran(clock_() - began);
+    sampler_.ran(real.tile, clock_() - began);
   } catch (const Error& error) {
     common_->proved->note(error);
     throw;
@@ -143,14 +145,22 @@ class SpotChecker {
     return rehearse(real, {}, kWide);
   }
 
+  void run_timed(const auto& rehearsals) const {
+    const Seconds began = clock_();
+    grid::run_check([&] {
+      rehearsals();
+      return grid::Findings();
+    });
+    time_in_checks += clock_() - began;
+  }
+
   void check(grid::KernelContext& real) try {
     const std::size_t first = real.is_debut ? 0 : ++later_checks_;
-    grid::run_check([&] {
+    run_timed([&] {
       const Seconds until = clock_() + Sampler::kBurst;
       const auto check_one = [&](grid::KernelContext& call) { check_call(call, until, first); };
       check_one(real);
       if (phase_.any_box) check_boxes(definition_, phase_, real, 1, check_one);
-      return grid::Findings();
     });
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
@@ -158,11 +168,10 @@ class SpotChecker {
   /// Three rehearsals. AuditSamples get them too: nodes choose their own boxes, so a false
   /// any_box() makes healthy ones differ, and the audit of that dispute must blame the program.
   void check_only_boxes(grid::KernelContext& real) const try {
-    grid::run_check([&] {
+    run_timed([&] {
       check_boxes(definition_, phase_, real, 1, [&](grid::KernelContext& box) {
         rehearse(box, grid::kPoisonForWrites, watched(kAsReal));
       });
-      return grid::Findings();
     });
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the real run may still fit.
   }
@@ -267,6 +276,10 @@ std::shared_ptr<const grid::Definition> with_spot_checks(
   }
   checked->marks_debuts = true;
   return checked;
+}
+
+Seconds own_time_in_checks() {
+  return time_in_checks;
 }
 
 // A decision that fails ahead of its time is made again, and must then fail again.

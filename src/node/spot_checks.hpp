@@ -36,6 +36,9 @@ std::shared_ptr<const grid::Definition> with_spot_checks(
     std::shared_ptr<const grid::Definition> definition, const std::function<Seconds()>& clock,
     std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>());
 
+/// How long this thread has spent in spot checks. That is no part of what a tile costs.
+Seconds own_time_in_checks();
+
 /// For the engine of such a program.
 grid::LoopCheck loop_check_by(std::shared_ptr<StateGuard> guard,
                               std::shared_ptr<ProvedSlip> proved = std::make_shared<ProvedSlip>());

@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "plan/planner.hpp"
+#include "plan/preemptibles.hpp"
 
 namespace bellows::plan {
 namespace {
@@ -66,8 +67,8 @@ class Spreading {
   }
 
   bool has_room(NodeIndex node, TileId tile) const {
-    const Node& it = problem_.nodes[node];
-    return !it.leaving && loads_[node].live_bytes + problem_.live_bytes[tile] <= it.capacity_bytes;
+    return !problem_.nodes[node].leaving &&
+           loads_[node].live_bytes + problem_.live_bytes[tile] <= most_bytes_[node];
   }
 
   /// Looks for the shortest chain along which each node can pass the next a tile, and all end up
@@ -118,6 +119,7 @@ class Spreading {
   const Holders& holders_;
   Assignment owners_;
   std::vector<Load> loads_;
+  const std::vector<std::uint64_t> most_bytes_ = most_bytes_to_give(problem_);
 };
 
 }  // namespace

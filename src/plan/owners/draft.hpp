@@ -57,6 +57,8 @@ class Draft {
   double extra_bytes(TileId tile, NodeIndex node) const;
   double moved_bytes() const { return moved_bytes_; }
 
+  /// Counts work that is yet to be admitted toward a node's load. A negative amount undoes that.
+  void reserve(NodeIndex node, double work) { loads_[node].work += work; }
   void admit(std::span<const TileId> tiles);
   /// `tile` must be admitted. `node` may be kNobody.
   void assign(TileId tile, NodeIndex node);

@@ -6,6 +6,7 @@
 #include "base/check.hpp"
 #include "plan/owners/stages.hpp"
 #include "plan/planner.hpp"
+#include "plan/preemptibles.hpp"
 
 namespace bellows::plan {
 namespace {
@@ -110,10 +111,32 @@ void trim_last_rounds(Draft& draft) {
   }
 }
 
+/// By node: the work to set aside for the last band, so that the others go to preemptible nodes.
+/// Where tiles are pinned the nodes' loads are already settled.
+std::vector<double> work_to_set_aside(const Draft& draft,
+                                      const std::vector<std::vector<TileId>>& bands) {
+  const Problem& problem = draft.problem();
+  std::vector<double> work(draft.node_count());
+  if (bands.size() < 2 || std::ranges::count(problem.frozen, true) > 0) return work;
+  const Seconds lead_s = lead_of_stable_nodes(problem, bands.back());
+  for (NodeIndex node = 0; node < draft.node_count(); ++node) {
+    if (!problem.nodes[node].preemptible) work[node] = lead_s * problem.nodes[node].speed;
+  }
+  return work;
+}
+
 std::optional<Assignment> balance(const Problem& problem) {
   Draft draft(problem);
   const bool even = is_even(problem);
-  for (const auto& band : bands_by_cost(draft, even)) {
+  const auto bands = bands_by_cost(draft, even);
+  const std::vector<double> set_aside = work_to_set_aside(draft, bands);
+  const auto reserve = [&](double times) {
+    for (NodeIndex node = 0; node < draft.node_count(); ++node)
+      draft.reserve(node, times * set_aside[node]);
+  };
+  reserve(1);
+  for (const auto& band : bands) {
+    if (&band == &bands.back()) reserve(-1);
     draft.admit(band);
     if (!meet_quotas(draft, band, choose_quotas(draft, band))) return std::nullopt;
     const double needed_bytes = draft.moved_bytes();
