@@ -12,7 +12,7 @@ ORDER = {
     "src": "base wire grid plan store hdf5 protocol net ledger node hooks bindings cli",
     "src/grid": "tiling call slip float_mode in_copy user_code drafts chapters "
     "coarse frames transit members labels validate reduce engine tile loop skew check",
-    "src/plan": "apartness problem geometry planner owners",
+    "src/plan": "apartness problem geometry planner preemptibles owners",
     "src/protocol": "carrier channels task_clock world copies core bulk member work coordinator",
     "src/store": "disk shelf checkpoint snapshot history publish",
     "src/protocol/work": "tuning tiles save move audit",
