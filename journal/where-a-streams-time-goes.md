@@ -36,12 +36,12 @@ Releases that a rollback broke into are left out. The limit is 41 tiles at the 0
 
 **Machines mostly worked in vain.** Kills and stale saves cost half of the time, and imbalance a tenth. So the work went to leavers' time first, and to saves second.
 
-**Why the late ones were late.** Of the 18, at least 12 still computed their tiles in their last 6 s, though their seeds had come after 10 to 22 s. We traced eight of them, and those of later runs:
+**Why the late ones were late.** Of the 18, 13 still computed their tiles in their last 6 s, though their seeds had come after 10 to 22 s. We traced five of them, and those of later runs:
 
 - The drain was committed in time, but not all nodes had heard of it by the boundary, and the next was 5 to 7 s later.
 - A costly tile went in a second round, or its taker could not catch up.
 - A spot check made one superstep 9 to 14 s long.
-- The rest were due within 15 s of an earlier kill, and waited for its recovery.
+- Others were due within 15 s of an earlier kill, and waited for its recovery.
 
 ## Why the simulator was kind
 
@@ -49,5 +49,5 @@ It gave 77% with none killed. With `"link_mbit": 7.5` and `"latency_s": 0.02` it
 
 - **Its links have more room.** The story had half of Kestrel's faces and no packet headers. A real leaver sends 3.2 tiles a second, or 0.73 MB/s of the link's 1.125.
   A leaver that is asked for early in a save sends its tiles twice, so 43 tiles are the most that 30 s allow. Leavers had 45 to 50, so the real scene lay just over a cliff, and the simulated one just short of it.
-- **Its news is instant.** Real news of a commit took 0.1 to 0.3 s in the median, and up to 8 s. In a save the stable nodes, which are the tree's inner nodes, dropped 2 to 10% of their packets, and each new tree needs new connections. A crowded processor makes it worse.
+- **Its news is instant.** Real news of a commit took 0.1 to 0.3 s in the median, and up to 8 s. In later runs the stable nodes, which are the tree's inner nodes, dropped 2 to 12% of their packets, and each new tree needs new connections. A crowded processor makes it worse.
 - **It has no spot checks,** so its costs are exact.

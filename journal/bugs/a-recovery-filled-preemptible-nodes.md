@@ -2,7 +2,7 @@
 
 **Found by** a developer, in a stream of reclaims.
 
-**How it showed.** After a rollback some preemptible nodes owned 63 to 75 tiles, where a share is 41. That is over 20 s of seeds, so they were killed in their turn.
+**How it showed.** After a rollback some preemptible nodes owned 53 to 63 tiles, and in the simulator 75, where a share is 41. That is about 20 s of seeds, and some were killed in their turn.
 
 **Cause.** Stable nodes take over the lost tiles, and make room by passing cheap ones to their keepers, which are preemptible. Only resizes knew the limit on such a node's bytes.
 
