@@ -161,6 +161,9 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 - [In a shrink, a light phase was held for as long as a heavy one](a-light-phase-stalls-in-a-shrink.md)
 - [A move was checked while the loop only read cells](a-move-was-checked-while-the-loop-read-cells.md)
 - [A newcomer's first spot check stalled a superstep](a-newcomers-spot-check-stalled-a-superstep.md)
+- [Spot checks tripled a superstep](spot-checks-tripled-a-superstep.md)
+- [A spot check counted as a tile's cost](a-spot-check-counted-as-a-tiles-cost.md)
+- [A recovery filled preemptible nodes with cheap tiles](a-recovery-filled-preemptible-nodes.md)
 - [The estimate of a queued release left out its wait](a-queued-release-counted-no-wait.md)
 - [A release had no last resort](a-release-needed-supersteps.md)
 - [A release cost a rollback if very short supersteps suddenly grew long](a-stretch-cannot-be-cut-short.md)
