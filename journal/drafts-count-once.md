@@ -36,6 +36,7 @@ The two can disagree about *when*, and that matters once the history goes back:
 
 - That a checkpoint's `first_run` tells one that was written in a replay. Any that is written while the job goes on has one. So the correction is made whenever the history has gone beyond the checkpoint, and had to become cheap: it seeks backwards by the batches' summaries.
 - That the witness would replay its iteration at each superstep, since it never finds a draft written. It follows a trail of its own. Only check mode compared trails, and now leaves the drafts out.
+- That a recovery may insist on that correction. A tester's script hides an old file of the history, and the resume then waited for good. It now goes on with the checkpoint's own list.
 - That "closed" is plain. `np.savetxt` makes its file, closes it and opens it again, and a helper could be caught between the two. So a helper's draft that is empty waits. One that is opened again as it is handed in stops the program, as any path does that is used again.
 
 ## What shows it

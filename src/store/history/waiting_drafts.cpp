@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/check.hpp"
 #include "store/disk/files.hpp"
 #include "store/history/history_reader.hpp"
 #include "wire/output.hpp"
@@ -49,6 +50,20 @@ std::set<std::uint64_t> waiting_at(Disk& job, const wire::Cursor& cursor,
   });
   std::erase_if(waiting, [&](std::uint64_t number) { return handed_in.contains(number); });
   return waiting;
+}
+
+void correct(Disk& job, wire::Cursor& cursor) try {
+  wire::Trail trail;
+  if (!trail.ParseFromString(cursor.trail()) || !trail.has_drafts()) return;
+  const Summary history = summarise(job);
+  if (history.last_step <= cursor.step() && history.amendments == cursor.amendments()) return;
+  const std::set<std::uint64_t> waiting = waiting_at(job, cursor, trail);
+  trail.mutable_drafts()->mutable_waiting()->Assign(waiting.begin(), waiting.end());
+  cursor.set_trail(trail.SerializeAsString());
+} catch (const Error&) {
+  // An old file that cannot be read must not keep the job from going on. The list is right as it
+  // is, unless the checkpoint is of a repeat whose helpers had another pace.
+  return;
 }
 
 }  // namespace
@@ -95,16 +110,7 @@ bool WaitingDrafts::is_repeat(const wire::Event& output, bool is_of_replay) cons
 }
 
 void list_waiting_drafts_as_logged(Disk& job, std::span<wire::Manifest> manifests) {
-  for (wire::Manifest& manifest : manifests) {
-    wire::Trail trail;
-    if (!trail.ParseFromString(manifest.cursor().trail()) || !trail.has_drafts()) continue;
-    const Summary history = summarise(job);
-    const wire::Cursor& cursor = manifest.cursor();
-    if (history.last_step <= cursor.step() && history.amendments == cursor.amendments()) continue;
-    const std::set<std::uint64_t> waiting = waiting_at(job, cursor, trail);
-    trail.mutable_drafts()->mutable_waiting()->Assign(waiting.begin(), waiting.end());
-    manifest.mutable_cursor()->set_trail(trail.SerializeAsString());
-  }
+  for (wire::Manifest& manifest : manifests) correct(job, *manifest.mutable_cursor());
 }
 
 }  // namespace bellows::store

@@ -6,6 +6,7 @@
 #include "store/history/output_digests.hpp"
 #include "support/fake_disk.hpp"
 #include "wire/output.hpp"
+#include "wire/trail.pb.h"
 
 namespace bellows::store {
 namespace {
@@ -70,6 +71,25 @@ TEST(WaitingDrafts, AReplayThatSupersedesGoesOnFromThoseOfItsStep) {
   superseded.set_drafts(read_output_digests(*disk).drafts_at(3).text());
   writer->append({&superseded, 1}, true);
   EXPECT_TRUE(summarise(*disk).drafts.awaits(record));
+}
+
+TEST(WaitingDrafts, ACheckpointIsCorrectedUnlessTheHistoryCannotBeRead) {
+  const auto disk = std::make_shared<testing::FakeDisk>();
+  const std::vector events{of_draft(wire::kDraftWaits, 7, 1, 1), event("step", 4)};
+  open_history(disk, {1, {1, "host:1"}})->append(events, true);
+  const auto corrected = [&] {
+    wire::Trail trail;
+    trail.mutable_drafts();
+    wire::Manifest manifest;
+    manifest.mutable_cursor()->set_step(2);
+    manifest.mutable_cursor()->set_trail(trail.SerializeAsString());
+    list_waiting_drafts_as_logged(*disk, {&manifest, 1});
+    trail.ParseFromString(manifest.cursor().trail());
+    return trail.drafts().waiting_size();
+  };
+  EXPECT_EQ(corrected(), 1);
+  disk->unreadable_folder = "events";
+  EXPECT_EQ(corrected(), 0);
 }
 
 TEST(HistoryReader, GoesBackOnlyAboutAsFarAsItMust) {
