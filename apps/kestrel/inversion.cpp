@@ -40,7 +40,7 @@ Inversion::Inversion(const Options& options, const Bands& bands, const Survey& s
       phases_(options, scheme_.extent(), fields_),
       receivers_(program_, bands, fields_, survey),
       misfit_(program_, bands, fields_, survey, premise_, receivers_, phases_),
-      update_(program_, options, bands, fields_, premise_, phases_) {
+      update_(program_, options, bands, fields_, survey, premise_, phases_) {
   const double spacing = options.spacing_m;
   program_.coordinates({{spacing, spacing, spacing}, options.origin_m, "m", /*is_z_depth=*/true});
   for (const Scheme& band : bands) waves_.emplace_back(band, fields_, survey.sources());

@@ -59,6 +59,9 @@ class Survey {
   /// The weight of a shot in a band's misfit. Their mean is 1.
   virtual double say(int /*band*/, int /*shot*/) const { return 1; }
 
+  /// What the true model's misfit would be, if its only cause were that the records end.
+  virtual double misfit_of_taper(int /*band*/) const { return 0; }
+
   /// A line on the traces and shots that have no say, if there are any.
   virtual std::string omissions() const { return {}; }
 

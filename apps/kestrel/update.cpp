@@ -15,13 +15,17 @@ namespace {
 constexpr double kLargestChange = 0.05;
 constexpr double kLargestChangeByLbfgs = 0.25;
 
+// A model that fits better than so many times what the taper explains has only been bent to that.
+// See journal/bugs/the-shortest-records-move-the-true-model.md.
+constexpr double kLeastMisfitOverTapers = 2;
+
 // In place of the steepest slope, if part of the gradient was made with outdated traces.
 constexpr double kSpoilt = -1;
 
 }  // namespace
 
 Update::Update(Program& program, const Options& options, const Bands& bands, const Fields& fields,
-               const Premise& premise, const Phases& phases)
+               const Survey& survey, const Premise& premise, const Phases& phases)
     : bands_(bands),
       fields_(fields),
       premise_(premise),
@@ -30,6 +34,8 @@ Update::Update(Program& program, const Options& options, const Bands& bands, con
       misfits_name_(options.misfits_name),
       slope_(program.sum<double>("slope")),
       steepest_(program.max<double>("steepest")) {
+  for (int band = 0; band < std::ssize(bands); ++band)
+    least_misfits_.push_back(kLeastMisfitOverTapers * survey.misfit_of_taper(band));
   const std::vector<Field> model{fields.velocity, fields.change};
   measure_ = phases.declare(program.phase("measure").reduces(slope_, steepest_), {}, {},
                             [this](Tile& tile) { measure(tile); });
@@ -62,6 +68,12 @@ bool Update::run(Loop& loop) const {
   report(loop, is_first, evaluation.misfit, keep);
   if (keep) {
     if (iterations_ && descent.models_kept > *iterations_) return begin_next_band(loop);
+    if (iterations_ && fits_well_enough(loop.globals())) {
+      loop.emit(
+          fmt::format("records this short can tell no more, so the model of iteration {} stays",
+                      descent.models_kept - 1));
+      return begin_next_band(loop);
+    }
     step_on(loop);
     return true;
   }
@@ -99,6 +111,10 @@ void Update::report(Loop& loop, bool is_first, double misfit, bool is_kept) cons
     throw std::runtime_error("the misfits cannot be written; is the scratch disk full?");
 }
 
+bool Update::fits_well_enough(const Globals& globals) const {
+  return globals.descent.misfit < least_misfits_[globals.band];
+}
+
 void Update::step_on(Loop& loop) const {
   Descent& descent = loop.globals().descent;
   if (lbfgs_) {
@@ -110,6 +126,7 @@ void Update::step_on(Loop& loop) const {
                          ? kLargestChange / 2 / longest
                          : std::min(1.0, kLargestChangeByLbfgs / longest);
   }
+  if (fits_well_enough(loop.globals())) descent.length = 0;  // Only --steps ends such a job.
   descent.slope = phases_.run(loop, descend_).result(slope_);
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "lbfgs.hpp"
 #include "premise.hpp"
@@ -12,7 +13,7 @@ namespace kestrel {
 class Update {
  public:
   Update(Program& program, const Options& options, const Bands& bands, const Fields& fields,
-         const Premise& premise, const Phases& phases);
+         const Survey& survey, const Premise& premise, const Phases& phases);
 
   /// Returns whether the inversion is to go on.
   bool run(Loop& loop) const;
@@ -22,6 +23,7 @@ class Update {
 
  private:
   void report(Loop& loop, bool is_first, double misfit, bool is_kept) const;
+  bool fits_well_enough(const Globals& globals) const;
   void step_on(Loop& loop) const;
   bool begin_next_band(Loop& loop) const;
 
@@ -34,6 +36,7 @@ class Update {
   const Premise& premise_;
   const Phases& phases_;
   std::optional<std::int64_t> iterations_;
+  std::vector<double> least_misfits_;  ///< By band.
   std::string misfits_name_;
   bellows::Reduction<double> slope_;
   bellows::Reduction<double> steepest_;

@@ -19,10 +19,6 @@ The most harmful come first. Each has a test that is expected to fail, unless it
 
 - [A draft that either the loop or its helper may write](a-draft-that-either-thread-may-write.md).
 
-### Kestrel can be a little off
-
-- [The shortest records move its true model by up to 2%](the-shortest-records-move-the-true-model.md).
-
 ### A release can be late, or cost a rollback
 
 No saved work is lost. Ask `bellows estimate` first, and take fewer nodes at a time. A *leaver* is a node that has been asked back.
@@ -722,6 +718,7 @@ They are grouped by the part of Bellows in which they showed. Add a new one at t
 
 - [Kestrel's gradient was wrong, and a cut record spoilt the model](kestrels-gradient-missed-late-waves.md)
 - [Kestrel fitted dead channels, a shot out of earshot, and shots of one trace](kestrel-fitted-traces-that-said-nothing.md)
+- [The shortest records moved Kestrel's true model, by up to 2%](the-shortest-records-move-the-true-model.md)
 - [Kestrel's PML echoed long waves, and its shortest were too slow](kestrels-pml-echoed-long-waves.md)
 - [Kestrel ended on a worse model than it began with](kestrel-kept-a-worse-model.md)
 - [Kestrel ignored an amended model, offset or fixed depth](kestrel-ignored-amended-options.md)

@@ -11,6 +11,7 @@ from harness.seismic import output_of, refusal_of, write_model
 from test_kestrel_updates import fields_of
 
 SEEDS = range(int(os.environ.get("KESTREL_SURVEYS", 6)))
+SHORTEST = 39, 40, 48  # Their records end amid most traces' tails.
 ONE_TILE = "999,999,999"
 ADVISED = "--iterations", 6, "--lbfgs", 10, "--depth-power", 1
 
@@ -30,12 +31,28 @@ def line(sources_m=(400, 1100), receivers_m=np.arange(363, 1500, 62.5), **change
     return Survey(source=source, receiver=receiver, **usual | {"bands": (6,)} | changes)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *SHORTEST}))
 def test_the_true_model_stays_put(job, tmp_path, seed):
     survey = awkward_survey(seed)
     velocity, _ = fields_of(job, *survey.options(tmp_path), *ADVISED, tile=ONE_TILE)
     assert job.events.all("output", text=lambda text: text.startswith("left out"))
     assert np.abs(velocity / survey.velocity - 1).max() < 0.01
+
+
+def test_nor_does_it_move_in_a_job_that_only_its_steps_end(job, tmp_path):
+    survey = awkward_survey(40)
+    options = *survey.options(tmp_path), *ADVISED[2:], "--steps", 20_000
+    velocity, _ = fields_of(job, *options, tile=ONE_TILE)
+    assert job.events.all("output", text=lambda text: text.startswith("iteration 2 "))
+    assert (velocity == survey.velocity).all()
+
+
+@pytest.mark.parametrize("seed", SHORTEST)
+def test_short_records_still_mend_a_wrong_model(tmp_path, seed):
+    survey = awkward_survey(seed)
+    said = output(*survey.options(tmp_path, 1.03 * survey.velocity), *ADVISED)
+    seen = [float(value) for value in re.findall(r"misfit (\S+)", said)]
+    assert min(seen) < seen[0] / 4
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -30,7 +30,10 @@ double uncancelled(const Place& source, const Place& receiver, const Scheme& sch
 }  // namespace
 
 void Gathers::begin_shot(const Place& source) {
-  gathers_.push_back({.source = source, .strength = std::vector<double>(bands_.size())});
+  gathers_.push_back({.source = source,
+                      .strength = std::vector<double>(bands_.size()),
+                      .observed = std::vector<Powers>(bands_.size()),
+                      .cut = std::vector<Powers>(bands_.size())});
 }
 
 void Gathers::add(const Place& receiver, const Record::Reading& reading) {
@@ -48,6 +51,10 @@ void Gathers::add(const Place& receiver, const Record::Reading& reading) {
   for (std::size_t band = 0; band < bands_.size(); ++band) {
     gather.strength[band] +=
         emphasis * reading.faded_energy * uncancelled(gather.source, receiver, bands_[band]);
+    for (int f = 0; f < kFrequencies; ++f) {
+      gather.observed[band][f] += emphasis * std::norm(reading.spectra[band][f]);
+      gather.cut[band][f] += emphasis * std::norm(reading.cuts[band][f]);
+    }
   }
 }
 
@@ -71,6 +78,19 @@ void Gathers::weigh() {
     const double total = std::accumulate(says.begin(), says.end(), 0.0);
     for (double& say : says) say *= static_cast<double>(says.size()) / total;
   }
+}
+
+// With the weights of Misfit::fit().
+double Gathers::misfit_of_taper(int band) const {
+  double sum = 0;
+  for (std::size_t shot = 0; shot < gathers_.size(); ++shot) {
+    const Gather& gather = gathers_[shot];
+    for (int f = 0; f < kFrequencies; ++f) {
+      if (const double observed = gather.observed[band][f]; observed > 0)
+        sum += says_[band][shot] * bands_[band].trust()[f] * gather.cut[band][f] / observed;
+    }
+  }
+  return sum / static_cast<double>(kFrequencies * gathers_.size());
 }
 
 // By steps, since the C library's logarithm differs between processors.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,6 +24,9 @@ class Gathers {
 
   double say(int band, int shot) const { return says_[band][shot]; }
 
+  /// See Survey.
+  double misfit_of_taper(int band) const;
+
   /// When the shot that is heard soonest has its strong arrivals, in time steps. Nothing, if no
   /// shot can tell one model from another.
   std::optional<double> arrival_time() const;
@@ -37,6 +41,8 @@ class Gathers {
   std::string omissions() const;
 
  private:
+  using Powers = std::array<double, kFrequencies>;
+
   /// The energies are sums over the traces of use, with their emphasis.
   struct Gather {
     /// A shot has a signature of its own, which fits what one place has heard to any model.
@@ -51,6 +57,8 @@ class Gathers {
     double faded = 0;
     double tapered = 0;
     std::vector<double> strength;  ///< By band: the faded energy, less what a free surface cancels.
+    std::vector<Powers> observed;  ///< By band.
+    std::vector<Powers> cut;       ///< Likewise, of what the taper has taken.
   };
 
   double most_faded_share() const;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <span>
 
 namespace kestrel {
 namespace {
@@ -64,11 +65,22 @@ std::vector<double> smoothed(const std::vector<double>& values, std::size_t widt
   return sums;
 }
 
+/// Of as many of the last samples as there are phasors.
+Spectrum spectrum_of(std::span<const float> samples, const std::vector<Spectrum>& phasors) {
+  samples = samples.last(phasors.size());
+  Spectrum spectrum;
+  for (std::size_t n = 0; n < samples.size(); ++n) {
+    for (int f = 0; f < kFrequencies; ++f) spectrum[f] += phasors[n][f] * double{samples[n]};
+  }
+  return spectrum;
+}
+
 }  // namespace
 
 Record::Record(const Bands& bands, Index samples, double interval_s)
     : smoothing_(std::llround(std::ceil(1 / (3 * bands.back().frequency_hz() * interval_s)))),
-      phasors_(bands.size()) {
+      phasors_(bands.size()),
+      cut_phasors_(bands.size()) {
   const Scheme& scheme = bands.front();
   const double step = interval_s / scheme.time_step_s();
   const double end =
@@ -81,8 +93,10 @@ Record::Record(const Bands& bands, Index samples, double interval_s)
     taper_.push_back(sine * sine);
     fading_.push_back(portable_exp(-scheme.fading_per_step() * time).real());
     for (std::size_t band = 0; band < bands.size(); ++band) {
-      for (Complex& phasor : phasors_[band].emplace_back(bands[band].recorded_phasors(time)))
-        phasor *= taper_.back();
+      const Spectrum whole = bands[band].recorded_phasors(time);
+      for (Complex& phasor : phasors_[band].emplace_back(whole)) phasor *= taper_.back();
+      if (left == 1) continue;
+      for (Complex& phasor : cut_phasors_[band].emplace_back(whole)) phasor *= 1 - taper_.back();
     }
   }
 }
@@ -117,10 +131,8 @@ Record::Reading Record::read(std::vector<float> samples) const {
   reading.faded_energy = faded_energy;
   reading.tapered_energy = tapered_energy;
   for (std::size_t band = 0; band < phasors_.size(); ++band) {
-    for (std::size_t n = 0; n < fading_.size(); ++n) {
-      for (int f = 0; f < kFrequencies; ++f)
-        reading.spectra[band][f] += phasors_[band][n][f] * double{samples[n]};
-    }
+    reading.spectra[band] = spectrum_of(samples, phasors_[band]);
+    reading.cuts.push_back(spectrum_of(samples, cut_phasors_[band]));
   }
   return reading;
 }

@@ -13,6 +13,7 @@ class Record {
   /// All zeros, if the trace is of no use.
   struct Reading {
     std::vector<Spectrum> spectra;  ///< One for each band. Their scale is arbitrary.
+    std::vector<Spectrum> cuts{};   ///< What the taper has taken from each.
     double peak_power = 0;
     double energy = 0;
     double faded_energy = 0;    ///< What is left of it under the spectra's fading.
@@ -34,7 +35,8 @@ class Record {
   std::size_t smoothing_;  ///< Samples in half of the shortest wave.
   std::vector<double> fading_;
   std::vector<double> taper_;
-  std::vector<std::vector<Spectrum>> phasors_;  ///< By band and sample, with the taper.
+  std::vector<std::vector<Spectrum>> phasors_;      ///< By band and sample, with the taper.
+  std::vector<std::vector<Spectrum>> cut_phasors_;  ///< Likewise with what it takes, where it does.
 };
 
 }  // namespace kestrel

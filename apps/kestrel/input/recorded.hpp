@@ -27,6 +27,7 @@ class RecordedSurvey : public Survey {
   std::uint32_t fingerprint() const override { return fingerprint_; }
   bool had_fingerprint(std::uint32_t stored) const override;
   double say(int band, int shot) const override { return gathers_.say(band, shot); }
+  double misfit_of_taper(int band) const override { return gathers_.misfit_of_taper(band); }
   std::string omissions() const override { return gathers_.omissions(); }
   bool is_synthetic() const override { return false; }
 
