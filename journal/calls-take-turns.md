@@ -22,8 +22,39 @@ The first write faults. The handler waits until every other call has ended, or w
 
 That needs small variables to be protected too, which used to share their pages with the loader's tables, `std::cout` and the runtime. The linker script now gives them pages of their own, and `run()` leaves a gap below the frame of `main()`. So a call that keeps the rule compares fewer pages than before.
 
-A write beside the variables takes the turn as well, since the page is open meanwhile. After 16 of those the page stays open, or a vouched counter would cost a node its threads. A mutex opens its page at once.
-On an open page the old sample is all that is left. A change that it sees is refused, unless one of the program's locks is held: the looking thread takes them all, and looks again.
+[A few pages must stay open](bugs/a-change-that-was-put-back-reached-other-threads.md). There the old sample is all that is left. A change that it sees is refused, unless one of the program's locks is held: the looking thread takes them all, and looks again.
+
+## Writes beside frozen memory
+
+A mutex, a count of references and a vouched counter may change, but share their pages with what may not. Those pages were first left open, so a brief change on them passed.
+
+| Option | Why not |
+|---|---|
+| Let each such write take the turn | A timer in every call would cost a node all but one thread |
+| Open the page for one instruction, with the trap flag | It took 34 µs. And the page is open to all threads meanwhile, for as long as this one is preempted |
+| Let all threads make such writes together, while none computes | Calls would go in lockstep, at the pace of the slowest tile |
+| Give each mutex a twin on another page | It needs stand-ins for twenty calls, and does nothing for counts and counters, whose writes are inlined |
+| Protection keys | They would be just right, but many virtual machines have none |
+| **Work the instruction out in the handler, and write through `/proc/self/mem`** | Chosen. It took 5.9 µs, and the page is never open |
+
+Both times are of 50,000 writes in a small program, on a busy virtual machine. The handler knows the dozen kinds of instruction that locks and counters use (`store_instruction.cpp`), and a test compares each with the processor.
+It goes ahead only if the address that it has worked out is that of the fault. One lock makes these writes atomic among themselves, and no page opens while that is held.
+
+Whatever is not known takes the turn, which is slow but right: another instruction, or a Linux that refuses the file. So does a call after 500 such writes within 10 ms, and then its thread's next 100 calls at their first.
+
+## Python
+
+No write to an object faults, and the interpreter may change threads after any instruction.
+
+| Option | Why not |
+|---|---|
+| Look whenever a thread gets the interpreter's lock | Nothing tells of that. NumPy lets it go within an operator |
+| Ask each dictionary for its version | It tells only afterwards, lists have none, and Python 3.14 has dropped it |
+| Run all interpreted calls one at a time | A script that drives a Fortran library would lose all its threads |
+| **Do so with those that could write, by their bytecode** | Chosen |
+
+`writers.py` follows the names that a function loads, through the functions that it calls. If they lead only to numbers, tuples, read-only arrays, packages and compiled code, it cannot write, and runs beside others of its kind.
+`options.rate` and `table["rate"]` count as the number that they pick. Anything else that it does not recognise makes it a writer, so a newer Python can only make it more careful. The loop gives up its turn while it waits for a superstep.
 
 ## What it costs
 

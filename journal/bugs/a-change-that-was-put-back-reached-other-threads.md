@@ -8,7 +8,16 @@
 
 **Fix.** [Calls take turns](../calls-take-turns.md): the first write faults, and waits until no other call runs. Such a call costs its node's other threads their time, and so does one that only stores the same value again.
 
-**Still open** for a page that cannot stay protected, because a mutex, a `shared_ptr`'s counts or a vouched variable lies on it, and under a sanitizer. A change there is refused if another call's end meets it while no known lock is held. One that comes and goes between two such ends passes, and so does any in a program that has locks of OpenMP or spin locks, which cannot be asked.
-So does one to a Python object. Stepping over each harmless write would close the gap, at about 10 µs a write. Change a local copy instead.
+At first that left out Python's objects, and each page on which a mutex, a `shared_ptr`'s counts or a vouched variable lay. One static mutex so exposed all of a program's small variables.
+Now [such a page stays protected](../calls-take-turns.md#writes-beside-frozen-memory), and [a Python call that could write runs alone](../calls-take-turns.md#python).
 
-**Test.** `tests/e2e/test_turns.py`. `test_a_brief_change_on_the_page_of_a_mutex_reaches_no_other_call` is expected to fail.
+**Cost.** About 6 µs for each write to such a lock, count or variable, so 36 µs to take a mutex and let it go. A call that makes hundreds runs alone. So does a Python kernel that names a list or an object of its own, also while it waits in compiled code.
+
+**A crash on the way.** In a stripped program the last page of the runtime's own variables was protected too, and the handler of a fault now wrote there. The linker script gives the next section a page of its own.
+
+**Still open** for a page that Linux itself may write to, since that fails on a protected one. It holds an end of a vouched variable of over 8 bytes, which `getrusage` might fill, or a mutex that is robust, lends priority or is shared with other processes.
+The same goes for a page that threads of `main()` keep writing to, as they cannot take turns; for the ends of a NumPy array that compiled code writes to; and under a sanitizer.
+A change there is refused if another call's end meets it while no known lock is held. One that comes and goes between two such ends passes, and so does any in a program that has locks of OpenMP or spin locks, which cannot be asked.
+`BELLOWS_UNCHECKED_VARIABLE` gives a variable a page apart. Or change a local copy.
+
+**Test.** `tests/e2e/test_turns.py`, and `StoreInstruction.*`. `test_a_brief_change_on_a_page_that_stays_open_reaches_no_other_call` is expected to fail.

@@ -8,13 +8,14 @@ import numpy as np
 
 from bellows import native
 from bellows.handles import Box, Field, Phase, Reduction, TileList
+from bellows.turns import Turn
 from bellows.values import Globals, array_at, unmasked
 
 
 class Loop:
     """It is valid for one iteration."""
 
-    __slots__ = ("_address", "_dimensions", "_globals_type", "_check_state")
+    __slots__ = ("_address", "_dimensions", "_globals_type", "_check_state", "_turn")
 
     def __init__(
         self,
@@ -22,11 +23,13 @@ class Loop:
         dimensions: int,
         globals_type: np.dtype[Any],
         check_state: Callable[[], None],
+        turn: Turn,
     ) -> None:
         self._address = address
         self._dimensions = dimensions
         self._globals_type = globals_type
         self._check_state = check_state
+        self._turn = turn
 
     @property
     def step(self) -> int:
@@ -48,9 +51,9 @@ class Loop:
             raise TypeError(f"{phase!r} is no phase")
         self._check_state()
         if frame is None:
-            native.run_phase(self._address, phase.id)
+            self._turn.stand_aside(native.run_phase, self._address, phase.id)
         else:
-            native.run_on_frame(self._address, phase.id, frame)
+            self._turn.stand_aside(native.run_on_frame, self._address, phase.id, frame)
         native.check()
         return self
 
@@ -69,7 +72,8 @@ class Loop:
         self._check_state()
         self._choose(member)
         fetch = native.cell if field.dtype.kind == "f" else native.cell_integer
-        value: float = fetch(self._address, field.id, *self._triple(cell), component)
+        place = *self._triple(cell), component
+        value: float = self._turn.stand_aside(fetch, self._address, field.id, *place)
         native.check()
         return value
 

@@ -15,6 +15,7 @@ from bellows.handles import Box, Edge, Field, Halo, Phase, Reduction, TileList, 
 from bellows.loop import Loop
 from bellows.modes import Modes
 from bellows.tile import Halos, Tile
+from bellows.turns import Turns
 from bellows.values import Globals, array_at, record_of
 
 T = TypeVar("T")
@@ -54,9 +55,11 @@ class Program:
         "_to_compile",
         "_modes",
         "_watch",
+        "_turns",
     )
     _modes: Modes
     _watch: state.Watch
+    _turns: Turns
 
     def __init__(
         self,
@@ -189,7 +192,7 @@ class Program:
         def declare(function: EdgeFunction) -> EdgeFunction:
             def call(tile: int, ghosts: Any, edge: int, _: None) -> None:
                 box = box_of(ghosts.contents, self._dimensions)
-                self._serve(tile, None, lambda tile: function(tile, box, Edge(edge)))
+                self._serve(tile, None, function, box, Edge(edge))
 
             callback = self._keep(function, native.EdgeFunction(call))
             native.edge(self._program, field.id, edges, callback, None)
@@ -306,6 +309,7 @@ class Program:
         callback = native.Body(lambda loop, _: calls.serve_body(lambda: self._iterate(body, loop)))
         no_pyplot = pyplot.refused_within(Program._serve.__code__)
         with calls.sources_in_memory(), read_only.enforced(), maps.followed(), no_pyplot:
+            self._turns = Turns([*self._functions, body])
             self._watch = state.Watch(state.roots_of([*self._functions, body]))
             try:
                 if self._watch.compiled:
@@ -387,15 +391,18 @@ class Program:
         self._to_compile.append(compiled.compile)
         return compiled.callback()
 
-    def _serve(self, address: int, halos: Halos | None, kernel: Kernel) -> None:
+    def _serve(
+        self, address: int, halos: Halos | None, kernel: Callable[..., None], *rest: Any
+    ) -> None:
         def call() -> None:
             calls.keep_thread_state()
             self._modes.adopt()
             self._watch.enter_thread()
             of_loop = maps.swap_positions({})
             try:
-                kernel(Tile(address, self._dimensions, self._globals_type, halos))
-                self._watch.check()
+                with self._turns.of(kernel):
+                    kernel(Tile(address, self._dimensions, self._globals_type, halos), *rest)
+                    self._watch.check()
             finally:
                 maps.swap_positions(of_loop)
 
@@ -408,8 +415,9 @@ class Program:
         self._modes.adopt()
         self._watch.enter_thread()
         maps.swap_positions({})
-        goes_on = body(Loop(address, self._dimensions, self._globals_type, check_state))
-        if goes_on is None:
-            raise TypeError("the loop's body must return whether to go on")
-        check_state()
+        with self._turns.of(body) as turn:
+            goes_on = body(Loop(address, self._dimensions, self._globals_type, check_state, turn))
+            if goes_on is None:
+                raise TypeError("the loop's body must return whether to go on")
+            check_state()
         return bool(goes_on)

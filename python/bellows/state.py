@@ -35,7 +35,7 @@ from numpy.typing import NDArray
 
 from bellows import maps, native, read_only, tables
 
-_ATOMS = frozenset({int, float, complex, bool, str, bytes, type(None)})
+ATOMS = frozenset({int, float, complex, bool, str, bytes, type(None)})
 _CONSTANT = (
     tuple,
     frozenset,
@@ -69,7 +69,7 @@ _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState, np.ran
 _BYTES = (bytearray, array.array, np.void, ctypes.Array, ctypes.Structure, ctypes._SimpleCData)
 # The standard library keeps these in a program's classes, and works them out when first asked.
 _CACHES = frozenset({"__slotnames__", "__annotations__", "_value2member_map_", "_inverted_"})
-_LOCKS = (type(threading.Lock()), type(threading.RLock()), threading.Condition)
+LOCKS = (type(threading.Lock()), type(threading.RLock()), threading.Condition)
 _LONGEST_WAIT_FOR_LOCK_S = 60
 # The ends of each are compared after every call.
 _MOST_FROZEN_ARRAYS = 256
@@ -77,7 +77,7 @@ _BORDER = [object()]
 _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep)
 
 
-def _is_own(module: object) -> bool:
+def is_own(module: object) -> bool:
     """Whether it is the program's, and not an installed library's."""
     if module is sys.modules["__main__"]:
         return True
@@ -89,22 +89,22 @@ def _is_installed(path: str) -> bool:
     return path.startswith(_LIBRARIES) or "-packages/" in path
 
 
-def _is_own_function(function: object) -> bool:
+def is_own_function(function: object) -> bool:
     """Also if it is of no module that was imported, as after exec() or runpy."""
     if not (_has_class(function) and isinstance(function, types.FunctionType)):
         return False
     module = sys.modules.get(function.__globals__.get("__name__", ""))
     if getattr(module, "__dict__", None) is function.__globals__:
-        return _is_own(module)
+        return is_own(module)
     path = function.__code__.co_filename
     return path == "<string>" or not (path.startswith("<") or _is_installed(path))
 
 
-def _is_own_class(kind: type) -> bool:
+def is_own_class(kind: type) -> bool:
     module = sys.modules.get(kind.__module__)
     if module is None or kind.__module__ == "builtins":
-        return any(map(_is_own_function, vars(kind).values()))
-    return _is_own(module)
+        return any(map(is_own_function, vars(kind).values()))
+    return is_own(module)
 
 
 def _has_class(value: object) -> bool:
@@ -125,7 +125,7 @@ def is_compiled(function: object) -> bool:
 
 
 def own_modules() -> list[types.ModuleType]:
-    return [module for module in list(sys.modules.values()) if _is_own(module)]
+    return [module for module in list(sys.modules.values()) if is_own(module)]
 
 
 def roots_of(functions: Iterable[Callable[..., Any]]) -> list[tuple[str, Any]]:
@@ -143,7 +143,7 @@ def _contents_of(container: Any) -> list[Any]:
     return [*gc.get_referents(container), *keys]
 
 
-def _short(name: str) -> str:
+def short(name: str) -> str:
     return name.removeprefix("__main__.")
 
 
@@ -180,7 +180,7 @@ class Watch:
             name, value = todo.popleft()
             if id(value) not in seen and _has_class(value):
                 seen[id(value)] = value
-                todo.extend(part for part in self._add(name, value) if type(part[1]) not in _ATOMS)
+                todo.extend(part for part in self._add(name, value) if type(part[1]) not in ATOMS)
         self._tell_runtime()
         maps.watch(self._maps)
         if any(map(read_only.evades, seen.values())):
@@ -198,7 +198,7 @@ class Watch:
             return
         self._thread.gauges = []
         for name, local, of_main in self._locals:
-            vars(local).update({key: one for key, one in of_main.items() if type(one) in _ATOMS})
+            vars(local).update({key: one for key, one in of_main.items() if type(one) in ATOMS})
             self._thread.gauges.append(self._gauge(name, functools.partial(_ids_in, local)))
 
     def check(self, is_loop: bool = False) -> None:
@@ -235,7 +235,7 @@ class Watch:
         for name, cells in owners[:_MOST_FROZEN_ARRAYS]:
             if cells.flags.forc:
                 frozen.add(id(cells))
-                word = _short(name).encode(errors="replace")
+                word = short(name).encode(errors="replace")
                 native.note_object(word, cells.ctypes.data, cells.nbytes)
         were_writable = {id(cells) for _, cells in self._arrays}
         for cells in self._of_packages:
@@ -252,7 +252,7 @@ class Watch:
         gauges += self._of_loop if is_loop else []
         names += [name for name, read, first in gauges if read() != first]
         names += [name for mapped, name in self._maps.items() if maps.has_read_on(mapped)]
-        breaches = [name for name in map(_short, names) if not native.is_vouched_for(name.encode())]
+        breaches = [name for name in map(short, names) if not native.is_vouched_for(name.encode())]
         if not breaches:
             self._all_contents = now
         return breaches
@@ -294,7 +294,7 @@ class Watch:
 
     def _add_function(self, function: types.FunctionType) -> Iterator[tuple[str, Any]]:
         yield function.__name__, vars(function).get("__wrapped__")
-        if not _is_own_function(function):
+        if not is_own_function(function):
             return
         function.__globals__.setdefault("__warningregistry__", {})
         home = function.__globals__.get("__name__") or function.__name__
@@ -305,13 +305,13 @@ class Watch:
         yield from self._add_namespace(function.__name__, vars(function))
 
     def _add_object(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
-        is_own = _is_own_class(type(value))
+        is_own_kind = is_own_class(type(value))
         package = str(type(value).__module__).partition(".")[0]
-        if isinstance(value, _LOCKS) and "._" not in name:
+        if isinstance(value, LOCKS) and "._" not in name:
             self._locks.append(value)
-        if not is_own and (isinstance(value, _UNWATCHED) or package in ("bellows", "numba")):
+        if not is_own_kind and (isinstance(value, _UNWATCHED) or package in ("bellows", "numba")):
             return
-        if not is_own and package not in sys.stdlib_module_names:
+        if not is_own_kind and package not in sys.stdlib_module_names:
             parts = gc.get_referents(value)  # Its slots, and its attributes or their dictionary.
             parts += gc.get_referents(*(one for one in parts if type(one) is dict))
             self._of_packages += [one for one in parts if type(one) is np.ndarray]
@@ -320,17 +320,17 @@ class Watch:
             yield from self._add_namespace(name, vars(value))
         if isinstance(value, _CONSTANT):
             yield from ((name, part) for part in gc.get_referents(value))
-        elif is_own or has_slots or isinstance(value, _CONTAINERS):
+        elif is_own_kind or has_slots or isinstance(value, _CONTAINERS):
             yield from self._watch(name, value)
 
     def _add(self, name: str, value: Any) -> Iterator[tuple[str, Any]]:
         """Watches `value`, and gives what that refers to."""
         if isinstance(value, types.ModuleType):
-            if _is_own(value):
+            if is_own(value):
                 vars(value).setdefault("__warningregistry__", {})
                 yield from self._add_namespace(value.__name__, vars(value))
         elif isinstance(value, type):
-            if _is_own_class(value):
+            if is_own_class(value):
                 yield from self._add_namespace(value.__name__, gc.get_referents(vars(value))[0])
                 yield from ((name, base) for base in value.__bases__)
         elif isinstance(value, types.FunctionType):

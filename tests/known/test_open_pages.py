@@ -8,11 +8,11 @@ from rig.programs import BIN
 
 
 @still_open("a-change-that-was-put-back-reached-other-threads.md")
-def test_a_brief_change_on_the_page_of_a_mutex_reaches_no_other_call(tmp_path):
+def test_a_brief_change_on_a_page_that_stays_open_reaches_no_other_call(tmp_path):
     def digest(threads):
         options = ["--nodes", "1", "--threads", threads, "--tile", "16,16"]
         command = [BIN / "bellows", "run", tmp_path / threads, *options]
-        command += ["--", BIN / "borrower", "brief", "5"]
+        command += ["--", BIN / "borrower", "brief", "5", "open"]
         run = subprocess.run(command, capture_output=True, text=True)
         return (run.stdout + run.stderr).split()[-1] if run.returncode == 0 else None
 

@@ -1,4 +1,4 @@
-// Kernels that change a rate, compute with it, and put it back. Usage: borrower WAY STEPS
+// Kernels that change a rate, compute with it, and put it back. Usage: borrower WAY STEPS [BESIDE]
 
 #include <bellows/unchecked.h>
 
@@ -6,9 +6,11 @@
 #include <atomic>
 #include <bellows/bellows.hpp>
 #include <chrono>
+#include <cstdint>
 #include <cstdio>
 #include <memory>
 #include <mutex>
+#include <stdexcept>
 #include <string>
 #include <thread>
 
@@ -23,6 +25,44 @@ struct alignas(256) {
   std::mutex mutex;
   double rate = 1;
 } shared;
+std::atomic<long> calls = 1;
+double seconds = 1;
+
+/// Its page cannot be protected.
+void share_with_processes(std::mutex& mutex) {
+  pthread_mutexattr_t how;
+  pthread_mutexattr_init(&how);
+  pthread_mutexattr_setpshared(&how, PTHREAD_PROCESS_SHARED);
+  pthread_mutex_init(mutex.native_handle(), &how);
+}
+
+/// Writes to what may change, but lies beside a rate. Gives that rate.
+double& write_beside(const std::string& what, const std::shared_ptr<double>& owner) {
+  for (int round = what == "busy" ? 1000 : 2; round > 0; --round) {
+    if (what == "counter") {
+      ++calls;
+      std::atomic_ref(seconds).store(round, std::memory_order_relaxed);
+    } else if (what == "owner") {
+      const volatile auto copy = owner;
+    } else {
+      const std::lock_guard lock(shared.mutex);
+    }
+  }
+  return what == "owner" ? *owner : shared.rate;
+}
+
+/// Returns once two calls are running side by side. Before that, calls are long enough to be
+/// shared.
+double meet_another(std::uint64_t step) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  if (step < 5) return 1;
+  BELLOWS_UNCHECKED_VARIABLE static std::atomic<int> arrivals;
+  const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+  for (++arrivals; arrivals < 2; std::this_thread::yield()) {
+    if (std::chrono::steady_clock::now() > until) throw std::runtime_error("it runs alone");
+  }
+  return 1;
+}
 
 double slowly(const double& rate) {
   std::this_thread::sleep_for(std::chrono::microseconds(300));
@@ -82,30 +122,32 @@ void use_hdf5_and_close_it() {
 
 }  // namespace
 
-int main(int, char** words) {
-  const std::string way = words[1];
+int main(int count, char** words) {
+  const std::string way = words[1], beside = count > 3 ? words[3] : "";
   const auto steps = std::stoul(words[2]);
   double of_main = 1;
   const auto on_heap = std::make_unique<double>(1);
-  double& rate = way == "main" ? of_main : way == "heap" ? *on_heap : shared.rate;
+  const auto owner = std::make_shared<double>(1);
+  double& own_rate = way == "main" ? of_main : way == "heap" ? *on_heap : shared.rate;
+  if (beside == "open") share_with_processes(shared.mutex);
   bellows::Program program({.extent = {32, 32}});
   const auto u = program.field<double>("u");
   const auto add = program.phase("add").updates(u).kernel([&](auto& tile) {
     const bellows::Index x = tile.box().lower[0], y = tile.box().lower[1];
+    double& rate = beside.empty() ? own_rate : write_beside(beside, owner);
     std::unique_lock lock(shared.mutex, std::defer_lock);
-    if (way == "guarded" || way == "beside-mutex" || way == "brief") lock.lock();
-    if (lock && way != "guarded") lock.unlock();
+    if (way == "guarded") lock.lock();
 #ifdef _OPENMP
-    lock.lock(), lock.unlock();  // So the page stays open.
 #pragma omp critical
 #endif
     tile.write(u)(x, y) += way == "spin"     ? under_spin_lock(rate)
                            : way == "brief"  ? briefly(rate, x + y == 0)
+                           : way == "meet"   ? meet_another(tile.step())
                            : way == "stream" ? beside_stream(rate, x == 0)
                            : x + y == 0      ? borrow(rate)
                                              : slowly(rate);
     // So that no spot check meets the change sooner than the freeze.
-    if (way == "beside-mutex") tile.write(u)(x, y) = 0;
+    if (way == "unseen") tile.write(u)(x, y) = 0;
   });
   program.loop([&](auto& loop) {
     loop.run(add);

@@ -200,7 +200,7 @@ void note_futex(const void* place) {
     watch->keep_open(address_of(place));
 }
 
-bool take_fault(const siginfo_t& info, const void* context) {
+bool take_fault(const siginfo_t& info, void* context) {
   const int error = errno;
   MemoryWatch* const watch = in_force.load(std::memory_order_acquire);
   const bool is_taken = watch != nullptr && watch->take_signal(info, context);

@@ -53,6 +53,6 @@ void note_lock(const void* place, std::size_t bytes);
 /// Threads wait on that word, so its page must be writable. It may still not change.
 void note_futex(const void* place);
 /// For a handler of SIGSEGV. True if that signal was the freeze's, and the thread may go on.
-bool take_fault(const siginfo_t& info, const void* context);
+bool take_fault(const siginfo_t& info, void* context);
 
 }  // namespace bellows::node

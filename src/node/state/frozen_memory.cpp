@@ -12,6 +12,7 @@
 
 #include "base/check.hpp"
 #include "node/computation/sandbox.hpp"
+#include "node/state/proxy_writes.hpp"
 
 #define BELLOWS_UNSANITIZED __attribute__((no_sanitize("address", "thread", "undefined")))
 
@@ -25,8 +26,8 @@ constexpr std::size_t kWordsAtOnce = 4;
 
 /// Every call compares the open pages, which takes about 0.15 ms if there are so many.
 constexpr std::size_t kMostOpenedPages = 1024;
-/// The loader writes beside a library's variables only for a while, and a counter does so for ever.
-constexpr int kMostIdleOpenings = 16;
+/// The loader writes beside a library's variables only for a while, and a pool may do so for ever.
+constexpr int kMostOpeningsOutOfTurn = 16;
 /// Between variables lies padding. The heap's pages hold nothing that a write there would upset.
 constexpr Address kLongestGap = 64;
 constexpr Address kLongestGapInHeap = Address{1} << 18;
@@ -139,16 +140,15 @@ bool FrozenMemory::open(Address begin, Address end, Opening opening) {
     const Address last = std::min(page_from(end), run.end_of_pages);
     if (first >= last) continue;
     was_protected = true;
-    const bool is_idle = opening != Opening::kInTurn || within(ranges_, begin, end).empty();
     const std::lock_guard held(lock_);
     for (Address page = first; page < last && overflow_ == 0; page += kPageBytes) {
       OpenPage* copy = find_page(page);
       if (copy == nullptr) copy = keep_copy(page);
       if (copy == nullptr) continue;
       copy->rights = run.rights;
-      copy->is_compared = may_close_ = true;
-      if (opening == Opening::kForGood ||
-          (is_idle && !copy->has_scratch && ++copy->idle_openings > kMostIdleOpenings))
+      copy->is_compared = may_close_ = copy->is_writable = true;
+      if (opening == Opening::kForGood || (opening == Opening::kOutOfTurn && !copy->has_scratch &&
+                                           ++copy->openings_out_of_turn > kMostOpeningsOutOfTurn))
         copy->stays_open = true;
     }
     if (!protect(first, last, run.rights | PROT_WRITE)) overflow_ = run.begin;
@@ -157,15 +157,33 @@ bool FrozenMemory::open(Address begin, Address end, Opening opening) {
   return was_protected;
 }
 
+// No page opens meanwhile, so nothing else writes between the instruction's reading and its
+// writing.
+bool FrozenMemory::write_beside(Address place, mcontext_t& thread) {
+  const std::lock_guard held(lock_);
+  const OpenPage* const copy = find_page(page_of(place));
+  if (is_thawed_ || (copy != nullptr && copy->is_writable)) return true;
+  const std::optional<Store> store = work_out_store(thread, place);
+  if (!store || !within(scratch_, place, place + store->bytes).empty()) return false;
+  for (Address at = place; at < place + store->bytes; ++at) {
+    if (is_frozen(at)) return false;
+  }
+  if (!write_by_proxy(*store)) return false;
+  std::ranges::copy(store->registers, thread.gregs);
+  return true;
+}
+
 // A page that has changed is still compared.
 void FrozenMemory::close() {
   if (!may_close_) return;
   const std::lock_guard held(lock_);
   may_close_ = false;
   for (OpenPage& page : std::span(pages_, page_count_)) {
-    if (page.is_compared && !page.stays_open && !is_thawed_ &&
-        protect(page.address, page.address + kPageBytes, page.rights))
-      page.is_compared = find_change(page) != 0;
+    if (!page.is_compared || page.stays_open || is_thawed_ ||
+        !protect(page.address, page.address + kPageBytes, page.rights))
+      continue;
+    page.is_writable = false;
+    page.is_compared = find_change(page) != 0;
   }
 }
 
@@ -177,9 +195,7 @@ void FrozenMemory::exempt(Address begin, Address end) {
       const std::lock_guard held(lock_);
       if (copy = find_page(page); copy == nullptr) copy = keep_copy(page);
     }
-    if (copy == nullptr) continue;
-    fill(copy->mask.data(), page, begin, end, 0);
-    if (!copy->stays_open && !copy->has_scratch) open(page, page + 1, Opening::kForGood);
+    if (copy != nullptr) fill(copy->mask.data(), page, begin, end, 0);
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ucontext.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -25,8 +27,8 @@ struct Range {
 
 /// Tells whether any of some ranges has changed, at a cost that does not grow with their size.
 /// Pages are write-protected where they can be. The others are *open*: they have a copy, and are
-/// compared with it. A write opens a page until close(), or for good if it keeps being written to
-/// beside the ranges, as for a lock. Thread-safe.
+/// compared with it. A write opens a page until close(), or for good if threads keep writing to it
+/// that cannot take the turn. Thread-safe.
 class FrozenMemory {
  public:
   /// The ranges must not overlap. `edges` are pages that may be protected though the ranges fill
@@ -46,6 +48,9 @@ class FrozenMemory {
   bool guards(Address begin, Address end) const;
   /// Makes those bytes writable. False if none was ever protected. A signal handler may call it.
   bool open(Address begin, Address end, Opening opening);
+  /// Carries out the instruction that has faulted there, if it writes to none of the ranges' bytes
+  /// but exempt ones. True if the thread may go on. A signal handler may call it.
+  bool write_beside(Address place, mcontext_t& thread);
   /// Protects the pages that are not open for good. A signal handler may call it.
   void close();
   /// Those bytes may change from now on.
@@ -80,7 +85,8 @@ class FrozenMemory {
     std::size_t first_word;
     std::size_t end_word;
     int rights;
-    int idle_openings;  ///< Those that had no turn, or were for other bytes than the ranges'.
+    int openings_out_of_turn;
+    bool is_writable;
     bool has_scratch;
     std::atomic<bool> stays_open;
     std::atomic<bool> is_compared;

@@ -19,6 +19,16 @@ class KnownLocks {
     if (nth < kMost) (bytes == sizeof(pthread_mutex_t) ? mutexes_ : shared_)[nth] = lock;
   }
 
+  /// Linux writes to a lock that is robust or lends priority, and will not let threads wait on a
+  /// protected page for one that processes may share.
+  static bool needs_open_page(const void* lock, std::size_t bytes) {
+    constexpr int kSuchKinds = 0xf0;
+    if (bytes == sizeof(pthread_mutex_t))
+      return (static_cast<const pthread_mutex_t*>(lock)->__data.__kind & kSuchKinds) != 0;
+    return bytes == sizeof(pthread_rwlock_t) &&
+           static_cast<const pthread_rwlock_t*>(lock)->__data.__shared != 0;
+  }
+
   /// The program has one that cannot be asked, and so may always be held.
   void add_unknown() { count_ += kMost + 1; }
 

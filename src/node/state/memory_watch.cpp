@@ -13,6 +13,7 @@
 #include "base/clock.hpp"
 #include "grid/slip.hpp"
 #include "node/computation/caller.hpp"
+#include "node/state/proxy_writes.hpp"
 #include "node/state/verdicts.hpp"
 #include "node/state/vouching.hpp"
 
@@ -27,6 +28,8 @@ constexpr Seconds kToStandAside = 1e-3;
 /// After that, the lock that a call waits for is taken to be that of one which waits for the turn.
 constexpr Seconds kLongestBlock = 10;
 constexpr std::uint64_t kTurnsBeforeWarning = 1000;
+
+constinit thread_local ProxyAllowance allowance;
 
 /// Whether the word at `address` holds the two counts of a std::shared_ptr. Before them comes the
 /// address of a virtual table, which leads to the name of its class.
@@ -67,6 +70,7 @@ void MemoryWatch::begin() {
     const std::lock_guard wait(gate_);
   }
   turns_.enter(seat.place);
+  allowance.begin_call();
   errno = 0;
 }
 
@@ -109,7 +113,7 @@ void MemoryWatch::begin_iteration(Step /*first_step*/) {
   end();
 }
 
-bool MemoryWatch::take_signal(const siginfo_t& info, const void* context) {
+bool MemoryWatch::take_signal(const siginfo_t& info, void* context) {
   if (turns_.is_nudge(info)) {
     if (own_seat_ != nullptr && own_seat_->place.is_running &&
         Turns::has_met_a_wait(own_seat_->place, context))
@@ -118,8 +122,14 @@ bool MemoryWatch::take_signal(const siginfo_t& info, const void* context) {
   }
   if (info.si_code != SEGV_ACCERR) return false;
   const Address at = address_of(info.si_addr), word = at & -sizeof(Address);
-  if (heap::owns(at) && shared_.guards(at, at + 1) && is_count_of_references(word))
-    shared_.exempt(word, word + sizeof(Address));
+  if (shared_.guards(at, at + 1) && !heap::has_sanitizer()) {
+    if (heap::owns(at) && shared_.is_frozen(at) && is_count_of_references(word))
+      shared_.exempt(word, word + sizeof(Address));
+    const bool has_turn = own_seat_ != nullptr && turns_.is_held_by(own_seat_->place);
+    if (!has_turn && !shared_.is_frozen(at) && allowance.spend() &&
+        shared_.write_beside(at, static_cast<ucontext_t*>(context)->uc_mcontext))
+      return true;
+  }
   return let_write(at, at + 1, Opening::kOutOfTurn);
 }
 
@@ -132,6 +142,9 @@ void MemoryWatch::note_lock(Address begin, Address end) {
   if (shared_.is_frozen(begin)) {
     const std::lock_guard held(adding_lock_);
     if (shared_.is_frozen(begin)) locks_.add(reinterpret_cast<void*>(begin), end - begin);
+    if (heap::has_sanitizer() ||
+        KnownLocks::needs_open_page(reinterpret_cast<void*>(begin), end - begin))
+      shared_.open(begin, end, Opening::kForGood);
     shared_.exempt(begin, end);
   }
   if (own_seat_ != nullptr && own_seat_->thread_locals)

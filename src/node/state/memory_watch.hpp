@@ -40,7 +40,7 @@ class MemoryWatch final : public grid::CallWatch {
   std::shared_ptr<void> keep_calls_away() override;
 
   /// True if that was a write to a frozen page, which may now go ahead, or a nudge.
-  bool take_signal(const siginfo_t& info, const void* context);
+  bool take_signal(const siginfo_t& info, void* context);
   /// The system is about to write there.
   void before_writing(Address begin, Address end);
   void keep_open(Address address) {
